@@ -1,0 +1,1 @@
+//! Load generator that checks its answers.

@@ -1,0 +1,1 @@
+//! Topology, controller messages, placement and failure detection.

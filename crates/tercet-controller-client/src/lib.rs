@@ -1,0 +1,1 @@
+//! Client of the controller, for nodes and admin commands.

@@ -1,0 +1,1 @@
+//! Value types, effects and the slot table.

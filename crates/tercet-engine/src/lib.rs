@@ -1,0 +1,1 @@
+//! Storage engine: WAL, runs and checkpoints.

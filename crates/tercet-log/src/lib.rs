@@ -1,0 +1,1 @@
+//! Messages and sans-IO state machines of the replicated log.

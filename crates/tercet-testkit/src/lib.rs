@@ -1,0 +1,1 @@
+//! Starts and controls real clusters for tests and benchmarks.

@@ -1,0 +1,3 @@
+//! A durable, Redis Cluster-compatible store.
+
+fn main() {}
