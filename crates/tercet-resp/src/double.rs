@@ -1,0 +1,179 @@
+//! Formatting of doubles with the same bytes as Redis.
+//!
+//! Redis generates digits with Grisu2 (Loitsch, 2010). Its output always parses back to the same
+//! double but is not always the shortest, so a shortest-digits library gives different replies.
+
+/// Rounded 64-bit significands of 10^-348, 10^-340, ..., 10^340.
+#[rustfmt::skip]
+const POWERS_OF_TEN: [u64; 87] = [
+    0xfa8fd5a0081c0288, 0xbaaee17fa23ebf76, 0x8b16fb203055ac76, 0xcf42894a5dce35ea,
+    0x9a6bb0aa55653b2d, 0xe61acf033d1a45df, 0xab70fe17c79ac6ca, 0xff77b1fcbebcdc4f,
+    0xbe5691ef416bd60c, 0x8dd01fad907ffc3c, 0xd3515c2831559a83, 0x9d71ac8fada6c9b5,
+    0xea9c227723ee8bcb, 0xaecc49914078536d, 0x823c12795db6ce57, 0xc21094364dfb5637,
+    0x9096ea6f3848984f, 0xd77485cb25823ac7, 0xa086cfcd97bf97f4, 0xef340a98172aace5,
+    0xb23867fb2a35b28e, 0x84c8d4dfd2c63f3b, 0xc5dd44271ad3cdba, 0x936b9fcebb25c996,
+    0xdbac6c247d62a584, 0xa3ab66580d5fdaf6, 0xf3e2f893dec3f126, 0xb5b5ada8aaff80b8,
+    0x87625f056c7c4a8b, 0xc9bcff6034c13053, 0x964e858c91ba2655, 0xdff9772470297ebd,
+    0xa6dfbd9fb8e5b88f, 0xf8a95fcf88747d94, 0xb94470938fa89bcf, 0x8a08f0f8bf0f156b,
+    0xcdb02555653131b6, 0x993fe2c6d07b7fac, 0xe45c10c42a2b3b06, 0xaa242499697392d3,
+    0xfd87b5f28300ca0e, 0xbce5086492111aeb, 0x8cbccc096f5088cc, 0xd1b71758e219652c,
+    0x9c40000000000000, 0xe8d4a51000000000, 0xad78ebc5ac620000, 0x813f3978f8940984,
+    0xc097ce7bc90715b3, 0x8f7e32ce7bea5c70, 0xd5d238a4abe98068, 0x9f4f2726179a2245,
+    0xed63a231d4c4fb27, 0xb0de65388cc8ada8, 0x83c7088e1aab65db, 0xc45d1df942711d9a,
+    0x924d692ca61be758, 0xda01ee641a708dea, 0xa26da3999aef774a, 0xf209787bb47d6b85,
+    0xb454e4a179dd1877, 0x865b86925b9bc5c2, 0xc83553c5c8965d3d, 0x952ab45cfa97a0b3,
+    0xde469fbd99a05fe3, 0xa59bc234db398c25, 0xf6c69a72a3989f5c, 0xb7dcbf5354e9bece,
+    0x88fcf317f22241e2, 0xcc20ce9bd35c78a5, 0x98165af37b2153df, 0xe2a0b5dc971f303a,
+    0xa8d9d1535ce3b396, 0xfb9b7cd9a4a7443c, 0xbb764c4ca7a44410, 0x8bab8eefb6409c1a,
+    0xd01fef10a657842c, 0x9b10a4e5e9913129, 0xe7109bfba19c0c9d, 0xac2820d9623bf429,
+    0x80444b5e7aa7cf85, 0xbf21e44003acdd2d, 0x8e679c2f5e44ff8f, 0xd433179d9c8cb841,
+    0x9e19db92b4e31ba9, 0xeb96bf6ebadf77d9, 0xaf87023b9bf0ee6b,
+];
+const FIRST_POWER: i32 = -348;
+const POWER_STEP: i32 = 8;
+
+/// Integral values up to this magnitude are printed as integers.
+const MAX_INTEGRAL_MAGNITUDE: f64 = (1u64 << 62) as f64;
+
+/// A stack buffer for formatting one double.
+#[derive(Default)]
+pub struct DoubleBuffer {
+    integer: itoa::Buffer,
+    text: [u8; 32],
+}
+
+impl DoubleBuffer {
+    #[inline]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Formats `value` as Redis formats a sorted-set score.
+    #[inline]
+    pub fn format(&mut self, value: f64) -> &str {
+        if value == 0.0 && value.is_sign_negative() {
+            "-0"
+        } else if value.abs() <= MAX_INTEGRAL_MAGNITUDE && (value as i64) as f64 == value {
+            self.integer.format(value as i64)
+        } else if value.is_finite() {
+            self.format_finite(value)
+        } else if value.is_nan() {
+            "nan"
+        } else if value > 0.0 {
+            "inf"
+        } else {
+            "-inf"
+        }
+    }
+
+    fn format_finite(&mut self, value: f64) -> &str {
+        const ZEROS: &str = "00000000";
+        let (significand, exponent) = convert_to_decimal(value.abs());
+        let digits = self.integer.format(significand);
+        let integer_digit_count = digits.len() as i32 + exponent;
+        let scientific_exponent = integer_digit_count - 1;
+        let mut exponent_buffer = itoa::Buffer::new();
+        let parts: &[&str] = if (0..8).contains(&exponent) {
+            &[digits, &ZEROS[..exponent as usize]]
+        } else if exponent >= 0 || (exponent <= -7 && scientific_exponent.abs() >= 4) {
+            &[
+                &digits[..1],
+                if digits.len() > 1 { "." } else { "" },
+                &digits[1..],
+                if scientific_exponent < 0 { "e" } else { "e+" },
+                exponent_buffer.format(scientific_exponent),
+            ]
+        } else if integer_digit_count > 0 {
+            let (integer, fraction) = digits.split_at(integer_digit_count as usize);
+            &[integer, ".", fraction]
+        } else {
+            &["0.", &ZEROS[..-integer_digit_count as usize], digits]
+        };
+        self.text[0] = b'-';
+        let mut length = usize::from(value < 0.0);
+        for part in parts {
+            self.text[length..][..part.len()].copy_from_slice(part.as_bytes());
+            length += part.len();
+        }
+        str::from_utf8(&self.text[..length]).expect("all parts are ASCII")
+    }
+}
+
+/// Returns `(significand, exponent)` such that `significand * 10^exponent` parses to `value`,
+/// which must be positive and finite.
+fn convert_to_decimal(value: f64) -> (u64, i32) {
+    const HIDDEN_BIT: u64 = 1 << 52;
+    let bits = value.to_bits();
+    let (mantissa, exponent) = match (bits >> 52) as i32 {
+        0 => (bits, -1074),
+        biased_exponent => (bits % HIDDEN_BIT + HIDDEN_BIT, biased_exponent - 1075),
+    };
+
+    // The rounding interval of `value`, normalized to the exponent of its upper bound.
+    let shift = mantissa.leading_zeros();
+    let exponent = exponent - shift as i32;
+    let center = mantissa << shift;
+    let upper = center + (1 << (shift - 1));
+    let lower = center - (1 << (shift - if mantissa == HIDDEN_BIT { 2 } else { 1 }));
+
+    let (power, decimal_exponent, fraction_bits) = select_power_of_ten(exponent);
+    let scale = |bound: u64| (u128::from(bound) * u128::from(power) + (1 << 63)) >> 64;
+    let upper = scale(upper) - 1;
+    let mut interval = upper - (scale(lower) + 1);
+    let mut distance = upper - scale(center);
+
+    // Truncate `upper` to the fewest digits that stay within the interval.
+    let mut exponent = 9 - decimal_exponent;
+    let one = 1u128 << fraction_bits;
+    let mut unit = one * 1_000_000_000;
+    let (mut significand, mut remainder) = (0, upper);
+    loop {
+        let digit = if unit == one {
+            remainder >> fraction_bits
+        } else {
+            remainder / unit
+        };
+        significand = significand * 10 + digit as u64;
+        remainder -= digit * unit;
+        let is_integer_digit = exponent + decimal_exponent >= 0;
+        if remainder < interval + u128::from(is_integer_digit) {
+            break;
+        }
+        exponent -= 1;
+        if unit > one {
+            unit /= 10;
+        } else {
+            (remainder, interval, distance) = (remainder * 10, interval * 10, distance * 10);
+        }
+    }
+
+    // Decrement the last digit while that moves the result closer to `value`.
+    while interval - remainder >= unit && 2 * remainder + unit < 2 * distance {
+        significand -= 1;
+        remainder += unit;
+    }
+    (significand, exponent)
+}
+
+/// Selects a power of ten that scales a 64-bit significand with `binary_exponent` to a fixed-point
+/// number. Returns the power's significand and exponent, and the fraction width of 32 to 60 bits.
+fn select_power_of_ten(binary_exponent: i32) -> (u64, i32, i32) {
+    let estimate = (f64::from(-(binary_exponent + 87)) * std::f64::consts::LOG10_2) as i32;
+    let mut index = (estimate - FIRST_POWER) / POWER_STEP;
+    loop {
+        let decimal_exponent = FIRST_POWER + index * POWER_STEP;
+        // 217706 / 2^16 approximates log2(10).
+        let fraction_bits = -(binary_exponent + ((decimal_exponent * 217_706) >> 16) + 1);
+        match fraction_bits {
+            61.. => index += 1,
+            ..32 => index -= 1,
+            _ => {
+                return (
+                    POWERS_OF_TEN[index as usize],
+                    decimal_exponent,
+                    fraction_bits,
+                );
+            }
+        }
+    }
+}

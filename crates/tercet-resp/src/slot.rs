@@ -1,0 +1,52 @@
+//! The mapping from keys to cluster slots.
+
+/// The number of slots in a cluster.
+pub const SLOT_COUNT: u16 = 16384;
+
+/// CRC-16/XMODEM. `CRC_TABLES[n][byte]` is the checksum of `byte` followed by `n` zero bytes.
+/// Hash tags are a few bytes long, too short to amortize the setup of a SIMD implementation.
+static CRC_TABLES: [[u16; 256]; 4] = {
+    let mut tables = [[0; 256]; 4];
+    let mut byte = 0;
+    while byte < 256 {
+        let mut crc = (byte as u16) << 8;
+        let mut bit = 0;
+        while bit < 32 {
+            crc = (crc << 1) ^ if crc & 0x8000 == 0 { 0 } else { 0x1021 };
+            tables[bit / 8][byte] = crc;
+            bit += 1;
+        }
+        byte += 1;
+    }
+    tables
+};
+
+/// Returns the part of `key` that selects its slot: the first `{tag}` if not empty, else `key`.
+#[inline]
+pub fn get_hash_tag(key: &[u8]) -> &[u8] {
+    let Some(open_index) = key.iter().position(|&byte| byte == b'{') else {
+        return key;
+    };
+    let suffix = &key[open_index + 1..];
+    match suffix.iter().position(|&byte| byte == b'}') {
+        None | Some(0) => key,
+        Some(length) => &suffix[..length],
+    }
+}
+
+/// Returns the slot of `key`, which is less than [`SLOT_COUNT`].
+#[inline]
+pub fn hash_slot(key: &[u8]) -> u16 {
+    let (chunks, remainder) = get_hash_tag(key).as_chunks::<4>();
+    let mut crc = 0u16;
+    for chunk in chunks {
+        crc = CRC_TABLES[3][usize::from(chunk[0] ^ (crc >> 8) as u8)]
+            ^ CRC_TABLES[2][usize::from(chunk[1] ^ crc as u8)]
+            ^ CRC_TABLES[1][usize::from(chunk[2])]
+            ^ CRC_TABLES[0][usize::from(chunk[3])];
+    }
+    for byte in remainder {
+        crc = (crc << 8) ^ CRC_TABLES[0][usize::from(byte ^ (crc >> 8) as u8)];
+    }
+    crc % SLOT_COUNT
+}

@@ -1,0 +1,231 @@
+//! Reply encoding.
+
+use crate::DoubleBuffer;
+
+/// The protocol version of a connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Protocol {
+    #[default]
+    Resp2,
+    Resp3,
+}
+
+/// Appends replies to a buffer. In RESP2, each RESP3 type is written as its RESP2 equivalent.
+#[derive(Debug)]
+pub struct ReplyWriter<'a> {
+    pub buffer: &'a mut Vec<u8>,
+    pub protocol: Protocol,
+}
+
+impl<'a> ReplyWriter<'a> {
+    #[inline]
+    pub fn new(buffer: &'a mut Vec<u8>, protocol: Protocol) -> Self {
+        Self { buffer, protocol }
+    }
+
+    #[inline]
+    pub fn is_resp3(&self) -> bool {
+        self.protocol == Protocol::Resp3
+    }
+
+    /// Returns the offset of the next byte, for [`Self::insert_array_header`] or truncation.
+    #[inline]
+    pub fn get_offset(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Appends bytes that are already encoded.
+    #[inline]
+    pub fn write_raw(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    #[inline]
+    pub fn write_ok(&mut self) {
+        self.write_raw(b"+OK\r\n");
+    }
+
+    /// Writes a simple string. CR and LF in `text` become spaces.
+    pub fn write_simple(&mut self, text: impl AsRef<[u8]>) {
+        self.write_sanitized_line(b'+', text.as_ref());
+    }
+
+    /// Writes an error. `message` starts with its code, such as `ERR`. CR and LF become spaces.
+    pub fn write_error(&mut self, message: impl AsRef<[u8]>) {
+        self.write_sanitized_line(b'-', message.as_ref());
+    }
+
+    #[inline]
+    pub fn write_integer(&mut self, value: i64) {
+        match usize::try_from(value) {
+            Ok(value) => self.write_header(b':', value),
+            Err(_) => self.write_line(b':', itoa::Buffer::new().format(value).as_bytes()),
+        }
+    }
+
+    /// Writes a count or length as an integer.
+    #[inline]
+    pub fn write_count(&mut self, count: usize) {
+        self.write_header(b':', count);
+    }
+
+    #[inline]
+    pub fn write_bulk(&mut self, bytes: impl AsRef<[u8]>) {
+        let bytes = bytes.as_ref();
+        self.buffer.reserve(bytes.len() + 16);
+        self.write_header(b'$', bytes.len());
+        self.write_raw(bytes);
+        self.write_raw(b"\r\n");
+    }
+
+    /// Writes a bulk string, or null for `None`.
+    #[inline]
+    pub fn write_optional_bulk(&mut self, bytes: Option<impl AsRef<[u8]>>) {
+        match bytes {
+            Some(bytes) => self.write_bulk(bytes),
+            None => self.write_null(),
+        }
+    }
+
+    /// Writes the decimal digits of `value` as a bulk string.
+    pub fn write_bulk_integer(&mut self, value: impl itoa::Integer) {
+        self.write_bulk(itoa::Buffer::new().format(value));
+    }
+
+    /// Writes an array of bulk strings.
+    pub fn write_bulk_array<I>(&mut self, elements: I)
+    where
+        I: IntoIterator<Item: AsRef<[u8]>, IntoIter: ExactSizeIterator>,
+    {
+        let elements = elements.into_iter();
+        self.write_array_header(elements.len());
+        elements.for_each(|element| self.write_bulk(element));
+    }
+
+    /// Writes null, which in RESP2 is the null bulk string.
+    #[inline]
+    pub fn write_null(&mut self) {
+        if self.is_resp3() {
+            self.write_raw(b"_\r\n")
+        } else {
+            self.write_raw(b"$-1\r\n")
+        }
+    }
+
+    /// Writes null, which in RESP2 is the null array.
+    #[inline]
+    pub fn write_null_array(&mut self) {
+        if self.is_resp3() {
+            self.write_raw(b"_\r\n")
+        } else {
+            self.write_raw(b"*-1\r\n")
+        }
+    }
+
+    pub fn write_boolean(&mut self, value: bool) {
+        if self.is_resp3() {
+            self.write_raw(if value { b"#t\r\n" } else { b"#f\r\n" });
+        } else {
+            self.write_count(value.into());
+        }
+    }
+
+    #[inline]
+    pub fn write_double(&mut self, value: f64) {
+        let mut buffer = DoubleBuffer::new();
+        let text = buffer.format(value).as_bytes();
+        if self.is_resp3() {
+            self.write_line(b',', text)
+        } else {
+            self.write_bulk(text)
+        }
+    }
+
+    pub fn write_big_number(&mut self, digits: &[u8]) {
+        if self.is_resp3() {
+            self.write_sanitized_line(b'(', digits)
+        } else {
+            self.write_bulk(digits)
+        }
+    }
+
+    /// Writes a verbatim string. `format` is normally `b"txt"`.
+    pub fn write_verbatim(&mut self, format: &[u8; 3], text: impl AsRef<[u8]>) {
+        let text = text.as_ref();
+        if !self.is_resp3() {
+            return self.write_bulk(text);
+        }
+        self.write_header(b'=', text.len() + 4);
+        self.write_raw(format);
+        self.write_line(b':', text);
+    }
+
+    #[inline]
+    pub fn write_array_header(&mut self, element_count: usize) {
+        self.write_header(b'*', element_count);
+    }
+
+    #[inline]
+    pub fn write_map_header(&mut self, pair_count: usize) {
+        if self.is_resp3() {
+            self.write_header(b'%', pair_count)
+        } else {
+            self.write_header(b'*', pair_count * 2)
+        }
+    }
+
+    #[inline]
+    pub fn write_set_header(&mut self, element_count: usize) {
+        self.write_header(if self.is_resp3() { b'~' } else { b'*' }, element_count);
+    }
+
+    #[inline]
+    pub fn write_push_header(&mut self, element_count: usize) {
+        self.write_header(if self.is_resp3() { b'>' } else { b'*' }, element_count);
+    }
+
+    /// Inserts an array header before the elements written since `offset`.
+    pub fn insert_array_header(&mut self, offset: usize, element_count: usize) {
+        self.insert_at(offset, |writer| writer.write_array_header(element_count));
+    }
+
+    /// Inserts the output of `write` at `offset`, in time linear in the bytes after `offset`.
+    pub fn insert_at(&mut self, offset: usize, write: impl FnOnce(&mut Self)) {
+        let old_length = self.buffer.len();
+        write(self);
+        let inserted_length = self.buffer.len() - old_length;
+        self.buffer[offset..].rotate_right(inserted_length);
+    }
+
+    /// Lengths below 1000 are fixed-size stores, which avoids a `memcpy` call.
+    #[inline]
+    fn write_header(&mut self, prefix: u8, value: usize) {
+        let digit = |divisor: usize| b'0' + (value / divisor % 10) as u8;
+        match value {
+            0..10 => self.write_raw(&[prefix, digit(1), b'\r', b'\n']),
+            10..100 => self.write_raw(&[prefix, digit(10), digit(1), b'\r', b'\n']),
+            100..1000 => self.write_raw(&[prefix, digit(100), digit(10), digit(1), b'\r', b'\n']),
+            _ => self.write_line(prefix, itoa::Buffer::new().format(value).as_bytes()),
+        }
+    }
+
+    fn write_line(&mut self, prefix: u8, text: &[u8]) {
+        self.buffer.reserve(text.len() + 3);
+        self.buffer.push(prefix);
+        self.write_raw(text);
+        self.write_raw(b"\r\n");
+    }
+
+    fn write_sanitized_line(&mut self, prefix: u8, text: &[u8]) {
+        self.buffer.push(prefix);
+        let sanitize = |&byte| {
+            if matches!(byte, b'\r' | b'\n') {
+                b' '
+            } else {
+                byte
+            }
+        };
+        self.buffer.extend(text.iter().map(sanitize));
+        self.write_raw(b"\r\n");
+    }
+}
