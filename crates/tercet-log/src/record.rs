@@ -1,0 +1,207 @@
+//! The log record, in the one encoding that the wire and the WAL share.
+//!
+//! Layout, little-endian: CRC-32C of all that follows (4 bytes), payload length (4), LSN (8),
+//! timestamp (8), epoch (4), slot (2), kind (1), format version (1), payload.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, LogPosition, Lsn, SLOT_COUNT, Slot};
+
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RecordKind {
+    /// The first record of an epoch. It has no payload.
+    EpochStart = 0,
+    /// The effects of one command, transaction or script.
+    Effects = 1,
+    /// Effects that only remove data, which a replica accepts even when its disk is nearly full.
+    Removal = 2,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RecordHeader {
+    pub slot: Slot,
+    pub epoch: Epoch,
+    pub lsn: Lsn,
+    pub kind: RecordKind,
+    /// The owner's wall clock. Only point-in-time restore uses it.
+    pub timestamp_ms: u64,
+}
+
+/// An encoded record whose checksum is valid. Clones share the bytes, and keep the whole buffer
+/// that the record was decoded from alive.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Record {
+    header: RecordHeader,
+    encoded: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    #[error("record needs {expected_length} bytes, but {actual_length} remain")]
+    Truncated { expected_length: usize, actual_length: usize },
+    #[error("record checksum {actual:#010x} does not match the stored {expected:#010x}")]
+    ChecksumMismatch { expected: u32, actual: u32 },
+    #[error("record has unsupported {field} {value}")]
+    InvalidField { field: &'static str, value: u16 },
+}
+
+impl Record {
+    pub const HEADER_LENGTH: usize = 32;
+    /// Leaves room for the other contents of a message within one network frame.
+    pub const MAX_PAYLOAD_LENGTH: usize = 1 << 30;
+
+    /// Encodes a record in the spare capacity of `arena`, which must be empty, so that many
+    /// records share one allocation.
+    pub fn encode(header: RecordHeader, payload: &[u8], arena: &mut BytesMut) -> Self {
+        assert!(arena.is_empty() && payload.len() <= Self::MAX_PAYLOAD_LENGTH);
+        arena.reserve(Self::HEADER_LENGTH + payload.len());
+        arena.put_u32_le(0);
+        arena.put_u32_le(payload.len() as u32);
+        arena.put_u64_le(header.lsn);
+        arena.put_u64_le(header.timestamp_ms);
+        arena.put_u32_le(header.epoch.0);
+        arena.put_u16_le(header.slot);
+        arena.put_slice(&[header.kind as u8, FORMAT_VERSION]);
+        arena.put_slice(payload);
+        let checksum = crc_fast::crc32_iscsi(&arena[4..]);
+        arena[..4].copy_from_slice(&checksum.to_le_bytes());
+        Self { header, encoded: arena.split().freeze() }
+    }
+
+    pub fn new(header: RecordHeader, payload: &[u8]) -> Self {
+        Self::encode(header, payload, &mut BytesMut::new())
+    }
+
+    /// Verifies the record at the start of `input`, and returns its header and encoded length.
+    pub fn parse(input: &[u8]) -> Result<(RecordHeader, usize), RecordError> {
+        let truncated = |expected_length| RecordError::Truncated {
+            expected_length,
+            actual_length: input.len(),
+        };
+        let invalid = |field, value| Err(RecordError::InvalidField { field, value });
+        let fixed = input.get(..Self::HEADER_LENGTH).ok_or(truncated(Self::HEADER_LENGTH))?;
+        let length = Self::HEADER_LENGTH + u32::from_le_bytes(read_array(fixed, 4)) as usize;
+        let expected = u32::from_le_bytes(read_array(fixed, 0));
+        let actual = crc_fast::crc32_iscsi(input.get(4..length).ok_or(truncated(length))?);
+        if actual != expected {
+            return Err(RecordError::ChecksumMismatch { expected, actual });
+        }
+        if fixed[31] != FORMAT_VERSION {
+            return invalid("format version", fixed[31].into());
+        }
+        let kind = match fixed[30] {
+            0 => RecordKind::EpochStart,
+            1 => RecordKind::Effects,
+            2 => RecordKind::Removal,
+            other => return invalid("kind", other.into()),
+        };
+        let slot = u16::from_le_bytes(read_array(fixed, 28));
+        if usize::from(slot) >= SLOT_COUNT {
+            return invalid("slot", slot);
+        }
+        let header = RecordHeader {
+            slot,
+            epoch: Epoch(u32::from_le_bytes(read_array(fixed, 24))),
+            lsn: u64::from_le_bytes(read_array(fixed, 8)),
+            kind,
+            timestamp_ms: u64::from_le_bytes(read_array(fixed, 16)),
+        };
+        Ok((header, length))
+    }
+
+    /// Removes one record from the start of `input`, without copying.
+    pub fn decode(input: &mut Bytes) -> Result<Self, RecordError> {
+        let (header, length) = Self::parse(input)?;
+        Ok(Self { header, encoded: input.split_to(length) })
+    }
+
+    pub fn header(&self) -> &RecordHeader {
+        &self.header
+    }
+
+    pub fn position(&self) -> LogPosition {
+        LogPosition { epoch: self.header.epoch, lsn: self.header.lsn }
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        &self.encoded[Self::HEADER_LENGTH..]
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.encoded
+    }
+}
+
+fn read_array<const LENGTH: usize>(input: &[u8], offset: usize) -> [u8; LENGTH] {
+    *input[offset..].first_chunk().expect("offset is within the header")
+}
+
+/// Concatenated records, not yet verified. Each slot's records are in LSN order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecordBatch(pub Bytes);
+
+impl RecordBatch {
+    pub fn from_records<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
+        let mut encoded = Vec::new();
+        for record in records {
+            encoded.extend_from_slice(record.as_bytes());
+        }
+        Self(encoded.into())
+    }
+
+    /// Verifies and yields each record. An error is the last item.
+    pub fn decode(self) -> impl Iterator<Item = Result<Record, RecordError>> {
+        let mut input = self.0;
+        std::iter::from_fn(move || {
+            (!input.is_empty()).then(|| Record::decode(&mut input).inspect_err(|_| input.clear()))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn generate_records() -> Vec<Record> {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let generate_record = |_| {
+            let header = RecordHeader {
+                slot: random.random_range(0..SLOT_COUNT as Slot),
+                epoch: Epoch(random.random()),
+                lsn: random.random(),
+                kind: RecordKind::Effects,
+                timestamp_ms: random.random(),
+            };
+            let payload: Vec<u8> =
+                (0..random.random_range(0..90)).map(|_| random.random()).collect();
+            Record::new(header, &payload)
+        };
+        (0..50).map(generate_record).collect()
+    }
+
+    #[test]
+    fn batch_round_trips() {
+        let expected = generate_records();
+        let actual: Result<Vec<_>, _> = RecordBatch::from_records(&expected).decode().collect();
+        assert_eq!(actual, Ok(expected));
+    }
+
+    #[test]
+    fn rejects_every_bit_flip_and_truncation() {
+        for record in generate_records() {
+            let encoded = record.as_bytes();
+            for bit_index in 0..encoded.len() * 8 {
+                let mut corrupt = encoded.to_vec();
+                corrupt[bit_index / 8] ^= 1 << (bit_index % 8);
+                assert!(Record::parse(&corrupt).is_err(), "bit_index {bit_index}");
+                assert!(Record::parse(&encoded[..bit_index / 8]).is_err());
+            }
+        }
+    }
+}

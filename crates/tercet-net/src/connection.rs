@@ -1,0 +1,127 @@
+//! Message framing: a 32-bit little-endian length, then the postcard encoding.
+
+use std::io;
+
+use bytes::{Buf, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+/// Holds the largest record and the rest of its message.
+const MAX_FRAME_LENGTH: usize = (1 << 30) + (64 << 20);
+const LENGTH_PREFIX_SIZE: usize = 4;
+const MIN_READ_CAPACITY: usize = 16 << 10;
+/// A buffer that one large message has grown past this is freed once empty.
+const MAX_RETAINED_CAPACITY: usize = 4 << 20;
+
+pub(crate) fn make_invalid_data_error(error: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error.to_string())
+}
+
+/// An established connection. The halves can be moved to separate tasks.
+pub struct Connection {
+    pub sender: Sender,
+    pub receiver: Receiver,
+}
+
+impl Connection {
+    pub(crate) fn new(
+        reader: impl AsyncRead + Send + Sync + Unpin + 'static,
+        writer: impl AsyncWrite + Send + Sync + Unpin + 'static,
+    ) -> Self {
+        Self {
+            sender: Sender { writer: Box::new(writer), buffer: Vec::new(), written_length: 0 },
+            receiver: Receiver { reader: Box::new(reader), buffer: BytesMut::new() },
+        }
+    }
+
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        self.sender.send(message).await
+    }
+
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.receiver.receive().await
+    }
+}
+
+pub struct Sender {
+    writer: Box<dyn AsyncWrite + Send + Sync + Unpin>,
+    buffer: Vec<u8>,
+    written_length: usize,
+}
+
+impl Sender {
+    /// Buffers `message`, so that one [`Self::flush`] sends several in one system call.
+    pub fn enqueue<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        let start = self.buffer.len();
+        self.buffer.extend_from_slice(&[0; LENGTH_PREFIX_SIZE]);
+        postcard::to_io(message, &mut self.buffer).expect("messages are serializable");
+        let length = self.buffer.len() - start - LENGTH_PREFIX_SIZE;
+        check_frame_length(length).inspect_err(|_| self.buffer.truncate(start))?;
+        self.buffer[start..][..LENGTH_PREFIX_SIZE].copy_from_slice(&(length as u32).to_le_bytes());
+        Ok(())
+    }
+
+    /// Cancellation-safe: the next call continues where this one stopped.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        while self.written_length < self.buffer.len() {
+            match self.writer.write(&self.buffer[self.written_length..]).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                length => self.written_length += length,
+            }
+        }
+        self.written_length = 0;
+        self.buffer.clear();
+        self.buffer.shrink_to(MAX_RETAINED_CAPACITY);
+        self.writer.flush().await
+    }
+
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        self.enqueue(message)?;
+        self.flush().await
+    }
+}
+
+pub struct Receiver {
+    reader: Box<dyn AsyncRead + Send + Sync + Unpin>,
+    buffer: BytesMut,
+}
+
+impl Receiver {
+    /// Cancellation-safe. A closed connection is the error `UnexpectedEof`.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        loop {
+            if let Some(message) = self.receive_buffered()? {
+                return Ok(message);
+            }
+            // The buffer grows with the bytes received, not with the length that a frame declares.
+            self.buffer.reserve(MIN_READ_CAPACITY);
+            if self.reader.read_buf(&mut self.buffer).await? == 0 {
+                let kind = io::ErrorKind::UnexpectedEof;
+                return Err(io::Error::new(kind, "the peer closed the connection"));
+            }
+        }
+    }
+
+    /// Returns the next message if it has already been read, without a system call.
+    pub fn receive_buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let Some((prefix, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(*prefix) as usize;
+        check_frame_length(length)?;
+        let Some(frame) = rest.get(..length) else { return Ok(None) };
+        let message = postcard::from_bytes(frame).map_err(make_invalid_data_error)?;
+        self.buffer.advance(LENGTH_PREFIX_SIZE + length);
+        if length > MAX_RETAINED_CAPACITY {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(Some(message))
+    }
+}
+
+fn check_frame_length(length: usize) -> io::Result<()> {
+    if length > MAX_FRAME_LENGTH {
+        let message = format!("frame length {length} exceeds the limit {MAX_FRAME_LENGTH}");
+        return Err(make_invalid_data_error(message));
+    }
+    Ok(())
+}
