@@ -6,10 +6,12 @@
 
 pub mod durable;
 mod history;
+pub mod lease_holder;
 pub mod message;
 mod record;
 pub mod replica;
 mod types;
+pub mod writer;
 
 pub use history::{EpochHistory, LogPosition};
 pub use record::{Record, RecordBatch, RecordError, RecordHeader, RecordKind};

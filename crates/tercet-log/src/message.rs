@@ -106,6 +106,18 @@ pub struct Promise {
     pub last_lsn: Lsn,
     /// The time until every lease that this replica granted to an earlier epoch has expired.
     pub lease_barrier: Duration,
+    pub trust: Trust,
+}
+
+/// Whether a replica is sure to hold all that it ever acknowledged (I9). A claimant needs two
+/// `Verified` promises, or all three promises with at most one `Stale`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Trust {
+    Verified,
+    /// Restarted, possibly from an old copy of its disk, and not yet caught up with an owner.
+    Unverified,
+    /// Known to have lost data.
+    Stale,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -81,6 +81,20 @@ impl SlotRange {
         self.iter().contains(&slot)
     }
 
+    pub fn intersect(self, other: Self) -> Option<Self> {
+        let (first, last) = (self.first.max(other.first), self.last.min(other.last));
+        (first <= last).then_some(Self { first, last })
+    }
+
+    /// The parts of this range that are outside `other`.
+    pub fn subtract(self, other: Self) -> impl Iterator<Item = Self> {
+        let lower = (self.first < other.first)
+            .then(|| Self::new(self.first, self.last.min(other.first - 1)));
+        let upper =
+            (self.last > other.last).then(|| Self::new(self.first.max(other.last + 1), self.last));
+        lower.into_iter().chain(upper)
+    }
+
     /// Merges consecutive slots that have equal values. Ascending input gives the fewest ranges.
     pub fn coalesce<T: PartialEq>(slots: impl IntoIterator<Item = (Slot, T)>) -> Vec<(Self, T)> {
         let mut ranges: Vec<(Self, T)> = Vec::new();
@@ -172,4 +186,10 @@ impl Add<Duration> for Time {
 pub struct DiskMark {
     pub boot_count: u64,
     pub wal_position: u64,
+}
+
+/// The highest value that a quorum of the replicas has reached.
+pub fn find_quorum_value<T: Ord + Copy>(mut values: [T; REPLICA_COUNT]) -> T {
+    values.sort_unstable();
+    values[REPLICA_COUNT - QUORUM_SIZE]
 }

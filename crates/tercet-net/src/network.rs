@@ -8,6 +8,7 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +19,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// After a long partition, a new connection works sooner than TCP's retransmission backoff allows.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// This process's identity on the internal network. Cheap to clone.
 #[derive(Clone, Default)]
@@ -42,6 +45,7 @@ impl Network {
         let handshake = async {
             let mut stream = TcpStream::connect(address).await?;
             configure_socket(&stream)?;
+            SockRef::from(&stream).set_tcp_user_timeout(Some(DELIVERY_TIMEOUT))?;
             stream.write_all(&preamble.encode()).await?;
             read_version_header(&mut stream).await?;
             let (reader, writer) = stream.into_split();
@@ -52,18 +56,29 @@ impl Network {
     }
 
     pub async fn bind(&self, address: &str) -> io::Result<Listener> {
-        Ok(Listener { socket: bind_socket(address).await?, handshakes: JoinSet::new() })
+        Ok(Listener {
+            socket: bind_socket(address).await?,
+            handshakes: JoinSet::new(),
+            runtimes: Vec::new(),
+        })
     }
 }
 
 pub struct Listener {
     socket: TcpListener,
     handshakes: JoinSet<io::Result<(Preamble, Connection)>>,
+    runtimes: Vec<(Service, Handle)>,
 }
 
 impl Listener {
     pub fn local_address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
+    }
+
+    /// Registers connections of `service` with `runtime`, so that their traffic wakes only the
+    /// thread that serves them.
+    pub fn set_runtime(&mut self, service: Service, runtime: Handle) {
+        self.runtimes.push((service, runtime));
     }
 
     /// Returns the next connection whose handshake succeeded. Cancellation-safe.
@@ -73,7 +88,8 @@ impl Listener {
                 accepted = self.socket.accept(), if self.handshakes.len() < MAX_PENDING_HANDSHAKES => {
                     match accepted {
                         Ok((stream, _)) => {
-                            let handshake = timeout(HANDSHAKE_TIMEOUT, answer_handshake(stream));
+                            let handshake = answer_handshake(stream, self.runtimes.clone());
+                            let handshake = timeout(HANDSHAKE_TIMEOUT, handshake);
                             self.handshakes.spawn(async { handshake.await? });
                         }
                         Err(error) => {
@@ -93,10 +109,17 @@ impl Listener {
     }
 }
 
-async fn answer_handshake(mut stream: TcpStream) -> io::Result<(Preamble, Connection)> {
+async fn answer_handshake(
+    mut stream: TcpStream,
+    runtimes: Vec<(Service, Handle)>,
+) -> io::Result<(Preamble, Connection)> {
     configure_socket(&stream)?;
     stream.write_all(&VERSION_HEADER).await?;
     let preamble = Preamble::read(&mut stream).await?;
+    if let Some((_, runtime)) = runtimes.iter().find(|(service, _)| *service == preamble.service) {
+        let _guard = runtime.enter();
+        stream = TcpStream::from_std(stream.into_std()?)?;
+    }
     let (reader, writer) = stream.into_split();
     Ok((preamble, Connection::new(reader, writer)))
 }

@@ -1,0 +1,42 @@
+//! The writer's state per storage node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::outbox::{Entry, Outbox};
+use crate::{DiskMark, NodeId, Slot};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Link {
+    /// `None` while disconnected: nothing is buffered for a replica that is down.
+    pub outbox: Option<Outbox>,
+    pub slots: BTreeSet<Slot>,
+    pub witnessed_mark: DiskMark,
+    pub is_disk_full: bool,
+    /// The driver has been told to send, and has not emptied the outbox yet.
+    pub is_scheduled: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Links {
+    pub by_node: BTreeMap<NodeId, Link>,
+    pub ready_nodes: Vec<NodeId>,
+}
+
+impl Links {
+    pub fn get_mut(&mut self, node: NodeId) -> &mut Link {
+        self.by_node.entry(node).or_default()
+    }
+
+    /// Returns whether `node` is connected. A commit LSN does not cause a send by itself; it
+    /// travels with the next record or tick.
+    pub fn enqueue(&mut self, node: NodeId, entry: Entry) -> bool {
+        let link = self.by_node.entry(node).or_default();
+        let Some(outbox) = &mut link.outbox else { return false };
+        if !link.is_scheduled && !matches!(entry, Entry::Commit(_)) {
+            link.is_scheduled = true;
+            self.ready_nodes.push(node);
+        }
+        outbox.push(entry);
+        true
+    }
+}

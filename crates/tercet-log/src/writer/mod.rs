@@ -1,0 +1,425 @@
+//! The owner's side of the protocol: claims slots, replicates their records and decides commits.
+//!
+//! A claim fences two replicas, adopts the log whose last record has the highest position, and
+//! commits an `EpochStart` record after it. Replicas fill gaps from their peers, so the writer
+//! keeps only uncommitted records and what it has not sent yet.
+
+mod links;
+mod outbox;
+mod slot;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use self::links::Links;
+use self::outbox::{Entry, Outbox};
+use self::slot::{Phase, SlotWriter};
+use crate::message::{
+    Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, Trust, WriterMessage,
+};
+use crate::{
+    DiskMark, Epoch, LogPosition, Lsn, NodeId, REPLICA_COUNT, Record, RecordKind, Slot, SlotRange,
+    Time,
+};
+
+/// After this long, the outcome of an uncommitted record is reported as unknown.
+pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How many bytes of committed records may wait for one slow replica.
+pub const MAX_REPLICA_LAG_BYTES: usize = 32 << 20;
+/// The delay before repeating a rejected request that the slot's service depends on.
+const URGENT_RETRY_DELAY: Duration = Duration::from_millis(20);
+const BACKGROUND_RETRY_DELAY: Duration = Duration::from_millis(250);
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Slots that the controller has assigned to this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    pub slots: SlotRange,
+    pub epoch: Epoch,
+    pub replicas: [NodeId; REPLICA_COUNT],
+    /// The new member of `replicas` during a replica change. It gets records but has no vote.
+    pub learner: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlotStatus {
+    /// The claim is in progress; nothing may be served (I5).
+    Recovering,
+    Available,
+    /// Only reads and removals may execute.
+    DiskFull,
+    /// Fewer than two replicas are reachable. Only reads may execute.
+    NoQuorum,
+    /// Uncommitted records have an unknown outcome. Nothing may be served until they commit.
+    Stalled,
+    /// Another owner has the slot. Uncommitted records have an unknown outcome. Final.
+    Fenced,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The `EpochStart` record, which follows `adopted`, is committed, so the slot can be loaded.
+    Recovered {
+        slot: Slot,
+        epoch: Epoch,
+        adopted: LogPosition,
+    },
+    Committed(SlotProgress),
+    StatusChanged {
+        slot: Slot,
+        epoch: Epoch,
+        status: SlotStatus,
+    },
+    /// The replica lags by too much. The driver closes the connection and opens a new one.
+    Disconnect(NodeId),
+}
+
+/// The writer of all slots of one compute incarnation.
+///
+/// After any call, the driver drains [`Self::poll_event`] and [`Self::poll_ready_node`], and calls
+/// [`Self::handle_timeout`] at [`Self::next_timeout`]. It sends `Hello` itself.
+#[derive(Clone, Debug, Default)]
+pub struct Writer {
+    slots: SlotWriters,
+    links: Links,
+    events: VecDeque<Event>,
+    /// Appends in time order, from the oldest one that has neither committed nor timed out.
+    append_times: VecDeque<(SlotProgress, Time)>,
+    lease_barriers: BTreeSet<(Time, Slot, Epoch)>,
+    retries: BTreeSet<(Time, NodeId, Slot)>,
+    uncommitted_bytes: usize,
+    next_tick: Time,
+    commit_latency: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct SlotWriters(Vec<Option<Box<SlotWriter>>>);
+
+impl SlotWriters {
+    fn get(&self, slot: Slot) -> Option<&SlotWriter> {
+        self.0.get(usize::from(slot))?.as_deref()
+    }
+
+    fn get_mut(&mut self, slot: Slot) -> Option<&mut SlotWriter> {
+        self.0.get_mut(usize::from(slot))?.as_deref_mut()
+    }
+
+    fn find(&mut self, slot: Slot, epoch: Epoch) -> Option<&mut SlotWriter> {
+        self.get_mut(slot).filter(|writer| writer.epoch == epoch)
+    }
+}
+
+impl Writer {
+    /// Replaces any earlier claim of these slots. An epoch must never be claimed twice for one
+    /// slot, or its LSNs would name two records (I4).
+    pub fn claim(&mut self, claim: &Claim, timestamp_ms: u64) {
+        let length = self.slots.0.len().max(usize::from(claim.slots.last) + 1);
+        self.slots.0.resize_with(length, || None);
+        for slot in claim.slots.iter() {
+            let old_epoch = self.slots.get(slot).map(|writer| writer.epoch);
+            assert!(old_epoch < Some(claim.epoch), "{claim:?} follows {old_epoch:?}");
+            self.remove(slot);
+            let mut writer = SlotWriter::new(slot, claim, timestamp_ms);
+            for node in claim.replicas {
+                self.links.get_mut(node).slots.insert(slot);
+                writer.open_stream(node, &mut self.links);
+            }
+            self.slots.0[usize::from(slot)] = Some(Box::new(writer));
+        }
+    }
+
+    /// Stops writing `slot`. Its uncommitted records may still commit.
+    pub fn remove(&mut self, slot: Slot) {
+        let Some(writer) = self.slots.0.get_mut(usize::from(slot)).and_then(Option::take) else {
+            return;
+        };
+        for record in &writer.tail {
+            self.uncommitted_bytes -= record.as_bytes().len();
+        }
+        for replica in &writer.replicas {
+            self.links.get_mut(replica.node).slots.remove(&slot);
+        }
+    }
+
+    /// Gives the learner its vote, once the controller has recorded the replica change.
+    pub fn promote_learner(&mut self, slots: SlotRange, epoch: Epoch, now: Time) {
+        for slot in slots.iter() {
+            let Some(writer) = self.slots.find(slot, epoch) else { continue };
+            writer.replicas.iter_mut().for_each(|replica| replica.is_voter = true);
+            let old_commit_lsn = writer.commit_lsn;
+            self.uncommitted_bytes -= writer.advance_commit_lsn(&mut self.links);
+            self.report_commit(slot, old_commit_lsn, now);
+            self.report_status(slot);
+        }
+    }
+
+    /// Encodes the slot's next record. A driver that tracks LSNs itself can encode it instead.
+    pub fn build_record(&self, slot: Slot, kind: RecordKind, payload: &[u8]) -> Option<Record> {
+        Some(self.slots.get(slot)?.build_record(kind, 0, payload))
+    }
+
+    /// Replicates the slot's next record. A record of an epoch that has ended is dropped.
+    pub fn append(&mut self, record: Record, now: Time) {
+        let &crate::RecordHeader { slot, epoch, lsn, .. } = record.header();
+        let Some(writer) = self.slots.find(slot, epoch) else { return };
+        assert!(writer.commit_lsn > 0, "append to slot {slot} during recovery");
+        self.uncommitted_bytes += record.as_bytes().len();
+        self.append_times.push_back((SlotProgress { slot, epoch, lsn }, now));
+        writer.append(record, &mut self.links);
+    }
+
+    pub fn handle_connected(&mut self, node: NodeId) {
+        self.handle_disconnected(node);
+        let link = self.links.get_mut(node);
+        link.outbox = Some(Outbox::default());
+        let slots = Vec::from_iter(link.slots.iter().copied());
+        self.open_streams(node, slots);
+    }
+
+    pub fn handle_disconnected(&mut self, node: NodeId) {
+        let link = self.links.get_mut(node);
+        if link.outbox.take().is_none() {
+            return;
+        }
+        (link.is_disk_full, link.is_scheduled) = (false, false);
+        for slot in link.slots.clone() {
+            self.detach(node, slot);
+        }
+        self.retries.retain(|&(_, retry_node, _)| retry_node != node);
+    }
+
+    /// Handles a message of the current connection to `node`.
+    pub fn handle_message(&mut self, node: NodeId, message: ReplicaMessage, now: Time) {
+        let link = self.links.get_mut(node);
+        match message {
+            ReplicaMessage::Acknowledged { slots, mark } => {
+                link.witnessed_mark = link.witnessed_mark.max(mark);
+                self.handle_acknowledgements(node, slots, now);
+            }
+            ReplicaMessage::Promised { promises, mark } => {
+                link.witnessed_mark = link.witnessed_mark.max(mark);
+                self.handle_promises(node, promises, now);
+            }
+            ReplicaMessage::Rejected(rejections) => {
+                for rejection in rejections {
+                    self.handle_rejection(node, rejection, now);
+                }
+            }
+            ReplicaMessage::DiskFull(is_disk_full) => {
+                link.is_disk_full = is_disk_full;
+                for slot in link.slots.clone() {
+                    self.report_status(slot);
+                }
+            }
+        }
+    }
+
+    pub fn next_timeout(&self) -> Time {
+        let barrier = self.lease_barriers.first().map(|entry| entry.0);
+        let retry = self.retries.first().map(|entry| entry.0);
+        barrier.into_iter().chain(retry).fold(self.next_tick, Time::min)
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        while let Some(&(_, slot, epoch)) = self.lease_barriers.first().filter(|due| due.0 <= now) {
+            self.lease_barriers.pop_first();
+            if let Some(writer) = self.slots.find(slot, epoch) {
+                writer.phase = Phase::Serving;
+                self.report_status(slot);
+            }
+        }
+        let mut retries = Vec::new();
+        while let Some(&(_, node, slot)) = self.retries.first().filter(|due| due.0 <= now) {
+            self.retries.pop_first();
+            retries.push((node, slot));
+        }
+        self.open_streams_by_node(retries);
+        if now >= self.next_tick {
+            self.next_tick = now + TICK_INTERVAL;
+            self.expire_appends(now);
+            self.check_outboxes();
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// A node for which the driver must call [`Self::poll_message`] until that returns `None`.
+    pub fn poll_ready_node(&mut self) -> Option<NodeId> {
+        self.links.ready_nodes.pop()
+    }
+
+    pub fn poll_message(&mut self, node: NodeId) -> Option<WriterMessage> {
+        let link = self.links.get_mut(node);
+        let message = link.outbox.as_mut()?.pop_message();
+        link.is_scheduled &= message.is_some();
+        message
+    }
+
+    pub fn status(&self, slot: Slot) -> Option<SlotStatus> {
+        Some(self.slots.get(slot)?.reported_status)
+    }
+
+    /// The driver stops admitting writes when this is large, which bounds the writer's memory.
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.uncommitted_bytes
+    }
+
+    /// The latency of the last commit, if there has been one since the last call.
+    pub fn take_commit_latency(&mut self) -> Option<Duration> {
+        self.commit_latency.take()
+    }
+
+    pub fn witnessed_mark(&self, node: NodeId) -> DiskMark {
+        self.links.by_node.get(&node).map(|link| link.witnessed_mark).unwrap_or_default()
+    }
+
+    fn handle_promises(&mut self, node: NodeId, promises: Vec<Promise>, now: Time) {
+        let mut streams = Vec::new();
+        for promise in promises {
+            let Some(writer) = self.slots.find(promise.slot, promise.epoch) else { continue };
+            let is_verified = promise.trust == Trust::Verified;
+            if let Some(epoch_start) = writer.handle_promise(node, promise, now) {
+                self.uncommitted_bytes += epoch_start.as_bytes().len();
+                writer.append(epoch_start, &mut self.links);
+                streams.extend(writer.replicas.iter().map(|replica| (replica.node, writer.slot)));
+            } else if writer.phase == Phase::Fencing && !is_verified {
+                // The replica becomes verified if the controller records a peer as down.
+                self.retries.insert((now + BACKGROUND_RETRY_DELAY, node, writer.slot));
+            }
+        }
+        self.open_streams_by_node(streams);
+    }
+
+    fn handle_acknowledgements(&mut self, node: NodeId, slots: Vec<SlotProgress>, now: Time) {
+        for SlotProgress { slot, epoch, lsn } in slots {
+            let Some(writer) = self.slots.find(slot, epoch) else { continue };
+            let old_commit_lsn = writer.commit_lsn;
+            self.uncommitted_bytes -= writer.handle_acknowledgement(node, lsn, &mut self.links);
+            self.report_commit(slot, old_commit_lsn, now);
+        }
+        self.expire_appends(now);
+    }
+
+    fn handle_rejection(&mut self, node: NodeId, rejection: Rejection, now: Time) {
+        let Rejection { slot, epoch, reason } = rejection;
+        if self.slots.find(slot, epoch).is_none() {
+            return;
+        }
+        match reason {
+            RejectionReason::StaleEpoch { .. } => {
+                self.remove(slot);
+                let status = SlotStatus::Fenced;
+                self.events.push_back(Event::StatusChanged { slot, epoch, status });
+            }
+            RejectionReason::Unavailable => {
+                self.detach(node, slot);
+                let is_available = self.status(slot) == Some(SlotStatus::Available);
+                let delay = if is_available { BACKGROUND_RETRY_DELAY } else { URGENT_RETRY_DELAY };
+                self.retries.insert((now + delay, node, slot));
+            }
+        }
+    }
+
+    fn open_streams_by_node(&mut self, streams: Vec<(NodeId, Slot)>) {
+        let mut slots_by_node = BTreeMap::<NodeId, Vec<Slot>>::new();
+        for (node, slot) in streams {
+            slots_by_node.entry(node).or_default().push(slot);
+        }
+        for (node, slots) in slots_by_node {
+            self.open_streams(node, slots);
+        }
+    }
+
+    /// All attachments precede all records, so that each kind forms one message.
+    fn open_streams(&mut self, node: NodeId, mut slots: Vec<Slot>) {
+        slots.retain(|&slot| {
+            self.slots.get_mut(slot).is_some_and(|writer| writer.open_stream(node, &mut self.links))
+        });
+        for slot in slots {
+            let writer = self.slots.get(slot).expect("the slot was just attached");
+            for record in &writer.tail {
+                self.links.enqueue(node, Entry::Record(record.clone()));
+            }
+            if writer.commit_lsn > 0 {
+                let progress = SlotProgress { slot, epoch: writer.epoch, lsn: writer.commit_lsn };
+                self.links.enqueue(node, Entry::Commit(progress));
+            }
+            self.report_status(slot);
+        }
+    }
+
+    fn detach(&mut self, node: NodeId, slot: Slot) {
+        if let Some(replica) = self.slots.get_mut(slot).and_then(|writer| writer.find_replica(node))
+        {
+            // The replica may return with a rolled-back disk, and then catches up only to the
+            // commit LSN, so its earlier acknowledgements must not commit anything more.
+            (replica.is_attached, replica.durable_lsn) = (false, 0);
+            self.report_status(slot);
+        }
+    }
+
+    fn report_commit(&mut self, slot: Slot, old_commit_lsn: Lsn, now: Time) {
+        let writer = self.slots.get_mut(slot).expect("the caller found the slot");
+        let (epoch, lsn) = (writer.epoch, writer.commit_lsn);
+        if lsn == old_commit_lsn {
+            return;
+        }
+        if old_commit_lsn == 0 {
+            self.events.push_back(Event::Recovered { slot, epoch, adopted: writer.adopted });
+        }
+        self.events.push_back(Event::Committed(SlotProgress { slot, epoch, lsn }));
+        if writer.phase == Phase::Starting && now < writer.lease_barrier {
+            self.lease_barriers.insert((writer.lease_barrier, slot, epoch));
+        } else if writer.phase != Phase::Serving && writer.tail.is_empty() {
+            writer.phase = Phase::Serving;
+            self.report_status(slot);
+        }
+    }
+
+    fn report_status(&mut self, slot: Slot) {
+        let writer = self.slots.get_mut(slot).expect("the caller found the slot");
+        let status = writer.compute_status(&self.links);
+        if mem::replace(&mut writer.reported_status, status) != status {
+            self.events.push_back(Event::StatusChanged { slot, epoch: writer.epoch, status });
+        }
+    }
+
+    fn expire_appends(&mut self, now: Time) {
+        while let Some(&(SlotProgress { slot, epoch, lsn }, time)) = self.append_times.front() {
+            let age = now.duration_since(time);
+            match self.slots.find(slot, epoch) {
+                Some(writer) if lsn <= writer.commit_lsn => self.commit_latency = Some(age),
+                Some(_) if age < COMMIT_TIMEOUT => break,
+                Some(writer) => {
+                    writer.phase = Phase::Stalled;
+                    self.report_status(slot);
+                }
+                None => {}
+            }
+            self.append_times.pop_front();
+        }
+    }
+
+    /// Sends commit LSNs that no record has carried, and drops replicas that lag too far. Records
+    /// that a commit waits for do not count as lag.
+    fn check_outboxes(&mut self) {
+        let mut lagging_nodes = Vec::new();
+        for (&node, link) in &mut self.links.by_node {
+            let Some(outbox) = &link.outbox else { continue };
+            if outbox.record_bytes > self.uncommitted_bytes + MAX_REPLICA_LAG_BYTES {
+                lagging_nodes.push(node);
+            } else if !outbox.is_empty() && !mem::replace(&mut link.is_scheduled, true) {
+                self.links.ready_nodes.push(node);
+            }
+        }
+        for node in lagging_nodes {
+            self.handle_disconnected(node);
+            self.events.push_back(Event::Disconnect(node));
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! What the writer has yet to send on one append connection.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::message::{Attachment, SlotProgress, WriterMessage};
+use crate::{Epoch, Record, RecordBatch, Slot, SlotRange};
+
+/// The size of a fragment, and the size at which a batch ends.
+pub(super) const FRAGMENT_LENGTH: usize = 128 << 10;
+
+#[derive(Clone, Debug)]
+pub(super) enum Entry {
+    Fence(Slot, Epoch),
+    Attach(Attachment),
+    Record(Record),
+    Commit(SlotProgress),
+    PruneHistory(Slot, Epoch),
+}
+
+impl Entry {
+    fn slot(&self) -> Slot {
+        match self {
+            Self::Fence(slot, _) | Self::PruneHistory(slot, _) => *slot,
+            Self::Attach(attachment) => attachment.slot,
+            Self::Record(record) => record.header().slot,
+            Self::Commit(progress) => progress.slot,
+        }
+    }
+
+    fn record_length(&self) -> usize {
+        if let Self::Record(record) = self { record.as_bytes().len() } else { 0 }
+    }
+
+    fn needs_fragments(&self) -> bool {
+        self.record_length() > FRAGMENT_LENGTH
+    }
+}
+
+/// Keeps each slot's entries in order. A large record and its slot's later entries wait in a queue
+/// of their own, which alternates with the main one, so that they do not delay other slots.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Outbox {
+    main_queue: VecDeque<Entry>,
+    bulk_queue: VecDeque<Entry>,
+    bulk_entry_counts: BTreeMap<Slot, usize>,
+    /// How much of the record at the front of `bulk_queue` has been sent.
+    fragment_offset: usize,
+    is_bulk_next: bool,
+    pub record_bytes: usize,
+}
+
+impl Outbox {
+    pub fn is_empty(&self) -> bool {
+        self.main_queue.is_empty() && self.bulk_queue.is_empty()
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        self.record_bytes += entry.record_length();
+        if entry.needs_fragments() || self.bulk_entry_counts.contains_key(&entry.slot()) {
+            *self.bulk_entry_counts.entry(entry.slot()).or_default() += 1;
+            self.bulk_queue.push_back(entry);
+        } else {
+            self.main_queue.push_back(entry);
+        }
+    }
+
+    pub fn pop_message(&mut self) -> Option<WriterMessage> {
+        let is_bulk =
+            !self.bulk_queue.is_empty() && (self.is_bulk_next || self.main_queue.is_empty());
+        self.is_bulk_next = !is_bulk;
+        let queue = if is_bulk { &self.bulk_queue } else { &self.main_queue };
+        let (message, entry_count) = match queue.front()? {
+            entry @ Entry::Record(record) if entry.needs_fragments() => {
+                let mut bytes = record.as_bytes().slice(self.fragment_offset..);
+                let is_last = bytes.len() <= FRAGMENT_LENGTH;
+                bytes.truncate(FRAGMENT_LENGTH);
+                self.fragment_offset = if is_last { 0 } else { self.fragment_offset + bytes.len() };
+                (WriterMessage::Fragment { bytes, is_last }, usize::from(is_last))
+            }
+            Entry::Record(_) | Entry::Commit(_) => build_append(queue),
+            Entry::Attach(_) => merge_prefix(queue, WriterMessage::Attach, |entry| match entry {
+                Entry::Attach(attachment) => Some(attachment.clone()),
+                _ => None,
+            }),
+            Entry::Fence(..) => merge_prefix(
+                queue,
+                |slots| WriterMessage::Fence(SlotRange::coalesce(slots)),
+                |entry| match *entry {
+                    Entry::Fence(slot, epoch) => Some((slot, epoch)),
+                    _ => None,
+                },
+            ),
+            Entry::PruneHistory(..) => merge_prefix(
+                queue,
+                |slots| WriterMessage::PruneHistory(SlotRange::coalesce(slots)),
+                |entry| match *entry {
+                    Entry::PruneHistory(slot, epoch) => Some((slot, epoch)),
+                    _ => None,
+                },
+            ),
+        };
+        self.remove_entries(is_bulk, entry_count);
+        Some(message)
+    }
+
+    fn remove_entries(&mut self, is_bulk: bool, entry_count: usize) {
+        let queue = if is_bulk { &mut self.bulk_queue } else { &mut self.main_queue };
+        for entry in queue.drain(..entry_count) {
+            self.record_bytes -= entry.record_length();
+            if is_bulk && let Some(count @ 2..) = self.bulk_entry_counts.remove(&entry.slot()) {
+                self.bulk_entry_counts.insert(entry.slot(), count - 1);
+            }
+        }
+    }
+}
+
+/// Builds one message of the leading entries that `select_item` accepts, and counts them.
+fn merge_prefix<T>(
+    queue: &VecDeque<Entry>,
+    build_message: impl FnOnce(Vec<T>) -> WriterMessage,
+    select_item: impl Fn(&Entry) -> Option<T>,
+) -> (WriterMessage, usize) {
+    let items: Vec<T> = queue.iter().map_while(select_item).collect();
+    let entry_count = items.len();
+    (build_message(items), entry_count)
+}
+
+fn build_append(queue: &VecDeque<Entry>) -> (WriterMessage, usize) {
+    let (mut batch_length, mut entry_count) = (0, 0);
+    for entry in queue {
+        let is_eligible = matches!(entry, Entry::Record(_) | Entry::Commit(_));
+        if !is_eligible || batch_length + entry.record_length() > FRAGMENT_LENGTH {
+            break;
+        }
+        batch_length += entry.record_length();
+        entry_count += 1;
+    }
+    let mut records = Vec::with_capacity(batch_length);
+    let mut commits = Vec::new();
+    for entry in queue.range(..entry_count) {
+        match entry {
+            Entry::Record(record) => records.extend_from_slice(record.as_bytes()),
+            Entry::Commit(progress) => commits.push(*progress),
+            _ => unreachable!("entry_count covers only records and commits"),
+        }
+    }
+    (WriterMessage::Append { records: RecordBatch(records.into()), commits }, entry_count)
+}

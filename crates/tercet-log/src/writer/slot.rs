@@ -1,0 +1,202 @@
+//! One slot's recovery and replication, for one epoch.
+
+use std::collections::VecDeque;
+
+use super::links::Links;
+use super::outbox::Entry;
+use super::{Claim, SlotStatus};
+use crate::message::{Attachment, Promise, SlotProgress, Trust};
+use crate::{
+    Epoch, EpochHistory, LogPosition, Lsn, NodeId, QUORUM_SIZE, REPLICA_COUNT, Record,
+    RecordHeader, RecordKind, Slot, Time, find_quorum_value,
+};
+
+#[derive(Clone, Debug)]
+pub(super) struct Replica {
+    pub node: NodeId,
+    pub is_voter: bool,
+    /// The slot's stream is open on the current connection.
+    pub is_attached: bool,
+    /// From its promise, once it has made one.
+    trust: Option<Trust>,
+    pub durable_lsn: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// Collecting promises. `history` and `last_lsn` describe the best log so far.
+    Fencing,
+    /// Waiting for the `EpochStart` record to commit and for `lease_barrier`.
+    Starting,
+    Serving,
+    /// A commit timed out. Clients were told that the outcome is unknown, so nothing is served
+    /// until the whole tail has committed.
+    Stalled,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct SlotWriter {
+    pub slot: Slot,
+    pub epoch: Epoch,
+    pub phase: Phase,
+    pub reported_status: SlotStatus,
+    pub replicas: [Replica; REPLICA_COUNT],
+    pub last_lsn: Lsn,
+    /// 0 until the `EpochStart` record commits.
+    pub commit_lsn: Lsn,
+    /// This epoch's uncommitted records.
+    pub tail: VecDeque<Record>,
+    /// The last record of the adopted log.
+    pub adopted: LogPosition,
+    pub lease_barrier: Time,
+    history: EpochHistory,
+    claim_timestamp_ms: u64,
+}
+
+impl SlotWriter {
+    pub fn new(slot: Slot, claim: &Claim, claim_timestamp_ms: u64) -> Self {
+        Self {
+            slot,
+            epoch: claim.epoch,
+            phase: Phase::Fencing,
+            reported_status: SlotStatus::Recovering,
+            replicas: claim.replicas.map(|node| Replica {
+                node,
+                is_voter: claim.learner != Some(node),
+                is_attached: false,
+                trust: None,
+                durable_lsn: 0,
+            }),
+            last_lsn: 0,
+            commit_lsn: 0,
+            tail: VecDeque::new(),
+            adopted: LogPosition::default(),
+            lease_barrier: Time(0),
+            history: EpochHistory::default(),
+            claim_timestamp_ms,
+        }
+    }
+
+    pub fn find_replica(&mut self, node: NodeId) -> Option<&mut Replica> {
+        self.replicas.iter_mut().find(|replica| replica.node == node)
+    }
+
+    /// Queues the `Fence` or `Attach` that `node` needs. Returns whether the tail must follow.
+    pub fn open_stream(&mut self, node: NodeId, links: &mut Links) -> bool {
+        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == node) else {
+            return false;
+        };
+        if self.phase == Phase::Fencing {
+            if replica.is_voter && replica.trust != Some(Trust::Verified) {
+                links.enqueue(node, Entry::Fence(self.slot, self.epoch));
+            }
+            return false;
+        }
+        if replica.is_attached {
+            return false;
+        }
+        let next_lsn = self.last_lsn + 1 - self.tail.len() as Lsn;
+        let attachment = Attachment { slot: self.slot, history: self.history.clone(), next_lsn };
+        replica.is_attached = links.enqueue(node, Entry::Attach(attachment));
+        replica.is_attached
+    }
+
+    /// Returns the `EpochStart` record to append, once a quorum has promised.
+    pub fn handle_promise(&mut self, node: NodeId, promise: Promise, now: Time) -> Option<Record> {
+        if self.phase != Phase::Fencing {
+            return None;
+        }
+        self.find_replica(node).filter(|replica| replica.is_voter)?.trust = Some(promise.trust);
+        self.lease_barrier = self.lease_barrier.max(now + promise.lease_barrier);
+        let position = LogPosition { epoch: promise.history.last_epoch(), lsn: promise.last_lsn };
+        if position > self.adopted {
+            self.adopted = position;
+            self.last_lsn = position.lsn;
+            self.history = promise.history;
+        }
+        if !self.has_promise_quorum() {
+            return None;
+        }
+        let record = self.build_record(RecordKind::EpochStart, self.claim_timestamp_ms, &[]);
+        self.history.push(record.position());
+        self.phase = Phase::Starting;
+        Some(record)
+    }
+
+    fn has_promise_quorum(&self) -> bool {
+        let count = |trust| self.replicas.iter().filter(|replica| replica.trust == trust).count();
+        count(Some(Trust::Verified)) >= QUORUM_SIZE
+            || (count(None) == 0 && count(Some(Trust::Stale)) <= REPLICA_COUNT - QUORUM_SIZE)
+    }
+
+    pub fn build_record(&self, kind: RecordKind, timestamp_ms: u64, payload: &[u8]) -> Record {
+        let (slot, epoch, lsn) = (self.slot, self.epoch, self.last_lsn + 1);
+        Record::new(RecordHeader { slot, epoch, lsn, kind, timestamp_ms }, payload)
+    }
+
+    pub fn append(&mut self, record: Record, links: &mut Links) {
+        assert_eq!(record.header().lsn, self.last_lsn + 1, "gap in the log of slot {}", self.slot);
+        self.last_lsn += 1;
+        for replica in self.replicas.iter().filter(|replica| replica.is_attached) {
+            links.enqueue(replica.node, Entry::Record(record.clone()));
+        }
+        self.tail.push_back(record);
+    }
+
+    /// Returns the size of the records that this acknowledgement commits.
+    pub fn handle_acknowledgement(&mut self, node: NodeId, lsn: Lsn, links: &mut Links) -> usize {
+        // Copies of an older epoch's record do not commit it: a replica counts only once it holds
+        // this epoch's start.
+        let (slot, epoch, last_lsn) = (self.slot, self.epoch, self.last_lsn);
+        if self.phase == Phase::Fencing || lsn <= self.adopted.lsn {
+            return 0;
+        }
+        assert!(lsn <= last_lsn, "node {node} acknowledged {lsn} > {last_lsn} in slot {slot}");
+        let Some(replica) = self.find_replica(node) else { return 0 };
+        let is_first_acknowledgement = replica.durable_lsn == 0;
+        replica.durable_lsn = replica.durable_lsn.max(lsn);
+
+        let committed_bytes = self.advance_commit_lsn(links);
+        // During a replica change, the replaced node can still be part of a later claim.
+        let holds_start = |replica: &Replica| replica.is_voter && replica.durable_lsn > 0;
+        if is_first_acknowledgement && self.adopted.lsn > 0 && self.replicas.iter().all(holds_start)
+        {
+            self.broadcast(links, Entry::PruneHistory(slot, epoch));
+        }
+        committed_bytes
+    }
+
+    /// Returns the size of the newly committed records.
+    pub fn advance_commit_lsn(&mut self, links: &mut Links) -> usize {
+        let get_vote = |replica: &Replica| if replica.is_voter { replica.durable_lsn } else { 0 };
+        let lsn = find_quorum_value(self.replicas.each_ref().map(get_vote));
+        if lsn <= self.commit_lsn {
+            return 0;
+        }
+        self.commit_lsn = lsn;
+        let (slot, epoch) = (self.slot, self.epoch);
+        self.broadcast(links, Entry::Commit(SlotProgress { slot, epoch, lsn }));
+        let committed_count = self.tail.len() - (self.last_lsn - lsn) as usize;
+        self.tail.drain(..committed_count).map(|record| record.as_bytes().len()).sum()
+    }
+
+    fn broadcast(&self, links: &mut Links, entry: Entry) {
+        for replica in self.replicas.iter().filter(|replica| replica.is_attached) {
+            links.enqueue(replica.node, entry.clone());
+        }
+    }
+
+    pub fn compute_status(&self, links: &Links) -> SlotStatus {
+        let voters = self.replicas.iter().filter(|replica| replica.is_voter && replica.is_attached);
+        let has_space = |replica: &&Replica| !links.by_node[&replica.node].is_disk_full;
+        match self.phase {
+            Phase::Fencing | Phase::Starting => SlotStatus::Recovering,
+            Phase::Stalled => SlotStatus::Stalled,
+            Phase::Serving if voters.clone().count() < QUORUM_SIZE => SlotStatus::NoQuorum,
+            Phase::Serving if voters.filter(has_space).count() < QUORUM_SIZE => {
+                SlotStatus::DiskFull
+            }
+            Phase::Serving => SlotStatus::Available,
+        }
+    }
+}

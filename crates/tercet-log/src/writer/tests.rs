@@ -1,0 +1,212 @@
+use std::iter::from_fn;
+
+use super::outbox::FRAGMENT_LENGTH;
+use super::*;
+use crate::message::Attachment;
+use crate::{EpochHistory, RecordBatch};
+
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+const C: NodeId = NodeId(3);
+const EPOCH: Epoch = Epoch(9);
+const START: Time = Time(0);
+
+fn claim_slots(learner: Option<NodeId>) -> Writer {
+    let mut writer = Writer::default();
+    [A, B, C].into_iter().for_each(|node| writer.handle_connected(node));
+    let slots = SlotRange::new(0, 1);
+    writer.claim(&Claim { slots, epoch: EPOCH, replicas: [A, B, C], learner }, 0);
+    writer
+}
+
+fn build_history(starts: &[(u32, Lsn)]) -> EpochHistory {
+    let mut history = EpochHistory::default();
+    for &(epoch, lsn) in starts {
+        history.push(LogPosition { epoch: Epoch(epoch), lsn });
+    }
+    history
+}
+
+fn send_promise(writer: &mut Writer, node: NodeId, starts: &[(u32, Lsn)], last_lsn: Lsn, ms: u64) {
+    let lease_barrier = Duration::from_millis(ms);
+    let build_promise = |slot| Promise {
+        slot,
+        epoch: EPOCH,
+        history: build_history(starts),
+        last_lsn,
+        lease_barrier,
+        trust: Trust::Verified,
+    };
+    let promises = [0, 1].map(build_promise).into();
+    let mark = DiskMark::default();
+    writer.handle_message(node, ReplicaMessage::Promised { promises, mark }, START);
+}
+
+/// Returns the commit LSN of slot 0 if it advanced.
+fn send_acknowledgement(writer: &mut Writer, node: NodeId, lsn: Lsn) -> Option<Lsn> {
+    let slots = vec![SlotProgress { slot: 0, epoch: EPOCH, lsn }];
+    let mark = DiskMark::default();
+    writer.events.clear();
+    writer.handle_message(node, ReplicaMessage::Acknowledged { slots, mark }, START);
+    from_fn(|| writer.poll_event()).find_map(|event| match event {
+        Event::Committed(progress) => Some(progress.lsn),
+        _ => None,
+    })
+}
+
+fn take_messages(writer: &mut Writer, node: NodeId) -> Vec<WriterMessage> {
+    from_fn(|| writer.poll_message(node)).collect()
+}
+
+fn start_serving() -> Writer {
+    let mut writer = claim_slots(None);
+    [A, B].into_iter().for_each(|node| send_promise(&mut writer, node, &[], 0, 0));
+    for node in [A, B, C] {
+        let slots = [0, 1].map(|slot| SlotProgress { slot, epoch: EPOCH, lsn: 1 }).into();
+        writer.handle_acknowledgements(node, slots, START);
+    }
+    [A, B, C].into_iter().for_each(|node| drop(take_messages(&mut writer, node)));
+    assert_eq!(writer.status(0), Some(SlotStatus::Available));
+    writer
+}
+
+fn append_payload(writer: &mut Writer, slot: Slot, payload: &[u8]) -> Record {
+    let record = writer.build_record(slot, RecordKind::Effects, payload).unwrap();
+    writer.append(record.clone(), START);
+    record
+}
+
+#[test]
+fn adopts_highest_epoch_over_longest_log_without_third_replica() {
+    let mut writer = claim_slots(None);
+    send_promise(&mut writer, A, &[(1, 1), (2, 4)], 5, 0);
+    send_promise(&mut writer, B, &[(1, 1)], 8, 0);
+    let WriterMessage::Attach(attachments) = &take_messages(&mut writer, C)[1] else { panic!() };
+    let history = build_history(&[(1, 1), (2, 4), (9, 6)]);
+    assert_eq!(attachments[0], Attachment { slot: 0, history, next_lsn: 6 });
+}
+
+#[test]
+fn repeated_promise_is_not_a_quorum() {
+    let mut writer = claim_slots(None);
+    send_promise(&mut writer, A, &[], 0, 0);
+    send_promise(&mut writer, A, &[], 0, 0);
+    assert!(matches!(take_messages(&mut writer, A)[..], [WriterMessage::Fence(_)]));
+}
+
+#[test]
+fn unverified_replica_makes_claim_wait_for_all_three_promises() {
+    use Trust::{Stale, Unverified, Verified};
+    let cases: [(&[Trust], Phase); 5] = [
+        (&[Verified, Unverified], Phase::Fencing),
+        (&[Verified, Stale], Phase::Fencing),
+        (&[Verified, Stale, Stale], Phase::Fencing),
+        (&[Unverified, Unverified, Stale], Phase::Starting),
+        (&[Verified, Verified], Phase::Starting),
+    ];
+    for (trusts, expected) in cases {
+        let mut writer = claim_slots(None);
+        for (node, &trust) in [A, B, C].into_iter().zip(trusts) {
+            let (history, lease_barrier) = Default::default();
+            let promise =
+                Promise { slot: 0, epoch: EPOCH, history, last_lsn: 0, lease_barrier, trust };
+            writer.handle_promises(node, vec![promise], START);
+        }
+        assert_eq!(writer.slots.get(0).unwrap().phase, expected, "{trusts:?}");
+    }
+}
+
+#[test]
+fn serves_only_after_epoch_start_commits_and_lease_barrier_passes() {
+    let mut writer = claim_slots(None);
+    send_promise(&mut writer, A, &[(1, 1)], 5, 400);
+    send_promise(&mut writer, B, &[(1, 1)], 3, 100);
+    assert_eq!([A, B].map(|node| send_acknowledgement(&mut writer, node, 5)), [None, None]);
+    assert_eq!([A, B].map(|node| send_acknowledgement(&mut writer, node, 6)), [None, Some(6)]);
+    writer.handle_timeout(START + Duration::from_millis(399));
+    assert_eq!(writer.status(0), Some(SlotStatus::Recovering));
+    writer.handle_timeout(START + Duration::from_millis(400));
+    assert_eq!(writer.status(0), Some(SlotStatus::Available));
+    assert_eq!(writer.status(1), Some(SlotStatus::Recovering));
+}
+
+#[test]
+fn stays_stalled_after_commit_timeout_until_whole_tail_commits() {
+    let mut writer = start_serving();
+    let tail = [b"1", b"2"].map(|payload| append_payload(&mut writer, 0, payload));
+    [B, C].into_iter().for_each(|node| writer.handle_disconnected(node));
+    assert_eq!(writer.status(0), Some(SlotStatus::NoQuorum));
+    writer.handle_timeout(START + COMMIT_TIMEOUT);
+
+    writer.handle_connected(B);
+    let WriterMessage::Append { records, .. } = &take_messages(&mut writer, B)[1] else { panic!() };
+    assert_eq!(*records, RecordBatch::from_records(&tail));
+    send_acknowledgement(&mut writer, A, 3);
+    assert_eq!(send_acknowledgement(&mut writer, B, 2), Some(2));
+    assert_eq!(writer.status(0), Some(SlotStatus::Stalled));
+    send_acknowledgement(&mut writer, B, 3);
+    assert_eq!((writer.status(0), writer.uncommitted_bytes()), (Some(SlotStatus::Available), 0));
+}
+
+#[test]
+fn commits_nothing_after_stale_epoch_rejection() {
+    let mut writer = start_serving();
+    append_payload(&mut writer, 0, b"late");
+    let reason = RejectionReason::StaleEpoch { promised_epoch: Epoch(10) };
+    writer.handle_rejection(C, Rejection { slot: 0, epoch: EPOCH, reason }, START);
+    let expected = Event::StatusChanged { slot: 0, epoch: EPOCH, status: SlotStatus::Fenced };
+    assert_eq!(writer.events.back(), Some(&expected));
+    assert_eq!([A, B].map(|node| send_acknowledgement(&mut writer, node, 2)), [None, None]);
+}
+
+#[test]
+fn learner_has_no_vote_until_promoted() {
+    let mut writer = claim_slots(Some(C));
+    [A, C].into_iter().for_each(|node| send_promise(&mut writer, node, &[], 0, 0));
+    assert_eq!(take_messages(&mut writer, C), []);
+    send_promise(&mut writer, B, &[], 0, 0);
+    let commits = [A, C, B].map(|node| send_acknowledgement(&mut writer, node, 1));
+    assert_eq!(commits, [None, None, Some(1)]);
+
+    append_payload(&mut writer, 0, b"value");
+    assert_eq!([A, C].map(|node| send_acknowledgement(&mut writer, node, 2)), [None, None]);
+    writer.promote_learner(SlotRange::new(0, 0), EPOCH, START);
+    let expected = Event::Committed(SlotProgress { slot: 0, epoch: EPOCH, lsn: 2 });
+    assert_eq!(writer.poll_event(), Some(expected));
+}
+
+#[test]
+fn large_record_delays_only_its_own_slot() {
+    let mut writer = start_serving();
+    let large = append_payload(&mut writer, 0, &vec![7; 3 * FRAGMENT_LENGTH]);
+    let same_slot = append_payload(&mut writer, 0, b"same slot");
+    let other_slot = append_payload(&mut writer, 1, b"other slot");
+    let (mut actual, mut fragments) = (Vec::new(), Vec::new());
+    for message in take_messages(&mut writer, A) {
+        match message {
+            WriterMessage::Append { records, .. } => actual.extend(records.decode()),
+            WriterMessage::Fragment { bytes, is_last } => {
+                fragments.extend_from_slice(&bytes);
+                actual.extend(is_last.then(|| Record::decode(&mut fragments.clone().into())));
+            }
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+    assert_eq!(actual, [other_slot, large, same_slot].map(Ok));
+}
+
+#[test]
+fn disconnects_replica_only_when_committed_records_exceed_lag_limit() {
+    let mut writer = start_serving();
+    append_payload(&mut writer, 0, &vec![0; MAX_REPLICA_LAG_BYTES]);
+    writer.events.clear();
+    writer.handle_timeout(START);
+    assert_eq!(writer.poll_event(), None);
+    for node in [A, B] {
+        take_messages(&mut writer, node);
+        send_acknowledgement(&mut writer, node, 2);
+    }
+    writer.handle_timeout(START + TICK_INTERVAL);
+    assert_eq!(Vec::from(writer.events.clone()), [Event::Disconnect(C)]);
+    assert_eq!(writer.status(0), Some(SlotStatus::Available));
+}
