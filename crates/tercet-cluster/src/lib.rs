@@ -1,1 +1,14 @@
 //! Topology, controller messages, placement and failure detection.
+//!
+//! Nothing here performs I/O or reads a clock, so a simulator can run it without Raft.
+
+mod command;
+pub mod message;
+mod report;
+mod slot_map;
+mod topology;
+
+pub use command::*;
+pub use report::*;
+pub use slot_map::*;
+pub use topology::*;

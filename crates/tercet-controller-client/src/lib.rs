@@ -1,1 +1,145 @@
 //! Client of the controller, for nodes and admin commands.
+
+mod discovery;
+mod session;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tercet_cluster::message::{Request, Response};
+use tercet_cluster::{
+    ClientCommand, CommandOutput, CommandResult, ComputeRegistration, ComputeReport,
+    ControllerError, StorageRegistration, StorageReport, Topology,
+};
+use tercet_log::{DiskMark, NodeId};
+use tercet_net::Network;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::session::{PendingRequest, Report, SessionDriver};
+
+/// A handle to a background task that follows the controller leader. Cheap to clone, and usable
+/// from any thread.
+///
+/// Requests are repeated until a leader answers, so they wait for as long as the controllers have
+/// no quorum: callers add their own timeout. Dropping a request's future stops the repetition,
+/// but the request may still take effect. When a request returns, the topology reflects it.
+#[derive(Clone)]
+pub struct ControllerClient {
+    requests: mpsc::UnboundedSender<PendingRequest>,
+    report: watch::Sender<Option<Report>>,
+    topology: watch::Receiver<Arc<Topology>>,
+}
+
+impl ControllerClient {
+    /// Spawns the task on the current runtime. It ends when the last handle is dropped.
+    pub fn spawn(network: Network, controller_addresses: Vec<String>) -> Self {
+        let (requests, request_receiver) = mpsc::unbounded_channel();
+        let (report, report_receiver) = watch::channel(None);
+        let (topology_sender, topology) = watch::channel(Arc::default());
+        let driver = SessionDriver::new(
+            network,
+            controller_addresses,
+            request_receiver,
+            report_receiver,
+            topology_sender,
+        );
+        tokio::spawn(driver.run());
+        Self { requests, report, topology }
+    }
+
+    /// The version is 0 until a leader has been reached, and never decreases.
+    pub fn watch_topology(&self) -> watch::Receiver<Arc<Topology>> {
+        self.topology.clone()
+    }
+
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.topology.borrow().clone()
+    }
+
+    /// From now on the client sends heartbeats, and registers again under the same ID if the node
+    /// is removed from the topology.
+    pub async fn register_compute(
+        &self,
+        registration: ComputeRegistration,
+    ) -> Result<NodeId, ControllerError> {
+        let command = ClientCommand::RegisterCompute { registration, previous_node: None };
+        Ok(self.register_node(command).await?.0)
+    }
+
+    /// Returns the node's ID and the highest mark recorded before, or `None` for a new disk.
+    pub async fn register_storage(
+        &self,
+        registration: StorageRegistration,
+    ) -> Result<(NodeId, Option<DiskMark>), ControllerError> {
+        self.register_node(ClientCommand::RegisterStorage(registration)).await
+    }
+
+    /// Sends `report` once the node is registered, in place of any that is still unsent.
+    pub fn send_storage_report(&self, report: StorageReport) {
+        self.report.send_replace(Some(Report::Storage(Arc::new(report))));
+    }
+
+    /// Sends `report` once the node is registered, in place of any that is still unsent.
+    pub fn send_compute_report(&self, report: ComputeReport) {
+        self.report.send_replace(Some(Report::Compute(Arc::new(report))));
+    }
+
+    /// Queues `command` and repeats it until it is applied. The topology shows the outcome.
+    pub fn submit_command(&self, command: ClientCommand) {
+        // The task is gone only while the runtime shuts down.
+        _ = self.requests.send(PendingRequest { request: Request::Execute(command), reply: None });
+    }
+
+    pub async fn execute_command(&self, command: ClientCommand) -> CommandResult {
+        self.execute_request(Request::Execute(command)).await
+    }
+
+    /// A linearizable read.
+    pub async fn read_topology(&self) -> Arc<Topology> {
+        self.send_request(Request::Synchronize).await;
+        self.get_topology()
+    }
+
+    /// Sets or deletes `key` if its revision is `expected_revision` (`None` for an absent key).
+    /// After `RevisionMismatch` the topology holds the conflicting entry.
+    pub async fn swap_metadata(
+        &self,
+        key: String,
+        expected_revision: Option<u64>,
+        value: Option<Bytes>,
+    ) -> Result<(), ControllerError> {
+        let size = key.len() + value.as_ref().map_or(0, Bytes::len);
+        if size > tercet_cluster::MAX_METADATA_BYTES {
+            return Err(ControllerError::MetadataTooLarge { size });
+        }
+        let revision = rand::random();
+        let command = ClientCommand::SwapMetadata { key, expected_revision, revision, value };
+        self.execute_command(command).await.map(drop)
+    }
+
+    async fn register_node(
+        &self,
+        command: ClientCommand,
+    ) -> Result<(NodeId, Option<DiskMark>), ControllerError> {
+        match self.execute_command(command).await? {
+            CommandOutput::Registered { node, previous_mark } => Ok((node, previous_mark)),
+            output => panic!("unexpected output {output:?} of a registration"),
+        }
+    }
+
+    async fn execute_request(&self, request: Request) -> CommandResult {
+        match self.send_request(request).await {
+            Response::Executed(result) => result,
+        }
+    }
+
+    async fn send_request(&self, request: Request) -> Response {
+        let (reply, response) = oneshot::channel();
+        _ = self.requests.send(PendingRequest { request, reply: Some(reply) });
+        match response.await {
+            Ok(response) => response,
+            // The task's runtime is shutting down, and the process with it.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The protocol between the controller leader and its clients.
+//!
+//! A client sends [`Hello`] to every controller. Each keeps the connection open and sends
+//! `Welcome` if and when it is the leader, so a client learns of an election without polling.
+//! Enum variants are encoded by index: add new ones at the end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tercet_log::{Incarnation, NodeId};
+
+use crate::{
+    ClientCommand, ClusterId, CommandResult, ComputeReport, StorageReport, Topology, TopologyDelta,
+};
+
+/// The longest time for which the leader sends nothing on a session.
+pub const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// The default value if the client has no topology yet.
+    pub cluster_id: ClusterId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// The first message after `Welcome`.
+    Subscribe {
+        topology_version: u64,
+    },
+    Request {
+        request_id: u64,
+        request: Request,
+    },
+    StorageReport {
+        node: NodeId,
+        report: Arc<StorageReport>,
+    },
+    /// Also the heartbeat of a compute node.
+    ComputeReport {
+        node: NodeId,
+        incarnation: Incarnation,
+        report: Option<Arc<ComputeReport>>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Execute(ClientCommand),
+    /// A linearizable read: the topology sent before the response has every earlier change.
+    Synchronize,
+    GetStatus,
+    /// Balances the slots with a lower tolerance than the automatic balancing has.
+    Rebalance,
+    /// Replaces the controller at `old_address` by the one that runs at `new_address`.
+    ReplaceController {
+        old_address: String,
+        new_address: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Executed(CommandResult),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ServerMessage {
+    /// The sender is the leader of `term`.
+    Welcome {
+        term: u64,
+    },
+    /// From a follower: the current members, which the client's configuration may lack.
+    Members(Vec<String>),
+    WrongCluster(ClusterId),
+    Heartbeat,
+    Snapshot(Arc<Topology>),
+    Delta(Arc<TopologyDelta>),
+    /// Follows the deltas that the request caused.
+    Response {
+        request_id: u64,
+        response: Response,
+    },
+}

@@ -1,0 +1,60 @@
+//! Periodic reports from nodes. The controller leader keeps the latest of each in memory.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tercet_log::{DiskMark, Incarnation, NodeId, Slot, SlotRange};
+
+/// A storage node also reports at once when `healthy`, `closed` or `learner_ready` changes.
+pub const STORAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+pub const COMPUTE_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// How long after its last valid renewal a compute node stays in [`StorageReport::healthy`]. The
+/// controller adds its own timeout before it moves slots.
+pub const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageReport {
+    pub mark: DiskMark,
+    /// Compute processes that renewed within [`HEALTH_TIMEOUT`] and echoed a recent grant.
+    pub healthy: Vec<(NodeId, Incarnation)>,
+    /// Compute processes whose lease connection closed recently and has not been reopened.
+    pub closed: Vec<(NodeId, Incarnation)>,
+    /// The reporter just started or was paused, so absence from `healthy` is not evidence.
+    pub is_abstaining: bool,
+    pub disk_used_bytes: u64,
+    pub disk_total_bytes: u64,
+    pub is_disk_full: bool,
+    /// Slots of which the node is a replica but on which it may not vote yet (I9).
+    pub stale_slot_count: u32,
+    /// Slots that are copying missed records from a peer.
+    pub lagging_slot_count: u32,
+    pub digest_mismatch_count: u64,
+    /// Slots that the node has copied as the learner of a replica change.
+    pub learner_ready: Vec<SlotRange>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotLoad {
+    pub slot: Slot,
+    pub operations_per_second: u32,
+    pub memory_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeReport {
+    pub thread_count: u32,
+    pub used_memory_bytes: u64,
+    /// 0 if unlimited.
+    pub max_memory_bytes: u64,
+    /// Served slots of which some keys are not in memory.
+    pub partly_resident_slot_count: u32,
+    /// Served slots. Those with no operations and no data may be omitted.
+    pub slots: Vec<SlotLoad>,
+    /// By storage zone, the median round trip of the lease renewals since the last report. Unlike
+    /// commit latency, it can be measured on a node that has no writes or no slots.
+    pub zone_round_trips: Vec<(String, Duration)>,
+    /// The mean time from append to commit since the last report, if there were writes.
+    pub commit_latency: Option<Duration>,
+    /// The wall clock is seconds away from that of the storage quorum. The node is evacuated.
+    pub is_clock_skewed: bool,
+}

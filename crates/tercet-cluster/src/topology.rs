@@ -1,0 +1,196 @@
+//! The cluster state that every node receives, and the deltas that update it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tercet_log::{Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange};
+
+use crate::{Owner, Placement, SlotMap};
+
+/// Chosen at random when a cluster is created. 0 means "not created yet".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// A compute node keeps its ID across restarts at the same `address`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeNode {
+    pub zone: String,
+    /// Where Redis clients connect.
+    pub address: String,
+    /// Where other compute nodes connect for Pub/Sub.
+    pub bus_address: String,
+    pub incarnation: Incarnation,
+    pub is_down: bool,
+    /// The node hands off its slots and gets no new ones. A restart clears this.
+    pub is_draining: bool,
+    /// The node commits slowly, so its slots are evacuated until it recovers.
+    pub is_degraded: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageNode {
+    pub zone: String,
+    pub address: String,
+    /// The controller leader receives no reports from the node.
+    pub is_down: bool,
+    /// The node's replicas move to other nodes of its zone.
+    pub is_draining: bool,
+    /// Another disk has registered at `address`. Implies `is_down`.
+    pub is_superseded: bool,
+}
+
+/// A value of the replicated key-value map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetadataEntry {
+    /// Identifies the write that stored `value`. Revisions are not ordered.
+    pub revision: u64,
+    pub value: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// Increases by one with each change. 0 means that nothing has been received yet.
+    pub version: u64,
+    pub cluster_id: ClusterId,
+    /// The seed of the key hash. It is secret, because it allows computing collisions.
+    pub hash_seed: u64,
+    pub controller_addresses: Vec<String>,
+    pub compute_nodes: BTreeMap<NodeId, Arc<ComputeNode>>,
+    pub storage_nodes: BTreeMap<NodeId, Arc<StorageNode>>,
+    /// Every node that a placement names is in `compute_nodes` or `storage_nodes`.
+    pub slots: Arc<SlotMap>,
+    pub metadata: BTreeMap<String, Arc<MetadataEntry>>,
+}
+
+impl Topology {
+    /// The node that MOVED names for `slot`.
+    pub fn get_advertised_node(&self, slot: Slot) -> Option<(NodeId, &ComputeNode)> {
+        let node = self.slots.get(slot)?.advertised_owner?.node;
+        Some((node, self.compute_nodes.get(&node)?))
+    }
+
+    /// The ranges that CLUSTER SLOTS lists.
+    pub fn get_advertised_ranges(&self) -> Vec<(SlotRange, NodeId)> {
+        self.slots.project(|placement| Some(placement.advertised_owner?.node))
+    }
+
+    /// The storage nodes with which `compute_node` must renew leases to count as healthy: the
+    /// replicas of the slots that it owns or is about to own, or one replica set if it has none.
+    pub fn get_lease_grantors(&self, compute_node: NodeId) -> BTreeSet<NodeId> {
+        let mut grantors = BTreeSet::new();
+        for (_, placement) in self.slots.ranges() {
+            if placement.assigned_owner.node == compute_node
+                || placement.get_next_owner() == compute_node
+                || placement.advertised_owner.is_some_and(|owner| owner.node == compute_node)
+            {
+                grantors.extend(placement.replicas);
+            }
+        }
+        if grantors.is_empty() {
+            // The multiplier is SLOT_COUNT divided by the golden ratio, which spreads node IDs.
+            let slot = (compute_node.0 as usize * 10_125 % SLOT_COUNT) as Slot;
+            grantors.extend(self.slots.get(slot).iter().flat_map(|placement| placement.replicas));
+        }
+        grantors
+    }
+
+    /// Whether `owner` is the current incarnation of a node that is not recorded as down.
+    pub fn is_owner_up(&self, owner: Owner) -> bool {
+        let node = self.compute_nodes.get(&owner.node);
+        node.is_some_and(|node| node.incarnation == owner.incarnation && !node.is_down)
+    }
+
+    /// Whether every slot is claimed by an owner that is up. This lags behind failures.
+    pub fn is_fully_claimed(&self) -> bool {
+        !self.slots.is_empty()
+            && self.slots.ranges().iter().all(|(_, placement)| {
+                placement.is_claimed() && self.is_owner_up(placement.assigned_owner)
+            })
+    }
+
+    /// Returns the delta that turns `previous` into `self`.
+    pub fn compute_delta(&self, previous: &Self) -> TopologyDelta {
+        TopologyDelta {
+            base_version: previous.version,
+            version: self.version,
+            cluster_id: self.cluster_id,
+            hash_seed: self.hash_seed,
+            controller_addresses: (self.controller_addresses != previous.controller_addresses)
+                .then(|| self.controller_addresses.clone()),
+            compute_nodes: find_map_changes(&previous.compute_nodes, &self.compute_nodes),
+            storage_nodes: find_map_changes(&previous.storage_nodes, &self.storage_nodes),
+            slots: self.slots.find_changes(&previous.slots),
+            metadata: find_map_changes(&previous.metadata, &self.metadata),
+        }
+    }
+
+    /// On an error `self` is unchanged.
+    pub fn apply_delta(&mut self, delta: &TopologyDelta) -> Result<(), String> {
+        if delta.base_version != self.version {
+            return Err(format!(
+                "delta base_version {} does not match topology version {}",
+                delta.base_version, self.version
+            ));
+        }
+        if !delta.slots.is_empty() {
+            self.slots = Arc::new(self.slots.merge_changes(&delta.slots)?);
+        }
+        self.version = delta.version;
+        self.cluster_id = delta.cluster_id;
+        self.hash_seed = delta.hash_seed;
+        if let Some(addresses) = &delta.controller_addresses {
+            self.controller_addresses.clone_from(addresses);
+        }
+        apply_map_changes(&mut self.compute_nodes, &delta.compute_nodes);
+        apply_map_changes(&mut self.storage_nodes, &delta.storage_nodes);
+        apply_map_changes(&mut self.metadata, &delta.metadata);
+        Ok(())
+    }
+}
+
+/// New values by key; `None` removes the key.
+type MapChanges<K, V> = Vec<(K, Option<Arc<V>>)>;
+
+/// The difference between two versions of the topology.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopologyDelta {
+    pub base_version: u64,
+    pub version: u64,
+    pub cluster_id: ClusterId,
+    pub hash_seed: u64,
+    pub controller_addresses: Option<Vec<String>>,
+    pub compute_nodes: MapChanges<NodeId, ComputeNode>,
+    pub storage_nodes: MapChanges<NodeId, StorageNode>,
+    pub slots: Vec<(SlotRange, Placement)>,
+    pub metadata: MapChanges<String, MetadataEntry>,
+}
+
+fn find_map_changes<K: Ord + Clone, V: Eq>(
+    previous: &BTreeMap<K, Arc<V>>,
+    current: &BTreeMap<K, Arc<V>>,
+) -> MapChanges<K, V> {
+    let removed = previous.keys().filter(|key| !current.contains_key(key));
+    let written = current.iter().filter(|&(key, value)| previous.get(key) != Some(value));
+    removed
+        .map(|key| (key.clone(), None))
+        .chain(written.map(|(key, value)| (key.clone(), Some(value.clone()))))
+        .collect()
+}
+
+fn apply_map_changes<K: Ord + Clone, V>(map: &mut BTreeMap<K, Arc<V>>, changes: &MapChanges<K, V>) {
+    for (key, value) in changes {
+        match value {
+            Some(value) => map.insert(key.clone(), value.clone()),
+            None => map.remove(key),
+        };
+    }
+}

@@ -1,0 +1,263 @@
+//! The task behind a `ControllerClient`.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tercet_cluster::message::{
+    ClientMessage, Hello, LEADER_HEARTBEAT_INTERVAL, Request, Response, ServerMessage,
+};
+use tercet_cluster::{
+    COMPUTE_REPORT_INTERVAL, ClientCommand, CommandOutput, ComputeRegistration, ComputeReport,
+    STORAGE_REPORT_INTERVAL, StorageReport, Topology,
+};
+use tercet_log::NodeId;
+use tercet_net::{Connection, Network, Sender};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+
+use crate::discovery::{Leader, find_leader};
+
+/// After this much silence the client looks for another leader. It keeps its session meanwhile,
+/// so a false suspicion costs only the probe connections.
+const LEADER_SILENCE_TIMEOUT: Duration =
+    LEADER_HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
+/// After this much further silence the connection is assumed to be broken.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Slightly longer than the report interval, so that a node that reports sends no heartbeats.
+const COMPUTE_HEARTBEAT_INTERVAL: Duration =
+    COMPUTE_REPORT_INTERVAL.saturating_add(Duration::from_millis(100));
+
+pub struct PendingRequest {
+    pub request: Request,
+    pub reply: Option<oneshot::Sender<Response>>,
+}
+
+#[derive(Clone)]
+pub enum Report {
+    Storage(Arc<StorageReport>),
+    Compute(Arc<ComputeReport>),
+}
+
+enum Identity {
+    Unregistered,
+    Storage(NodeId),
+    Compute(NodeId, ComputeRegistration),
+}
+
+enum SessionEnd {
+    LeaderFound(Leader),
+    ClientDropped,
+}
+
+pub struct SessionDriver {
+    network: Network,
+    configured_addresses: Vec<String>,
+    requests: mpsc::UnboundedReceiver<PendingRequest>,
+    report: watch::Receiver<Option<Report>>,
+    report_time: Instant,
+    topology: watch::Sender<Arc<Topology>>,
+    pending_requests: BTreeMap<u64, PendingRequest>,
+    next_request_id: u64,
+    identity: Identity,
+}
+
+impl SessionDriver {
+    pub fn new(
+        network: Network,
+        configured_addresses: Vec<String>,
+        requests: mpsc::UnboundedReceiver<PendingRequest>,
+        report: watch::Receiver<Option<Report>>,
+        topology: watch::Sender<Arc<Topology>>,
+    ) -> Self {
+        Self {
+            network,
+            configured_addresses,
+            requests,
+            report,
+            report_time: Instant::now(),
+            topology,
+            pending_requests: BTreeMap::new(),
+            next_request_id: 0,
+            identity: Identity::Unregistered,
+        }
+    }
+
+    pub async fn run(mut self) {
+        let mut next_leader = self.wait_for_leader().await;
+        while let Some(Leader { address, term, connection }) = next_leader {
+            tracing::debug!(address, term, "connected to the controller leader");
+            next_leader = match self.run_session(connection, term).await {
+                Ok(SessionEnd::LeaderFound(leader)) => Some(leader),
+                Ok(SessionEnd::ClientDropped) => None,
+                Err(error) => {
+                    tracing::info!(address, %error, "lost the controller leader");
+                    self.wait_for_leader().await
+                }
+            };
+        }
+    }
+
+    fn start_discovery(&self, min_term: u64) -> impl Future<Output = Leader> + use<> {
+        let topology = self.topology.borrow();
+        let addresses = [&self.configured_addresses[..], &topology.controller_addresses].concat();
+        let hello = Hello { cluster_id: topology.cluster_id };
+        find_leader(self.network.clone(), addresses, hello, min_term)
+    }
+
+    /// Returns `None` if the client is dropped first.
+    async fn wait_for_leader(&mut self) -> Option<Leader> {
+        let mut discovery = pin!(self.start_discovery(0));
+        loop {
+            tokio::select! {
+                leader = &mut discovery => return Some(leader),
+                Ok(()) = self.report.changed() => self.report_time = Instant::now(),
+                request = self.requests.recv() => {
+                    self.remove_cancelled_requests();
+                    self.add_request(request?);
+                }
+            }
+        }
+    }
+
+    async fn run_session(&mut self, connection: Connection, term: u64) -> io::Result<SessionEnd> {
+        let Connection { mut sender, mut receiver } = connection;
+        let topology_version = self.topology.borrow().version;
+        sender.enqueue(&ClientMessage::Subscribe { topology_version })?;
+        self.enqueue_report(&mut sender)?;
+        self.remove_cancelled_requests();
+        for (&request_id, PendingRequest { request, .. }) in &self.pending_requests {
+            sender.enqueue(&ClientMessage::Request { request_id, request: request.clone() })?;
+        }
+
+        let mut discovery: Option<Pin<Box<_>>> = None;
+        let mut silence_deadline = Instant::now() + LEADER_SILENCE_TIMEOUT;
+        let mut heartbeat_deadline = Instant::now() + COMPUTE_HEARTBEAT_INTERVAL;
+        loop {
+            // Sending never delays receiving, or two full socket buffers would deadlock.
+            let flush = async {
+                sender.flush().await?;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                result = flush => return result,
+                message = receiver.receive() => {
+                    self.handle_message(message?, &mut sender)?;
+                    silence_deadline = Instant::now() + LEADER_SILENCE_TIMEOUT;
+                    discovery = None;
+                }
+                request = self.requests.recv() => match request {
+                    Some(request) => sender.enqueue(&self.add_request(request))?,
+                    None => return Ok(SessionEnd::ClientDropped),
+                },
+                Ok(()) = self.report.changed() => {
+                    self.report_time = Instant::now();
+                    self.enqueue_report(&mut sender)?;
+                    heartbeat_deadline = Instant::now() + COMPUTE_HEARTBEAT_INTERVAL;
+                }
+                () = sleep_until(heartbeat_deadline) => {
+                    self.enqueue_report(&mut sender)?;
+                    heartbeat_deadline = Instant::now() + COMPUTE_HEARTBEAT_INTERVAL;
+                }
+                () = sleep_until(silence_deadline) => {
+                    if discovery.is_some() {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    // A slow leader keeps its session: reconnecting would only add to its load.
+                    discovery = Some(Box::pin(self.start_discovery(term + 1)));
+                    silence_deadline = Instant::now() + SESSION_TIMEOUT;
+                }
+                Some(leader) = async { Some(discovery.as_mut()?.await) } => {
+                    return Ok(SessionEnd::LeaderFound(leader));
+                }
+            }
+        }
+    }
+
+    fn add_request(&mut self, pending: PendingRequest) -> ClientMessage {
+        let (request_id, request) = (self.next_request_id, pending.request.clone());
+        self.next_request_id += 1;
+        self.pending_requests.insert(request_id, pending);
+        ClientMessage::Request { request_id, request }
+    }
+
+    fn remove_cancelled_requests(&mut self) {
+        self.pending_requests
+            .retain(|_, pending| !pending.reply.as_ref().is_some_and(oneshot::Sender::is_closed));
+    }
+
+    fn enqueue_report(&mut self, sender: &mut Sender) -> io::Result<()> {
+        // The leader takes a report as current, so an old one is never repeated.
+        let is_current = self.report_time.elapsed() < STORAGE_REPORT_INTERVAL * 2;
+        let report = self.report.borrow().clone().filter(|_| is_current);
+        match (&self.identity, report) {
+            (&Identity::Storage(node), Some(Report::Storage(report))) => {
+                sender.enqueue(&ClientMessage::StorageReport { node, report })
+            }
+            (&Identity::Compute(node, ComputeRegistration { incarnation, .. }), report) => {
+                let report = match report {
+                    Some(Report::Compute(report)) => Some(report),
+                    _ => None,
+                };
+                sender.enqueue(&ClientMessage::ComputeReport { node, incarnation, report })?;
+                self.renew_registration(sender)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Registers a compute node again if it was removed, or displaced by a delayed registration
+    /// of its predecessor.
+    fn renew_registration(&mut self, sender: &mut Sender) -> io::Result<()> {
+        let Identity::Compute(node, registration) = &self.identity else { return Ok(()) };
+        let incarnation = self.topology.borrow().compute_nodes.get(node).map(|n| n.incarnation);
+        if incarnation == Some(registration.incarnation) || !self.pending_requests.is_empty() {
+            return Ok(());
+        }
+        tracing::warn!(%node, "this process is not in the topology and registers again");
+        let request = Request::Execute(ClientCommand::RegisterCompute {
+            registration: registration.clone(),
+            previous_node: Some(*node),
+        });
+        sender.enqueue(&self.add_request(PendingRequest { request, reply: None }))
+    }
+
+    fn handle_message(&mut self, message: ServerMessage, sender: &mut Sender) -> io::Result<()> {
+        match message {
+            ServerMessage::Heartbeat => {}
+            ServerMessage::Snapshot(topology) => _ = self.topology.send_replace(topology),
+            ServerMessage::Delta(delta) => {
+                // Updating a copy keeps the channel's lock free for serving threads.
+                let mut topology = Topology::clone(&self.topology.borrow());
+                topology.apply_delta(&delta).map_err(io::Error::other)?;
+                self.topology.send_replace(Arc::new(topology));
+            }
+            ServerMessage::Response { request_id, response } => {
+                let Some(pending) = self.pending_requests.remove(&request_id) else {
+                    return Ok(());
+                };
+                if let Response::Executed(Ok(CommandOutput::Registered { node, .. })) = response {
+                    self.identity = match pending.request {
+                        Request::Execute(ClientCommand::RegisterCompute {
+                            registration, ..
+                        }) => Identity::Compute(node, registration),
+                        _ => Identity::Storage(node),
+                    };
+                    self.enqueue_report(sender)?;
+                }
+                if let Some(reply) = pending.reply {
+                    _ = reply.send(response);
+                }
+            }
+            ServerMessage::Welcome { .. }
+            | ServerMessage::Members(_)
+            | ServerMessage::WrongCluster(_) => {
+                return Err(io::Error::other("handshake message on an established session"));
+            }
+        }
+        Ok(())
+    }
+}
