@@ -1,1 +1,3 @@
 //! The compute role.
+
+pub mod replication;

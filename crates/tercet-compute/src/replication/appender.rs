@@ -1,0 +1,234 @@
+//! Drives the sans-IO writer with sockets and timers, and publishes its events.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tercet_log::message::{Hello, SlotProgress, WriterMessage};
+use tercet_log::writer::{Claim, Event, SlotStatus, Writer};
+use tercet_log::{DiskMark, Epoch, NodeId, Record, SLOT_COUNT, Slot, SlotRange, Time};
+use tercet_net::{Connection, Receiver, Sender};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::timeout;
+
+use super::{ClaimEvent, SlotLog, read_clocks, read_time};
+
+/// Bounds the memory of records that wait for a quorum.
+const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
+const MAX_LATENCY_SAMPLES: usize = 1024;
+
+type Wakers = SmallVec<[Waker; 16]>;
+
+pub(super) struct Appender {
+    state: CachePadded<Mutex<State>>,
+    is_congested: AtomicBool,
+    timeout_changed: Notify,
+}
+
+struct State {
+    writer: Writer,
+    logs: Vec<Option<Arc<SlotLog>>>,
+    links: BTreeMap<NodeId, LinkTask>,
+    scheduled_timeout: Time,
+    commit_latencies: Vec<Duration>,
+    claim_events: mpsc::UnboundedSender<ClaimEvent>,
+}
+
+#[derive(Default)]
+struct LinkTask {
+    sender_waker: Option<Waker>,
+    disconnect: Arc<Notify>,
+}
+
+impl Appender {
+    pub fn new(claim_events: mpsc::UnboundedSender<ClaimEvent>) -> Self {
+        let state = State {
+            writer: Writer::default(),
+            logs: vec![None; SLOT_COUNT],
+            links: BTreeMap::new(),
+            scheduled_timeout: Time(0),
+            commit_latencies: Vec::new(),
+            claim_events,
+        };
+        let (is_congested, timeout_changed) = Default::default();
+        Self { state: Mutex::new(state).into(), is_congested, timeout_changed }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.is_congested.load(Relaxed)
+    }
+
+    pub fn append(&self, record: Record) {
+        let now = read_time();
+        self.update(|state, _| state.writer.append(record, now));
+    }
+
+    pub fn claim(&self, claim: &Claim, logs: &[Arc<SlotLog>]) {
+        self.update(|state, _| {
+            for log in logs {
+                let replaced = state.logs[usize::from(log.slot())].replace(log.clone());
+                assert!(replaced.is_none(), "slot {} is claimed twice", log.slot());
+            }
+            state.writer.claim(claim, read_clocks().wall_clock_ms);
+        });
+    }
+
+    /// Ends these epochs on this node.
+    pub fn fence(&self, slots: &[(SlotRange, Epoch)]) {
+        for &(range, epoch) in slots {
+            self.update(|state, wakers| {
+                for slot in range.iter() {
+                    state.publish_status(slot, epoch, SlotStatus::Fenced, wakers);
+                }
+            });
+        }
+    }
+
+    pub fn promote_learner(&self, slots: SlotRange, epoch: Epoch) {
+        self.update(|state, _| state.writer.promote_learner(slots, epoch, read_time()));
+    }
+
+    pub fn witnessed_mark(&self, node: NodeId) -> DiskMark {
+        self.state.lock().writer.witnessed_mark(node)
+    }
+
+    pub fn take_commit_latencies(&self) -> Vec<Duration> {
+        std::mem::take(&mut self.state.lock().commit_latencies)
+    }
+
+    pub async fn run_timer(self: Arc<Self>) {
+        loop {
+            let deadline = self.update(|state, _| {
+                state.writer.handle_timeout(read_time());
+                state.scheduled_timeout = state.writer.next_timeout();
+                state.scheduled_timeout
+            });
+            _ = timeout(deadline.duration_since(read_time()), self.timeout_changed.notified())
+                .await;
+        }
+    }
+
+    /// Serves one append connection until it fails.
+    pub async fn run_connection(&self, connection: Connection, hello: Hello) -> io::Result<()> {
+        let Connection { mut sender, receiver } = connection;
+        let node = hello.storage_node;
+        sender.send(&WriterMessage::Hello(hello)).await?;
+        let link = LinkTask::default();
+        let disconnect = link.disconnect.clone();
+        self.update(|state, _| {
+            state.links.insert(node, link);
+            state.writer.handle_connected(node);
+        });
+        // Runs on cancellation too.
+        scopeguard::defer! { self.update(|state, _| state.writer.handle_disconnected(node)); }
+        tokio::select! {
+            biased;
+            result = self.receive_messages(receiver, node) => result,
+            result = self.send_messages(sender, node) => result,
+            () = disconnect.notified() => Err(io::Error::other("the replica lags too far behind")),
+        }
+    }
+
+    /// The task is woken by the first append and runs after the event loop's other ready
+    /// connections, so one message carries all of their records.
+    async fn send_messages(&self, mut sender: Sender, node: NodeId) -> io::Result<()> {
+        loop {
+            let message = poll_fn(|context| {
+                let mut state = self.state.lock();
+                if let Some(message) = state.writer.poll_message(node) {
+                    return Poll::Ready(message);
+                }
+                state.links.entry(node).or_default().sender_waker = Some(context.waker().clone());
+                Poll::Pending
+            });
+            sender.send(&message.await).await?;
+        }
+    }
+
+    async fn receive_messages(&self, mut receiver: Receiver, node: NodeId) -> io::Result<()> {
+        loop {
+            let message = receiver.receive().await?;
+            let now = read_time();
+            self.update(|state, _| state.writer.handle_message(node, message, now));
+        }
+    }
+
+    /// Runs `operation`, publishes its consequences, and wakes tasks after releasing the lock.
+    fn update<T>(&self, operation: impl FnOnce(&mut State, &mut Wakers) -> T) -> T {
+        let mut wakers = Wakers::new();
+        let mut state = self.state.lock();
+        let result = operation(&mut state, &mut wakers);
+        state.publish_events(&mut wakers);
+        let is_congested = state.writer.uncommitted_bytes() > MAX_UNCOMMITTED_BYTES;
+        if is_congested != self.is_congested() {
+            self.is_congested.store(is_congested, Relaxed);
+        }
+        if state.writer.next_timeout() < state.scheduled_timeout {
+            self.timeout_changed.notify_one();
+        }
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
+        result
+    }
+}
+
+impl State {
+    fn find_log(&self, slot: Slot, epoch: Epoch) -> Option<&Arc<SlotLog>> {
+        self.logs[usize::from(slot)].as_ref().filter(|log| log.epoch() == epoch)
+    }
+
+    fn publish_events(&mut self, wakers: &mut Wakers) {
+        while let Some(event) = self.writer.poll_event() {
+            match event {
+                Event::Committed(SlotProgress { slot, epoch, lsn }) => {
+                    if let Some(log) = self.find_log(slot, epoch) {
+                        log.publish_commit(lsn, wakers);
+                    }
+                }
+                Event::Recovered { slot, epoch, adopted } => {
+                    if let Some(log) = self.find_log(slot, epoch) {
+                        log.set_start_lsn(adopted.lsn + 1);
+                        _ = self.claim_events.send(ClaimEvent::Recovered { slot, epoch, adopted });
+                    }
+                }
+                Event::StatusChanged { slot, epoch, status } => {
+                    self.publish_status(slot, epoch, status, wakers);
+                }
+                Event::Disconnect(node) => self.links[&node].disconnect.notify_one(),
+            }
+        }
+        while let Some(node) = self.writer.poll_ready_node() {
+            wakers.extend(self.links.get_mut(&node).and_then(|link| link.sender_waker.take()));
+        }
+        if self.commit_latencies.len() < MAX_LATENCY_SAMPLES {
+            self.commit_latencies.extend(self.writer.take_commit_latency());
+        }
+    }
+
+    fn publish_status(
+        &mut self,
+        slot: Slot,
+        epoch: Epoch,
+        status: SlotStatus,
+        wakers: &mut Wakers,
+    ) {
+        let Some(log) = self.find_log(slot, epoch) else { return };
+        let old_status = log.status();
+        log.publish_status(status, wakers);
+        if status == SlotStatus::Fenced {
+            self.writer.remove(slot);
+            self.logs[usize::from(slot)] = None;
+            _ = self.claim_events.send(ClaimEvent::Fenced { slot, epoch });
+        } else if old_status == SlotStatus::Recovering {
+            _ = self.claim_events.send(ClaimEvent::Ready { slot, epoch });
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Drives the sans-IO lease holder, and publishes each lease to the event loops.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+use std::{io, mem};
+
+use parking_lot::Mutex;
+use tercet_log::lease_holder::{ClockReading, LeaseHolder, LeaseId};
+use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
+use tercet_log::writer::Claim;
+use tercet_log::{Epoch, LEASE_RENEWAL_INTERVAL, NodeId, REPLICA_COUNT, SlotRange, Time};
+use tercet_net::{Connection, Receiver, Sender};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::appender::Appender;
+use super::read_clocks;
+
+/// How a reply that commits no record is shown to be current.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum ReadMode {
+    /// Answer from memory while a lease holds; assumes that clock rates differ by at most 5%
+    #[default]
+    Lease,
+    /// Confirm each batch of requests with two storage nodes; assumes nothing about clocks
+    Quorum,
+}
+
+/// The lease of one claim.
+pub(super) struct SharedLease {
+    read_mode: ReadMode,
+    /// When the last renewal that a quorum granted was sent; 0 before the first.
+    renewal_monotonic_ns: AtomicU64,
+    renewal_wall_clock_ms: AtomicU64,
+    quorum_clock_offset_ms: AtomicI64,
+    waiters: Mutex<Vec<Waker>>,
+    renewal_triggers: [Arc<Notify>; REPLICA_COUNT],
+}
+
+impl SharedLease {
+    pub fn poll_validity(&self, arrival: ClockReading, waker: &Waker) -> Poll<()> {
+        if self.covers(arrival) {
+            return Poll::Ready(());
+        }
+        let mut waiters = self.waiters.lock();
+        if self.covers(arrival) {
+            return Poll::Ready(());
+        }
+        if waiters.is_empty() {
+            self.request_renewal();
+        }
+        if !waiters.last().is_some_and(|last| last.will_wake(waker)) {
+            waiters.push(waker.clone());
+        }
+        Poll::Pending
+    }
+
+    pub fn resolve_wall_clock_ms(&self, now: ClockReading) -> u64 {
+        now.resolve_wall_clock_ms(self.quorum_clock_offset_ms.load(Relaxed))
+    }
+
+    pub fn take_waiters(&self) -> Vec<Waker> {
+        mem::take(&mut self.waiters.lock())
+    }
+
+    pub fn request_renewal(&self) {
+        self.renewal_triggers.iter().for_each(|trigger| trigger.notify_one());
+    }
+
+    fn covers(&self, arrival: ClockReading) -> bool {
+        let monotonic = Time(self.renewal_monotonic_ns.load(Acquire));
+        let renewal =
+            ClockReading { monotonic, wall_clock_ms: self.renewal_wall_clock_ms.load(Relaxed) };
+        arrival.monotonic < monotonic
+            || (self.read_mode == ReadMode::Lease
+                && monotonic > Time(0)
+                && arrival.is_before(renewal.add_lease_duration()))
+    }
+}
+
+pub(super) struct Leases {
+    read_mode: ReadMode,
+    appender: Arc<Appender>,
+    /// Renewals are the node's sign of life, so they stop while its event loops are stuck.
+    pub is_suspended: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    holder: LeaseHolder,
+    leases: BTreeMap<LeaseId, Arc<SharedLease>>,
+    links: BTreeMap<NodeId, Link>,
+}
+
+#[derive(Default)]
+struct Link {
+    trigger: Arc<Notify>,
+    /// `None` while disconnected. A lost release only makes the next owner wait.
+    releases: Option<Vec<LeaseRequest>>,
+    round_trip: Option<Duration>,
+}
+
+impl Leases {
+    pub fn new(read_mode: ReadMode, appender: Arc<Appender>) -> Self {
+        Self { read_mode, appender, is_suspended: AtomicBool::new(false), state: Mutex::default() }
+    }
+
+    pub fn add_claim(&self, claim: &Claim) -> Arc<SharedLease> {
+        let mut state = self.state.lock();
+        let lease = Arc::new(SharedLease {
+            read_mode: self.read_mode,
+            renewal_monotonic_ns: AtomicU64::new(0),
+            renewal_wall_clock_ms: AtomicU64::new(0),
+            quorum_clock_offset_ms: AtomicI64::new(read_clocks().offset_ms()),
+            waiters: Mutex::default(),
+            renewal_triggers: claim
+                .replicas
+                .map(|node| state.links.entry(node).or_default().trigger.clone()),
+        });
+        let id = state.holder.add_claim(claim);
+        state.leases.insert(id, lease.clone());
+        lease
+    }
+
+    pub fn promote_learner(&self, slots: &[(SlotRange, Epoch)]) {
+        self.state.lock().holder.promote_learner(slots);
+    }
+
+    pub fn release(&self, slots: &[(SlotRange, Epoch)]) {
+        let state = &mut *self.state.lock();
+        for (node, request) in state.holder.release(slots) {
+            if let Some(Link { releases: Some(releases), trigger, .. }) = state.links.get_mut(&node)
+            {
+                releases.push(request);
+                trigger.notify_one();
+            }
+        }
+        state.leases.retain(|&id, _| state.holder.contains(id));
+    }
+
+    pub fn renew_now(&self) {
+        self.state.lock().links.values().for_each(|link| link.trigger.notify_one());
+    }
+
+    /// The last round trip to each connected storage node.
+    pub fn collect_round_trips(&self) -> Vec<(NodeId, Duration)> {
+        let state = self.state.lock();
+        state.links.iter().filter_map(|(&node, link)| Some((node, link.round_trip?))).collect()
+    }
+
+    /// Wakes all waiters, so that those that have timed out do not accumulate without a quorum.
+    pub fn wake_waiters(&self) {
+        let state = self.state.lock();
+        state.leases.values().flat_map(|lease| lease.take_waiters()).for_each(Waker::wake);
+    }
+
+    /// Serves one lease connection until it fails.
+    pub async fn run_connection(&self, connection: Connection, hello: Hello) -> io::Result<()> {
+        let Connection { mut sender, receiver } = connection;
+        let node = hello.storage_node;
+        sender.enqueue(&LeaseRequest::Hello(hello))?;
+        scopeguard::defer! {
+            let mut state = self.state.lock();
+            let link = state.links.entry(node).or_default();
+            (link.releases, link.round_trip) = (None, None);
+        }
+        tokio::select! {
+            result = self.send_requests(sender, node) => result,
+            result = self.receive_grants(receiver, node) => result,
+        }
+    }
+
+    async fn send_requests(&self, mut sender: Sender, node: NodeId) -> io::Result<()> {
+        let trigger = self.state.lock().links.entry(node).or_default().trigger.clone();
+        loop {
+            let now = read_clocks();
+            for request in self.take_requests(node, now) {
+                sender.enqueue(&request)?;
+            }
+            sender.flush().await?;
+            // All links renew at the same instants, so an idle node wakes rarely.
+            let interval_ns = LEASE_RENEWAL_INTERVAL.as_nanos() as u64;
+            let delay = Duration::from_nanos(interval_ns - now.monotonic.0 % interval_ns);
+            _ = timeout(delay, trigger.notified()).await;
+        }
+    }
+
+    fn take_requests(&self, node: NodeId, now: ClockReading) -> Vec<LeaseRequest> {
+        let mut state = self.state.lock();
+        let releases = &mut state.links.entry(node).or_default().releases;
+        let mut requests = releases.replace(Vec::new()).unwrap_or_default();
+        if !self.is_suspended.load(Relaxed) {
+            requests.push(state.holder.build_renewal(node, now));
+        }
+        requests
+    }
+
+    async fn receive_grants(&self, mut receiver: Receiver, node: NodeId) -> io::Result<()> {
+        loop {
+            self.handle_grant(node, &receiver.receive().await?);
+        }
+    }
+
+    fn handle_grant(&self, node: NodeId, grant: &LeaseGrant) {
+        let now = read_clocks();
+        let state = &mut *self.state.lock();
+        let outcome = state.holder.handle_grant(node, grant);
+        self.appender.fence(&outcome.fenced_slots);
+        if let Some(ClockReading { monotonic: send_time, .. }) = outcome.send_time {
+            state.holder.record_clock(node, grant.wall_clock_ms, send_time, now.monotonic);
+            let round_trip = now.monotonic.duration_since(send_time);
+            state.links.entry(node).or_default().round_trip = Some(round_trip);
+        }
+        for (id, renewal) in outcome.renewed_leases {
+            let lease = &state.leases[&id];
+            if let Some(offset_ms) = state.holder.find_clock_offset_ms(id, now) {
+                lease.quorum_clock_offset_ms.store(offset_ms, Relaxed);
+            }
+            lease.renewal_wall_clock_ms.store(renewal.wall_clock_ms, Relaxed);
+            if lease.renewal_monotonic_ns.swap(renewal.monotonic.0, Release) < renewal.monotonic.0 {
+                lease.take_waiters().into_iter().for_each(Waker::wake);
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The compute node's connections to storage for appends and leases.
+
+mod appender;
+mod leases;
+mod slot_log;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+pub use tercet_log::lease_holder::ClockReading;
+use tercet_log::message::Hello;
+use tercet_log::writer::Claim;
+pub use tercet_log::writer::SlotStatus;
+use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time};
+use tercet_net::{Network, Service, clock};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use self::appender::Appender;
+use self::leases::Leases;
+pub use self::leases::ReadMode;
+pub use self::slot_log::{CommitError, Fenced, SlotLog};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub fn read_time() -> Time {
+    Time(clock::read_monotonic_ns())
+}
+
+pub fn read_clocks() -> ClockReading {
+    ClockReading { monotonic: read_time(), wall_clock_ms: clock::read_wall_clock_ms() }
+}
+
+/// The progress of one slot's claim.
+#[derive(Clone, Copy, Debug)]
+pub enum ClaimEvent {
+    /// The log up to `adopted`, and this epoch's start after it, are committed.
+    Recovered {
+        slot: Slot,
+        epoch: Epoch,
+        adopted: LogPosition,
+    },
+    /// Earlier leases have ended, so the slot may be served.
+    Ready {
+        slot: Slot,
+        epoch: Epoch,
+    },
+    Fenced {
+        slot: Slot,
+        epoch: Epoch,
+    },
+}
+
+/// What every link task needs.
+struct Shared {
+    network: Network,
+    node_id: NodeId,
+    incarnation: Incarnation,
+    appender: Arc<Appender>,
+    leases: Leases,
+}
+
+/// Append connections run on the event loops, so that a write crosses no thread on a node with
+/// one loop. Lease connections run on the caller's runtime, which client load cannot delay.
+pub struct Replicator {
+    shared: Arc<Shared>,
+    event_loops: Vec<Handle>,
+    /// `None` keeps the link closed.
+    link_addresses: BTreeMap<NodeId, watch::Sender<Option<String>>>,
+}
+
+impl Replicator {
+    pub fn start(
+        network: Network,
+        (node_id, incarnation): (NodeId, Incarnation),
+        read_mode: ReadMode,
+        event_loops: Vec<Handle>,
+    ) -> (Self, mpsc::UnboundedReceiver<ClaimEvent>) {
+        let (event_sender, event_receiver) = mpsc::unbounded_channel();
+        let appender = Arc::new(Appender::new(event_sender));
+        tokio::spawn(appender.clone().run_timer());
+        let leases = Leases::new(read_mode, appender.clone());
+        let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
+        (Self { shared, event_loops, link_addresses: BTreeMap::new() }, event_receiver)
+    }
+
+    /// Keeps links open to exactly these storage nodes.
+    pub fn set_storage_nodes(&mut self, addresses: &BTreeMap<NodeId, String>) {
+        for &node in addresses.keys() {
+            let event_loop = &self.event_loops[self.link_addresses.len() % self.event_loops.len()];
+            self.link_addresses.entry(node).or_insert_with(|| {
+                let (sender, address) = watch::channel(None);
+                let shared = &self.shared;
+                event_loop.spawn(shared.clone().run_link(node, Service::Append, address.clone()));
+                tokio::spawn(shared.clone().run_link(node, Service::Lease, address));
+                sender
+            });
+        }
+        for (node, sender) in &self.link_addresses {
+            if sender.borrow().as_ref() != addresses.get(node) {
+                sender.send_replace(addresses.get(node).cloned());
+            }
+        }
+    }
+
+    /// Returns the slots' logs, in slot order. Earlier claims of them must have been released.
+    pub fn claim(&self, claim: &Claim) -> Vec<Arc<SlotLog>> {
+        let Shared { appender, leases, .. } = &*self.shared;
+        let lease = leases.add_claim(claim);
+        let create_log =
+            |slot| Arc::new(SlotLog::new(slot, claim.epoch, lease.clone(), appender.clone()));
+        let logs: Vec<_> = claim.slots.iter().map(create_log).collect();
+        appender.claim(claim, &logs);
+        logs
+    }
+
+    /// Ends these epochs, and only then gives their leases up.
+    pub fn release(&self, slots: &[(SlotRange, Epoch)]) {
+        self.shared.appender.fence(slots);
+        self.shared.leases.release(slots);
+    }
+
+    /// `slots` are all of this node's slots that have no replica change in progress.
+    pub fn promote_learners(&self, slots: &[(SlotRange, Epoch)]) {
+        for &(range, epoch) in slots {
+            self.shared.appender.promote_learner(range, epoch);
+        }
+        self.shared.leases.promote_learner(slots);
+    }
+
+    pub fn renew_leases(&self) {
+        self.shared.leases.renew_now();
+    }
+
+    /// Call periodically. Without renewals, the controller moves this node's slots away.
+    pub fn update_liveness(&self, are_event_loops_advancing: bool) {
+        self.shared.leases.is_suspended.store(!are_event_loops_advancing, Relaxed);
+        self.shared.leases.wake_waiters();
+    }
+
+    /// A sample of the commits since the last call.
+    pub fn take_commit_latencies(&self) -> Vec<Duration> {
+        self.shared.appender.take_commit_latencies()
+    }
+
+    pub fn collect_round_trips(&self) -> Vec<(NodeId, Duration)> {
+        self.shared.leases.collect_round_trips()
+    }
+}
+
+impl Shared {
+    /// One task per link, for the life of the process, so that its connections never overlap.
+    async fn run_link(
+        self: Arc<Self>,
+        node: NodeId,
+        service: Service,
+        mut addresses: watch::Receiver<Option<String>>,
+    ) {
+        loop {
+            let address = addresses.borrow_and_update().clone();
+            let change = match address {
+                None => addresses.changed().await,
+                Some(address) => tokio::select! {
+                    change = addresses.changed() => change,
+                    () = self.maintain_connection(node, service, &address) => Ok(()),
+                },
+            };
+            if change.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn maintain_connection(&self, storage_node: NodeId, service: Service, address: &str) {
+        loop {
+            let next_attempt = Instant::now() + RECONNECT_INTERVAL;
+            let attempt = timeout(CONNECT_TIMEOUT, self.network.connect(address, service));
+            if let Ok(Ok(connection)) = attempt.await {
+                let hello = Hello {
+                    compute_node: self.node_id,
+                    incarnation: self.incarnation,
+                    storage_node,
+                    witnessed_mark: self.appender.witnessed_mark(storage_node),
+                };
+                let result = match service {
+                    Service::Append => self.appender.run_connection(connection, hello).await,
+                    _ => self.leases.run_connection(connection, hello).await,
+                };
+                if let Err(error) = result {
+                    tracing::warn!(%storage_node, address, ?service, %error, "connection lost");
+                }
+            }
+            sleep_until(next_attempt).await;
+        }
+    }
+}

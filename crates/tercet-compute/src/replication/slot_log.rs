@@ -1,0 +1,160 @@
+//! The front end's handle on one slot's log, for one epoch.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::task::{Poll, Waker};
+
+use bytes::BytesMut;
+use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
+use tercet_log::lease_holder::ClockReading;
+use tercet_log::writer::SlotStatus;
+use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot};
+
+use super::appender::Appender;
+use super::leases::SharedLease;
+
+const ARENA_CAPACITY: usize = 32 << 10;
+
+thread_local! {
+    static RECORD_ARENA: RefCell<BytesMut> = RefCell::default();
+}
+
+/// Why a record's commit cannot be confirmed. In both cases it may still commit (I7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommitError {
+    Fenced,
+    TimedOut,
+}
+
+/// This node no longer owns the slot in this epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fenced;
+
+pub struct SlotLog {
+    slot: Slot,
+    epoch: Epoch,
+    status: AtomicCell<SlotStatus>,
+    last_lsn: AtomicU64,
+    commit_lsn: AtomicU64,
+    waiters: Mutex<Vec<(Lsn, Waker)>>,
+    lease: Arc<SharedLease>,
+    appender: Arc<Appender>,
+}
+
+impl SlotLog {
+    pub(super) fn new(
+        slot: Slot,
+        epoch: Epoch,
+        lease: Arc<SharedLease>,
+        appender: Arc<Appender>,
+    ) -> Self {
+        let status = AtomicCell::new(SlotStatus::Recovering);
+        let (last_lsn, commit_lsn, waiters) = Default::default();
+        Self { slot, epoch, status, last_lsn, commit_lsn, waiters, lease, appender }
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Check it under the slot lock before executing a command.
+    pub fn status(&self) -> SlotStatus {
+        self.status.load()
+    }
+
+    /// The node has too many uncommitted bytes, so writes must wait before they execute.
+    pub fn is_congested(&self) -> bool {
+        self.appender.is_congested()
+    }
+
+    /// Exact under the slot lock.
+    pub fn last_lsn(&self) -> Lsn {
+        self.last_lsn.load(Relaxed)
+    }
+
+    /// Published before any waiter is woken.
+    pub fn commit_lsn(&self) -> Lsn {
+        self.commit_lsn.load(Acquire)
+    }
+
+    /// The time for expiry and deadlines: the storage quorum's, if this node's clock is wrong.
+    pub fn resolve_wall_clock_ms(&self, now: ClockReading) -> u64 {
+        self.lease.resolve_wall_clock_ms(now)
+    }
+
+    /// Replicates one record. The caller holds the slot lock, which orders the LSNs, and `payload`
+    /// is at most [`Record::MAX_PAYLOAD_LENGTH`] bytes long.
+    pub fn append(&self, kind: RecordKind, payload: &[u8], now: ClockReading) -> Lsn {
+        let lsn = self.last_lsn() + 1;
+        self.last_lsn.store(lsn, Relaxed);
+        let timestamp_ms = self.resolve_wall_clock_ms(now);
+        let header = RecordHeader { slot: self.slot, epoch: self.epoch, lsn, kind, timestamp_ms };
+        let length = Record::HEADER_LENGTH + payload.len();
+        let record = RECORD_ARENA.with_borrow_mut(|arena| {
+            if length > ARENA_CAPACITY / 4 {
+                return Record::new(header, payload);
+            }
+            if arena.capacity() < length {
+                *arena = BytesMut::with_capacity(ARENA_CAPACITY);
+            }
+            Record::encode(header, payload, arena)
+        });
+        self.appender.append(record);
+        lsn
+    }
+
+    pub fn poll_commit(&self, lsn: Lsn, waker: &Waker) -> Poll<Result<(), CommitError>> {
+        if lsn <= self.commit_lsn() {
+            return Poll::Ready(Ok(()));
+        }
+        let mut waiters = self.waiters.lock();
+        match self.status() {
+            _ if lsn <= self.commit_lsn() => Poll::Ready(Ok(())),
+            SlotStatus::Fenced => Poll::Ready(Err(CommitError::Fenced)),
+            SlotStatus::Stalled => Poll::Ready(Err(CommitError::TimedOut)),
+            _ => {
+                if !waiters.last().is_some_and(|last| last.0 == lsn && last.1.will_wake(waker)) {
+                    waiters.push((lsn, waker.clone()));
+                }
+                Poll::Pending
+            }
+        }
+    }
+
+    /// Ready once this node is known to have been the only owner at `arrival` or later (I6).
+    ///
+    /// `arrival` is any reading taken after the request arrived. Pass the same one on every poll:
+    /// with `--read-mode quorum`, a fresh reading always needs another round trip. This stays
+    /// pending while no quorum answers, so the caller needs a timeout.
+    pub fn poll_lease(&self, arrival: ClockReading, waker: &Waker) -> Poll<Result<(), Fenced>> {
+        // A lease can outlive this slot's part in it, so the status is read second.
+        let lease = self.lease.poll_validity(arrival, waker);
+        if self.status() == SlotStatus::Fenced { Poll::Ready(Err(Fenced)) } else { lease.map(Ok) }
+    }
+
+    pub(super) fn set_start_lsn(&self, lsn: Lsn) {
+        self.last_lsn.store(lsn, Relaxed);
+    }
+
+    pub(super) fn publish_commit(&self, lsn: Lsn, wakers: &mut impl Extend<Waker>) {
+        let mut waiters = self.waiters.lock();
+        self.commit_lsn.store(lsn, Release);
+        wakers.extend(waiters.extract_if(.., |waiter| waiter.0 <= lsn).map(|waiter| waiter.1));
+    }
+
+    pub(super) fn publish_status(&self, status: SlotStatus, wakers: &mut impl Extend<Waker>) {
+        let mut waiters = self.waiters.lock();
+        self.status.store(status);
+        wakers.extend(waiters.drain(..).map(|waiter| waiter.1));
+        if status == SlotStatus::Fenced {
+            wakers.extend(self.lease.take_waiters());
+        }
+    }
+}
