@@ -1,1 +1,35 @@
-//! Command table and handlers.
+//! The command table, and the handlers of all commands that operate on data.
+//!
+//! A server processes a request in these steps:
+//!
+//! 1. [`resolve_command`] finds the [`CommandSpec`] and checks the arity.
+//! 2. [`CommandSpec::get_slot`] routes the command.
+//! 3. [`CommandSpec::visit_requirements`] lists what must be resident.
+//! 4. [`CommandSpec::execute`] runs it on a transaction and writes the reply. The server itself
+//!    implements each [`ServerCommand`].
+//!
+//! Handlers validate before they mutate, so a command that fails has changed nothing.
+
+#![allow(dead_code)]
+
+mod context;
+mod error;
+mod events;
+mod flags;
+mod glob;
+mod introspection;
+mod keys;
+mod lookup;
+mod residency;
+mod spec;
+mod table;
+
+pub use context::{BlockRequest, Context, Outcome};
+pub use error::{CommandError, CommandResult};
+pub use events::{EventClasses, EventSink, KeyspaceEvent};
+pub use flags::{AclCategories, CommandFlags, KeyFlags};
+pub use glob::matches_glob;
+pub use lookup::{find_command, get_all_commands, resolve_command};
+pub use residency::Requirement;
+pub use spec::{CommandSpec, DataHandler, Handler, StatelessHandler};
+pub use table::ServerCommand;

@@ -128,11 +128,7 @@ fn convert_to_decimal(value: f64) -> (u64, i32) {
     let mut unit = one * 1_000_000_000;
     let (mut significand, mut remainder) = (0, upper);
     loop {
-        let digit = if unit == one {
-            remainder >> fraction_bits
-        } else {
-            remainder / unit
-        };
+        let digit = if unit == one { remainder >> fraction_bits } else { remainder / unit };
         significand = significand * 10 + digit as u64;
         remainder -= digit * unit;
         let is_integer_digit = exponent + decimal_exponent >= 0;
@@ -168,11 +164,7 @@ fn select_power_of_ten(binary_exponent: i32) -> (u64, i32, i32) {
             61.. => index += 1,
             ..32 => index -= 1,
             _ => {
-                return (
-                    POWERS_OF_TEN[index as usize],
-                    decimal_exponent,
-                    fraction_bits,
-                );
+                return (POWERS_OF_TEN[index as usize], decimal_exponent, fraction_bits);
             }
         }
     }

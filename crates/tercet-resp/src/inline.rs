@@ -64,11 +64,7 @@ impl InlineArguments {
 }
 
 fn decode_hex_digit(digit: u8) -> u8 {
-    if digit.is_ascii_digit() {
-        digit - b'0'
-    } else {
-        digit.to_ascii_lowercase() - b'a' + 10
-    }
+    if digit.is_ascii_digit() { digit - b'0' } else { digit.to_ascii_lowercase() - b'a' + 10 }
 }
 
 fn decode_escape(escape: u8) -> u8 {

@@ -30,11 +30,8 @@ impl Limits {
     };
 
     /// The limits of a connection that must still authenticate.
-    pub const UNAUTHENTICATED: Self = Self {
-        max_argument_count: 10,
-        max_argument_bytes: 16 << 10,
-        ..Self::DEFAULT
-    };
+    pub const UNAUTHENTICATED: Self =
+        Self { max_argument_count: 10, max_argument_bytes: 16 << 10, ..Self::DEFAULT };
 }
 
 impl Default for Limits {
@@ -85,10 +82,7 @@ pub struct RequestParser {
 
 impl RequestParser {
     pub fn new(limits: Limits) -> Self {
-        Self {
-            limits,
-            ..Self::default()
-        }
+        Self { limits, ..Self::default() }
     }
 
     pub fn set_limits(&mut self, limits: Limits) {
@@ -160,9 +154,7 @@ impl RequestParser {
             }
             let end = start + length as usize + 2;
             if end > self.limits.max_request_bytes {
-                return Err(ProtocolError::RequestTooLarge(
-                    self.limits.max_request_bytes,
-                ));
+                return Err(ProtocolError::RequestTooLarge(self.limits.max_request_bytes));
             }
             if end > input.len() {
                 self.required_length = end;
@@ -193,10 +185,7 @@ impl RequestParser {
         };
         self.resume_offset = 0;
         let arguments = self.inline.split_line(&input[..newline_index])?;
-        Ok(Some(Request {
-            arguments,
-            length: newline_index + 1,
-        }))
+        Ok(Some(Request { arguments, length: newline_index + 1 }))
     }
 }
 
@@ -209,19 +198,13 @@ fn parse_header(
 ) -> Result<Option<(i64, usize)>, ProtocolError> {
     match input[offset..] {
         [_, ones @ b'0'..=b'9', b'\r', _, ..] => Ok(Some((i64::from(ones - b'0'), offset + 4))),
-        [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', _, ..] => Ok(Some((
-            i64::from((tens - b'0') * 10 + (ones - b'0')),
-            offset + 5,
-        ))),
-        ref line => match line
-            .iter()
-            .take(MAX_HEADER_BYTES)
-            .position(|&byte| byte == b'\r')
-        {
-            Some(end) if end + 1 < line.len() => Ok(Some((
-                parse_integer(&line[1..end]).ok_or(error)?,
-                offset + end + 2,
-            ))),
+        [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', _, ..] => {
+            Ok(Some((i64::from((tens - b'0') * 10 + (ones - b'0')), offset + 5)))
+        }
+        ref line => match line.iter().take(MAX_HEADER_BYTES).position(|&byte| byte == b'\r') {
+            Some(end) if end + 1 < line.len() => {
+                Ok(Some((parse_integer(&line[1..end]).ok_or(error)?, offset + end + 2)))
+            }
             None if line.len() >= MAX_HEADER_BYTES => Err(error),
             _ => Ok(None),
         },

@@ -62,10 +62,7 @@ impl Value {
             Frame::Boolean(value) => Self::Boolean(value),
             Frame::Double(value) => Self::Double(value),
             Frame::BigNumber(digits) => Self::BigNumber(decode_text(digits)),
-            Frame::Verbatim { format, text } => Self::Verbatim {
-                format,
-                text: text.to_vec(),
-            },
+            Frame::Verbatim { format, text } => Self::Verbatim { format, text: text.to_vec() },
             Frame::Array(_) => Self::Array(children),
             Frame::Set(_) => Self::Set(children),
             Frame::Push(_) => Self::Push(children),
@@ -149,10 +146,7 @@ impl Value {
     pub fn get_field(&self, name: &str) -> Option<&Self> {
         let is_match = |key: &Self| key.as_str() == Some(name);
         match self {
-            Self::Map(pairs) => pairs
-                .iter()
-                .find(|pair| is_match(&pair.0))
-                .map(|pair| &pair.1),
+            Self::Map(pairs) => pairs.iter().find(|pair| is_match(&pair.0)).map(|pair| &pair.1),
             _ => self
                 .as_array()?
                 .chunks_exact(2)

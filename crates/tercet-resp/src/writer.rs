@@ -105,21 +105,13 @@ impl<'a> ReplyWriter<'a> {
     /// Writes null, which in RESP2 is the null bulk string.
     #[inline]
     pub fn write_null(&mut self) {
-        if self.is_resp3() {
-            self.write_raw(b"_\r\n")
-        } else {
-            self.write_raw(b"$-1\r\n")
-        }
+        if self.is_resp3() { self.write_raw(b"_\r\n") } else { self.write_raw(b"$-1\r\n") }
     }
 
     /// Writes null, which in RESP2 is the null array.
     #[inline]
     pub fn write_null_array(&mut self) {
-        if self.is_resp3() {
-            self.write_raw(b"_\r\n")
-        } else {
-            self.write_raw(b"*-1\r\n")
-        }
+        if self.is_resp3() { self.write_raw(b"_\r\n") } else { self.write_raw(b"*-1\r\n") }
     }
 
     pub fn write_boolean(&mut self, value: bool) {
@@ -134,11 +126,7 @@ impl<'a> ReplyWriter<'a> {
     pub fn write_double(&mut self, value: f64) {
         let mut buffer = DoubleBuffer::new();
         let text = buffer.format(value).as_bytes();
-        if self.is_resp3() {
-            self.write_line(b',', text)
-        } else {
-            self.write_bulk(text)
-        }
+        if self.is_resp3() { self.write_line(b',', text) } else { self.write_bulk(text) }
     }
 
     pub fn write_big_number(&mut self, digits: &[u8]) {
@@ -219,11 +207,7 @@ impl<'a> ReplyWriter<'a> {
     fn write_sanitized_line(&mut self, prefix: u8, text: &[u8]) {
         self.buffer.push(prefix);
         let sanitize = |&byte| {
-            if matches!(byte, b'\r' | b'\n') {
-                b' '
-            } else {
-                byte
-            }
+            if matches!(byte, b'\r' | b'\n') { b' ' } else { byte }
         };
         self.buffer.extend(text.iter().map(sanitize));
         self.write_raw(b"\r\n");

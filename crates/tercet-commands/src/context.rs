@@ -1,0 +1,98 @@
+//! Execution of one command.
+
+type Transaction<'t> = std::marker::PhantomData<&'t ()>;
+use tercet_resp::ReplyWriter;
+
+use crate::{CommandError, CommandResult, CommandSpec, EventSink, Handler};
+
+/// What a data command runs against. Build one for each command.
+pub struct Context<'a, 't> {
+    pub transaction: &'a mut Transaction<'t>,
+    pub reply: ReplyWriter<'a>,
+    /// Receives keyspace events. Leave it `None` when notifications are off.
+    pub events: Option<&'a mut EventSink>,
+    /// Set when retrying a blocked command, which stays blocked if a key now has another type.
+    pub is_retry: bool,
+    pub(crate) block_request: Option<Box<BlockRequest>>,
+}
+
+/// The result of executing a command.
+#[derive(Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Outcome {
+    /// A reply was written.
+    Succeeded,
+    /// An error reply was written.
+    Failed,
+    /// The command found no data, and wrote the reply that it gives in MULTI or a script. To block
+    /// instead, discard that reply.
+    WouldBlock(Box<BlockRequest>),
+    /// A key was not resident, and no reply was written. Keys before it may have been changed, so
+    /// satisfy [`CommandSpec::visit_requirements`] before executing a write of several keys.
+    NotResident,
+}
+
+/// A command to retry whenever one of `keys` changes. On timeout, reply with a null array.
+#[derive(Debug, PartialEq, Eq)]
+pub struct BlockRequest {
+    pub keys: Vec<Vec<u8>>,
+    /// `None` blocks indefinitely. Only the first execution's value counts.
+    pub timeout_ms: Option<u64>,
+    /// The arguments of the retry, if they differ: XREAD resolves `$` once.
+    pub rewritten_arguments: Option<Vec<Vec<u8>>>,
+}
+
+impl<'a, 't> Context<'a, 't> {
+    #[inline]
+    pub fn new(transaction: &'a mut Transaction<'t>, reply: ReplyWriter<'a>) -> Self {
+        Self { transaction, reply, events: None, is_retry: false, block_request: None }
+    }
+}
+
+impl CommandSpec {
+    /// Executes a command whose `arguments` passed [`crate::resolve_command`].
+    ///
+    /// # Panics
+    /// If the handler is [`Handler::Server`].
+    #[inline]
+    pub fn execute(&self, context: &mut Context, arguments: &[&[u8]]) -> Outcome {
+        let Handler::Data(handler) = self.handler else {
+            return self.execute_without_slot(&mut context.reply, arguments);
+        };
+        let reply_offset = context.reply.get_offset();
+        let result = handler(context, arguments);
+        match context.block_request.take() {
+            Some(request) => Outcome::WouldBlock(request),
+            None => finish_reply(result, &mut context.reply, reply_offset),
+        }
+    }
+
+    /// Executes a command for which [`CommandSpec::get_slot`] returned `None`: a stateless command,
+    /// or a data command whose key list is malformed and which therefore fails.
+    ///
+    /// # Panics
+    /// If the handler is [`Handler::Server`].
+    pub fn execute_without_slot(&self, reply: &mut ReplyWriter, arguments: &[&[u8]]) -> Outcome {
+        match self.handler {
+            Handler::Stateless(handler) => {
+                let reply_offset = reply.get_offset();
+                finish_reply(handler(self, reply, arguments), reply, reply_offset)
+            }
+            Handler::Data(_) => todo!(),
+            Handler::Server(command) => panic!("{command:?} must be executed by the server"),
+        }
+    }
+}
+
+#[inline]
+fn finish_reply(result: CommandResult, reply: &mut ReplyWriter, reply_offset: usize) -> Outcome {
+    let Err(error) = result else {
+        return Outcome::Succeeded;
+    };
+    reply.buffer.truncate(reply_offset);
+    if matches!(error, CommandError::NotResident) {
+        return Outcome::NotResident;
+    }
+    error.write_to(reply);
+    Outcome::Failed
+}
