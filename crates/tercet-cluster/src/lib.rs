@@ -4,6 +4,7 @@
 
 mod command;
 pub mod message;
+pub mod ownership;
 mod report;
 mod slot_map;
 mod topology;

@@ -1,0 +1,335 @@
+//! A compute node's decisions about which slots to claim, preload and give up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+
+use tercet_log::writer::Claim;
+use tercet_log::{Epoch, Incarnation, NodeId, Slot, SlotRange};
+
+use crate::{ClientCommand, HandoffPhase, Placement, Preload, ReplicaSet, SlotMap};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Phase {
+    /// The node holds nothing of `epoch`.
+    #[default]
+    Idle,
+    Claiming,
+    Serving,
+    /// New commands are held while the last records commit.
+    Draining,
+    /// The lease is released. Commands stay held until another owner is advertised, or until this
+    /// node serves the slot in a new epoch.
+    Released,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct SlotState {
+    phase: Phase,
+    /// The last epoch claimed. It is never claimed again (I4).
+    epoch: Epoch,
+    learner: Option<NodeId>,
+    /// The owner's epoch when the current preload started.
+    preload_epoch: Option<Epoch>,
+}
+
+/// What the driver must do, in the order of the fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OwnershipActions {
+    /// End these epochs and release their leases at once.
+    pub releases: Vec<(SlotRange, Epoch)>,
+    /// Drop the data of these slots.
+    pub discards: Vec<Slot>,
+    /// Hold new commands, wait for commits, release, then call [`Ownership::handle_drained`].
+    pub drains: Vec<(SlotRange, Epoch)>,
+    pub cancelled_preloads: Vec<Slot>,
+    /// Load these slots, then submit `HandoffReady`.
+    pub preloads: Vec<(SlotRange, (ReplicaSet, Preload))>,
+    /// Claim these slots, and call [`Ownership::handle_serving`] for each once it serves.
+    pub claims: Vec<Claim>,
+    /// If a replica change has completed: all slots in which every replica now votes.
+    pub promotions: Vec<(SlotRange, Epoch)>,
+    pub commands: Vec<ClientCommand>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct PendingActions {
+    releases: BTreeSet<(Slot, Epoch)>,
+    discards: Vec<Slot>,
+    drains: Vec<(Slot, Epoch)>,
+    cancelled_preloads: Vec<Slot>,
+    preloads: Vec<(Slot, (ReplicaSet, Preload))>,
+    claims: Vec<(Slot, (Epoch, ReplicaSet, Option<NodeId>))>,
+    has_promotion: bool,
+    serving_reports: BTreeSet<(Slot, Epoch)>,
+    release_reports: BTreeSet<(Slot, Epoch)>,
+    epoch_requests: BTreeSet<(Slot, Epoch)>,
+}
+
+/// After a batch of `handle_*` calls, the driver calls [`Self::take_actions`].
+#[derive(Clone, Debug)]
+pub struct Ownership {
+    node: NodeId,
+    incarnation: Incarnation,
+    placements: Arc<SlotMap>,
+    slots: BTreeMap<Slot, SlotState>,
+    changed_slots: BTreeSet<Slot>,
+    pending: PendingActions,
+}
+
+impl Ownership {
+    pub fn new(node: NodeId, incarnation: Incarnation) -> Self {
+        let (placements, slots, changed_slots, pending) = Default::default();
+        Self { node, incarnation, placements, slots, changed_slots, pending }
+    }
+
+    pub fn handle_placements(&mut self, placements: Arc<SlotMap>) {
+        self.handle_placements_of(placements, SlotRange::iter);
+    }
+
+    /// Considers only the slots that `select_slots` yields, so that a simulator can run a sample.
+    pub fn handle_placements_of<I: Iterator<Item = Slot>>(
+        &mut self,
+        placements: Arc<SlotMap>,
+        select_slots: impl Fn(SlotRange) -> I,
+    ) {
+        for (range, placement) in placements.find_changes(&self.placements) {
+            if [placement.assigned_owner.node, placement.get_next_owner()].contains(&self.node) {
+                self.changed_slots.extend(select_slots(range));
+            } else {
+                self.changed_slots.extend(self.slots.range(range.iter()).map(|(&slot, _)| slot));
+            }
+        }
+        self.placements = placements;
+    }
+
+    pub fn is_claiming(&self, slot: Slot, epoch: Epoch) -> bool {
+        self.find_phase(slot, epoch) == Phase::Claiming
+    }
+
+    pub fn handle_serving(&mut self, slot: Slot, epoch: Epoch) {
+        if self.is_claiming(slot, epoch) {
+            self.set_phase(slot, Phase::Serving);
+            self.pending.serving_reports.insert((slot, epoch));
+        }
+    }
+
+    pub fn handle_drained(&mut self, slot: Slot, epoch: Epoch) {
+        if self.find_phase(slot, epoch) == Phase::Draining {
+            self.set_phase(slot, Phase::Released);
+            self.pending.release_reports.insert((slot, epoch));
+        }
+    }
+
+    /// Storage rejected `epoch`, or the node can no longer trust its copy of the slot.
+    pub fn handle_fenced(&mut self, slot: Slot, epoch: Epoch) {
+        if matches!(self.find_phase(slot, epoch), Phase::Claiming | Phase::Serving) {
+            self.set_phase(slot, Phase::Idle);
+            self.pending.releases.insert((slot, epoch));
+            self.pending.discards.push(slot);
+            // The controller ignores this if it has assigned a later epoch.
+            self.pending.epoch_requests.insert((slot, epoch));
+        }
+    }
+
+    pub fn take_actions(&mut self) -> OwnershipActions {
+        for slot in mem::take(&mut self.changed_slots) {
+            if let Some(&placement) = self.placements.get(slot) {
+                self.reconcile_epoch(slot, &placement);
+                self.reconcile_preload(slot, &placement);
+            }
+        }
+        let pending = mem::take(&mut self.pending);
+        let build_claim =
+            |(slots, (epoch, replicas, learner))| Claim { slots, epoch, replicas, learner };
+        let build_command = |slots: BTreeSet<_>, variant: fn(_) -> ClientCommand| {
+            (!slots.is_empty()).then(|| variant(SlotRange::coalesce(slots)))
+        };
+        let commands = [
+            build_command(pending.serving_reports, ClientCommand::Serving),
+            build_command(pending.release_reports, ClientCommand::Released),
+            build_command(pending.epoch_requests, ClientCommand::RequestEpoch),
+        ];
+        let promotions = (self.slots.iter().take_while(|_| pending.has_promotion))
+            .filter(|(_, state)| state.phase != Phase::Idle && state.learner.is_none())
+            .map(|(&slot, state)| (slot, state.epoch));
+        OwnershipActions {
+            releases: SlotRange::coalesce(pending.releases),
+            discards: pending.discards,
+            drains: SlotRange::coalesce(pending.drains),
+            cancelled_preloads: pending.cancelled_preloads,
+            preloads: SlotRange::coalesce(pending.preloads),
+            claims: SlotRange::coalesce(pending.claims).into_iter().map(build_claim).collect(),
+            promotions: SlotRange::coalesce(promotions),
+            commands: commands.into_iter().flatten().collect(),
+        }
+    }
+
+    fn find_phase(&self, slot: Slot, epoch: Epoch) -> Phase {
+        let state = self.slots.get(&slot).filter(|state| state.epoch == epoch);
+        state.map_or(Phase::Idle, |state| state.phase)
+    }
+
+    fn set_phase(&mut self, slot: Slot, phase: Phase) {
+        self.slots.entry(slot).or_default().phase = phase;
+        self.changed_slots.insert(slot);
+    }
+
+    fn reconcile_epoch(&mut self, slot: Slot, placement: &Placement) {
+        let state = self.slots.entry(slot).or_default();
+        let assigned = placement.assigned_owner;
+        if assigned.epoch <= state.epoch {
+            match state.learner {
+                Some(learner) if placement.replicas.contains(&learner) => {
+                    state.learner = None;
+                    self.pending.has_promotion = true;
+                }
+                Some(learner) if placement.get_learner() != Some(learner) => {
+                    self.pending.epoch_requests.insert((slot, state.epoch));
+                }
+                _ => {}
+            }
+            return;
+        }
+        match state.phase {
+            Phase::Serving => {
+                state.phase = Phase::Draining;
+                self.pending.drains.push((slot, state.epoch));
+            }
+            Phase::Claiming => {
+                state.phase = Phase::Released;
+                self.pending.releases.insert((slot, state.epoch));
+            }
+            Phase::Idle | Phase::Draining | Phase::Released => {}
+        }
+
+        let is_assigned = (assigned.node, assigned.incarnation) == (self.node, self.incarnation);
+        let handoff_phase = placement.handoff.map(|handoff| handoff.phase);
+        if !is_assigned && state.phase == Phase::Released && placement.is_claimed() {
+            state.phase = Phase::Idle;
+            self.pending.discards.push(slot);
+        } else if is_assigned
+            && state.phase != Phase::Draining
+            && handoff_phase != Some(HandoffPhase::Releasing)
+        {
+            let change = placement.replica_change.filter(|change| change.is_switching);
+            let replicas = placement.replicas.map(|node| match change {
+                Some(change) if change.removed == node => change.learner,
+                _ => node,
+            });
+            state.learner = change.map(|change| change.learner);
+            (state.phase, state.epoch) = (Phase::Claiming, assigned.epoch);
+            self.pending.claims.push((slot, (state.epoch, replicas, state.learner)));
+        }
+    }
+
+    fn reconcile_preload(&mut self, slot: Slot, placement: &Placement) {
+        let state = self.slots.entry(slot).or_default();
+        let epoch = placement.assigned_owner.epoch;
+        match placement.handoff.filter(|handoff| handoff.target == self.node) {
+            // The claim has taken the preloaded data over.
+            _ if state.phase == Phase::Claiming => state.preload_epoch = None,
+            Some(handoff) => {
+                if handoff.phase == HandoffPhase::Preloading
+                    && state.preload_epoch.replace(epoch) != Some(epoch)
+                {
+                    self.pending.preloads.push((slot, (placement.replicas, handoff.preload)));
+                }
+            }
+            None => {
+                self.pending.cancelled_preloads.extend(state.preload_epoch.take().map(|_| slot))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Handoff, Owner, ReplicaChange};
+
+    const LOCAL: NodeId = NodeId(10);
+    const OTHER: NodeId = NodeId(11);
+    const SLOT: SlotRange = SlotRange::new(0, 0);
+
+    fn make_placement(assigned: (NodeId, u32), advertised: (NodeId, u32)) -> Placement {
+        let make_owner =
+            |(node, epoch)| Owner { node, incarnation: Incarnation(1), epoch: Epoch(epoch) };
+        Placement {
+            replicas: [1, 2, 3].map(NodeId),
+            replica_change: None,
+            assigned_owner: make_owner(assigned),
+            advertised_owner: Some(make_owner(advertised)),
+            handoff: None,
+            preferred_node: LOCAL,
+        }
+    }
+
+    fn apply_placement(ownership: &mut Ownership, placement: Placement) -> OwnershipActions {
+        let placements = Arc::new(vec![(SlotRange::ALL, placement)].try_into().unwrap());
+        ownership.handle_placements_of(placements, |_| SLOT.iter());
+        ownership.take_actions()
+    }
+
+    fn start_serving() -> Ownership {
+        let mut ownership = Ownership::new(LOCAL, Incarnation(1));
+        apply_placement(&mut ownership, make_placement((LOCAL, 2), (OTHER, 1)));
+        ownership.handle_serving(0, Epoch(2));
+        let expected = [ClientCommand::Serving(vec![(SLOT, Epoch(2))])];
+        assert_eq!(ownership.take_actions().commands, expected);
+        ownership
+    }
+
+    #[test]
+    fn old_owner_redirects_only_after_new_owner_serves() {
+        let mut ownership = start_serving();
+        let actions = apply_placement(&mut ownership, make_placement((OTHER, 3), (LOCAL, 2)));
+        assert_eq!(actions.drains, [(SLOT, Epoch(2))]);
+        ownership.handle_drained(0, Epoch(2));
+        assert!(ownership.take_actions().discards.is_empty());
+        let actions = apply_placement(&mut ownership, make_placement((OTHER, 3), (OTHER, 3)));
+        assert_eq!(actions.discards, [0]);
+    }
+
+    #[test]
+    fn target_claims_only_after_release() {
+        let mut ownership = Ownership::new(LOCAL, Incarnation(1));
+        let steps = [
+            ((OTHER, 1), HandoffPhase::Preloading, (1, 0)),
+            ((LOCAL, 2), HandoffPhase::Releasing, (0, 0)),
+            ((LOCAL, 2), HandoffPhase::Released, (0, 1)),
+        ];
+        for (assigned, phase, expected) in steps {
+            let handoff = Some(Handoff { target: LOCAL, preload: Preload::AllKeys, phase });
+            let placement = Placement { handoff, ..make_placement(assigned, (OTHER, 1)) };
+            let actions = apply_placement(&mut ownership, placement);
+            assert_eq!((actions.preloads.len(), actions.claims.len()), expected, "{phase:?}");
+        }
+    }
+
+    #[test]
+    fn fenced_epoch_is_not_claimed_again() {
+        let mut ownership = start_serving();
+        ownership.handle_fenced(0, Epoch(2));
+        let actions = apply_placement(&mut ownership, make_placement((LOCAL, 2), (LOCAL, 2)));
+        assert_eq!((actions.discards, actions.claims), (vec![0], vec![]));
+        assert_eq!(actions.commands, [ClientCommand::RequestEpoch(vec![(SLOT, Epoch(2))])]);
+    }
+
+    #[test]
+    fn learner_is_promoted_when_controller_records_new_set() {
+        let mut ownership = start_serving();
+        let change = ReplicaChange { removed: NodeId(3), learner: NodeId(4), is_switching: true };
+        let switching =
+            Placement { replica_change: Some(change), ..make_placement((LOCAL, 3), (LOCAL, 2)) };
+        assert_eq!(apply_placement(&mut ownership, switching).claims, []);
+        ownership.handle_drained(0, Epoch(2));
+        let replicas = [1, 2, 4].map(NodeId);
+        let expected = Claim { slots: SLOT, epoch: Epoch(3), replicas, learner: Some(NodeId(4)) };
+        let actions = ownership.take_actions();
+        assert_eq!((actions.claims, actions.promotions), (vec![expected], vec![]));
+
+        let complete = Placement { replicas, ..make_placement((LOCAL, 3), (LOCAL, 3)) };
+        assert_eq!(apply_placement(&mut ownership, complete).promotions, [(SLOT, Epoch(3))]);
+    }
+}
