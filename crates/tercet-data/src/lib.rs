@@ -1,1 +1,7 @@
-//! Value types, effects and the slot table.
+//! Value types, effects and the slot table. `docs/data-model.md` describes the formats.
+
+pub mod effect;
+mod hasher;
+mod varint;
+
+pub use hasher::{KeyHasher, hash_member};
