@@ -1,0 +1,63 @@
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// Sizes and thresholds. All but `segment_bytes` may change between runs of one data directory.
+#[derive(Clone, Debug)]
+pub struct EngineConfig {
+    /// The size of a WAL segment in a new data directory: a multiple of 4 KiB.
+    pub segment_bytes: u64,
+    /// A flush starts when this many bytes of records were appended since the last one.
+    pub memtable_bytes: u64,
+    /// A flush also starts when the WAL grew by this much, which bounds the recovery time.
+    pub max_unflushed_wal_bytes: u64,
+    /// The most WAL that is kept for `read_log`. Within this limit, the engine keeps a quarter of
+    /// the size of its run files, or the amount given to `set_min_retained_wal_bytes`.
+    pub max_retained_wal_bytes: u64,
+    /// The least log bytes since a slot's checkpoint that allow the next one.
+    pub checkpoint_min_tail_bytes: u64,
+    /// Checkpoints run while run files exceed the checkpointed data by this percentage.
+    pub max_space_overhead_percent: u64,
+    /// The number of runs of one level that are merged into a run of the next level.
+    pub merge_fan_in: usize,
+    /// The uncompressed size of a data block.
+    pub block_bytes: usize,
+    /// The input size of one compaction step, unless a single slot is larger.
+    pub compaction_step_bytes: u64,
+    /// The free space that is kept for fences, removals and flushes. The engine adds the space
+    /// that the largest compaction step needs.
+    pub reserved_bytes: u64,
+}
+
+impl Default for EngineConfig {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 8 * MIB,
+            memtable_bytes: 64 * MIB,
+            max_unflushed_wal_bytes: 128 * MIB,
+            max_retained_wal_bytes: 4096 * MIB,
+            checkpoint_min_tail_bytes: 0,
+            max_space_overhead_percent: 60,
+            merge_fan_in: 8,
+            block_bytes: 16 << 10,
+            compaction_step_bytes: 128 * MIB,
+            reserved_bytes: 256 * MIB,
+        }
+    }
+}
+
+impl EngineConfig {
+    /// Sizes at which a few hundred records exercise every mechanism, for simulation.
+    pub fn minimal() -> Self {
+        Self {
+            segment_bytes: 32 * KIB,
+            memtable_bytes: 4 * KIB,
+            max_unflushed_wal_bytes: 64 * KIB,
+            max_retained_wal_bytes: 256 * KIB,
+            merge_fan_in: 3,
+            block_bytes: 128,
+            compaction_step_bytes: 8 * KIB,
+            reserved_bytes: 256 * KIB,
+            ..Self::default()
+        }
+    }
+}

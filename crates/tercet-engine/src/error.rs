@@ -1,0 +1,69 @@
+use std::io;
+
+use tercet_log::{Lsn, Slot};
+
+use crate::format::FORMAT_VERSION;
+
+pub type Result<T, E = EngineError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum EngineError {
+    /// The operation had no effect and can be retried. An error from a
+    /// [`LogWriter`](crate::LogWriter) is the exception: the process must stop.
+    #[error("cannot {operation} {file_name}: {source}")]
+    Io { operation: &'static str, file_name: String, source: io::Error },
+
+    /// What the disk holds is unknown. The process must stop and recover.
+    #[error("cannot sync {file_name}: {source}")]
+    SyncFailed { file_name: String, source: io::Error },
+
+    /// The data must be rebuilt from a peer: all of it if `open` fails, and otherwise the slots of
+    /// [`Engine::get_corrupt_slots`](crate::Engine::get_corrupt_slots).
+    #[error("{file_name} is corrupt at offset {offset}: {reason}")]
+    Corrupt { file_name: String, offset: u64, reason: &'static str },
+
+    /// Another release wrote the file. The data is intact and must not be discarded.
+    #[error(
+        "{file_name} has format version {version}, but this release supports only version \
+         {FORMAT_VERSION}"
+    )]
+    UnsupportedVersion { file_name: String, version: u32 },
+
+    /// Bytes with a valid checksum are not a valid sequence of effects.
+    #[error("slot {slot} has invalid effects: {reason}")]
+    InvalidEffects { slot: Slot, reason: String },
+
+    /// The read can succeed later, or on another replica.
+    #[error("commit_lsn {commit_lsn} of slot {slot} is less than min_lsn {min_lsn}")]
+    Behind { slot: Slot, commit_lsn: Lsn, min_lsn: Lsn },
+}
+
+impl EngineError {
+    pub(crate) fn corrupt(file_name: &str, offset: u64, reason: &'static str) -> Self {
+        Self::Corrupt { file_name: file_name.into(), offset, reason }
+    }
+
+    /// Whether the process must stop.
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::SyncFailed { .. })
+    }
+}
+
+pub(crate) trait IoContext<T> {
+    fn context(self, operation: &'static str, file_name: &str) -> Result<T>;
+    fn sync_context(self, file_name: &str) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn context(self, operation: &'static str, file_name: &str) -> Result<T> {
+        self.map_err(|source| match source.kind() {
+            io::ErrorKind::UnexpectedEof => EngineError::corrupt(file_name, 0, "file is truncated"),
+            io::ErrorKind::NotFound => EngineError::corrupt(file_name, 0, "file is missing"),
+            _ => EngineError::Io { operation, file_name: file_name.into(), source },
+        })
+    }
+
+    fn sync_context(self, file_name: &str) -> Result<T> {
+        self.map_err(|source| EngineError::SyncFailed { file_name: file_name.into(), source })
+    }
+}

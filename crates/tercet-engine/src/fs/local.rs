@@ -1,0 +1,119 @@
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{Advice, OFlags};
+
+use super::{File, FileSystem};
+
+/// A directory on a file system that supports `O_DIRECT`.
+#[derive(Clone)]
+pub struct LocalFileSystem {
+    path: PathBuf,
+    directory: Arc<fs::File>,
+}
+
+impl LocalFileSystem {
+    /// Creates the directory if necessary and locks it against other processes.
+    pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
+        fs::create_dir_all(&path)?;
+        let path = path.as_ref().canonicalize()?;
+        if let Some(parent) = path.parent() {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        let directory = fs::File::open(&path)?;
+        directory.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!("directory {} is locked by another process", path.display()),
+            ),
+            TryLockError::Error(error) => error,
+        })?;
+        Ok(Self { path, directory: Arc::new(directory) })
+    }
+
+    fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<LocalFile> {
+        let path = self.path.join(name);
+        let direct = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .mode(0o600)
+            .custom_flags((flags | OFlags::DIRECT).bits() as i32)
+            .open(&path)?;
+        let cached = fs::File::open(&path)?;
+        // Cached reads are point lookups, for which readahead only adds latency.
+        rustix::fs::fadvise(&cached, 0, None, Advice::Random)?;
+        Ok(LocalFile { direct, cached })
+    }
+}
+
+impl FileSystem for LocalFileSystem {
+    type File = LocalFile;
+
+    fn create(&self, name: &str) -> io::Result<LocalFile> {
+        self.open_with_flags(name, OFlags::CREATE | OFlags::TRUNC)
+    }
+
+    fn open(&self, name: &str) -> io::Result<LocalFile> {
+        self.open_with_flags(name, OFlags::empty())
+    }
+
+    fn open_synchronous(&self, name: &str) -> io::Result<LocalFile> {
+        self.open_with_flags(name, OFlags::from_bits_retain(libc::O_DSYNC as u32))
+    }
+
+    fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(old_name), self.path.join(new_name))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            names.extend(entry?.file_name().into_string());
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+pub struct LocalFile {
+    direct: fs::File,
+    cached: fs::File,
+}
+
+impl File for LocalFile {
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.cached.read_exact_at(buffer, offset)
+    }
+
+    fn read_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.direct.read_exact_at(buffer, offset)
+    }
+
+    fn write_direct(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.direct.write_all_at(data, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.direct.sync_data()
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.direct.metadata()?.len())
+    }
+}
