@@ -1,11 +1,17 @@
 //! Flags that roles and admin commands share.
 
+use std::path::PathBuf;
+
 /// How to reach a cluster.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct NetworkConfig {
     /// Addresses of the controllers, separated by commas
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true, value_parser = parse_address)]
     pub controllers: Vec<String>,
+
+    /// Directory made by `tercet create-credentials`; required to listen beyond loopback
+    #[arg(long, value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
 }
 
 /// A node's location and addresses.

@@ -25,10 +25,11 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(
-        reader: impl AsyncRead + Send + Sync + Unpin + 'static,
-        writer: impl AsyncWrite + Send + Sync + Unpin + 'static,
-    ) -> Self {
+    pub(crate) fn new<R, W>((reader, writer): (R, W)) -> Self
+    where
+        R: AsyncRead + Send + Sync + Unpin + 'static,
+        W: AsyncWrite + Send + Sync + Unpin + 'static,
+    {
         Self {
             sender: Sender { writer: Box::new(writer), buffer: Vec::new(), written_length: 0 },
             receiver: Receiver { reader: Box::new(reader), buffer: BytesMut::new() },

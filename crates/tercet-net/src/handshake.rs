@@ -1,8 +1,9 @@
 //! The clear-text start of every internal connection.
 //!
 //! The caller sends the magic number, the lowest and highest protocol version that it speaks (one
-//! byte each), a 16-bit length and a [`Preamble`]. The listener answers with the magic number and
-//! its own two versions. Both then speak the highest version that they share.
+//! byte each), a 16-bit length and a [`Preamble`]. The listener answers with the magic number, its
+//! own two versions and one byte that says whether mutual TLS follows. Both then speak the highest
+//! version that they share.
 
 use std::io;
 
@@ -31,7 +32,8 @@ pub enum Service {
     Bus,
 }
 
-/// The caller's description of itself. An admin command has an empty zone and address.
+/// The caller's description of itself. It is not authenticated. An admin command has an empty
+/// zone and address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preamble {
     pub service: Service,

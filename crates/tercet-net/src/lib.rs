@@ -3,11 +3,16 @@
 pub mod clock;
 mod config;
 mod connection;
+mod credentials;
 mod handshake;
 pub mod monitoring;
 mod network;
 
 pub use config::{NetworkConfig, NodeConfig, parse_address};
 pub use connection::{Connection, Receiver, Sender};
+pub use credentials::{
+    CreateCredentialsArgs, create_credentials, load_tls_acceptor, run_create_credentials,
+};
 pub use handshake::{Preamble, Service};
 pub use network::{Listener, Network};
+pub use tokio_rustls;

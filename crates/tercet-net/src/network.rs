@@ -1,17 +1,18 @@
 //! Opens and accepts internal connections.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, split};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::credentials::{Credentials, NODE_NAME};
 use crate::handshake::{VERSION_HEADER, read_version_header};
 use crate::{Connection, NetworkConfig, NodeConfig, Preamble, Service};
 
@@ -27,15 +28,41 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Network {
     zone: Arc<str>,
     address: Arc<str>,
+    credentials: Option<Arc<Credentials>>,
 }
 
 impl Network {
+    /// Fails if a listening address is beyond loopback and there are no credentials.
     pub fn for_node(config: &NodeConfig) -> io::Result<Self> {
-        Ok(Self { zone: config.zone.as_str().into(), address: config.advertised_address().into() })
+        let (zone, address) = (config.zone.as_str().into(), config.advertised_address().into());
+        let network = Self { zone, address, ..Self::for_admin(&config.network)? };
+        for address in config.metrics_listen.iter().chain([&config.listen]) {
+            network.check_listen_address(address)?;
+        }
+        Ok(network)
     }
 
-    pub fn for_admin(_config: &NetworkConfig) -> io::Result<Self> {
-        Ok(Self::default())
+    pub fn for_admin(config: &NetworkConfig) -> io::Result<Self> {
+        let credentials = config.credentials.as_deref().map(Credentials::load).transpose()?;
+        Ok(Self { credentials: credentials.map(Arc::new), ..Self::default() })
+    }
+
+    /// The initial password of the Redis user `default`, if the cluster has credentials.
+    pub fn default_password(&self) -> Option<&str> {
+        Some(&self.credentials.as_ref()?.password)
+    }
+
+    pub fn check_listen_address(&self, address: &str) -> io::Result<()> {
+        let refuse = |error| add_context(error, "listen on", address);
+        let mut socket_addresses = address.to_socket_addrs().map_err(refuse)?;
+        if self.credentials.is_none() && socket_addresses.any(|address| !address.ip().is_loopback())
+        {
+            return Err(refuse(io::Error::other(
+                "an address beyond loopback needs credentials. Run `tercet create-credentials DIR` \
+                 once, and pass `--credentials DIR` to every node",
+            )));
+        }
+        Ok(())
     }
 
     /// Fails after 5 s. Callers that must fail over sooner add their own timeout.
@@ -48,15 +75,24 @@ impl Network {
             SockRef::from(&stream).set_tcp_user_timeout(Some(DELIVERY_TIMEOUT))?;
             stream.write_all(&preamble.encode()).await?;
             read_version_header(&mut stream).await?;
-            let (reader, writer) = stream.into_split();
-            Ok(Connection::new(reader, writer))
+            match (stream.read_u8().await? != 0, &self.credentials) {
+                (false, None) => Ok(Connection::new(stream.into_split())),
+                (true, Some(credentials)) => {
+                    let name = NODE_NAME.try_into().expect("NODE_NAME is a valid DNS name");
+                    Ok(Connection::new(split(credentials.connector.connect(name, stream).await?)))
+                }
+                (true, None) => Err(io::Error::other("the node requires --credentials")),
+                (false, Some(_)) => Err(io::Error::other("the node runs without --credentials")),
+            }
         };
         let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from).flatten();
         result.map_err(|error| add_context(error, "connect to", address))
     }
 
     pub async fn bind(&self, address: &str) -> io::Result<Listener> {
+        self.check_listen_address(address)?;
         Ok(Listener {
+            credentials: self.credentials.clone(),
             socket: bind_socket(address).await?,
             handshakes: JoinSet::new(),
             runtimes: Vec::new(),
@@ -66,6 +102,7 @@ impl Network {
 
 pub struct Listener {
     socket: TcpListener,
+    credentials: Option<Arc<Credentials>>,
     handshakes: JoinSet<io::Result<(Preamble, Connection)>>,
     runtimes: Vec<(Service, Handle)>,
 }
@@ -88,7 +125,8 @@ impl Listener {
                 accepted = self.socket.accept(), if self.handshakes.len() < MAX_PENDING_HANDSHAKES => {
                     match accepted {
                         Ok((stream, _)) => {
-                            let handshake = answer_handshake(stream, self.runtimes.clone());
+                            let credentials = self.credentials.clone();
+                            let handshake = answer_handshake(stream, credentials, self.runtimes.clone());
                             let handshake = timeout(HANDSHAKE_TIMEOUT, handshake);
                             self.handshakes.spawn(async { handshake.await? });
                         }
@@ -111,17 +149,21 @@ impl Listener {
 
 async fn answer_handshake(
     mut stream: TcpStream,
+    credentials: Option<Arc<Credentials>>,
     runtimes: Vec<(Service, Handle)>,
 ) -> io::Result<(Preamble, Connection)> {
     configure_socket(&stream)?;
-    stream.write_all(&VERSION_HEADER).await?;
+    stream.write_all(&[&VERSION_HEADER[..], &[credentials.is_some().into()]].concat()).await?;
     let preamble = Preamble::read(&mut stream).await?;
     if let Some((_, runtime)) = runtimes.iter().find(|(service, _)| *service == preamble.service) {
         let _guard = runtime.enter();
         stream = TcpStream::from_std(stream.into_std()?)?;
     }
-    let (reader, writer) = stream.into_split();
-    Ok((preamble, Connection::new(reader, writer)))
+    let connection = match credentials {
+        Some(credentials) => Connection::new(split(credentials.acceptor.accept(stream).await?)),
+        None => Connection::new(stream.into_split()),
+    };
+    Ok((preamble, connection))
 }
 
 fn configure_socket(stream: &TcpStream) -> io::Result<()> {

@@ -1,0 +1,150 @@
+//! The credentials directory, which all nodes and admin commands of one cluster share.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// The name in every node certificate. Membership of the cluster is authenticated, not the host.
+pub(crate) const NODE_NAME: &str = "node.tercet.internal";
+
+const AUTHORITY_FILE: &str = "ca.pem";
+const CERTIFICATE_FILE: &str = "node.pem";
+const KEY_FILE: &str = "node-key.pem";
+const PASSWORD_FILE: &str = "password";
+
+type AnyError = Box<dyn std::error::Error + Send + Sync>;
+
+pub(crate) struct Credentials {
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+    pub password: String,
+}
+
+impl Credentials {
+    pub fn load(directory: &Path) -> io::Result<Self> {
+        let [authority_path, certificate_path, key_path, password_path] =
+            [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, PASSWORD_FILE]
+                .map(|name| directory.join(name));
+        let acceptor = load_tls_acceptor(&certificate_path, &key_path, Some(&authority_path))?;
+        let client_config = name_file_in_error(&key_path, || {
+            Ok(ClientConfig::builder_with_provider(acceptor.config().crypto_provider().clone())
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(load_authorities(&authority_path)?)
+                .with_client_auth_cert(
+                    load_certificates(&certificate_path)?,
+                    PrivateKeyDer::from_pem_file(&key_path)?,
+                )?)
+        })?;
+        let password = name_file_in_error(&password_path, || {
+            match fs::read_to_string(&password_path)?.trim_start_matches('\u{feff}').trim() {
+                "" => Err("the password is empty".into()),
+                password => Ok(password.to_owned()),
+            }
+        })?;
+        Ok(Self { connector: Arc::new(client_config).into(), acceptor, password })
+    }
+}
+
+/// With `client_authority_path`, callers must present a certificate that it has signed.
+pub fn load_tls_acceptor(
+    certificate_path: &Path,
+    key_path: &Path,
+    client_authority_path: Option<&Path>,
+) -> io::Result<TlsAcceptor> {
+    let provider = Arc::new(aws_lc_rs::default_provider());
+    let verifier = match client_authority_path {
+        Some(path) => {
+            WebPkiClientVerifier::builder_with_provider(load_authorities(path)?, provider.clone())
+                .build()
+                .map_err(io::Error::other)?
+        }
+        None => WebPkiClientVerifier::no_client_auth(),
+    };
+    let certificates = load_certificates(certificate_path)?;
+    let config = name_file_in_error(key_path, || {
+        Ok(ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(certificates, PrivateKeyDer::from_pem_file(key_path)?)?)
+    })?;
+    Ok(Arc::new(config).into())
+}
+
+fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
+    name_file_in_error(path, || {
+        let certificates: Vec<_> =
+            CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+        if certificates.is_empty() {
+            return Err("the file holds no PEM certificate".into());
+        }
+        Ok(certificates)
+    })
+}
+
+fn load_authorities(path: &Path) -> io::Result<Arc<RootCertStore>> {
+    let mut store = RootCertStore::empty();
+    for certificate in load_certificates(path)? {
+        name_file_in_error(path, || Ok(store.add(certificate)?))?;
+    }
+    Ok(Arc::new(store))
+}
+
+fn name_file_in_error<T>(path: &Path, load: impl FnOnce() -> Result<T, AnyError>) -> io::Result<T> {
+    load().map_err(|error| io::Error::other(format!("cannot use {}: {error}", path.display())))
+}
+
+/// Create the certificates and the client password of a new cluster
+#[derive(Clone, Debug, clap::Args)]
+pub struct CreateCredentialsArgs {
+    /// Directory to create; it must not exist
+    #[arg(value_name = "DIR")]
+    pub output_directory: PathBuf,
+}
+
+/// The authority's key is not saved, so that no further certificate can be issued.
+pub fn create_credentials(directory: &Path) -> io::Result<()> {
+    name_file_in_error(directory, || {
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name.push(DnType::CommonName, "Tercet cluster authority");
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?;
+        let key = KeyPair::generate()?;
+        let mut parameters = CertificateParams::new([NODE_NAME.to_owned()])?;
+        parameters.distinguished_name.push(DnType::CommonName, NODE_NAME);
+        let files = [
+            (AUTHORITY_FILE, authority.pem()),
+            (CERTIFICATE_FILE, parameters.signed_by(&key, &authority)?.pem()),
+            (KEY_FILE, key.serialize_pem()),
+            (PASSWORD_FILE, format!("{:032x}\n", rand::random::<u128>())),
+        ];
+        DirBuilder::new().mode(0o700).create(directory)?;
+        for (name, contents) in files {
+            let path = directory.join(name);
+            let mut file =
+                OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            file.write_all(contents.as_bytes())?;
+        }
+        Ok(())
+    })
+}
+
+pub fn run_create_credentials(args: CreateCredentialsArgs) -> io::Result<()> {
+    let directory = args.output_directory;
+    create_credentials(&directory)?;
+    println!(
+        "Copy {0} to every node and pass --credentials {0}.\nClients log in with the password in {1}.",
+        directory.display(),
+        directory.join(PASSWORD_FILE).display()
+    );
+    Ok(())
+}

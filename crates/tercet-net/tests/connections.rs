@@ -1,0 +1,74 @@
+//! Framing and authentication over real loopback sockets.
+
+use std::io;
+use std::path::PathBuf;
+
+use tempfile::TempDir;
+use tercet_net::{Network, NetworkConfig, NodeConfig, Preamble, Service, create_credentials};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+fn create_network(listen: &str, credentials: Option<PathBuf>) -> io::Result<Network> {
+    let network = NetworkConfig { credentials, ..NetworkConfig::default() };
+    Network::for_node(&NodeConfig { listen: listen.to_owned(), network, ..NodeConfig::default() })
+}
+
+fn create_secured_network() -> Network {
+    let parent = TempDir::new().unwrap();
+    let directory = parent.path().join("credentials");
+    create_credentials(&directory).unwrap();
+    assert!(create_credentials(&directory).is_err(), "existing credentials must not be replaced");
+    create_network("0.0.0.0:0", Some(directory)).unwrap()
+}
+
+async fn echo_message(server: &Network, client: &Network, message: &[u8]) -> io::Result<Vec<u8>> {
+    let mut listener = server.bind("127.0.0.1:0").await?;
+    let address = listener.local_address()?.to_string();
+    tokio::spawn(async move {
+        let (preamble, mut connection) = listener.accept().await;
+        assert_eq!(preamble.service, Service::Read);
+        let message: Vec<u8> = connection.receive().await.unwrap();
+        connection.send(&message).await.unwrap();
+        _ = connection.receive::<()>().await;
+    });
+    let mut connection = client.connect(&address, Service::Read).await?;
+    connection.send(&message).await?;
+    connection.receive().await
+}
+
+#[tokio::test]
+async fn messages_round_trip_with_and_without_tls() {
+    for network in [Network::default(), create_secured_network()] {
+        for length in [0, 1, 70_000, 5 << 20] {
+            let expected: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+            assert!(echo_message(&network, &network, &expected).await.unwrap() == expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn rejects_peers_without_the_same_credentials() {
+    let (member, plain) = (create_secured_network(), Network::default());
+    assert!(echo_message(&member, &create_secured_network(), b"x").await.is_err());
+    for (server, client) in [(&member, &plain), (&plain, &member)] {
+        let error = echo_message(server, client, b"x").await.unwrap_err();
+        assert!(error.to_string().contains("--credentials"), "{error}");
+    }
+}
+
+#[test]
+fn refuses_public_address_without_credentials() {
+    let error = create_network("0.0.0.0:0", None).err().unwrap();
+    assert!(error.to_string().contains("tercet create-credentials"), "{error}");
+    assert!(create_network("127.0.0.1:0", None).is_ok());
+}
+
+#[tokio::test]
+async fn rejects_oversized_frame_before_reading_it() {
+    let mut listener = Network::default().bind("127.0.0.1:0").await.unwrap();
+    let mut stream = TcpStream::connect(listener.local_address().unwrap()).await.unwrap();
+    let preamble = Preamble { service: Service::Append, zone: "a".into(), address: String::new() };
+    stream.write_all(&[preamble.encode(), vec![0xff; 4]].concat()).await.unwrap();
+    let error = listener.accept().await.1.receive::<()>().await.unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+}
