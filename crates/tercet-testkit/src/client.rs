@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpStream, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
@@ -12,13 +12,8 @@ use crate::DEFAULT_TIMEOUT;
 
 const MAX_REDIRECT_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
-const TRANSIENT_ERROR_CODES: [&str; 5] = [
-    "MOVED",
-    "TRYAGAIN",
-    "CLUSTERDOWN",
-    "LOADING",
-    "UNKNOWNOUTCOME",
-];
+const TRANSIENT_ERROR_CODES: [&str; 5] =
+    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "UNKNOWNOUTCOME"];
 
 /// A connection to one server. Error replies are returned as [`Value::Error`].
 pub struct Connection {
@@ -30,7 +25,14 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(address: &str) -> io::Result<Self> {
-        let stream = TcpStream::connect(address)?;
+        Self::open_with_timeout(address, DEFAULT_TIMEOUT)
+    }
+
+    /// `timeout` applies to connecting, and then to each read and write.
+    pub fn open_with_timeout(address: &str, timeout: Duration) -> io::Result<Self> {
+        let socket_address =
+            address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let stream = TcpStream::connect_timeout(&socket_address, timeout)?;
         stream.set_nodelay(true)?;
         let connection = Self {
             stream,
@@ -38,18 +40,14 @@ impl Connection {
             consumed_length: 0,
             scanner: ReplyScanner::default(),
         };
-        connection.set_timeout(DEFAULT_TIMEOUT);
+        connection.set_timeout(timeout);
         Ok(connection)
     }
 
     /// Sets the timeout of each socket read and write.
     pub fn set_timeout(&self, timeout: Duration) {
-        self.stream
-            .set_read_timeout(Some(timeout))
-            .expect("timeout is zero");
-        self.stream
-            .set_write_timeout(Some(timeout))
-            .expect("timeout is zero");
+        self.stream.set_read_timeout(Some(timeout)).expect("timeout is zero");
+        self.stream.set_write_timeout(Some(timeout)).expect("timeout is zero");
     }
 
     /// Sends a command and returns its reply. Panics on an I/O error.
@@ -84,16 +82,13 @@ impl Connection {
     pub fn receive_raw(&mut self) -> io::Result<&[u8]> {
         loop {
             let start = self.consumed_length;
-            if let Some(length) = self
-                .scanner
-                .scan(&self.input[start..])
-                .map_err(io::Error::other)?
+            if let Some(length) =
+                self.scanner.scan(&self.input[start..]).map_err(io::Error::other)?
             {
                 self.consumed_length += length;
                 return Ok(&self.input[start..start + length]);
             }
-            self.input
-                .drain(..std::mem::take(&mut self.consumed_length));
+            self.input.drain(..std::mem::take(&mut self.consumed_length));
             let mut chunk = [0; 16 << 10];
             match self.stream.read(&mut chunk) {
                 Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
@@ -107,9 +102,8 @@ impl Connection {
     /// Returns this server's reply to `CLUSTER SLOTS`.
     pub fn read_slot_map(&mut self) -> io::Result<Vec<SlotOwner>> {
         let reply = self.try_call(["CLUSTER", "SLOTS"])?;
-        let owners = reply
-            .as_array()
-            .and_then(|entries| entries.iter().map(SlotOwner::parse).collect());
+        let owners =
+            reply.as_array().and_then(|entries| entries.iter().map(SlotOwner::parse).collect());
         owners.ok_or_else(|| io::Error::other(format!("unexpected CLUSTER SLOTS reply {reply:?}")))
     }
 }
@@ -122,7 +116,7 @@ pub struct SlotOwner {
 }
 
 impl SlotOwner {
-    fn parse(entry: &Value) -> Option<Self> {
+    pub fn parse(entry: &Value) -> Option<Self> {
         let [first, last, node, ..] = entry.as_array()? else {
             return None;
         };
@@ -161,10 +155,7 @@ impl ClusterClient {
 
     /// Sets the timeout of each request. Use a short one while a node is paused.
     pub fn with_timeout(self, timeout: Duration) -> Self {
-        Self {
-            timeout,
-            ..Self::new(self.seed_addresses)
-        }
+        Self { timeout, ..Self::new(self.seed_addresses) }
     }
 
     /// Like [`Self::try_call`], but panics on an I/O error.
@@ -177,11 +168,7 @@ impl ClusterClient {
     pub fn try_call<A: AsRef<[u8]>>(&mut self, arguments: impl AsRef<[A]>) -> io::Result<Value> {
         let arguments = arguments.as_ref();
         let name = arguments[0].as_ref().to_ascii_uppercase();
-        let key_index = if name.starts_with(b"EVAL") || name.starts_with(b"FCALL") {
-            3
-        } else {
-            1
-        };
+        let key_index = if name.starts_with(b"EVAL") || name.starts_with(b"FCALL") { 3 } else { 1 };
         let key = arguments.get(key_index).map_or(&[][..], A::as_ref);
         Ok(self.try_pipeline(key, &[arguments])?.remove(0))
     }
@@ -190,11 +177,8 @@ impl ClusterClient {
     #[track_caller]
     pub fn call_until_success<A: AsRef<[u8]>>(&mut self, arguments: impl AsRef<[A]>) -> Value {
         let start = Instant::now();
-        let is_transient = |message: &str| {
-            TRANSIENT_ERROR_CODES
-                .iter()
-                .any(|code| message.starts_with(code))
-        };
+        let is_transient =
+            |message: &str| TRANSIENT_ERROR_CODES.iter().any(|code| message.starts_with(code));
         loop {
             match self.try_call(arguments.as_ref()) {
                 Ok(reply) if !reply.as_error().is_some_and(is_transient) => return reply,
@@ -217,13 +201,9 @@ impl ClusterClient {
         commands: &[&[A]],
     ) -> io::Result<Vec<Value>> {
         let mut request = Vec::new();
-        commands
-            .iter()
-            .for_each(|arguments| encode_request(&mut request, arguments));
+        commands.iter().for_each(|arguments| encode_request(&mut request, arguments));
         let find_command = |name: &[u8]| {
-            commands
-                .iter()
-                .position(|arguments| arguments[0].as_ref().eq_ignore_ascii_case(name))
+            commands.iter().position(|arguments| arguments[0].as_ref().eq_ignore_ascii_case(name))
         };
         let is_transaction =
             find_command(b"MULTI") == Some(0) && find_command(b"EXEC") == Some(commands.len() - 1);
@@ -256,11 +236,7 @@ impl ClusterClient {
             self.refresh_slot_map()?;
         }
         let slot = hash_slot(key.as_ref());
-        if let Some(owner) = self
-            .slot_map
-            .iter()
-            .find(|owner| owner.slots.contains(&slot))
-        {
+        if let Some(owner) = self.slot_map.iter().find(|owner| owner.slots.contains(&slot)) {
             return Ok(owner.address.clone());
         }
         self.slot_map.clear();
@@ -295,9 +271,7 @@ impl ClusterClient {
     ) -> io::Result<T> {
         let connection = match self.connections.remove(address) {
             Some(connection) => Ok(connection),
-            None => {
-                Connection::open(address).inspect(|connection| connection.set_timeout(self.timeout))
-            }
+            None => Connection::open_with_timeout(address, self.timeout),
         };
         let result = connection.and_then(|mut connection| {
             let value = exchange(&mut connection)?;
@@ -306,8 +280,7 @@ impl ClusterClient {
         });
         if result.is_err() {
             self.slot_map.clear();
-            self.seed_addresses
-                .sort_by_key(|seed_address| seed_address == address);
+            self.seed_addresses.sort_by_key(|seed_address| seed_address == address);
         }
         result
     }

@@ -38,11 +38,7 @@ pub struct Node {
 impl Node {
     /// Returns the value of `flag` (such as `--metrics-listen`) in `argv`.
     pub fn get_flag(&self, flag: &str) -> Option<&str> {
-        self.argv
-            .iter()
-            .skip_while(|argument| *argument != flag)
-            .nth(1)
-            .map(String::as_str)
+        self.argv.iter().skip_while(|argument| *argument != flag).nth(1).map(String::as_str)
     }
 
     /// Sets `flag` in `argv`, for the next start.
@@ -194,32 +190,22 @@ impl Cluster {
     }
 
     pub fn find_nodes(&self, role: Role) -> Vec<NodeIndex> {
-        (0..self.nodes.len())
-            .filter(|&index| self.nodes[index].role == role)
-            .collect()
+        (0..self.nodes.len()).filter(|&index| self.nodes[index].role == role).collect()
     }
 
     pub fn find_nodes_in_zone(&self, zone: &str) -> Vec<NodeIndex> {
-        (0..self.nodes.len())
-            .filter(|&index| self.nodes[index].zone == zone)
-            .collect()
+        (0..self.nodes.len()).filter(|&index| self.nodes[index].zone == zone).collect()
     }
 
     /// Returns the compute node that `CLUSTER SLOTS` gives for `key`.
     pub fn find_owner(&self, key: impl AsRef<[u8]>) -> NodeIndex {
-        let address = self
-            .connect()
-            .find_owner_address(key)
-            .expect("cannot read the slot map");
+        let address = self.connect().find_owner_address(key).expect("cannot read the slot map");
         let index = self.nodes.iter().position(|node| node.address == address);
         index.unwrap_or_else(|| panic!("owner address {address} is not in cluster.json"))
     }
 
     pub fn get_addresses(&self, role: Role) -> Vec<String> {
-        self.find_nodes(role)
-            .into_iter()
-            .map(|index| self.nodes[index].address.clone())
-            .collect()
+        self.find_nodes(role).into_iter().map(|index| self.nodes[index].address.clone()).collect()
     }
 
     /// Returns a cluster-aware client.
@@ -230,20 +216,16 @@ impl Cluster {
     /// Returns a `tercet` command, such as `["status", "--json"]`, with `TERCET_CONTROLLERS` set.
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = self.build_base_command(&self.binary);
-        command.args(arguments).env(
-            "TERCET_CONTROLLERS",
-            self.get_addresses(Role::Controller).join(","),
-        );
+        command
+            .args(arguments)
+            .env("TERCET_CONTROLLERS", self.get_addresses(Role::Controller).join(","));
         command
     }
 
     /// Runs [`Self::build_command`], asserts that it succeeds, and returns its standard output.
     #[track_caller]
     pub fn run_command(&self, arguments: &[&str]) -> String {
-        let output = self
-            .build_command(arguments)
-            .output()
-            .expect("cannot start tercet");
+        let output = self.build_command(arguments).output().expect("cannot start tercet");
         let [stdout, stderr] =
             [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         assert!(
@@ -292,9 +274,7 @@ impl Cluster {
 
     pub fn wait_for_exit(&self, index: NodeIndex) {
         let description = format!("{} exits", self.get_node_name(index));
-        wait_until(&description, DEFAULT_TIMEOUT, || {
-            !self.nodes[index].is_running()
-        });
+        wait_until(&description, DEFAULT_TIMEOUT, || !self.nodes[index].is_running());
     }
 
     /// Sends SIGSTOP.
@@ -318,22 +298,13 @@ impl Cluster {
     /// Starts one more compute or storage node in `zone`. Does not wait for readiness.
     pub fn add_node(&mut self, role: Role, zone: &str) -> NodeIndex {
         let index = self.nodes.len();
-        self.nodes
-            .push(self.nodes[self.find_nodes(role)[0]].clone());
+        self.nodes.push(self.nodes[self.find_nodes(role)[0]].clone());
         let data_directory = self.directory().join(self.get_node_name(index));
         let node = &mut self.nodes[index];
-        for flag in node
-            .argv
-            .clone()
-            .iter()
-            .filter(|argument| argument.ends_with("-listen"))
-        {
+        for flag in node.argv.clone().iter().filter(|argument| argument.ends_with("-listen")) {
             node.set_flag(flag, format!("127.0.0.1:{}", self.ports.allocate(1)));
         }
-        node.address = node
-            .get_flag("--listen")
-            .expect("argv has no --listen")
-            .to_owned();
+        node.address = node.get_flag("--listen").expect("argv has no --listen").to_owned();
         node.zone = zone.to_owned();
         node.set_flag("--zone", zone);
         if node.data_dir.is_some() {
@@ -351,17 +322,8 @@ impl Cluster {
             self.processes.get_exit_status(self.supervisor_pid)
         });
         assert!(status.success(), "tercet dev failed with {status}");
-        for (index, node) in self
-            .nodes
-            .iter()
-            .enumerate()
-            .filter(|(_, node)| node.is_running())
-        {
-            assert!(
-                self.processes.is_child(node.pid),
-                "tercet dev left pid {} running",
-                node.pid
-            );
+        for (index, node) in self.nodes.iter().enumerate().filter(|(_, node)| node.is_running()) {
+            assert!(self.processes.is_child(node.pid), "tercet dev left pid {} running", node.pid);
             self.kill(index);
         }
     }
@@ -373,14 +335,8 @@ impl Cluster {
         let mut command = self.build_base_command(&self.binary);
         command.arg("dev").arg("--data-dir").arg(self.directory());
         command.args(["--port", &self.port.to_string()]);
-        command.args([
-            "--compute-nodes",
-            &self.settings.compute_node_count.to_string(),
-        ]);
-        command.args([
-            "--storage-nodes",
-            &self.settings.storage_node_count.to_string(),
-        ]);
+        command.args(["--compute-nodes", &self.settings.compute_node_count.to_string()]);
+        command.args(["--storage-nodes", &self.settings.storage_node_count.to_string()]);
         command.args(["--threads", &self.settings.thread_count.to_string()]);
         self.supervisor_pid = self.processes.spawn(&mut command, "dev");
         let json = wait_for_value("cluster.json", 2 * DEFAULT_TIMEOUT, || {
@@ -391,9 +347,8 @@ impl Cluster {
             );
             std::fs::read(&cluster_file).ok()
         });
-        self.nodes = serde_json::from_slice::<ClusterFile>(&json)
-            .expect("invalid cluster.json")
-            .processes;
+        self.nodes =
+            serde_json::from_slice::<ClusterFile>(&json).expect("invalid cluster.json").processes;
     }
 
     fn build_base_command(&self, program: &Path) -> Command {
@@ -410,12 +365,9 @@ impl Cluster {
     }
 
     /// Returns the name that `tercet dev` uses for the node's log, such as `storage-1`.
-    fn get_node_name(&self, index: NodeIndex) -> String {
+    pub fn get_node_name(&self, index: NodeIndex) -> String {
         let role = self.nodes[index].role;
-        let index_in_role = self.nodes[..index]
-            .iter()
-            .filter(|node| node.role == role)
-            .count();
+        let index_in_role = self.nodes[..index].iter().filter(|node| node.role == role).count();
         format!("{role:?}-{index_in_role}").to_lowercase()
     }
 }

@@ -38,9 +38,7 @@ impl ProcessGroup {
                 .stdin(Stdio::piped())
                 .stdout(Stdio::null())
                 .stderr(Stdio::null());
-            command
-                .spawn()
-                .unwrap_or_else(|error| panic!("cannot start {command:?}: {error}"))
+            command.spawn().unwrap_or_else(|error| panic!("cannot start {command:?}: {error}"))
         };
         let leader = spawn_detached(Command::new("sleep").arg("infinity"));
         let watchdog = spawn_detached(
@@ -48,12 +46,7 @@ impl ProcessGroup {
                 .args(["-c", WATCHDOG_SCRIPT, "watchdog", &leader.id().to_string()])
                 .arg(&directory),
         );
-        Self {
-            directory,
-            leader,
-            watchdog,
-            children: Vec::new(),
-        }
+        Self { directory, leader, watchdog, children: Vec::new() }
     }
 
     /// The temporary directory. Logs are in its `logs` subdirectory.
@@ -68,14 +61,9 @@ impl ProcessGroup {
             .append(true)
             .open(self.get_log_path(log_name))
             .expect("cannot open the log file");
+        command.process_group(self.leader.id() as i32).stdin(Stdio::null());
         command
-            .process_group(self.leader.id() as i32)
-            .stdin(Stdio::null());
-        command
-            .stdout(
-                log.try_clone()
-                    .expect("cannot duplicate the log file descriptor"),
-            )
+            .stdout(log.try_clone().expect("cannot duplicate the log file descriptor"))
             .stderr(log);
         let child = command.spawn().unwrap_or_else(|error| {
             panic!("cannot start {:?}: {error} (`cargo xtask test` installs the programs that tests need)", command.get_program())
@@ -110,11 +98,8 @@ impl ProcessGroup {
     fn report_logs(&self) -> std::io::Result<()> {
         let preserved_directory = self.directory.with_extension("logs");
         std::fs::rename(self.directory.join("logs"), &preserved_directory)?;
-        let mut paths: Vec<_> = preserved_directory
-            .read_dir()?
-            .flatten()
-            .map(|entry| entry.path())
-            .collect();
+        let mut paths: Vec<_> =
+            preserved_directory.read_dir()?.flatten().map(|entry| entry.path()).collect();
         paths.sort();
         for path in paths {
             let text = read_text(&path);
@@ -134,10 +119,7 @@ impl Drop for ProcessGroup {
             eprintln!("cannot preserve the logs in {:?}: {error}", self.directory);
         }
         // `wait` closes the watchdog's standard input first, which triggers it.
-        for child in [&mut self.watchdog, &mut self.leader]
-            .into_iter()
-            .chain(&mut self.children)
-        {
+        for child in [&mut self.watchdog, &mut self.leader].into_iter().chain(&mut self.children) {
             let _ = child.wait();
         }
     }

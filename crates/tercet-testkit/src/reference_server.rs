@@ -19,24 +19,13 @@ impl ReferenceServer {
         let port = ports.allocate(2);
         let mut processes = ProcessGroup::create();
         let mut command = Command::new(program);
-        command.args([
-            "--bind",
-            "127.0.0.1",
-            "--save",
-            "",
-            "--port",
-            &port.to_string(),
-        ]);
+        command.args(["--bind", "127.0.0.1", "--save", "", "--port", &port.to_string()]);
         command
             .args(["--cluster-port", &(port + 1).to_string()])
             .args(arguments)
             .current_dir(processes.directory());
         let pid = processes.spawn(&mut command, "server");
-        let mut server = Self {
-            port,
-            processes,
-            _ports: ports,
-        };
+        let mut server = Self { port, processes, _ports: ports };
         wait_until("the reference server answers PING", DEFAULT_TIMEOUT, || {
             assert_eq!(
                 server.processes.get_exit_status(pid),
@@ -54,12 +43,7 @@ impl ReferenceServer {
 
     /// Starts `program` as a one-node cluster that owns every slot.
     pub fn start_in_cluster_mode(program: &str, arguments: &[&str]) -> Self {
-        let cluster_arguments = [
-            "--cluster-enabled",
-            "yes",
-            "--cluster-announce-ip",
-            "127.0.0.1",
-        ];
+        let cluster_arguments = ["--cluster-enabled", "yes", "--cluster-announce-ip", "127.0.0.1"];
         let server = Self::start(program, &[&cluster_arguments, arguments].concat());
         let mut connection = server.connect();
         connection.call(["CLUSTER", "ADDSLOTSRANGE", "0", "16383"]);

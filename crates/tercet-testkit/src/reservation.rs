@@ -26,9 +26,8 @@ impl PortBlock {
     /// Reserves at least `port_count` TCP ports.
     pub fn reserve(port_count: u16) -> Self {
         let length = port_count.next_multiple_of(PORTS_PER_UNIT);
-        let mut first_ports: Vec<u16> = (PORT_RANGE.start..=PORT_RANGE.end - length)
-            .step_by(PORTS_PER_UNIT.into())
-            .collect();
+        let mut first_ports: Vec<u16> =
+            (PORT_RANGE.start..=PORT_RANGE.end - length).step_by(PORTS_PER_UNIT.into()).collect();
         // A random start makes it unlikely that a finished test's clients reach a new cluster.
         let random = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
         let start_index = random as usize % first_ports.len();
@@ -47,13 +46,9 @@ impl PortBlock {
             .map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok())
             .collect::<Option<_>>()?;
         // Probing with a listener would leak it into a child that another thread is forking.
-        let is_free = ports
-            .clone()
-            .all(|port| TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err());
-        is_free.then_some(Self {
-            unallocated: ports,
-            _guards: guards,
-        })
+        let is_free =
+            ports.clone().all(|port| TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err());
+        is_free.then_some(Self { unallocated: ports, _guards: guards })
     }
 
     /// Returns the first of `port_count` consecutive ports that no earlier call returned.

@@ -25,10 +25,7 @@ pub fn wait_for_value<T>(
         if let Some(value) = get_value() {
             return value;
         }
-        assert!(
-            start.elapsed() < timeout,
-            "timeout after {timeout:?} waiting for: {description}"
-        );
+        assert!(start.elapsed() < timeout, "timeout after {timeout:?} waiting for: {description}");
         std::thread::sleep(POLL_INTERVAL);
     }
 }
