@@ -1,1 +1,42 @@
-//! Sandboxed Lua 5.1 scripts and functions.
+//! Sandboxed Lua 5.1 for EVAL and FCALL.
+//!
+//! A node has one [`ScriptCache`], one current [`Libraries`] value and any number of
+//! [`Interpreter`]s. An interpreter compiles code from the first two on demand, and runs one script
+//! at a time against a [`ScriptHost`], which executes the script's commands.
+
+mod cache;
+mod conversion;
+mod function_command;
+mod host;
+mod interpreter;
+mod libraries;
+mod library_loader;
+mod lua;
+mod redis_api;
+mod sandbox;
+mod shebang;
+mod stdlib;
+
+pub use cache::ScriptCache;
+pub use host::{Abort, ScriptHost};
+pub use interpreter::{Interpreter, Invocation, PreparedScript};
+pub use libraries::Libraries;
+pub use shebang::ScriptFlags;
+
+/// The stack size that the deepest permitted recursion needs. Typical scripts touch a few pages.
+pub const REQUIRED_STACK_BYTES: usize = 4 << 20;
+
+/// The default limit on an interpreter's heap, and on each reply or string that a script encodes.
+pub const DEFAULT_MEMORY_LIMIT_BYTES: usize = 256 << 20;
+
+/// An error reply. The message starts with its code, such as `ERR` or `NOSCRIPT`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct ScriptError(pub String);
+
+impl ScriptError {
+    /// Returns an error with the code `ERR`.
+    pub(crate) fn new(message: impl std::fmt::Display) -> Self {
+        Self(format!("ERR {message}"))
+    }
+}

@@ -1,0 +1,72 @@
+//! Changes to Lua 5.1.5.
+
+/// `(file, original, replacement)`. `original` must occur exactly once, and `$0` stands for it.
+#[rustfmt::skip]
+pub const PATCHES: &[(&str, &str, &str)] = &[
+    ("lua.h", "#include \"luaconf.h\"", "$0\n#include \"tercet.h\""),
+
+    // Memory safety.
+    // The collector could free the chunk name while the reader runs (CVE-2025-49844).
+    ("lparser.c", "luaX_setinput(L, &lexstate, z, luaS_new(L, name));",
+        "setsvalue2s(L, L->top, luaS_new(L, name)); incr_top(L);
+         luaX_setinput(L, &lexstate, z, rawtsvalue(L->top - 1));"),
+    ("lparser.c", "close_func(&lexstate);", "$0 L->top--;"),
+    // The length of a long-string delimiter could overflow, and an error in the first token read
+    // an uninitialized field (CVE-2025-46819).
+    ("llex.c", "count++;", "if (++count > 65535) luaX_lexerror(ls, \"long string delimiter is too long\", 0);"),
+    ("llex.c", "ls->decpoint = '.';", "$0 ls->t.token = 0;"),
+    // Bytecode is not verified, so every chunk is parsed as text.
+    ("ldo.c", "((c == LUA_SIGNATURE[0]) ? luaU_undump : luaY_parser)", "luaY_parser"),
+    // A vararg function with many missing parameters overran the Lua stack (CVE-2014-5461).
+    ("ldo.c", "luaD_checkstack(L, p->maxstacksize);", "luaD_checkstack(L, p->maxstacksize + p->numparams);"),
+    // Pattern matching recursed without limit and overflowed the C stack. It can also take
+    // exponential time, so it polls for interrupts.
+    ("lstrlib.c", "  lua_State *L;\n  int level;", "  int depth;\n$0"),
+    ("lstrlib.c", "static const char *match (MatchState *ms, const char *s, const char *p) {\n  init:",
+        "static const char *match_nested (MatchState *ms, const char *s, const char *p);
+         static const char *match (MatchState *ms, const char *s, const char *p) {
+           if (++ms->depth > 1000) luaL_error(ms->L, \"pattern too complex\");
+           s = match_nested(ms, s, p);
+           ms->depth--;
+           return s;
+         }
+         static const char *match_nested (MatchState *ms, const char *s, const char *p) {
+           init: lua_pollinterrupt(ms->L, 0);"),
+    ("lstrlib.c", "ms.src_end = s+l1;", "$0 ms.depth = 0;"),
+    ("lstrlib.c", "ms.src_end = s+ls;", "$0 ms.depth = 0;"),
+    ("lstrlib.c", "ms.src_end = src+srcl;", "$0 ms.depth = 0;"),
+
+    // Read-only tables, which keep one script from changing the environment of the next.
+    ("lobject.h", "lu_byte lsizenode;", "lu_byte readonly; $0"),
+    ("ltable.c", "t->lsizenode = 0;", "$0 t->readonly = 0;"),
+    ("ltable.h", "#define gnode(t,i)",
+        "#define checkwritable(L,t) { if ((t)->readonly) luaG_runerror(L, \"Attempt to modify a readonly table\"); }\n$0"),
+    ("lvm.c", "TValue *oldval = luaH_set(L, h, key);", "checkwritable(L, h); $0"),
+    ("lapi.c", "setobj2t(L, luaH_set(L, hvalue(t), L->top-2), L->top-1);", "checkwritable(L, hvalue(t)); $0"),
+    ("lapi.c", "setobj2t(L, luaH_setnum(L, hvalue(o), n), L->top-1);", "checkwritable(L, hvalue(o)); $0"),
+    ("lapi.c", "hvalue(obj)->metatable = mt;", "checkwritable(L, hvalue(obj)); $0"),
+    ("lapi.c", "LUA_API int lua_gettop (lua_State *L) {",
+        "void lua_setreadonly (lua_State *L, int index, int is_read_only) {
+           api_check(L, ttistable(index2adr(L, index)));
+           hvalue(index2adr(L, index))->readonly = is_read_only;
+         }
+         void lua_pollinterrupt (lua_State *L, size_t size) { tercet_charge(L, size); tercet_poll(L); }
+         $0"),
+
+    // Interrupts. Unlike a count hook, these reach coroutines and loops inside library functions.
+    ("ldo.c", "int luaD_precall (lua_State *L, StkId func, int nresults) {", "$0 tercet_poll(L);"),
+    ("lgc.c", "void luaC_fullgc (lua_State *L) {", "$0 tercet_charge(L, G(L)->totalbytes);"),
+    ("lvm.c", "return l_strcmp(rawtsvalue(l), rawtsvalue(r)) < 0;", "{ tercet_charge(L, tsvalue(l)->len); $0 }"),
+    ("lvm.c", "return l_strcmp(rawtsvalue(l), rawtsvalue(r)) <= 0;", "{ tercet_charge(L, tsvalue(l)->len); $0 }"),
+    ("lstrlib.c", "while (n-- > 0)", "while (lua_pollinterrupt(L, l), n-- > 0)"),
+    ("lstrlib.c", "int cont = 1;", "$0 lua_pollinterrupt(ms->L, ms->src_end - s);"),
+    ("lstrlib.c", "#include <ctype.h>", "#define _GNU_SOURCE\n$0"),
+    ("lstrlib.c", "lmemfind(s+init, l1-init, p, l2)", "memmem(s+init, l1-init, p, l2); lua_pollinterrupt(L, s2 ? s2-s-init : l1)"),
+    ("ltablib.c", "for (i = e; i > pos; i--) {", "$0 lua_pollinterrupt(L, 0);"),
+    ("ltablib.c", "static int sort_comp (lua_State *L, int a, int b) {", "$0 lua_pollinterrupt(L, 0);"),
+    ("ltablib.c", "if (lua_type(L, -1) == LUA_TNUMBER) {", "lua_pollinterrupt(L, 0); $0"),
+
+    // String hashing.
+    ("lstring.c", "for (l1=l; l1>=step; l1-=step)  /* compute hash */\n    h = h ^ ((h<<5)+(h>>2)+cast(unsigned char, str[l1-1]));",
+        "h = tercet_hash_string(str, l); tercet_charge(L, l);"),
+];

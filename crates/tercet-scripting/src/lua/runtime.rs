@@ -1,0 +1,262 @@
+//! Ownership of a Lua state: its allocator, error propagation and interrupts.
+
+use std::alloc::{self, Layout};
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::panic::{self, AssertUnwindSafe};
+use std::ptr::{self, NonNull};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use mlua_sys as ffi;
+
+use super::Lua;
+use crate::sandbox::ScriptState;
+use crate::{Abort, ScriptHost};
+
+/// The number of jumps and calls between two readings of the clock.
+const POLL_BUDGET: isize = 512;
+const INTERRUPT_INTERVAL: Duration = Duration::from_micros(100);
+/// The largest alignment of any field in Lua's objects.
+const ALLOCATION_ALIGNMENT: usize = 8;
+
+type ProtectedBody = unsafe extern "C-unwind" fn(Lua, *mut c_void);
+
+/// Mirrors `TercetHooks` in build/tercet.h.
+#[repr(C)]
+struct Hooks {
+    budget: Cell<isize>,
+    should_abort: extern "C-unwind" fn(Lua) -> c_int,
+    throw_error: extern "C-unwind" fn(),
+    catch_error: unsafe extern "C-unwind" fn(ProtectedBody, Lua, *mut c_void),
+}
+
+/// The Rust data of one Lua state, reachable through the allocator's user data.
+#[repr(C)]
+struct Runtime {
+    hooks: Hooks,
+    used_bytes: Cell<usize>,
+    limit_bytes: usize,
+    host: Cell<Option<NonNull<dyn ScriptHost>>>,
+    last_interrupt_time: Cell<Option<Instant>>,
+    is_aborted: Cell<bool>,
+    script_state: ScriptState,
+}
+
+/// The unwind payload of a Lua error, whose value stays on the Lua stack.
+struct LuaError;
+
+/// An owned Lua state.
+pub(crate) struct State {
+    main_thread: *mut ffi::lua_State,
+    /// An `Rc`, because a `Box` must not be aliased by the pointer that Lua holds.
+    runtime: Rc<Runtime>,
+}
+
+impl State {
+    pub(crate) fn new(limit_bytes: usize) -> Self {
+        let runtime = Rc::new(Runtime {
+            hooks: Hooks { budget: Cell::new(POLL_BUDGET), should_abort, throw_error, catch_error },
+            used_bytes: Cell::new(0),
+            limit_bytes,
+            host: Cell::new(None),
+            last_interrupt_time: Cell::new(None),
+            is_aborted: Cell::new(false),
+            script_state: ScriptState::default(),
+        });
+        // SAFETY: `runtime` starts with `Hooks` and outlives the state, which `drop` closes.
+        let main_thread =
+            unsafe { ffi::lua_newstate(reallocate, Rc::as_ptr(&runtime).cast_mut().cast()) };
+        assert!(!main_thread.is_null(), "limit_bytes {limit_bytes} is too small for a Lua state");
+        Self { main_thread, runtime }
+    }
+
+    /// Returns whether the heap, garbage included, exceeds a quarter of its limit.
+    pub(crate) fn is_heap_large(&self) -> bool {
+        self.runtime.used_bytes.get() > self.runtime.limit_bytes / 4
+    }
+
+    /// Runs `body` on an empty stack, and returns the message of any Lua error that it raises.
+    pub(crate) fn enter<T>(&mut self, body: impl FnOnce(Lua) -> T) -> Result<T, String> {
+        unsafe extern "C-unwind" fn call_closure(state: *mut ffi::lua_State) -> c_int {
+            // SAFETY: `lua_cpcall` passes the pointer to `closure` below, which outlives the call.
+            unsafe {
+                let closure = ffi::lua_touserdata(state, 1).cast::<&mut dyn FnMut(Lua)>();
+                ffi::lua_settop(state, 0);
+                (*closure)(Lua::from_raw(state));
+            }
+            0
+        }
+        self.runtime.hooks.budget.set(POLL_BUDGET);
+        let (mut body, mut result) = (Some(body), None);
+        let mut closure: &mut dyn FnMut(Lua) =
+            &mut |lua| result = body.take().map(|body| body(lua));
+        // SAFETY: the state is valid and `&mut self` shows that it is not running.
+        let (status, lua) = unsafe {
+            (
+                ffi::lua_cpcall(self.main_thread, call_closure, (&raw mut closure).cast()),
+                Lua::from_raw(self.main_thread),
+            )
+        };
+        result.ok_or_else(|| {
+            let message = match status {
+                ffi::LUA_ERRMEM => lua.describe_memory_error(),
+                _ => String::from_utf8_lossy(lua.get_string(-1).unwrap_or(b"unknown error"))
+                    .into_owned(),
+            };
+            lua.set_top(0);
+            message
+        })
+    }
+
+    /// Like [`Self::enter`], with `host` available to [`Lua::with_host`] and polled for interrupts.
+    pub(crate) fn enter_with_host<T>(
+        &mut self,
+        host: &mut dyn ScriptHost,
+        body: impl FnOnce(Lua) -> T,
+    ) -> Result<Result<T, String>, Abort> {
+        struct HostGuard(Rc<Runtime>);
+        impl Drop for HostGuard {
+            fn drop(&mut self) {
+                self.0.host.set(None);
+            }
+        }
+        // SAFETY: only the lifetime changes, and the guard removes the pointer before it ends.
+        let host = unsafe {
+            std::mem::transmute::<NonNull<dyn ScriptHost + '_>, NonNull<dyn ScriptHost>>(
+                NonNull::from(host),
+            )
+        };
+        let _guard = HostGuard(Rc::clone(&self.runtime));
+        self.runtime.host.set(Some(host));
+        self.runtime.last_interrupt_time.set(None);
+        let result = self.enter(body);
+        if self.runtime.is_aborted.take() { Err(Abort) } else { Ok(result) }
+    }
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        // SAFETY: the state is not used again. Scripts cannot create finalizers, so no Lua code runs.
+        unsafe { ffi::lua_close(self.main_thread) }
+    }
+}
+
+impl<'a> Lua<'a> {
+    fn get_runtime(self) -> &'a Runtime {
+        let mut user_data = ptr::null_mut();
+        // SAFETY: every state is created by `State::new`, with a `Runtime` that outlives it.
+        unsafe {
+            ffi::lua_getallocf(self.as_raw(), &mut user_data);
+            &*user_data.cast::<Runtime>()
+        }
+    }
+
+    pub(crate) fn get_script_state(self) -> &'a ScriptState {
+        &self.get_runtime().script_state
+    }
+
+    /// Calls the host, and raises an uncatchable error if it aborts the script.
+    pub(crate) fn with_host<T>(
+        self,
+        call: impl FnOnce(&mut dyn ScriptHost) -> Result<T, Abort>,
+    ) -> T {
+        self.get_runtime().call_host(call).unwrap_or_else(|| self.raise("the script was aborted"))
+    }
+
+    /// Applies the memory limit to a buffer outside the Lua heap, and polls for interrupts.
+    pub(crate) fn check_buffer_length(self, length: usize) {
+        if length > self.get_runtime().limit_bytes {
+            self.raise(self.describe_memory_error());
+        }
+        self.poll_interrupt(0);
+    }
+
+    pub(crate) fn describe_memory_error(self) -> String {
+        format!("Script exceeded the memory limit of {} bytes", self.get_runtime().limit_bytes)
+    }
+}
+
+impl Runtime {
+    /// Returns `None` if there is no host or the script is aborted.
+    fn call_host<T>(
+        &self,
+        call: impl FnOnce(&mut dyn ScriptHost) -> Result<T, Abort>,
+    ) -> Option<T> {
+        let mut host = self.host.take()?;
+        // SAFETY: `enter_with_host` holds the exclusive borrow, and `take` prevents a second one.
+        let result = call(unsafe { host.as_mut() });
+        match result {
+            Ok(_) => self.host.set(Some(host)),
+            // With no budget, every later jump or call raises again, so `pcall` cannot resume.
+            Err(Abort) => {
+                self.is_aborted.set(true);
+                self.hooks.budget.set(0);
+            }
+        }
+        result.ok()
+    }
+}
+
+extern "C-unwind" fn should_abort(lua: Lua) -> c_int {
+    let runtime = lua.get_runtime();
+    if !runtime.is_aborted.get() {
+        runtime.hooks.budget.set(POLL_BUDGET);
+        match runtime.last_interrupt_time.get() {
+            Some(time) if time.elapsed() < INTERRUPT_INTERVAL => return 0,
+            Some(_) => _ = runtime.call_host(|host| host.check_interrupt()),
+            None => {}
+        }
+        runtime.last_interrupt_time.set(Some(Instant::now()));
+    }
+    runtime.is_aborted.get().into()
+}
+
+extern "C-unwind" fn throw_error() {
+    // Unlike `panic!`, this does not call the panic hook.
+    panic::resume_unwind(Box::new(LuaError))
+}
+
+unsafe extern "C-unwind" fn catch_error(body: ProtectedBody, lua: Lua, data: *mut c_void) {
+    // SAFETY: `luaD_rawrunprotected` passes a function together with its own arguments.
+    let result = panic::catch_unwind(AssertUnwindSafe(|| unsafe { body(lua, data) }));
+    if let Err(payload) = result
+        && !payload.is::<LuaError>()
+    {
+        panic::resume_unwind(payload);
+    }
+}
+
+unsafe extern "C" fn reallocate(
+    user_data: *mut c_void,
+    block: *mut c_void,
+    old_size: usize,
+    new_size: usize,
+) -> *mut c_void {
+    // SAFETY: `user_data` is the `Runtime` given to `lua_newstate`.
+    let runtime = unsafe { &*user_data.cast::<Runtime>() };
+    let used_bytes = (runtime.used_bytes.get() - old_size).saturating_add(new_size);
+    let layouts =
+        [old_size, new_size].map(|size| Layout::from_size_align(size, ALLOCATION_ALIGNMENT));
+    let [Ok(old_layout), Ok(new_layout)] = layouts else { return ptr::null_mut() };
+    if used_bytes > runtime.limit_bytes {
+        return ptr::null_mut();
+    }
+    // SAFETY: Lua passes a null `block` exactly when `old_size` is 0, and otherwise a block that
+    // this function allocated with that size. No layout of size 0 reaches the allocator.
+    let new_block = unsafe {
+        match (old_size, new_size) {
+            (0, 0) => ptr::null_mut(),
+            (0, _) => alloc::alloc(new_layout),
+            (_, 0) => {
+                alloc::dealloc(block.cast(), old_layout);
+                ptr::null_mut()
+            }
+            _ => alloc::realloc(block.cast(), old_layout, new_size),
+        }
+    };
+    if new_size == 0 || !new_block.is_null() {
+        runtime.used_bytes.set(used_bytes);
+    }
+    new_block.cast()
+}

@@ -1,0 +1,373 @@
+//! Operations on the stack of a running Lua function.
+
+use std::ffi::{CStr, c_int};
+use std::marker::PhantomData;
+
+use mlua_sys as ffi;
+
+pub(crate) const GLOBALS: c_int = ffi::LUA_GLOBALSINDEX;
+pub(crate) const REGISTRY: c_int = ffi::LUA_REGISTRYINDEX;
+
+/// Takes its arguments from the stack, and returns the number of results that it pushed.
+pub(crate) type NativeFunction = extern "C-unwind" fn(Lua) -> c_int;
+
+unsafe extern "C-unwind" {
+    fn lua_setreadonly(state: *mut ffi::lua_State, index: c_int, is_read_only: c_int);
+    fn lua_pollinterrupt(state: *mut ffi::lua_State, size: usize);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Type {
+    /// Also an absent argument.
+    Nil,
+    Boolean,
+    Number,
+    String,
+    Table,
+    Function,
+    /// `cjson.null`, the only light userdata that scripts can reach.
+    JsonNull,
+    Other,
+}
+
+/// The stack of a native function, valid for the duration `'a` of its call.
+///
+/// Pushes grow the stack, and any method may raise a Lua error. As in the C API, the caller must
+/// pass indexes of existing values, check that the operand of a table operation is a table, and
+/// keep a string on the stack while it uses the string's bytes. Debug builds assert the first two.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub(crate) struct Lua<'a>(*mut ffi::lua_State, PhantomData<&'a ()>);
+
+/// Calls a C API function on the state.
+macro_rules! call_api {
+    ($lua:ident, $function:path $(, $argument:expr)*) => {
+        // SAFETY: the state is valid for `'a`, and callers follow the contract of `Lua`.
+        unsafe { $function($lua.0 $(, $argument)*) }
+    };
+}
+
+/// Calls a C API function that pushes one value.
+macro_rules! push_value {
+    ($lua:ident, $($call:tt)*) => {{
+        $lua.reserve(1);
+        call_api!($lua, $($call)*)
+    }};
+}
+
+impl<'a> Lua<'a> {
+    /// # Safety
+    /// `state` must belong to a live [`super::State`] for `'a`.
+    pub(super) unsafe fn from_raw(state: *mut ffi::lua_State) -> Self {
+        Self(state, PhantomData)
+    }
+
+    pub(super) fn as_raw(self) -> *mut ffi::lua_State {
+        self.0
+    }
+
+    pub(crate) fn get_top(self) -> c_int {
+        call_api!(self, ffi::lua_gettop)
+    }
+
+    pub(crate) fn set_top(self, index: c_int) {
+        call_api!(self, ffi::lua_settop, index);
+    }
+
+    pub(crate) fn pop(self, count: c_int) {
+        self.set_top(-count - 1);
+    }
+
+    /// Moves the top value to `index`.
+    pub(crate) fn insert(self, index: c_int) {
+        call_api!(self, ffi::lua_insert, index);
+    }
+
+    /// Pops the top value into `index`.
+    pub(crate) fn replace(self, index: c_int) {
+        call_api!(self, ffi::lua_replace, index);
+    }
+
+    fn reserve(self, count: c_int) {
+        // The margin is for the values that raising an error pushes.
+        call_api!(self, ffi::luaL_checkstack, count + 4, c"too many values".as_ptr());
+    }
+
+    pub(crate) fn get_type(self, index: c_int) -> Type {
+        match call_api!(self, ffi::lua_type, index) {
+            ffi::LUA_TNONE | ffi::LUA_TNIL => Type::Nil,
+            ffi::LUA_TBOOLEAN => Type::Boolean,
+            ffi::LUA_TNUMBER => Type::Number,
+            ffi::LUA_TSTRING => Type::String,
+            ffi::LUA_TTABLE => Type::Table,
+            ffi::LUA_TFUNCTION => Type::Function,
+            ffi::LUA_TLIGHTUSERDATA => Type::JsonNull,
+            _ => Type::Other,
+        }
+    }
+
+    pub(crate) fn get_type_name(self, index: c_int) -> &'static str {
+        // SAFETY: type names are static C strings.
+        unsafe { CStr::from_ptr(ffi::luaL_typename(self.0, index)) }
+            .to_str()
+            .expect("type names are ASCII")
+    }
+
+    pub(crate) fn is_truthy(self, index: c_int) -> bool {
+        call_api!(self, ffi::lua_toboolean, index) != 0
+    }
+
+    /// Returns a number or the value of a numeric string, and otherwise 0.
+    pub(crate) fn get_number(self, index: c_int) -> f64 {
+        call_api!(self, ffi::lua_tonumber, index)
+    }
+
+    /// Returns the bytes of a string. Numbers are not converted.
+    pub(crate) fn get_string(self, index: c_int) -> Option<&'a [u8]> {
+        (self.get_type(index) == Type::String).then(|| self.check_string(index))
+    }
+
+    /// Returns a string argument. A number is converted in place.
+    pub(crate) fn check_string(self, index: c_int) -> &'a [u8] {
+        let mut length = 0;
+        let bytes = call_api!(self, ffi::luaL_checklstring, index, &mut length);
+        // SAFETY: Lua strings are immutable and do not move, and the caller keeps this one alive.
+        unsafe { std::slice::from_raw_parts(bytes.cast(), length) }
+    }
+
+    pub(crate) fn check_number(self, index: c_int) -> f64 {
+        call_api!(self, ffi::luaL_checknumber, index)
+    }
+
+    pub(crate) fn check_optional_integer(self, index: c_int) -> Option<i64> {
+        (self.get_type(index) != Type::Nil).then(|| self.check_number(index) as i64)
+    }
+
+    pub(crate) fn check_argument(self, is_valid: bool, index: c_int, message: &CStr) {
+        if !is_valid {
+            call_api!(self, ffi::luaL_argerror, index, message.as_ptr());
+        }
+    }
+
+    pub(crate) fn push_nil(self) {
+        push_value!(self, ffi::lua_pushnil);
+    }
+
+    pub(crate) fn push_json_null(self) {
+        push_value!(self, ffi::lua_pushlightuserdata, std::ptr::null_mut());
+    }
+
+    pub(crate) fn push_boolean(self, value: bool) {
+        push_value!(self, ffi::lua_pushboolean, value.into());
+    }
+
+    pub(crate) fn push_number(self, value: f64) {
+        push_value!(self, ffi::lua_pushnumber, value);
+    }
+
+    pub(crate) fn push_string(self, bytes: impl AsRef<[u8]>) {
+        let bytes = bytes.as_ref();
+        push_value!(self, ffi::lua_pushlstring_, bytes.as_ptr().cast(), bytes.len());
+    }
+
+    pub(crate) fn push_copy(self, index: c_int) {
+        push_value!(self, ffi::lua_pushvalue, index);
+    }
+
+    pub(crate) fn push_table(self, array_capacity: usize) {
+        push_value!(self, ffi::lua_createtable, array_capacity.try_into().unwrap_or(0), 0);
+    }
+
+    /// Pops `upvalue_count` values and pushes a closure over them.
+    pub(crate) fn push_closure(self, function: NativeFunction, upvalue_count: c_int) {
+        // SAFETY: `Lua` is a transparent wrapper of the state pointer, so the ABIs are equal.
+        let function =
+            unsafe { std::mem::transmute::<NativeFunction, ffi::lua_CFunction>(function) };
+        push_value!(self, ffi::lua_pushcclosure, function, upvalue_count);
+    }
+
+    /// Pushes the running closure's first upvalue.
+    pub(crate) fn push_upvalue(self) {
+        self.push_copy(ffi::lua_upvalueindex(1));
+    }
+
+    /// Pushes `table[index]`, without metamethods.
+    pub(crate) fn push_element(self, table: c_int, index: usize) -> Type {
+        push_value!(self, ffi::lua_rawgeti_, table, index as c_int);
+        self.get_type(-1)
+    }
+
+    /// Replaces the key at the top with `table[key]`, without metamethods.
+    pub(crate) fn look_up_key(self, table: c_int) -> Type {
+        call_api!(self, ffi::lua_rawget_, table);
+        self.get_type(-1)
+    }
+
+    /// Pushes `table[name]`, without metamethods.
+    pub(crate) fn push_field(self, table: c_int, name: impl AsRef<[u8]>) -> Type {
+        self.push_string(name);
+        self.look_up_key(shift_index(table))
+    }
+
+    /// Replaces the key at the top with the next key and value of `table`, or pops it at the end.
+    pub(crate) fn push_next_entry(self, table: c_int) -> bool {
+        push_value!(self, ffi::lua_next, table) != 0
+    }
+
+    /// Calls `visit` with the stack indexes of each key and value in `table`.
+    pub(crate) fn for_each_entry(self, table: c_int, mut visit: impl FnMut(c_int, c_int)) {
+        self.push_nil();
+        let key = self.get_top();
+        while self.push_next_entry(shift_index(table)) {
+            self.poll_interrupt(0);
+            visit(key, key + 1);
+            self.set_top(key);
+        }
+    }
+
+    /// Pops a value into `table[index]`.
+    pub(crate) fn set_element(self, table: c_int, index: usize) {
+        call_api!(self, ffi::lua_rawseti_, table, index as c_int);
+    }
+
+    /// Pops a value and the key below it into `table`.
+    pub(crate) fn set_entry(self, table: c_int) {
+        call_api!(self, ffi::lua_rawset, table);
+    }
+
+    /// Pops a value into `table[name]`.
+    pub(crate) fn set_field(self, table: c_int, name: impl AsRef<[u8]>) {
+        self.push_string(name);
+        self.insert(-2);
+        self.set_entry(shift_index(table));
+    }
+
+    /// Adds `functions` to the table at the top.
+    pub(crate) fn set_functions(self, functions: &[(&str, NativeFunction)]) {
+        for &(name, function) in functions {
+            self.push_closure(function, 0);
+            self.set_field(-2, name);
+        }
+    }
+
+    /// Replaces the top value with the table `{name = value}`.
+    pub(crate) fn wrap_in_table(self, name: &str) {
+        self.push_table(0);
+        self.insert(-2);
+        self.set_field(-2, name);
+    }
+
+    /// Pushes the metatable of the value at `index`, if it has one.
+    pub(crate) fn push_metatable(self, index: c_int) -> bool {
+        push_value!(self, ffi::lua_getmetatable, index) != 0
+    }
+
+    /// Pops a table and makes it the metatable of `table`.
+    pub(crate) fn set_metatable(self, table: c_int) {
+        call_api!(self, ffi::lua_setmetatable, table);
+    }
+
+    /// Pops a table and makes it the environment of `function`.
+    pub(crate) fn set_environment(self, function: c_int) {
+        call_api!(self, ffi::lua_setfenv, function);
+    }
+
+    pub(crate) fn set_read_only(self, table: c_int, is_read_only: bool) {
+        call_api!(self, lua_setreadonly, table, is_read_only.into());
+    }
+
+    /// Pops a value into `table[name]`, where `table` is the absolute index of a read-only table.
+    pub(crate) fn set_read_only_field(self, table: c_int, name: &str) {
+        // Restores the protection even if the assignment raises a memory error.
+        struct Guard<'a>(Lua<'a>, c_int);
+        impl Drop for Guard<'_> {
+            fn drop(&mut self) {
+                self.0.set_read_only(self.1, true);
+            }
+        }
+        let _guard = Guard(self, table);
+        self.set_read_only(table, false);
+        self.set_field(table, name);
+    }
+
+    /// Opens the base, coroutine, table, string and math libraries.
+    pub(crate) fn open_standard_libraries(self) {
+        for open in [ffi::luaopen_base, ffi::luaopen_table, ffi::luaopen_string, ffi::luaopen_math]
+        {
+            push_value!(self, ffi::lua_pushcclosure, open, 0);
+            self.call(0, 0);
+        }
+    }
+
+    /// Pushes the compiled `source`, or raises its syntax error.
+    pub(crate) fn compile(self, source: &[u8], chunk_name: &CStr) {
+        if push_value!(
+            self,
+            ffi::luaL_loadbuffer,
+            source.as_ptr().cast(),
+            source.len(),
+            chunk_name.as_ptr()
+        ) != 0
+        {
+            self.raise_value();
+        }
+    }
+
+    pub(crate) fn call(self, argument_count: c_int, result_count: c_int) {
+        call_api!(self, ffi::lua_call, argument_count, result_count);
+    }
+
+    /// Calls a function, keeping all results if `result_count` is `None`. On failure, pushes the
+    /// error as transformed by the function at index `handler` and returns false.
+    pub(crate) fn try_call(
+        self,
+        argument_count: c_int,
+        result_count: Option<c_int>,
+        handler: Option<c_int>,
+    ) -> bool {
+        call_api!(
+            self,
+            ffi::lua_pcall,
+            argument_count,
+            result_count.unwrap_or(ffi::LUA_MULTRET),
+            handler.unwrap_or(0)
+        ) == 0
+    }
+
+    /// Returns `source:line` of the innermost Lua function near the top of the call stack.
+    pub(crate) fn find_source_location(self) -> Option<String> {
+        // SAFETY: `lua_Debug` is plain data, and option `S` sets `source` to a live C string.
+        (1..=3).find_map(|level| unsafe {
+            let mut frame: ffi::lua_Debug = std::mem::zeroed();
+            let is_lua_function = ffi::lua_getstack(self.0, level, &mut frame) != 0
+                && ffi::lua_getinfo(self.0, c"Sl".as_ptr(), &mut frame) != 0
+                && frame.currentline > 0;
+            is_lua_function.then(|| {
+                format!("{}:{}", CStr::from_ptr(frame.source).to_string_lossy(), frame.currentline)
+            })
+        })
+    }
+
+    /// Raises the top value as an error.
+    pub(crate) fn raise_value(self) -> ! {
+        call_api!(self, ffi::lua_error)
+    }
+
+    /// Raises `message`, prefixed with the caller's source location.
+    pub(crate) fn raise(self, message: impl AsRef<[u8]>) -> ! {
+        push_value!(self, ffi::luaL_where, 1);
+        self.push_string(message);
+        call_api!(self, ffi::lua_concat, 2);
+        self.raise_value()
+    }
+
+    /// Accounts for work on `byte_count` bytes, and raises an error if the host aborts the script.
+    pub(crate) fn poll_interrupt(self, byte_count: usize) {
+        call_api!(self, lua_pollinterrupt, byte_count);
+    }
+}
+
+/// Returns the index that names the same value after one push.
+fn shift_index(index: c_int) -> c_int {
+    if index < 0 && index > REGISTRY { index - 1 } else { index }
+}
