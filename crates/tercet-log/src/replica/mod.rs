@@ -1,1 +1,259 @@
-//! The storage side of the protocol.
+//! A storage node's side of the protocol in [`crate::message`], for all the slots that it hosts.
+//!
+//! [`Replica`] makes every decision about fences, appends, leases, reads and catch-up.
+//! [`FailureDetector`] turns lease renewals into health reports, and [`BootHistory`] detects a
+//! rolled-back disk.
+
+mod append;
+mod boot;
+mod catch_up;
+mod failure_detector;
+mod hosting;
+mod lease;
+mod read;
+mod slot;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+
+pub use append::ProtocolError;
+pub use boot::BootHistory;
+pub use catch_up::{CopyId, SnapshotEnd};
+pub use failure_detector::{FailureDetector, HealthView};
+pub use hosting::{Hosting, ReplicaRole, ReplicaStatus};
+
+use self::append::AppendConnection;
+use self::catch_up::CatchUp;
+use self::lease::LeaseGroups;
+use self::slot::{SlotMap, SlotReplica, WriteQueue};
+use crate::durable::{LogState, LogWrite};
+use crate::message::{ReplicaMessage, SlotProgress, Trust};
+use crate::{DiskMark, NodeId, Slot, Time};
+
+/// Identifies one accepted connection. The driver never reuses a value, and later connections
+/// have greater ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// A change for the storage engine. Changes take effect in the order issued.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum DiskWrite {
+    Log(LogWrite),
+    /// Replaces the state of `snapshots` with the data that request `copy` received, and discards
+    /// the rest of that data.
+    InstallSnapshots {
+        copy: CopyId,
+        snapshots: Vec<SnapshotEnd>,
+    },
+    /// Deletes the slots' data. Their promises remain.
+    DropSlots(Vec<Slot>),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum DiskSpace {
+    #[default]
+    Available,
+    /// Owners are told to stop adding data. Records are still accepted, because a refusal would
+    /// leave a gap that also blocks removals.
+    Low,
+    /// Only fences, epoch starts and removals are accepted.
+    Exhausted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ReplicaLimits {
+    /// The most bytes of streamed records that wait for gaps to be closed.
+    pub max_held_bytes: usize,
+    /// A gap of up to this many records is requested from both peers at once.
+    pub max_hedged_gap: u64,
+    /// The most slots in one bulk catch-up request.
+    pub max_copy_slot_count: usize,
+}
+
+impl Default for ReplicaLimits {
+    fn default() -> Self {
+        Self { max_held_bytes: 256 << 20, max_hedged_gap: 64, max_copy_slot_count: 512 }
+    }
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ReplicaCounters {
+    pub streamed_records: u64,
+    pub streamed_bytes: u64,
+    /// Records refused because their epoch is fenced (I3).
+    pub rejected_appends: u64,
+    /// Fences and attachments refused for the same reason, per slot.
+    pub rejected_fences: u64,
+    pub rejected_reads: u64,
+    pub fences: u64,
+    pub truncated_records: u64,
+    pub copied_records: u64,
+    pub installed_snapshots: u64,
+    pub repaired_slots: u64,
+}
+
+/// The replicas of one storage node.
+///
+/// The driver passes inputs to the `handle_*` methods, then repeats this cycle:
+/// 1. [`Self::take_writes`] starts a batch, which the driver makes durable.
+/// 2. [`Self::handle_writes_durable`] ends it and releases the replies that depend on it.
+/// 3. [`Self::poll_message`] and [`Self::poll_copy_requests`] yield what to send.
+///
+/// Inputs may also arrive between steps 1 and 2; they belong to the next batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica {
+    node: NodeId,
+    limits: ReplicaLimits,
+    boots: BootHistory,
+    mark: DiskMark,
+    start_time: Time,
+    has_topology: bool,
+    down_nodes: Vec<NodeId>,
+    disk_space: DiskSpace,
+    slots: SlotMap,
+    queue: WriteQueue,
+    /// The slots changed by the batch that the driver is writing.
+    in_flight_slots: Vec<Slot>,
+    connections: BTreeMap<ConnectionId, AppendConnection>,
+    messages: VecDeque<(ConnectionId, ReplicaMessage)>,
+    held_bytes: usize,
+    lease_groups: LeaseGroups,
+    catch_up: CatchUp,
+    counters: ReplicaCounters,
+}
+
+impl Replica {
+    /// `recovered` must be durable, and the controller must have recorded the current boot of
+    /// `boots`. The replica refuses all requests until the first [`Self::handle_topology`].
+    pub fn new(
+        node: NodeId,
+        limits: ReplicaLimits,
+        boots: BootHistory,
+        recovered: impl IntoIterator<Item = (Slot, LogState)>,
+        now: Time,
+    ) -> Self {
+        let mut slots = SlotMap::default();
+        for (slot, log) in recovered {
+            slots.insert(SlotReplica::new(slot, log));
+        }
+        Self {
+            node,
+            limits,
+            mark: boots.start_mark(),
+            boots,
+            start_time: now,
+            has_topology: false,
+            down_nodes: Vec::new(),
+            disk_space: DiskSpace::Available,
+            slots,
+            queue: WriteQueue::default(),
+            in_flight_slots: Vec::new(),
+            connections: BTreeMap::new(),
+            messages: VecDeque::new(),
+            held_bytes: 0,
+            lease_groups: LeaseGroups::default(),
+            catch_up: CatchUp::default(),
+            counters: ReplicaCounters::default(),
+        }
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+
+    pub fn mark(&self) -> DiskMark {
+        self.mark
+    }
+
+    pub fn counters(&self) -> ReplicaCounters {
+        self.counters
+    }
+
+    /// The slot's log, writes that are not yet durable included.
+    pub fn get_log(&self, slot: Slot) -> Option<&LogState> {
+        self.slots.get(slot).map(|state| &state.log)
+    }
+
+    /// Starts a batch by moving the queued writes to `batch`, which must be empty. Replies can
+    /// depend on an empty batch too.
+    pub fn take_writes(&mut self, batch: &mut Vec<DiskWrite>) {
+        assert!(batch.is_empty() && self.in_flight_slots.is_empty(), "a batch is in flight");
+        mem::swap(batch, &mut self.queue.writes);
+        mem::swap(&mut self.in_flight_slots, &mut self.queue.changed_slots);
+        for &slot in &self.in_flight_slots {
+            let Some(state) = self.slots.get_mut(slot) else { continue };
+            state.is_changed = false;
+            state.in_flight_lsn = state.log.last_lsn;
+            if let Some(stream) = &mut state.stream {
+                stream.is_fence_queued = false;
+            }
+        }
+        for connection in self.connections.values_mut() {
+            connection.in_flight_promises.append(&mut connection.queued_promises);
+        }
+    }
+
+    /// Ends the batch, after which the engine's durable position is `wal_position`.
+    pub fn handle_writes_durable(&mut self, wal_position: u64, now: Time) {
+        self.mark.wal_position = wal_position;
+        for slot in self.in_flight_slots.drain(..) {
+            let Some(state) = self.slots.get_mut(slot) else { continue };
+            state.durable_lsn = state.in_flight_lsn;
+            let Some(stream) = &state.stream else { continue };
+            if stream.is_fence_queued || state.durable_lsn < stream.min_acknowledged_lsn {
+                continue;
+            }
+            // The log now holds every record that was committed with an acknowledgement of an
+            // earlier boot, so it no longer matters whether the disk was rolled back (I9).
+            state.trust = Trust::Verified;
+            let epoch = stream.history.last_epoch();
+            let connection = self.connections.get_mut(&stream.connection);
+            let connection = connection.expect("closing a connection detaches its slots");
+            connection.acknowledgements.push(SlotProgress { slot, epoch, lsn: state.durable_lsn });
+        }
+
+        let mark = self.mark;
+        for (&id, connection) in &mut self.connections {
+            let mut promises = mem::take(&mut connection.in_flight_promises);
+            for promise in &mut promises {
+                // A release that arrived during the write shortens the claimant's wait.
+                if let Some(state) = self.slots.get_member(promise.slot) {
+                    let barrier =
+                        self.lease_groups.get_barrier(&state.leases, connection.incarnation, now);
+                    promise.lease_barrier = promise.lease_barrier.min(barrier);
+                }
+            }
+            if !promises.is_empty() {
+                self.messages.push_back((id, ReplicaMessage::Promised { promises, mark }));
+            }
+            let slots = mem::take(&mut connection.acknowledgements);
+            if !slots.is_empty() {
+                self.messages.push_back((id, ReplicaMessage::Acknowledged { slots, mark }));
+            }
+            let rejections = mem::take(&mut connection.rejections);
+            if !rejections.is_empty() {
+                self.messages.push_back((id, ReplicaMessage::Rejected(rejections)));
+            }
+        }
+    }
+
+    pub fn poll_message(&mut self) -> Option<(ConnectionId, ReplicaMessage)> {
+        self.messages.pop_front()
+    }
+
+    pub fn handle_disk_space(&mut self, disk_space: DiskSpace) {
+        let was_full = self.is_disk_full();
+        self.disk_space = disk_space;
+        if self.is_disk_full() != was_full {
+            let message = ReplicaMessage::DiskFull(!was_full);
+            self.messages.extend(self.connections.keys().map(|&id| (id, message.clone())));
+        }
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.disk_space != DiskSpace::Available
+    }
+}

@@ -1,0 +1,364 @@
+//! The append connection: fences, attachments, records and commit LSNs.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+
+use super::slot::Stream;
+use super::{ConnectionId, DiskSpace, Replica};
+use crate::durable::LogWrite;
+use crate::message::{
+    Attachment, Hello, Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, Trust,
+    WriterMessage,
+};
+use crate::{
+    Epoch, EpochHistory, Incarnation, LogPosition, Lsn, NodeId, Record, RecordError, RecordKind,
+    SLOT_COUNT, Slot, SlotRange, Time,
+};
+
+/// A reason to close a connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProtocolError {
+    #[error("Hello must be the first message of a connection, and only the first")]
+    UnexpectedMessage,
+    #[error("the connection is for storage node {expected}, but this is node {actual}")]
+    WrongNode { expected: NodeId, actual: NodeId },
+    #[error("the attachment of slot {slot} has an invalid history or next_lsn")]
+    InvalidAttachment { slot: Slot },
+    #[error("a message names {slot_count} slots, more than the {SLOT_COUNT} that exist")]
+    TooManySlots { slot_count: usize },
+    #[error("fragments of {length} bytes do not form exactly one record")]
+    InvalidFragments { length: usize },
+    #[error(transparent)]
+    InvalidRecord(#[from] RecordError),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct AppendConnection {
+    pub incarnation: Incarnation,
+    pub queued_promises: Vec<Promise>,
+    pub in_flight_promises: Vec<Promise>,
+    pub acknowledgements: Vec<SlotProgress>,
+    pub rejections: Vec<Rejection>,
+    fragments: Vec<u8>,
+}
+
+/// Yields each slot of `ranges`. The limit keeps a short message from causing unbounded work.
+pub(super) fn expand_ranges(
+    ranges: &[(SlotRange, Epoch)],
+) -> Result<impl Iterator<Item = (Slot, Epoch)>, ProtocolError> {
+    let slot_count = ranges.iter().map(|(range, _)| range.slot_count()).sum();
+    // A slot can appear under its old and its new epoch.
+    if slot_count > 4 * SLOT_COUNT {
+        return Err(ProtocolError::TooManySlots { slot_count });
+    }
+    Ok(ranges.iter().flat_map(|&(range, epoch)| range.iter().map(move |slot| (slot, epoch))))
+}
+
+impl Replica {
+    /// After an error the driver closes the connection and calls [`Self::handle_disconnect`].
+    pub fn handle_message(
+        &mut self,
+        connection: ConnectionId,
+        message: WriterMessage,
+        now: Time,
+    ) -> Result<(), ProtocolError> {
+        let is_hello = matches!(message, WriterMessage::Hello(_));
+        if is_hello == self.connections.contains_key(&connection) {
+            return Err(ProtocolError::UnexpectedMessage);
+        }
+        match message {
+            WriterMessage::Hello(hello) => self.open_connection(connection, &hello)?,
+            WriterMessage::Fence(ranges) => {
+                for (slot, epoch) in expand_ranges(&ranges)? {
+                    self.handle_fence(connection, slot, epoch, now);
+                }
+            }
+            WriterMessage::Attach(attachments) => {
+                for attachment in attachments {
+                    self.handle_attachment(connection, attachment)?;
+                }
+            }
+            WriterMessage::Append { records, commits } => {
+                for record in records.decode() {
+                    self.handle_record(connection, record?);
+                }
+                for commit in commits {
+                    self.handle_commit(connection, commit);
+                }
+            }
+            WriterMessage::Fragment { bytes, is_last } => {
+                self.handle_fragment(connection, &bytes, is_last)?;
+            }
+            WriterMessage::PruneHistory(ranges) => {
+                for (slot, epoch) in expand_ranges(&ranges)? {
+                    self.prune_history(slot, epoch);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        if !self.connections.contains_key(&connection) {
+            return;
+        }
+        let attached_slots: Vec<Slot> = (self.slots.iter())
+            .filter(|state| state.stream.as_ref().is_some_and(|s| s.connection == connection))
+            .map(|state| state.slot)
+            .collect();
+        for slot in attached_slots {
+            self.detach_slot(slot, RejectionReason::Unavailable);
+        }
+        self.connections.remove(&connection);
+    }
+
+    fn open_connection(&mut self, id: ConnectionId, hello: &Hello) -> Result<(), ProtocolError> {
+        self.handle_hello(hello)?;
+        let incarnation = hello.incarnation;
+        self.connections.insert(id, AppendConnection { incarnation, ..Default::default() });
+        if self.is_disk_full() {
+            self.messages.push_back((id, ReplicaMessage::DiskFull(true)));
+        }
+        Ok(())
+    }
+
+    fn get_connection(&mut self, id: ConnectionId) -> &mut AppendConnection {
+        self.connections.get_mut(&id).expect("the connection is open")
+    }
+
+    fn reject_request(
+        &mut self,
+        id: ConnectionId,
+        slot: Slot,
+        epoch: Epoch,
+        reason: RejectionReason,
+    ) {
+        let rejection = Rejection { slot, epoch, reason };
+        let rejections = &mut self.get_connection(id).rejections;
+        if rejections.last() != Some(&rejection) {
+            rejections.push(rejection);
+        }
+    }
+
+    /// Ends the slot's stream, if it has one, and tells its owner.
+    pub(super) fn detach_slot(&mut self, slot: Slot, reason: RejectionReason) {
+        if let Some(stream) = self.remove_stream(slot) {
+            self.reject_request(stream.connection, slot, stream.history.last_epoch(), reason);
+        }
+    }
+
+    fn remove_stream(&mut self, slot: Slot) -> Option<Stream> {
+        let stream = self.slots.get_mut(slot)?.stream.take()?;
+        let lengths = stream.held_records.iter().map(|record| record.as_bytes().len());
+        self.held_bytes -= lengths.sum::<usize>();
+        Some(stream)
+    }
+
+    /// Raises the promise of a hosted slot to `epoch`, unless it is already as high.
+    pub(super) fn raise_promise(&mut self, slot: Slot, epoch: Epoch, incarnation: Incarnation) {
+        let state = self.slots.get_mut(slot).expect("the slot is hosted");
+        if epoch > state.log.promised_epoch {
+            state.queue_write(LogWrite::Fence { slot, epoch, incarnation }, &mut self.queue);
+            self.counters.fences += 1;
+            self.lease_groups.invalidate_renewals();
+            self.detach_slot(slot, RejectionReason::StaleEpoch { promised_epoch: epoch });
+        }
+    }
+
+    /// Returns whether `epoch` is now promised to the sender. If not, the sender is told.
+    fn fence_slot(&mut self, connection: ConnectionId, slot: Slot, epoch: Epoch) -> bool {
+        let incarnation = self.get_connection(connection).incarnation;
+        let state = self.slots.get_member(slot).ok_or(RejectionReason::Unavailable);
+        let result = state.and_then(|state| state.check_epoch(epoch, incarnation));
+        match result {
+            Ok(()) => self.raise_promise(slot, epoch, incarnation),
+            Err(reason) => {
+                self.counters.rejected_fences += u64::from(reason != RejectionReason::Unavailable);
+                self.reject_request(connection, slot, epoch, reason);
+            }
+        }
+        result.is_ok()
+    }
+
+    fn handle_fence(&mut self, connection: ConnectionId, slot: Slot, epoch: Epoch, now: Time) {
+        if !self.fence_slot(connection, slot, epoch) {
+            return;
+        }
+        let state = self.slots.get(slot).expect("a fenced slot is hosted");
+        let trust = self.get_voting_trust(state, now);
+        let (history, last_lsn) = match trust {
+            Trust::Stale => (EpochHistory::default(), 0),
+            Trust::Verified | Trust::Unverified => (state.log.history.clone(), state.log.last_lsn),
+        };
+        let lease_barrier =
+            self.lease_groups.get_barrier(&state.leases, state.log.promised_incarnation, now);
+        let promise = Promise { slot, epoch, history, last_lsn, lease_barrier, trust };
+        self.get_connection(connection).queued_promises.push(promise);
+    }
+
+    fn handle_attachment(
+        &mut self,
+        connection: ConnectionId,
+        attachment: Attachment,
+    ) -> Result<(), ProtocolError> {
+        let start = find_epoch_start(&attachment)?;
+        let Attachment { slot, history, next_lsn } = attachment;
+        if !self.fence_slot(connection, slot, start.epoch) {
+            return Ok(());
+        }
+        // This may be a delayed message of an old connection, so the other one must be told to
+        // attach again.
+        if let Some(previous) = self.remove_stream(slot)
+            && previous.connection != connection
+        {
+            self.reject_request(
+                previous.connection,
+                slot,
+                start.epoch,
+                RejectionReason::Unavailable,
+            );
+        }
+
+        let state = self.slots.get_mut(slot).expect("a fenced slot is hosted");
+        let common_lsn = state.log.history.find_common_prefix(state.log.last_lsn, &history);
+        let commit_lsn = state.log.commit_lsn;
+        if commit_lsn > common_lsn && history.find_epoch(commit_lsn).is_some() {
+            // The sender lacks committed records, so a later owner has deposed it.
+            self.reject_request(connection, slot, start.epoch, RejectionReason::Unavailable);
+            return Ok(());
+        }
+        self.counters.truncated_records +=
+            state.truncate_log(common_lsn.max(commit_lsn), &mut self.queue);
+        state.stream = Some(Stream {
+            connection,
+            history,
+            next_lsn,
+            min_acknowledged_lsn: start.lsn.max(next_lsn - 1),
+            is_fence_queued: true,
+            commit_lsn: 0,
+            held_records: VecDeque::new(),
+        });
+        state.mark_changed(&mut self.queue);
+        if state.count_missing_records() > 0 {
+            self.catch_up.schedule_slot(state);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the slot is attached on `connection` in `epoch`. If the epoch is fenced,
+    /// it tells the sender and returns the reason.
+    fn check_stream(
+        &mut self,
+        connection: ConnectionId,
+        slot: Slot,
+        epoch: Epoch,
+    ) -> Result<bool, RejectionReason> {
+        let Some(state) = self.slots.get(slot) else { return Ok(false) };
+        if let Some(stream) = &state.stream
+            && (stream.connection, stream.history.last_epoch()) == (connection, epoch)
+        {
+            return Ok(true);
+        }
+        let result = state.check_epoch(epoch, self.connections[&connection].incarnation);
+        result.inspect_err(|&reason| self.reject_request(connection, slot, epoch, reason))?;
+        Ok(false)
+    }
+
+    fn handle_record(&mut self, connection: ConnectionId, record: Record) {
+        let header = *record.header();
+        let is_attached = self.check_stream(connection, header.slot, header.epoch);
+        self.counters.rejected_appends += u64::from(is_attached.is_err());
+        if is_attached == Ok(true) && !self.accept_record(record) {
+            self.detach_slot(header.slot, RejectionReason::Unavailable);
+        }
+    }
+
+    /// Appends, holds or skips a record of an attached slot. Returns false if it is dropped.
+    fn accept_record(&mut self, record: Record) -> bool {
+        let (header, length) = (*record.header(), record.as_bytes().len());
+        let state = self.slots.get_mut(header.slot).expect("an attached slot is hosted");
+        let stream = state.stream.as_mut().expect("the slot is attached");
+        if header.lsn < stream.next_lsn {
+            return true;
+        }
+        let lacks_space =
+            self.disk_space == DiskSpace::Exhausted && header.kind == RecordKind::Effects;
+        if header.lsn > stream.next_lsn || !stream.contains(&record) || lacks_space {
+            return false;
+        }
+        stream.next_lsn += 1;
+        self.counters.streamed_records += 1;
+        self.counters.streamed_bytes += length as u64;
+
+        let is_receiving_snapshot = state.catch_up.is_receiving_snapshot;
+        if header.lsn == state.log.last_lsn + 1 && !is_receiving_snapshot {
+            state.append_record(record, &mut self.queue);
+        } else if header.lsn > state.log.last_lsn {
+            // Slots that wait for their turn must leave memory for those being transferred, whose
+            // peers may fold these records before the transfer ends.
+            let divisor = if is_receiving_snapshot { 1 } else { 4 };
+            if self.held_bytes + length > self.limits.max_held_bytes / divisor {
+                return false;
+            }
+            // The copy frees the message's buffer, which `held_bytes` does not count.
+            let mut encoded = Bytes::copy_from_slice(record.as_bytes());
+            stream.held_records.push_back(Record::decode(&mut encoded).expect("a valid record"));
+            self.held_bytes += length;
+        }
+        true
+    }
+
+    fn handle_commit(&mut self, connection: ConnectionId, commit: SlotProgress) {
+        if self.check_stream(connection, commit.slot, commit.epoch) == Ok(true) {
+            let state = self.slots.get_mut(commit.slot).expect("an attached slot is hosted");
+            let stream = state.stream.as_mut().expect("the slot is attached");
+            stream.commit_lsn = stream.commit_lsn.max(commit.lsn);
+            state.advance_commit(commit.lsn, &mut self.queue);
+        }
+    }
+
+    fn handle_fragment(
+        &mut self,
+        connection: ConnectionId,
+        bytes: &[u8],
+        is_last: bool,
+    ) -> Result<(), ProtocolError> {
+        let fragments = &mut self.get_connection(connection).fragments;
+        let length = fragments.len() + bytes.len();
+        if length > Record::HEADER_LENGTH + Record::MAX_PAYLOAD_LENGTH {
+            return Err(ProtocolError::InvalidFragments { length });
+        }
+        fragments.extend_from_slice(bytes);
+        if is_last {
+            let mut encoded = Bytes::from(mem::take(fragments));
+            let record = Record::decode(&mut encoded)?;
+            if !encoded.is_empty() {
+                return Err(ProtocolError::InvalidFragments { length });
+            }
+            self.handle_record(connection, record);
+        }
+        Ok(())
+    }
+
+    fn prune_history(&mut self, slot: Slot, epoch: Epoch) {
+        let Some(state) = self.slots.get_member(slot) else { return };
+        let mut later_starts = state.log.history.entries().iter().skip(1);
+        if let Some(&start) = later_starts.find(|start| start.epoch == epoch) {
+            state.advance_commit(start.lsn, &mut self.queue);
+            state.queue_write(LogWrite::PruneHistory { slot, epoch }, &mut self.queue);
+        }
+    }
+}
+
+/// Validates `attachment` and returns the position of its owner's `EpochStart`.
+fn find_epoch_start(attachment: &Attachment) -> Result<LogPosition, ProtocolError> {
+    let Attachment { slot, history, next_lsn } = attachment;
+    let last_start = history.entries().iter().try_fold(LogPosition::default(), |last, &start| {
+        (start.epoch > last.epoch && start.lsn > last.lsn).then_some(start)
+    });
+    last_start
+        .filter(|start| start.lsn > 0 && (start.lsn..Lsn::MAX / 2).contains(next_lsn))
+        .ok_or(ProtocolError::InvalidAttachment { slot: *slot })
+}

@@ -1,0 +1,374 @@
+//! Copying from peers: closing gaps, following as a learner, and repairing corrupt slots.
+//!
+//! Each peer serves at most one request of each [`CopyKind`] at a time, and a request covers many
+//! slots. So a short gap, on which a takeover may be waiting, never queues behind bulk data.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::slot::SlotReplica;
+use super::{DiskSpace, DiskWrite, Replica, ReplicaLimits, ReplicaRole};
+use crate::message::{
+    ReadError, ReadItem, ReadOperation, ReadRequest, ReadTarget, RejectionReason,
+};
+use crate::{EpochHistory, HashRange, Lsn, NodeId, Record, RecordKind, Slot, Time};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+const LEARNER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The `request_id` of a read request that the replica sends to a peer.
+pub type CopyId = u64;
+
+/// The position of a completely received snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SnapshotEnd {
+    pub slot: Slot,
+    pub lsn: Lsn,
+    pub history: EpochHistory,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum CopyKind {
+    /// A few records, requested from every peer so that a hung one costs no time (I11).
+    ShortGap,
+    LongGap,
+    /// Records that no history identifies, so the peer must know them to be committed.
+    Committed,
+    Snapshot,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct ActiveCopy {
+    peer: NodeId,
+    kind: CopyKind,
+    /// The slots that the peer has not finished answering.
+    slots: BTreeSet<Slot>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct CatchUp {
+    /// A superset of the slots that need data.
+    pending_slots: BTreeSet<Slot>,
+    copies: BTreeMap<CopyId, ActiveCopy>,
+    last_copy_id: CopyId,
+    deadline: Option<Time>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct SlotCatchUp {
+    pub is_corrupt: bool,
+    pub is_learner_ready: bool,
+    /// While set, the log does not grow, so that the snapshot covers all of it.
+    pub is_receiving_snapshot: bool,
+    /// The `last_lsn` whose successor a peer had already folded.
+    too_old_lsn: Option<Lsn>,
+    /// Whether a request other than `ShortGap` is active.
+    has_bulk_request: bool,
+    failure_count: u32,
+    /// The next bulk request goes to the peer after this one.
+    last_failed_peer: Option<NodeId>,
+    retry_time: Time,
+}
+
+impl CatchUp {
+    pub fn schedule_slot(&mut self, state: &mut SlotReplica) {
+        state.catch_up.failure_count = 0;
+        state.catch_up.retry_time = Time(0);
+        self.pending_slots.insert(state.slot);
+        self.lower_deadline(Time(0));
+    }
+
+    fn lower_deadline(&mut self, time: Time) {
+        self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+}
+
+fn choose_copy_kind(state: &SlotReplica, limits: &ReplicaLimits) -> Option<CopyKind> {
+    let missing_count = state.count_missing_records();
+    let needs_records = missing_count > 0 || state.role == Some(ReplicaRole::Learner);
+    let is_too_old = state.catch_up.too_old_lsn == Some(state.log.last_lsn);
+    let next_epoch =
+        state.stream.as_ref().and_then(|s| s.history.find_epoch(state.log.last_lsn + 1));
+    if state.catch_up.is_corrupt || (needs_records && is_too_old) {
+        Some(CopyKind::Snapshot)
+    } else if !needs_records {
+        None
+    } else if next_epoch.is_none() {
+        Some(CopyKind::Committed)
+    } else if missing_count <= limits.max_hedged_gap {
+        Some(CopyKind::ShortGap)
+    } else {
+        Some(CopyKind::LongGap)
+    }
+}
+
+/// The peers to ask, in order of preference.
+fn list_sources(state: &SlotReplica, kind: CopyKind, down_nodes: &[NodeId]) -> Vec<NodeId> {
+    let mut peers = state.peers.clone();
+    // The controller may be unable to update its record, so a down peer is a last resort.
+    let is_up = |peer: &NodeId| !down_nodes.contains(peer);
+    if kind != CopyKind::ShortGap && state.catch_up.failure_count < 8 && peers.iter().any(is_up) {
+        peers.retain(is_up);
+    }
+    let failed_index = peers.iter().position(|&peer| Some(peer) == state.catch_up.last_failed_peer);
+    match failed_index {
+        Some(index) if kind != CopyKind::ShortGap => vec![peers[(index + 1) % peers.len()]],
+        _ => peers,
+    }
+}
+
+impl Replica {
+    /// When [`Self::poll_copy_requests`] has work next.
+    pub fn get_copy_deadline(&self) -> Option<Time> {
+        self.catch_up.deadline
+    }
+
+    /// Returns the requests to send, each to its `storage_node`. The driver passes the answers to
+    /// [`Self::handle_copy_item`], and ends every request with [`Self::handle_copy_end`].
+    pub fn poll_copy_requests(&mut self, now: Time) -> Vec<ReadRequest> {
+        if self.catch_up.deadline.take_if(|deadline| *deadline <= now).is_none() {
+            return Vec::new();
+        }
+        let busy: BTreeSet<_> = self.catch_up.copies.values().map(|c| (c.peer, c.kind)).collect();
+        let mut batches: BTreeMap<(NodeId, CopyKind), BTreeSet<Slot>> = BTreeMap::new();
+        let mut pending_slots = std::mem::take(&mut self.catch_up.pending_slots);
+        pending_slots.retain(|&slot| {
+            let Some(state) = self.slots.get_mut(slot) else { return false };
+            let Some(kind) = choose_copy_kind(state, &self.limits) else { return false };
+            let is_hedged = kind == CopyKind::ShortGap;
+            if self.disk_space == DiskSpace::Exhausted && !is_hedged {
+                state.catch_up.retry_time = now + MAX_RETRY_DELAY;
+            }
+            if state.catch_up.retry_time > now {
+                self.catch_up.lower_deadline(state.catch_up.retry_time);
+                return true;
+            }
+            if (state.catch_up.has_bulk_request && !is_hedged)
+                || state.catch_up.is_receiving_snapshot
+            {
+                return true;
+            }
+            for peer in list_sources(state, kind, &self.down_nodes) {
+                if busy.contains(&(peer, kind)) {
+                    continue;
+                }
+                let batch = batches.entry((peer, kind)).or_default();
+                if is_hedged {
+                    batch.insert(slot);
+                } else if batch.len() < self.limits.max_copy_slot_count {
+                    batch.insert(slot);
+                    state.catch_up.has_bulk_request = true;
+                    state.catch_up.is_receiving_snapshot = kind == CopyKind::Snapshot;
+                    break;
+                }
+            }
+            true
+        });
+        self.catch_up.pending_slots = pending_slots;
+        let copies =
+            batches.into_iter().map(|((peer, kind), slots)| ActiveCopy { peer, kind, slots });
+        copies.map(|copy| self.start_copy(copy)).collect()
+    }
+
+    fn start_copy(&mut self, copy: ActiveCopy) -> ReadRequest {
+        let log_ends = copy.slots.iter().map(|&slot| {
+            (slot, self.slots.get(slot).expect("a pending slot is hosted").log.last_lsn)
+        });
+        let operation = if copy.kind == CopyKind::Snapshot {
+            let make_target = |(slot, min_lsn)| ReadTarget { slot, owner_epoch: None, min_lsn };
+            let targets = log_ends.map(make_target).collect();
+            ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None }
+        } else {
+            let starts = log_ends.map(|(slot, last_lsn)| (slot, last_lsn + 1)).collect();
+            ReadOperation::ReadLog { starts, committed_only: copy.kind == CopyKind::Committed }
+        };
+        self.catch_up.last_copy_id += 1;
+        let (request_id, storage_node) = (self.catch_up.last_copy_id, copy.peer);
+        self.catch_up.copies.insert(request_id, copy);
+        ReadRequest { request_id, storage_node, operation }
+    }
+
+    /// False once the replica has cancelled the request; the driver may then stop reading.
+    pub fn is_copy_active(&self, id: CopyId) -> bool {
+        self.catch_up.copies.contains_key(&id)
+    }
+
+    /// Whether commits may be waiting for the request, because it serves a member whose peer is
+    /// down. The driver does not limit the rate of such a request.
+    pub fn is_copy_urgent(&self, id: CopyId) -> bool {
+        let Some(copy) = self.catch_up.copies.get(&id) else { return false };
+        let lacks_quorum = |state: &SlotReplica| {
+            state.is_member() && state.peers.iter().any(|peer| self.down_nodes.contains(peer))
+        };
+        copy.kind == CopyKind::ShortGap
+            || copy.slots.iter().filter_map(|&slot| self.slots.get(slot)).any(lacks_quorum)
+    }
+
+    /// Handles `Records`, `LogEnd` and `Failed`. The driver gives snapshot items to the engine.
+    pub fn handle_copy_item(&mut self, id: CopyId, item: ReadItem, now: Time) {
+        let Some(copy) = self.catch_up.copies.get(&id) else { return };
+        let kind = copy.kind;
+        match item {
+            ReadItem::Records(batch) => {
+                let records = batch.decode().map_while(Result::ok);
+                let records: Vec<Record> =
+                    records.filter(|record| copy.slots.contains(&record.header().slot)).collect();
+                for group in records.chunk_by(|a, b| a.header().slot == b.header().slot) {
+                    self.append_copied_records(group, kind == CopyKind::Committed);
+                }
+            }
+            ReadItem::LogEnd { slot, commit_lsn } if copy.slots.contains(&slot) => {
+                let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
+                let is_following = !state.is_member() && state.log.last_lsn >= commit_lsn;
+                state.catch_up.is_learner_ready |= is_following;
+                let delay = is_following.then_some(LEARNER_POLL_INTERVAL);
+                self.finish_slot_copy(id, slot, delay, now);
+            }
+            ReadItem::Failed { slot, error } if copy.slots.contains(&slot) => {
+                let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
+                if error == ReadError::TooOld {
+                    state.catch_up.too_old_lsn = Some(state.log.last_lsn);
+                }
+                self.finish_slot_copy(id, slot, None, now);
+            }
+            _ => {}
+        }
+    }
+
+    /// Appends those of one slot's `records` that continue its log.
+    fn append_copied_records(&mut self, records: &[Record], is_committed: bool) {
+        let state = self.slots.get_mut(records[0].header().slot).expect("the slot is hosted");
+        // Otherwise the log may end in a divergent record, which nothing must follow (I4).
+        let is_prefix = state.stream.is_some() || !state.is_member();
+        if !is_prefix || state.catch_up.is_receiving_snapshot {
+            return;
+        }
+        let previous_lsn = state.log.last_lsn;
+        for record in records {
+            let header = record.header();
+            let is_identified = match &state.stream {
+                Some(stream) if stream.history.find_epoch(header.lsn).is_some() => {
+                    stream.contains(record)
+                }
+                _ => is_committed,
+            };
+            let is_successor = header.lsn == state.log.last_lsn + 1
+                && match header.kind {
+                    RecordKind::EpochStart => header.epoch > state.log.history.last_epoch(),
+                    _ => header.epoch == state.log.history.last_epoch(),
+                };
+            let has_space =
+                self.disk_space != DiskSpace::Exhausted || header.kind != RecordKind::Effects;
+            if is_identified && is_successor && has_space {
+                state.append_record(record.clone(), &mut self.queue);
+            }
+        }
+        if state.log.last_lsn > previous_lsn {
+            self.counters.copied_records += state.log.last_lsn - previous_lsn;
+            state.catch_up.failure_count = 0;
+            if is_committed {
+                state.advance_commit(state.log.last_lsn, &mut self.queue);
+            }
+            self.held_bytes -= state.release_held_records(&mut self.queue);
+        }
+    }
+
+    /// Ends a request, whether it completed, failed or timed out. `snapshots` are those that the
+    /// engine has received whole. If there are any, one [`DiskWrite::InstallSnapshots`] follows.
+    pub fn handle_copy_end(&mut self, id: CopyId, mut snapshots: Vec<SnapshotEnd>, now: Time) {
+        if !snapshots.is_empty() {
+            snapshots.retain(|snapshot| self.accept_snapshot(id, snapshot));
+            let slots: Vec<Slot> = snapshots.iter().map(|snapshot| snapshot.slot).collect();
+            self.queue.writes.push(DiskWrite::InstallSnapshots { copy: id, snapshots });
+            for slot in slots {
+                self.finish_slot_copy(id, slot, Some(Duration::ZERO), now);
+            }
+        }
+        while let Some(&slot) = self.catch_up.copies.get(&id).and_then(|copy| copy.slots.first()) {
+            self.finish_slot_copy(id, slot, None, now);
+        }
+        self.catch_up.copies.remove(&id);
+        self.catch_up.lower_deadline(now);
+    }
+
+    /// Applies `snapshot` to the slot's state, unless that could remove an acknowledged record.
+    fn accept_snapshot(&mut self, id: CopyId, snapshot: &SnapshotEnd) -> bool {
+        let SnapshotEnd { slot, lsn, ref history } = *snapshot;
+        if !self.catch_up.copies.get(&id).is_some_and(|copy| copy.slots.contains(&slot)) {
+            return false;
+        }
+        let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
+        if lsn < state.log.last_lsn {
+            return false;
+        }
+        state.limit_durable_lsn(state.log.commit_lsn);
+        state.log.history = history.clone();
+        (state.log.last_lsn, state.log.commit_lsn) = (lsn, lsn);
+        state.mark_changed(&mut self.queue);
+        self.counters.installed_snapshots += 1;
+        self.counters.repaired_slots += u64::from(std::mem::take(&mut state.catch_up.is_corrupt));
+
+        let expected_epoch = state.stream.as_ref().and_then(|s| s.history.find_epoch(lsn));
+        if expected_epoch.is_some_and(|epoch| epoch != history.last_epoch()) {
+            // A later owner committed the snapshot, so it is no prefix of the attached log.
+            self.detach_slot(slot, RejectionReason::Unavailable);
+        }
+        true
+    }
+
+    /// Removes `slot` from the request. If it still needs data, it is requested again after
+    /// `delay`, or with `None` from another peer after a backoff.
+    fn finish_slot_copy(&mut self, id: CopyId, slot: Slot, delay: Option<Duration>, now: Time) {
+        let copy = self.catch_up.copies.get_mut(&id).expect("the request is active");
+        if !copy.slots.remove(&slot) {
+            return;
+        }
+        let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
+        let catch_up = &mut state.catch_up;
+        let backoff = MIN_RETRY_DELAY.saturating_mul(1 << catch_up.failure_count.min(16));
+        catch_up.retry_time = now + delay.unwrap_or(backoff.min(MAX_RETRY_DELAY));
+        catch_up.failure_count = if delay.is_some() { 0 } else { catch_up.failure_count + 1 };
+        self.catch_up.deadline = Some(now);
+        if copy.kind != CopyKind::ShortGap {
+            catch_up.has_bulk_request = false;
+            catch_up.last_failed_peer = delay.is_none().then_some(copy.peer);
+        }
+        if copy.kind == CopyKind::Snapshot {
+            catch_up.is_receiving_snapshot = false;
+            // Once every peer has failed to send a snapshot, one may still have the records.
+            if catch_up.failure_count.is_multiple_of(5) {
+                catch_up.too_old_lsn = None;
+            }
+            self.held_bytes -= state.release_held_records(&mut self.queue);
+        }
+    }
+
+    /// Cancels the requests that name one of `removed_slots` or wait for one of `failed_nodes`.
+    pub(super) fn cancel_copies(
+        &mut self,
+        removed_slots: &[Slot],
+        failed_nodes: &[NodeId],
+        now: Time,
+    ) {
+        let is_obsolete = |copy: &ActiveCopy| {
+            failed_nodes.contains(&copy.peer)
+                || removed_slots.iter().any(|slot| copy.slots.contains(slot))
+        };
+        let obsolete = self.catch_up.copies.iter().filter(|(_, copy)| is_obsolete(copy));
+        for id in obsolete.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.handle_copy_end(id, Vec::new(), now);
+        }
+    }
+
+    /// Schedules the replacement of a slot whose folded data the engine cannot read. Its promise
+    /// and log tail are intact, so it still votes and acknowledges.
+    pub fn handle_corrupt_slot(&mut self, slot: Slot) {
+        if let Some(state) = self.slots.get_mut(slot)
+            && !state.catch_up.is_corrupt
+        {
+            state.catch_up.is_corrupt = true;
+            self.catch_up.schedule_slot(state);
+        }
+    }
+}

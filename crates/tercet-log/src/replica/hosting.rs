@@ -1,0 +1,179 @@
+//! Which slots the node hosts, and how far it trusts its disk for each (I9).
+//!
+//! A restarted node cannot tell its disk from a recent copy of it. So each of its slots is
+//! `Unverified` until it has caught up with an owner, and a claimant that counts an unverified
+//! promise needs all three. A slot is `Stale` if a witness or a checksum proves the loss.
+
+use super::slot::SlotReplica;
+use super::{BootHistory, DiskWrite, ProtocolError, Replica};
+use crate::durable::LogState;
+use crate::message::{Hello, RejectionReason, Trust};
+use crate::{Epoch, Incarnation, LEASE_DURATION, NodeId, Slot, SlotRange, Time};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReplicaRole {
+    Member,
+    /// Copies committed records in preparation for a replica change, and answers no request.
+    Learner,
+}
+
+/// A range that the topology gives to this node.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Hosting {
+    pub range: SlotRange,
+    pub role: ReplicaRole,
+    /// The members other than this node.
+    pub peers: Vec<NodeId>,
+    /// The latest epoch that the controller has assigned, and to whom.
+    pub epoch: Epoch,
+    pub incarnation: Incarnation,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    pub member_slot_count: u32,
+    pub learner_slot_count: u32,
+    pub unverified_slot_count: u32,
+    pub stale_slot_count: u32,
+    /// Attached slots that lack records.
+    pub lagging_slot_count: u32,
+    pub corrupt_slot_count: u32,
+    pub held_bytes: usize,
+    /// Learner slots that have reached a member's commit LSN.
+    pub ready_learner_slots: Vec<SlotRange>,
+}
+
+impl Replica {
+    /// Hosts exactly `hostings`, which are in slot order. `down_nodes` are the storage nodes that
+    /// the controller has recorded as down.
+    ///
+    /// The first topology must come from a linearizable read made after the process started,
+    /// because it restores any promises that the disk has lost. Later ones must not be older.
+    pub fn handle_topology(&mut self, hostings: &[Hosting], down_nodes: Vec<NodeId>, now: Time) {
+        let is_hosted = |slot: Slot| {
+            let index = hostings.partition_point(|hosting| hosting.range.last < slot);
+            hostings.get(index).is_some_and(|hosting| hosting.range.contains(slot))
+        };
+        let removed_slots: Vec<Slot> = (self.slots.iter())
+            .filter(|state| state.role.is_some() || state.log.last_lsn > 0)
+            .map(|state| state.slot)
+            .filter(|&slot| !is_hosted(slot))
+            .collect();
+        let mut failed_nodes = down_nodes.clone();
+        failed_nodes.retain(|node| !self.down_nodes.contains(node));
+        self.down_nodes = down_nodes;
+        self.cancel_copies(&removed_slots, &failed_nodes, now);
+        for &slot in &removed_slots {
+            self.detach_slot(slot, RejectionReason::Unavailable);
+            self.slots.reset(slot);
+            self.lease_groups.invalidate_renewals();
+        }
+        if !removed_slots.is_empty() {
+            self.queue.writes.push(DiskWrite::DropSlots(removed_slots));
+        }
+        for hosting in hostings {
+            for slot in hosting.range.iter() {
+                self.host_slot(slot, hosting, now);
+            }
+        }
+        self.has_topology = true;
+    }
+
+    fn host_slot(&mut self, slot: Slot, hosting: &Hosting, now: Time) {
+        if self.slots.get(slot).is_none() {
+            self.slots.insert(SlotReplica::new(slot, LogState::default()));
+        }
+        let state = self.slots.get_mut(slot).expect("the slot was inserted");
+        state.peers.clone_from(&hosting.peers);
+        if state.role.replace(hosting.role) == Some(hosting.role) {
+            return;
+        }
+        self.lease_groups.invalidate_renewals();
+        // A node that joins a replica set owes it nothing: a replica change completes only when
+        // both retained members hold every committed record.
+        state.trust = Trust::Verified;
+        match hosting.role {
+            ReplicaRole::Member => {
+                if !self.has_topology && self.boots.is_stale(slot) {
+                    state.trust = Trust::Stale;
+                } else if !self.has_topology && !self.boots.is_first_boot() {
+                    state.trust = Trust::Unverified;
+                }
+                state.leases.assume_outstanding_lease(now);
+                self.raise_promise(slot, hosting.epoch, hosting.incarnation);
+            }
+            ReplicaRole::Learner => {
+                // An earlier membership can have left a divergent tail.
+                state.truncate_log(state.log.commit_lsn, &mut self.queue);
+                state.catch_up.is_learner_ready = false;
+                self.catch_up.schedule_slot(state);
+                self.detach_slot(slot, RejectionReason::Unavailable);
+            }
+        }
+    }
+
+    /// Checks the first message of a lease or append connection, and the mark that it witnesses.
+    pub fn handle_hello(&mut self, hello: &Hello) -> Result<(), ProtocolError> {
+        if hello.storage_node != self.node {
+            return Err(ProtocolError::WrongNode {
+                expected: hello.storage_node,
+                actual: self.node,
+            });
+        }
+        if self.boots.is_behind(hello.witnessed_mark) {
+            tracing::error!(
+                witness = %hello.compute_node,
+                witnessed_mark = ?hello.witnessed_mark,
+                "the disk was rolled back; rebuilding from peers"
+            );
+            self.boots.record_data_loss();
+            self.lease_groups.invalidate_renewals();
+            for state in self.slots.iter_mut().filter(|state| state.trust == Trust::Unverified) {
+                state.trust = Trust::Stale;
+            }
+        }
+        Ok(())
+    }
+
+    /// With a peer down, a rollback here would be a second faulty zone, which is outside the
+    /// promises, and a plain restart must not block service. So the replica then trusts its disk,
+    /// after the compute nodes have had time to reconnect and present their marks.
+    pub(super) fn get_voting_trust(&self, state: &SlotReplica, now: Time) -> Trust {
+        let is_exempt = state.trust == Trust::Unverified
+            && now >= self.start_time + LEASE_DURATION
+            && state.peers.iter().any(|peer| self.down_nodes.contains(peer));
+        if is_exempt { Trust::Verified } else { state.trust }
+    }
+
+    /// The value to persist, so that the verdict on each slot survives a restart.
+    pub fn get_boot_history(&self) -> BootHistory {
+        let mut boots = self.boots.clone();
+        if self.has_topology && !boots.stale_slots.is_empty() {
+            boots.stale_slots = self.find_ranges(|state| state.trust == Trust::Stale);
+        }
+        boots
+    }
+
+    pub fn get_status(&self) -> ReplicaStatus {
+        let mut status = ReplicaStatus { held_bytes: self.held_bytes, ..Default::default() };
+        for state in self.slots.iter() {
+            status.member_slot_count += u32::from(state.is_member());
+            status.learner_slot_count += u32::from(state.role == Some(ReplicaRole::Learner));
+            status.unverified_slot_count += u32::from(state.trust == Trust::Unverified);
+            status.stale_slot_count += u32::from(state.trust == Trust::Stale);
+            status.lagging_slot_count += u32::from(state.count_missing_records() > 0);
+            status.corrupt_slot_count += u32::from(state.catch_up.is_corrupt);
+        }
+        if status.learner_slot_count > 0 {
+            status.ready_learner_slots =
+                self.find_ranges(|state| !state.is_member() && state.catch_up.is_learner_ready);
+        }
+        status
+    }
+
+    fn find_ranges(&self, predicate: impl Fn(&SlotReplica) -> bool) -> Vec<SlotRange> {
+        let slots = self.slots.iter().filter(|state| predicate(state));
+        let ranges = SlotRange::coalesce(slots.map(|state| (state.slot, ())));
+        ranges.into_iter().map(|(range, ())| range).collect()
+    }
+}

@@ -1,0 +1,40 @@
+//! Decides whether this replica may answer a read, and up to which LSN.
+
+use super::Replica;
+use super::slot::{SlotMap, SlotReplica};
+use crate::message::{ReadError, ReadTarget, RejectionReason, Trust};
+use crate::{Lsn, Slot};
+
+impl Replica {
+    /// Admits a `Fetch` or `Scan`. Returns an LSN, at least `target.min_lsn`, up to which the
+    /// engine's records are committed.
+    pub fn admit_read(&mut self, target: &ReadTarget) -> Result<Lsn, ReadError> {
+        let state = find_readable_slot(&mut self.slots, target.slot)?;
+        if let Some(epoch) = target.owner_epoch {
+            let promised_epoch = state.get_highest_epoch();
+            if epoch < promised_epoch {
+                self.counters.rejected_reads += 1;
+                return Err(RejectionReason::StaleEpoch { promised_epoch }.into());
+            }
+            // Without the epoch's start, the log's tail may diverge from the owner's.
+            if state.log.history.last_epoch() == epoch {
+                state.advance_commit(target.min_lsn, &mut self.queue);
+            }
+        }
+        let commit_lsn = state.log.commit_lsn.min(state.durable_lsn);
+        if commit_lsn < target.min_lsn {
+            return Err(ReadError::Behind { commit_lsn });
+        }
+        Ok(commit_lsn)
+    }
+
+    /// Admits a `ReadLog`. Returns the LSN up to which the engine's records are committed.
+    pub fn admit_log_read(&mut self, slot: Slot) -> Result<Lsn, ReadError> {
+        self.admit_read(&ReadTarget { slot, owner_epoch: None, min_lsn: 0 })
+    }
+}
+
+fn find_readable_slot(slots: &mut SlotMap, slot: Slot) -> Result<&mut SlotReplica, ReadError> {
+    let state = slots.get_member(slot).filter(|state| state.trust != Trust::Stale);
+    state.ok_or(RejectionReason::Unavailable.into())
+}

@@ -1,0 +1,219 @@
+//! One slot's state on one replica.
+
+use std::collections::VecDeque;
+
+use super::catch_up::SlotCatchUp;
+use super::lease::SlotLeases;
+use super::{ConnectionId, DiskWrite, ReplicaRole};
+use crate::durable::{LogState, LogWrite};
+use crate::message::{RejectionReason, Trust};
+use crate::{Epoch, EpochHistory, Incarnation, Lsn, NodeId, Record, RecordKind, Slot};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct SlotReplica {
+    pub slot: Slot,
+    /// Includes the queued and in-flight writes.
+    pub log: LogState,
+    /// The engine's log equals `log` up to here.
+    pub durable_lsn: Lsn,
+    /// The value of `durable_lsn` after the batch in flight.
+    pub in_flight_lsn: Lsn,
+    /// Whether the slot is in [`WriteQueue::changed_slots`].
+    pub is_changed: bool,
+    /// `None` if the slot is not hosted, and before the first topology.
+    pub role: Option<ReplicaRole>,
+    pub peers: Vec<NodeId>,
+    pub trust: Trust,
+    pub stream: Option<Stream>,
+    pub leases: SlotLeases,
+    pub catch_up: SlotCatchUp,
+}
+
+/// The attachment of the promised epoch's owner. While it exists, the replica's log is a prefix
+/// of the owner's.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Stream {
+    pub connection: ConnectionId,
+    pub history: EpochHistory,
+    /// The LSN of the next record on the connection.
+    pub next_lsn: Lsn,
+    /// Covers the epoch's start, and all that the owner had committed when it attached.
+    pub min_acknowledged_lsn: Lsn,
+    /// Whether the attachment's fence and truncation still wait for a batch.
+    pub is_fence_queued: bool,
+    /// The owner's commit LSN, which can be past the end of the replica's log.
+    pub commit_lsn: Lsn,
+    /// Consecutive streamed records that cannot be appended yet.
+    pub held_records: VecDeque<Record>,
+}
+
+impl Stream {
+    /// Whether `record` is in the owner's log. Its position decides this (I4).
+    pub fn contains(&self, record: &Record) -> bool {
+        let position = record.position();
+        let is_epoch_start = record.header().kind == RecordKind::EpochStart;
+        let start = self.history.entries().iter().rfind(|start| start.lsn <= position.lsn);
+        start.is_some_and(|start| {
+            start.epoch == position.epoch && is_epoch_start == (start.lsn == position.lsn)
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct WriteQueue {
+    pub writes: Vec<DiskWrite>,
+    /// The slots whose durable LSN or acknowledgement depends on the next batch.
+    pub changed_slots: Vec<Slot>,
+}
+
+impl SlotReplica {
+    pub fn new(slot: Slot, log: LogState) -> Self {
+        Self {
+            slot,
+            durable_lsn: log.last_lsn,
+            in_flight_lsn: log.last_lsn,
+            log,
+            is_changed: false,
+            role: None,
+            peers: Vec::new(),
+            trust: Trust::Verified,
+            stream: None,
+            leases: SlotLeases::default(),
+            catch_up: SlotCatchUp::default(),
+        }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.role == Some(ReplicaRole::Member)
+    }
+
+    /// A former learner can hold records of a later epoch than its promise.
+    pub fn get_highest_epoch(&self) -> Epoch {
+        self.log.promised_epoch.max(self.log.history.last_epoch())
+    }
+
+    /// The fence (I3).
+    pub fn check_epoch(
+        &self,
+        epoch: Epoch,
+        incarnation: Incarnation,
+    ) -> Result<(), RejectionReason> {
+        let promised_epoch = self.get_highest_epoch();
+        let is_taken =
+            epoch == self.log.promised_epoch && incarnation != self.log.promised_incarnation;
+        if epoch < promised_epoch || is_taken {
+            return Err(RejectionReason::StaleEpoch { promised_epoch });
+        }
+        Ok(())
+    }
+
+    pub fn queue_write(&mut self, write: LogWrite, queue: &mut WriteQueue) {
+        self.log.apply(&write);
+        queue.writes.push(DiskWrite::Log(write));
+    }
+
+    pub fn mark_changed(&mut self, queue: &mut WriteQueue) {
+        if !self.is_changed {
+            self.is_changed = true;
+            queue.changed_slots.push(self.slot);
+        }
+    }
+
+    pub fn append_record(&mut self, record: Record, queue: &mut WriteQueue) {
+        self.queue_write(LogWrite::Append(record), queue);
+        self.mark_changed(queue);
+    }
+
+    /// Returns the number of records removed.
+    pub fn truncate_log(&mut self, last_lsn: Lsn, queue: &mut WriteQueue) -> u64 {
+        let removed_count = self.log.last_lsn - last_lsn;
+        if removed_count > 0 {
+            self.queue_write(LogWrite::Truncate { slot: self.slot, last_lsn }, queue);
+            self.limit_durable_lsn(last_lsn);
+        }
+        removed_count
+    }
+
+    pub fn limit_durable_lsn(&mut self, max_lsn: Lsn) {
+        self.durable_lsn = self.durable_lsn.min(max_lsn);
+        self.in_flight_lsn = self.in_flight_lsn.min(max_lsn);
+    }
+
+    /// The caller knows that the log is a prefix of one that is committed up to `commit_lsn`.
+    pub fn advance_commit(&mut self, commit_lsn: Lsn, queue: &mut WriteQueue) {
+        let lsn = commit_lsn.min(self.log.last_lsn);
+        if lsn > self.log.commit_lsn {
+            self.queue_write(LogWrite::Commit { slot: self.slot, lsn }, queue);
+        }
+    }
+
+    /// The number of records that the log lacks before the first one that the stream provides.
+    pub fn count_missing_records(&self) -> u64 {
+        let Some(stream) = &self.stream else { return 0 };
+        let first_lsn = stream.next_lsn - stream.held_records.len() as u64;
+        first_lsn.saturating_sub(self.log.last_lsn + 1)
+    }
+
+    /// Appends the held records that now follow the log, and returns the bytes no longer held.
+    pub fn release_held_records(&mut self, queue: &mut WriteQueue) -> usize {
+        let Some(mut stream) = self.stream.take() else { return 0 };
+        let mut released_bytes = 0;
+        while !self.catch_up.is_receiving_snapshot
+            && let Some(record) =
+                stream.held_records.pop_front_if(|held| held.header().lsn <= self.log.last_lsn + 1)
+        {
+            released_bytes += record.as_bytes().len();
+            if record.header().lsn > self.log.last_lsn {
+                self.append_record(record, queue);
+            }
+        }
+        if stream.held_records.is_empty() {
+            stream.held_records.shrink_to_fit();
+        }
+        self.advance_commit(stream.commit_lsn, queue);
+        self.stream = Some(stream);
+        released_bytes
+    }
+}
+
+/// Indexed by slot. It grows on demand, so that simulations of a few slots stay small.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct SlotMap(Vec<Option<Box<SlotReplica>>>);
+
+impl SlotMap {
+    pub fn get(&self, slot: Slot) -> Option<&SlotReplica> {
+        self.0.get(usize::from(slot))?.as_deref()
+    }
+
+    pub fn get_mut(&mut self, slot: Slot) -> Option<&mut SlotReplica> {
+        self.0.get_mut(usize::from(slot))?.as_deref_mut()
+    }
+
+    pub fn get_member(&mut self, slot: Slot) -> Option<&mut SlotReplica> {
+        self.get_mut(slot).filter(|state| state.is_member())
+    }
+
+    pub fn insert(&mut self, state: SlotReplica) {
+        let index = usize::from(state.slot);
+        if index >= self.0.len() {
+            self.0.resize_with(index + 1, || None);
+        }
+        self.0[index] = Some(Box::new(state));
+    }
+
+    /// Stops hosting the slot, and keeps only its promise.
+    pub fn reset(&mut self, slot: Slot) {
+        let state = self.get_mut(slot).expect("the slot exists");
+        let LogState { promised_epoch, promised_incarnation, .. } = state.log;
+        let log = LogState { promised_epoch, promised_incarnation, ..LogState::default() };
+        *state = SlotReplica { is_changed: state.is_changed, ..SlotReplica::new(slot, log) };
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &SlotReplica> {
+        self.0.iter().filter_map(Option::as_deref)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut SlotReplica> {
+        self.0.iter_mut().filter_map(Option::as_deref_mut)
+    }
+}

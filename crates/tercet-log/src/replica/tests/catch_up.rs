@@ -1,0 +1,165 @@
+//! Gap filling, snapshots, learners and repair.
+
+use super::*;
+
+impl Harness {
+    pub(super) fn receive_records(
+        &mut self,
+        request: &ReadRequest,
+        starts: &[(u32, Lsn)],
+        lsns: impl IntoIterator<Item = Lsn>,
+    ) {
+        let item = ReadItem::Records(build_batch(starts, lsns));
+        self.replica.handle_copy_item(request.request_id, item, self.now);
+    }
+
+    fn end_request(&mut self, request: &ReadRequest, item: ReadItem) {
+        self.replica.handle_copy_item(request.request_id, item, self.now);
+        self.replica.handle_copy_end(request.request_id, Vec::new(), self.now);
+    }
+
+    fn receive_snapshot(&mut self, request: &ReadRequest, starts: &[(u32, Lsn)], lsn: Lsn) {
+        assert!(matches!(request.operation, ReadOperation::Scan { .. }), "{request:?}");
+        let snapshot = SnapshotEnd { slot: SLOT, lsn, history: build_history(starts) };
+        self.replica.handle_copy_end(request.request_id, vec![snapshot], self.now);
+    }
+
+    fn wait_for_request(&mut self) -> ReadRequest {
+        self.advance_ms(250);
+        let mut requests = self.replica.poll_copy_requests(self.now);
+        assert_eq!(requests.len(), 1, "{requests:?}");
+        requests.remove(0)
+    }
+
+    fn wait_for_snapshot_request(&mut self) -> ReadRequest {
+        let request = self.wait_for_request();
+        self.end_request(&request, ReadItem::Failed { slot: SLOT, error: ReadError::TooOld });
+        self.wait_for_request()
+    }
+}
+
+#[test]
+fn short_gap_does_not_wait_for_hung_peer() {
+    let (mut harness, _) = Harness::with_records(2);
+    let claimant = harness.connect(&[(1, 1), (2, 5)]);
+    harness.attach(claimant, 5);
+    harness.append(claimant, 5..=6);
+    assert_eq!(harness.sync().acknowledgements, []);
+
+    let requests = harness.replica.poll_copy_requests(harness.now);
+    assert_eq!(requests.iter().map(|request| request.storage_node).collect::<Vec<_>>(), PEERS);
+    harness.receive_records(&requests[1], &[(1, 1)], 3..=4);
+    assert_eq!(harness.sync().acknowledgements, [(2, 6)]);
+    assert_eq!(harness.replica.get_status().held_bytes, 0);
+}
+
+#[test]
+fn ignores_divergent_records_of_peer() {
+    let (mut harness, _) = Harness::with_records(2);
+    let claimant = harness.connect(&[(1, 1), (2, 4), (3, 7)]);
+    harness.attach(claimant, 7);
+    let requests = harness.replica.poll_copy_requests(harness.now);
+    harness.receive_records(&requests[0], &[(1, 1)], 3..=6);
+    harness.sync();
+    assert_eq!(harness.durable.last_lsn, 3);
+}
+
+#[test]
+fn fence_stops_copy_for_previous_owner() {
+    let (mut harness, owner) = Harness::with_records(2);
+    harness.attach(owner, 5);
+    let requests = harness.replica.poll_copy_requests(harness.now);
+    let claimant = harness.connect(&[(2, 1)]);
+    harness.request_promise(claimant);
+    harness.receive_records(&requests[0], owner.starts, 3..=4);
+    assert_eq!(harness.sync().acknowledgements, []);
+    assert_eq!(harness.durable.last_lsn, 2);
+}
+
+#[test]
+fn timeout_moves_long_gap_to_other_peer() {
+    let (mut harness, owner) = Harness::with_records(2);
+    harness.attach(owner, 500);
+    let first = harness.wait_for_request();
+    harness.replica.handle_copy_end(first.request_id, Vec::new(), harness.now);
+    assert_eq!(harness.sync().acknowledgements, []);
+
+    let second = harness.wait_for_request();
+    assert_ne!(first.storage_node, second.storage_node);
+    harness.receive_records(&second, owner.starts, 3..500);
+    assert_eq!(harness.sync().acknowledgements, [(1, 499)]);
+}
+
+#[test]
+fn keeps_old_state_until_snapshot_is_complete() {
+    let (mut harness, owner) = Harness::with_records(2);
+    harness.attach(owner, 500);
+    let interrupted = harness.wait_for_snapshot_request();
+    harness.append(owner, 500..=503);
+    harness.replica.handle_copy_end(interrupted.request_id, Vec::new(), harness.now);
+    harness.sync();
+    assert_eq!(harness.durable.last_lsn, 2);
+
+    let request = harness.wait_for_request();
+    harness.receive_snapshot(&request, owner.starts, 501);
+    assert_eq!(harness.admit_read(None, 400), Err(ReadError::Behind { commit_lsn: 0 }));
+    assert_eq!(harness.sync().acknowledgements, [(1, 503)]);
+    assert_eq!(harness.admit_read(None, 400), Ok(501));
+}
+
+#[test]
+fn snapshot_of_later_epoch_is_not_acknowledged_to_deposed_owner() {
+    let (mut harness, owner) = Harness::with_records(2);
+    harness.attach(owner, 500);
+    harness.append(owner, 500..=503);
+    let request = harness.wait_for_snapshot_request();
+    harness.receive_snapshot(&request, &[(1, 1), (2, 501)], 502);
+    assert_eq!(harness.sync().acknowledgements, []);
+
+    harness.attach(owner, 500);
+    assert_eq!(harness.sync().rejections, [(owner.connection, make_stale_epoch(2))]);
+}
+
+#[test]
+fn held_records_are_bounded() {
+    let (mut harness, owner) = Harness::with_records(2);
+    harness.replica.limits.max_held_bytes = 1000;
+    harness.attach(owner, 500);
+    harness.append(owner, 500..600);
+    assert_eq!(harness.sync().rejections, [(owner.connection, RejectionReason::Unavailable)]);
+    assert_eq!(harness.replica.get_status().held_bytes, 0);
+}
+
+#[test]
+fn repair_never_removes_acknowledged_record() {
+    let (mut harness, owner) = Harness::with_records(5);
+    harness.replica.handle_corrupt_slot(SLOT);
+    let request = harness.wait_for_request();
+    harness.receive_snapshot(&request, owner.starts, 4);
+    harness.sync();
+    assert_eq!((harness.durable.last_lsn, harness.replica.counters().repaired_slots), (5, 0));
+
+    let request = harness.wait_for_request();
+    harness.append(owner, [6]);
+    harness.receive_snapshot(&request, owner.starts, 5);
+    assert_eq!(harness.sync().acknowledgements, [(1, 6)]);
+    assert_eq!(harness.replica.counters().repaired_slots, 1);
+}
+
+#[test]
+fn learner_copies_committed_records_and_does_not_vote() {
+    let (mut harness, owner) = Harness::with_records(4);
+    harness.commit(owner, 2);
+    harness.hosting.role = ReplicaRole::Learner;
+    harness.publish_topology(&[]);
+    harness.fence(owner);
+    assert_eq!(harness.sync().promises, []);
+
+    let request = harness.wait_for_request();
+    let expected = ReadOperation::ReadLog { starts: vec![(SLOT, 3)], committed_only: true };
+    assert_eq!(request.operation, expected);
+    harness.receive_records(&request, &[(1, 1), (2, 3)], 3..=6);
+    assert_eq!(harness.replica.get_status().ready_learner_slots, []);
+    harness.end_request(&request, ReadItem::LogEnd { slot: SLOT, commit_lsn: 6 });
+    assert_eq!(harness.replica.get_status().ready_learner_slots, [RANGE]);
+}
