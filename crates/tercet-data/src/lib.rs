@@ -2,6 +2,7 @@
 
 pub mod effect;
 mod hasher;
+pub mod stream;
 mod varint;
 
 pub use hasher::{KeyHasher, hash_member};

@@ -1,0 +1,104 @@
+//! Streams and their consumer groups.
+//!
+//! A [`Stream`] changes only through a [`StreamDelta`], which is also what the log stores. A delta
+//! holds final values (IDs, counts and times), so applying it needs no clock and no command logic.
+
+mod chunk;
+mod delta;
+mod group;
+mod id;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use self::chunk::Chunk;
+pub use self::chunk::{MAX_CHUNK_ENTRY_COUNT, StreamEntry, encode_items};
+pub use self::delta::{MAX_DELTA_ID_COUNT, StreamDelta};
+pub use self::group::{
+    Consumer, ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, PendingEntry,
+};
+pub use self::id::StreamId;
+
+/// The counters that outlive a stream's entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct StreamMetadata {
+    pub last_id: StreamId,
+    pub max_deleted_id: StreamId,
+    pub added_count: u64,
+}
+
+/// Entries in ID order, and consumer groups. A stream without entries still exists.
+#[derive(Clone, Debug, Default)]
+pub struct Stream {
+    /// No chunk is empty.
+    chunks: VecDeque<Chunk>,
+    length: usize,
+    metadata: StreamMetadata,
+    groups: BTreeMap<Box<[u8]>, ConsumerGroup>,
+    heap_bytes: usize,
+}
+
+impl Stream {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    /// Returns an estimate of the allocated bytes in O(1).
+    pub fn heap_bytes(&self) -> usize {
+        self.heap_bytes + self.chunks.capacity() * size_of::<Chunk>()
+    }
+
+    pub fn get_metadata(&self) -> StreamMetadata {
+        self.metadata
+    }
+
+    pub fn get_groups(&self) -> &BTreeMap<Box<[u8]>, ConsumerGroup> {
+        &self.groups
+    }
+
+    /// Returns the ID of the first entry, or [`StreamId::MIN`] if there is none.
+    pub fn get_first_id(&self) -> StreamId {
+        self.chunks
+            .front()
+            .and_then(|chunk| chunk.iter().next())
+            .map_or(StreamId::MIN, |entry| entry.id)
+    }
+
+    /// Returns the ID of the last entry that has not been deleted.
+    pub fn get_last_entry_id(&self) -> Option<StreamId> {
+        self.chunks.back().map(|chunk| chunk.last_id)
+    }
+
+    pub fn get_entry(&self, id: StreamId) -> Option<StreamEntry<'_>> {
+        self.iter_from(id).next().filter(|entry| entry.id == id)
+    }
+
+    /// Iterates over the entries with an ID of at least `start`, in ascending order.
+    pub fn iter_from(&self, start: StreamId) -> impl Iterator<Item = StreamEntry<'_>> {
+        let chunks = self.chunks.range(self.find_chunk_index(start)..);
+        chunks.flat_map(Chunk::iter).skip_while(move |entry| entry.id < start)
+    }
+
+    /// Iterates over the entries with an ID of at most `end`, in descending order.
+    pub fn iter_back_from(&self, end: StreamId) -> impl Iterator<Item = StreamEntry<'_>> {
+        let chunks = self.chunks.range(..self.chunks.len().min(self.find_chunk_index(end) + 1));
+        chunks.rev().flat_map(move |chunk| {
+            let mut entries = Vec::with_capacity(chunk.length);
+            entries.extend(chunk.iter().take_while(|entry| entry.id <= end));
+            entries.into_iter().rev()
+        })
+    }
+
+    /// Returns the entry count and last ID of each chunk: the units of approximate trimming.
+    pub fn iter_chunk_bounds(&self) -> impl ExactSizeIterator<Item = (usize, StreamId)> {
+        self.chunks.iter().map(|chunk| (chunk.length, chunk.last_id))
+    }
+
+    /// Returns the index of the first chunk that has an ID of at least `id`.
+    fn find_chunk_index(&self, id: StreamId) -> usize {
+        self.chunks.partition_point(|chunk| chunk.last_id < id)
+    }
+}
