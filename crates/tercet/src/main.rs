@@ -1,3 +1,80 @@
-//! A durable, Redis Cluster-compatible store.
+//! The `tercet` binary: every role, the development cluster and the admin commands.
 
-fn main() {}
+mod configuration;
+mod dev;
+mod logging;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::{CommandFactory, FromArgMatches};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// A durable, Redis Cluster-compatible store
+#[derive(Debug, clap::Parser)]
+#[command(name = "tercet", version, max_term_width = 100)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+
+    /// TOML file with values for flags; flags and TERCET_* variables override it
+    #[arg(long, global = true, value_name = "FILE", help_heading = "Global options")]
+    config: Option<PathBuf>,
+
+    #[command(flatten, next_help_heading = "Global options")]
+    logging: logging::LoggingConfig,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Run a three-zone cluster on this machine, one process per node
+    Dev(dev::DevConfig),
+}
+
+fn main() -> ExitCode {
+    abort_on_panic();
+    let result = run_command();
+    logging::flush_logs();
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command() -> anyhow::Result<()> {
+    let definition = configuration::add_environment_variables(Cli::command());
+    let cli = configuration::parse_arguments(&definition, std::env::args_os().collect())
+        .and_then(|matches| Cli::from_arg_matches(&matches))
+        .unwrap_or_else(|error| error.exit());
+    logging::start_logging(&cli.logging);
+    configuration::warn_about_unknown_variables(&definition);
+    raise_open_file_limit()?;
+    match cli.command {
+        Command::Dev(config) => dev::run(config, cli.config, &cli.logging),
+    }
+}
+
+/// A node with a broken invariant must not keep serving from its other threads. This is a hook
+/// rather than `panic = "abort"` because Lua errors unwind.
+fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        logging::flush_logs();
+        std::process::abort();
+    }));
+}
+
+/// The usual soft limit of 1,024 is far below a node's connection count.
+fn raise_open_file_limit() -> anyhow::Result<()> {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the open-file limit")
+}

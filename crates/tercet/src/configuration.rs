@@ -1,0 +1,192 @@
+//! `TERCET_*` variables and the TOML file, both derived from the flags' definitions.
+//!
+//! A flag overrides a variable, which overrides the subcommand's table in the file, which overrides
+//! the top level of the file.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use clap::builder::BoolishValueParser;
+use clap::error::{ContextKind, ContextValue, ErrorKind};
+use clap::parser::ValueSource;
+use clap::{Arg, ArgAction, ArgMatches, Command};
+use toml::{Table, Value};
+
+const VARIABLE_PREFIX: &str = "TERCET_";
+
+/// Gives each flag a variable: `--max-memory` gets `TERCET_MAX_MEMORY`.
+pub fn add_environment_variables(command: Command) -> Command {
+    command.mut_subcommands(add_environment_variables).mut_args(|flag| {
+        let Some(name) = flag.get_long() else { return flag };
+        let variable = format!("{VARIABLE_PREFIX}{}", name.to_uppercase().replace('-', "_"));
+        let flag = flag.env(variable).hide_env_values(true);
+        match flag.get_action() {
+            ArgAction::SetTrue => flag.value_parser(BoolishValueParser::new()),
+            _ => flag,
+        }
+    })
+}
+
+/// A warning, not an error, because Kubernetes defines `TERCET_*` variables for such services.
+pub fn warn_about_unknown_variables(root: &Command) {
+    let known: Vec<_> =
+        list_all_flags(root).iter().filter_map(|flag| flag.get_env()?.to_str()).collect();
+    for (name, _) in std::env::vars_os() {
+        let name = name.to_string_lossy();
+        if name.starts_with(VARIABLE_PREFIX) && !known.contains(&&*name) {
+            tracing::warn!(
+                "ignoring unknown variable {name:?}{}",
+                suggest_name(&name, known.iter().copied())
+            );
+        }
+    }
+}
+
+/// Parses `arguments`, taking the flags that they and the environment omit from the `--config` file.
+pub fn parse_arguments(
+    root: &Command,
+    mut arguments: Vec<OsString>,
+) -> Result<ArgMatches, clap::Error> {
+    let explicit = make_flags_optional(root.clone())
+        .ignore_errors(true)
+        .try_get_matches_from(&arguments)
+        .unwrap_or_default();
+    let mut origins = BTreeMap::new();
+    if let Some((subcommand_name, matches)) = explicit.subcommand()
+        && let Some(subcommand) = root.find_subcommand(subcommand_name)
+    {
+        let path = matches.try_get_one::<PathBuf>("config").ok().flatten();
+        let read_file = |path: &PathBuf| {
+            read_settings(path, root, subcommand_name).map_err(|error| {
+                clap::Error::raw(
+                    ErrorKind::InvalidValue,
+                    format!("{}: {error:#}\n", path.display()),
+                )
+            })
+        };
+        let mut settings = path.map(read_file).transpose()?.unwrap_or_default();
+        for flag in root.get_arguments().chain(subcommand.get_arguments()) {
+            let (Some(name), Some(variable)) = (flag.get_long(), flag.get_env()) else { continue };
+            if matches.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine) {
+                continue;
+            }
+            if std::env::var_os(variable).is_some() {
+                origins.insert(name, variable.display().to_string());
+            } else if let (Some(flags), Some(path)) = (settings.remove(name), path) {
+                origins.insert(name, path.display().to_string());
+                let end = arguments
+                    .iter()
+                    .position(|argument| argument == "--")
+                    .unwrap_or(arguments.len());
+                arguments.splice(end..end, flags.into_iter().map(OsString::from));
+            }
+        }
+    }
+    root.clone().try_get_matches_from(arguments).map_err(|mut error| {
+        let flag =
+            error.get(ContextKind::InvalidArg).map(ContextValue::to_string).unwrap_or_default();
+        let name = flag.trim_start_matches('-').split(' ').next().unwrap_or_default();
+        if let Some(origin) = origins.get(name) {
+            let note = format!("the value of {name} comes from {origin}");
+            error.insert(ContextKind::Suggested, ContextValue::StyledStrs(vec![note.into()]));
+        }
+        error
+    })
+}
+
+fn make_flags_optional(command: Command) -> Command {
+    command.mut_subcommands(make_flags_optional).mut_args(|flag| flag.required(false))
+}
+
+/// Maps a flag's name to the arguments that set it.
+type Settings = BTreeMap<String, Vec<String>>;
+
+/// Validates the whole file, so that a mistake in one role's table shows on every node.
+fn read_settings(path: &Path, root: &Command, subcommand_name: &str) -> anyhow::Result<Settings> {
+    let text = std::fs::read_to_string(path).context("cannot read the configuration file")?;
+    // The parser's own rendering quotes the line, which may hold a secret.
+    let mut table: Table = text.parse().map_err(|error: toml::de::Error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+        anyhow!("invalid TOML at line {line_number}: {}", error.message())
+    })?;
+    let mut overrides = Settings::new();
+    for subcommand in root.get_subcommands() {
+        let name = subcommand.get_name();
+        if let Some(Value::Table(section)) = table.get(name) {
+            let flags: Vec<_> = root.get_arguments().chain(subcommand.get_arguments()).collect();
+            let settings =
+                convert_table(section, &flags).with_context(|| format!("in table [{name}]"))?;
+            if name == subcommand_name {
+                overrides = settings;
+            }
+            table.remove(name);
+        }
+    }
+    if let Some((name, _)) = table.iter().find(|(_, value)| value.is_table()) {
+        bail!(
+            "unknown table {name:?}{}",
+            suggest_name(name, root.get_subcommands().map(Command::get_name))
+        );
+    }
+    let mut settings = convert_table(&table, &list_all_flags(root))?;
+    settings.extend(overrides);
+    Ok(settings)
+}
+
+fn convert_table(table: &Table, flags: &[&Arg]) -> anyhow::Result<Settings> {
+    let mut settings = Settings::new();
+    for (key, value) in table {
+        let name = key.replace('_', "-");
+        ensure!(name != "config", "key \"config\" is not allowed in a configuration file");
+        let Some(flag) = flags.iter().find(|flag| flag.get_long() == Some(&name)) else {
+            bail!(
+                "unknown key {key:?}{}",
+                suggest_name(&name, flags.iter().filter_map(|flag| flag.get_long()))
+            );
+        };
+        let arguments = convert_value(flag, &name, value)
+            .with_context(|| format!("invalid value for key {key:?}"))?;
+        ensure!(settings.insert(name, arguments).is_none(), "key {key:?} is set twice");
+    }
+    Ok(settings)
+}
+
+fn convert_value(flag: &Arg, name: &str, value: &Value) -> anyhow::Result<Vec<String>> {
+    let convert_scalar = |value: &Value| match value {
+        Value::String(text) => Ok(format!("--{name}={text}")),
+        Value::Datetime(time) => Ok(format!("--{name}={time}")),
+        Value::Array(_) | Value::Table(_) => {
+            bail!("expected a single value, found {}", value.type_str())
+        }
+        _ => Ok(format!("--{name}={value}")),
+    };
+    match (flag.get_action(), value) {
+        (ArgAction::SetTrue, Value::Boolean(is_set)) => {
+            Ok(is_set.then(|| format!("--{name}")).into_iter().collect())
+        }
+        (ArgAction::SetTrue, _) => bail!("expected true or false, found {}", value.type_str()),
+        (ArgAction::Append, Value::Array(values)) => values.iter().map(convert_scalar).collect(),
+        _ => Ok(vec![convert_scalar(value)?]),
+    }
+}
+
+fn list_all_flags(command: &Command) -> Vec<&Arg> {
+    command.get_arguments().chain(command.get_subcommands().flat_map(list_all_flags)).collect()
+}
+
+/// Returns a suffix for an error message, which is empty if no candidate is similar to `name`.
+fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a str>) -> String {
+    candidates
+        .map(|candidate| {
+            (
+                strsim::damerau_levenshtein(&name.to_lowercase(), &candidate.to_lowercase()),
+                candidate,
+            )
+        })
+        .filter(|&(distance, _)| distance <= 2)
+        .min()
+        .map_or_else(String::new, |(_, candidate)| format!("; did you mean {candidate:?}?"))
+}
