@@ -1,1 +1,11 @@
 //! The storage role.
+//!
+//! [`node`] joins the replica state machine to the storage engine. It has no threads, sockets or
+//! clocks, so the simulator runs it too. `server` adds those.
+
+mod config;
+pub mod node;
+mod server;
+
+pub use config::StorageConfig;
+pub use server::run;

@@ -33,6 +33,8 @@ struct Cli {
 enum Command {
     /// Run a three-zone cluster on this machine, one process per node
     Dev(dev::DevConfig),
+    /// Run a storage node, which keeps slots durable on disk
+    Storage(tercet_storage::StorageConfig),
     /// Create the certificates and password that a cluster needs beyond loopback
     CreateCredentials(tercet_net::CreateCredentialsArgs),
 }
@@ -60,6 +62,7 @@ fn run_command() -> anyhow::Result<()> {
     raise_open_file_limit()?;
     match cli.command {
         Command::Dev(config) => dev::run(config, cli.config, &cli.logging),
+        Command::Storage(config) => tercet_storage::run(config),
         Command::CreateCredentials(arguments) => Ok(tercet_net::run_create_credentials(arguments)?),
     }
 }

@@ -55,6 +55,10 @@ impl BootHistory {
         self.stale_slots.clear();
     }
 
+    pub fn has_stale_slots(&self) -> bool {
+        !self.stale_slots.is_empty()
+    }
+
     /// Whether another node saw this disk at a position that it no longer has.
     pub(super) fn is_behind(&self, witnessed: DiskMark) -> bool {
         self.end_marks.iter().any(|end| end.boot_count == witnessed.boot_count && *end < witnessed)

@@ -91,6 +91,15 @@ impl FailureDetector {
         self.processes.get_mut(&(hello.compute_node, hello.incarnation))
     }
 
+    /// When a process next leaves the healthy set, unless it renews.
+    pub fn get_deadline(&self, now: Time) -> Option<Time> {
+        self.processes
+            .values()
+            .map(|process| process.healthy_deadline)
+            .filter(|&time| time > now)
+            .min()
+    }
+
     /// The driver calls this at least every 250 ms, and after a connection opens or closes.
     pub fn poll_view(&mut self, now: Time) -> HealthView {
         if now.duration_since(self.last_poll_time) > PAUSE_THRESHOLD {

@@ -163,7 +163,7 @@ fn request_never_creates_log() {
 
     let rejections = vec![(owner.connection, RejectionReason::Unavailable)];
     assert_eq!(harness.sync(), Replies { rejections, ..Default::default() });
-    assert_eq!(harness.replica.get_log(SLOT), None);
+    assert_eq!(harness.durable.last_lsn, 0);
     assert_eq!(harness.admit_read(None, 0), Err(RejectionReason::Unavailable.into()));
 }
 

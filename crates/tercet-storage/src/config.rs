@@ -1,0 +1,86 @@
+//! The flags of `tercet storage`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tercet_engine::EngineConfig;
+use tercet_net::NodeConfig;
+
+use crate::node::NodeOptions;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct StorageConfig {
+    #[command(flatten)]
+    pub node: NodeConfig,
+
+    /// Directory for this node's data, on a file system that supports direct I/O
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+
+    /// Least log bytes since a slot's checkpoint that trigger the next one
+    #[arg(long, value_name = "SIZE", default_value = "0B")]
+    pub checkpoint_min_tail: ByteSize,
+
+    /// Bytes of records that are kept in memory before they are flushed to a run file
+    #[arg(long, value_name = "SIZE", default_value = "64MiB", value_parser = parse_positive_size)]
+    pub memtable_size: ByteSize,
+
+    /// Most WAL bytes that are kept so that a lagging peer can catch up without snapshots
+    #[arg(long, value_name = "SIZE", default_value = "4GiB")]
+    pub max_retained_wal: ByteSize,
+
+    /// Size of the data directory at which the disk counts as full [default: no limit]
+    #[arg(long, value_name = "SIZE", value_parser = parse_positive_size)]
+    pub max_disk_usage: Option<ByteSize>,
+
+    /// Bytes per second for flushes and compaction; exceeded as needed to keep up with writes
+    #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_positive_size)]
+    pub background_io_rate: ByteSize,
+
+    /// Bytes per second for copying from peers; ignored while commits depend on the copy
+    #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_positive_size)]
+    pub catch_up_rate: ByteSize,
+
+    /// Bytes per second that the scrubber reads
+    #[arg(long, value_name = "SIZE", default_value = "20MB", value_parser = parse_positive_size)]
+    pub scrub_rate: ByteSize,
+
+    /// Time between two passes of the scrubber
+    #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = humantime::parse_duration)]
+    pub scrub_interval: Duration,
+
+    /// Vote although this disk is known to have lost data. Acknowledged writes can be lost: use it
+    /// only when the disks of two zones are damaged
+    #[arg(long)]
+    pub accept_data_loss: bool,
+}
+
+impl StorageConfig {
+    pub(crate) fn build_node_options(&self) -> NodeOptions {
+        let defaults = EngineConfig::default();
+        let memtable_bytes = self.memtable_size.as_u64();
+        NodeOptions {
+            engine: EngineConfig {
+                checkpoint_min_tail_bytes: self.checkpoint_min_tail.as_u64(),
+                memtable_bytes,
+                max_unflushed_wal_bytes: memtable_bytes
+                    .saturating_mul(2)
+                    .max(defaults.segment_bytes),
+                max_retained_wal_bytes: self.max_retained_wal.as_u64(),
+                ..defaults
+            },
+            max_disk_usage_bytes: self.max_disk_usage.map(|size| size.as_u64()),
+            accepts_data_loss: self.accept_data_loss,
+            ..NodeOptions::default()
+        }
+    }
+}
+
+fn parse_positive_size(text: &str) -> Result<ByteSize, String> {
+    let size: ByteSize = text.parse()?;
+    if size < ByteSize::kib(4) {
+        return Err("expected at least 4KiB".to_owned());
+    }
+    Ok(size)
+}

@@ -1,0 +1,89 @@
+//! The receiving side of a catch-up request.
+
+use tercet_engine::fs::FileSystem;
+use tercet_engine::{Result, SnapshotBuilder};
+use tercet_log::Time;
+use tercet_log::message::ReadItem;
+use tercet_log::replica::{CopyId, SnapshotEnd};
+
+use super::StorageNode;
+use super::read::measure_item;
+
+/// Passes a peer's records to the replica, and writes its snapshots to one file.
+pub struct CopyReceiver<F: FileSystem> {
+    id: CopyId,
+    builder: Option<SnapshotBuilder<F>>,
+    received_bytes: usize,
+    complete_snapshot_bytes: usize,
+}
+
+impl<F: FileSystem> CopyReceiver<F> {
+    pub fn new(id: CopyId) -> Self {
+        Self { id, builder: None, received_bytes: 0, complete_snapshot_bytes: 0 }
+    }
+
+    pub fn received_bytes(&self) -> usize {
+        self.received_bytes
+    }
+
+    /// The size of the snapshots that [`Self::finish`] would install now.
+    pub fn complete_snapshot_bytes(&self) -> usize {
+        self.complete_snapshot_bytes
+    }
+
+    /// An error discards the snapshots received so far; the driver then calls [`Self::finish`].
+    pub fn handle_items(
+        &mut self,
+        node: &StorageNode<F>,
+        items: Vec<ReadItem>,
+        now: Time,
+    ) -> Result<()> {
+        let result = items.into_iter().try_for_each(|item| self.handle_item(node, item, now));
+        result.inspect_err(|_| self.builder = None)
+    }
+
+    fn handle_item(&mut self, node: &StorageNode<F>, item: ReadItem, now: Time) -> Result<()> {
+        self.received_bytes += measure_item(&item);
+        match item {
+            ReadItem::Effects { slot, effects } => {
+                self.get_builder(node)?.add_effects(slot, &effects)
+            }
+            ReadItem::SnapshotEnd { slot, lsn, history } => {
+                self.complete_snapshot_bytes = self.received_bytes;
+                self.get_builder(node)?.finish_slot(slot, lsn, history)
+            }
+            item => {
+                if let (ReadItem::Failed { .. }, Some(builder)) = (&item, &mut self.builder) {
+                    builder.abandon_slot();
+                }
+                node.lock_replica().handle_copy_item(self.id, item, now);
+                Ok(())
+            }
+        }
+    }
+
+    fn get_builder(&mut self, node: &StorageNode<F>) -> Result<&mut SnapshotBuilder<F>> {
+        let builder =
+            self.builder.take().map_or_else(|| node.engine.create_snapshot_builder(), Ok)?;
+        Ok(self.builder.insert(builder))
+    }
+
+    /// Ends the request, however far it got. The next batch installs the complete snapshots.
+    pub fn finish(self, node: &StorageNode<F>, now: Time) -> Result<()> {
+        let mut snapshots = Vec::new();
+        let builder = self.builder.filter(|_| self.complete_snapshot_bytes > 0);
+        let result = builder.map_or(Ok(()), |mut builder| {
+            builder.abandon_slot();
+            let staged = builder.finish()?;
+            snapshots.extend(staged.slots().iter().map(|end| SnapshotEnd {
+                slot: end.slot,
+                lsn: end.lsn,
+                history: end.history.clone(),
+            }));
+            node.staged_snapshots.lock().insert(self.id, staged);
+            Ok(())
+        });
+        node.lock_replica().handle_copy_end(self.id, snapshots, now);
+        result
+    }
+}

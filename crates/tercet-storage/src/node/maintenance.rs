@@ -1,0 +1,108 @@
+//! Periodic checks that may wait for the disk.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tercet_engine::Result;
+use tercet_engine::fs::FileSystem;
+use tercet_log::Time;
+use tercet_log::replica::DiskSpace;
+
+use super::StorageNode;
+use super::recovery::{Identity, remove_quarantined_files};
+
+/// Folds deletes of a quiet node, so that their space is reclaimed.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(60);
+const FULL_DISK_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// The WAL kept for a down peer, and for how long after its return. Records are much cheaper to
+/// copy than snapshots.
+const PEER_RETAINED_WAL_BYTES: u64 = 2 << 30;
+const PEER_RETENTION_DURATION: Duration = Duration::from_secs(60);
+
+pub(super) struct MaintenanceState {
+    identity: Identity,
+    last_flush_time: Time,
+    last_flush_count: u64,
+    retention_deadline: Time,
+}
+
+impl MaintenanceState {
+    pub fn new(identity: Identity, now: Time) -> Self {
+        Self { identity, last_flush_time: now, last_flush_count: 0, retention_deadline: now }
+    }
+}
+
+impl<F: FileSystem> StorageNode<F> {
+    /// Checks disk space, schedules repairs and persists changed verdicts. The driver calls it
+    /// once per report interval.
+    pub fn run_maintenance(&self, now: Time) -> Result<()> {
+        let disk_space = self.measure_disk_space()?;
+        let corrupt_slots = self.engine.get_corrupt_slots();
+        let mut replica = self.lock_replica();
+        replica.handle_disk_space(disk_space);
+        for slot in corrupt_slots {
+            replica.handle_corrupt_slot(slot);
+        }
+        let (status, boots) = (replica.get_status(), replica.get_boot_history());
+        drop(replica);
+        self.status.lock().replica = status;
+
+        let mut state = self.maintenance.lock();
+        self.reclaim_space(&mut state, disk_space != DiskSpace::Available, now);
+        let identity = &mut state.identity;
+        if identity.boots != boots {
+            let mut changed = identity.clone();
+            changed.boots = boots;
+            changed.save(&self.fs)?;
+            *identity = changed;
+            if !identity.boots.has_stale_slots() {
+                tracing::info!("every slot is rebuilt");
+                if let Err(error) = remove_quarantined_files(&self.fs) {
+                    tracing::warn!(%error, "cannot remove the quarantined files");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn reclaim_space(&self, state: &mut MaintenanceState, is_full: bool, now: Time) {
+        if self.has_down_peer.load(Ordering::Relaxed) {
+            state.retention_deadline = now + PEER_RETENTION_DURATION;
+        }
+        let retains_wal = now < state.retention_deadline && !is_full;
+        let max_bytes = PEER_RETAINED_WAL_BYTES.min(self.status.lock().disk_total_bytes / 8);
+        self.engine.set_min_retained_wal_bytes(if retains_wal { max_bytes } else { 0 });
+
+        let flush_count = self.engine.get_statistics().flush_count;
+        let interval = if is_full { FULL_DISK_FLUSH_INTERVAL } else { FLUSH_INTERVAL };
+        if flush_count != state.last_flush_count {
+            (state.last_flush_count, state.last_flush_time) = (flush_count, now);
+        } else if now >= state.last_flush_time + interval {
+            state.last_flush_time = now;
+            self.engine.request_flush();
+        }
+    }
+
+    fn measure_disk_space(&self) -> Result<DiskSpace> {
+        let is_full = self.engine.is_disk_full()?;
+        let available_bytes = self.fs.get_available_bytes().unwrap_or(0);
+        let statistics = self.engine.get_statistics();
+        let used_bytes = statistics.wal_bytes + statistics.run_bytes;
+        let max_bytes = self.options.max_disk_usage_bytes.unwrap_or(u64::MAX);
+        let mut status = self.status.lock();
+        status.disk_used_bytes = used_bytes;
+        status.disk_total_bytes = used_bytes.saturating_add(available_bytes).min(max_bytes);
+
+        let margin_bytes = self.options.engine.reserved_bytes / 2;
+        Ok(
+            if available_bytes < margin_bytes || used_bytes > max_bytes.saturating_add(margin_bytes)
+            {
+                DiskSpace::Exhausted
+            } else if is_full || used_bytes > max_bytes {
+                DiskSpace::Low
+            } else {
+                DiskSpace::Available
+            },
+        )
+    }
+}

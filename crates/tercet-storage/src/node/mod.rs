@@ -1,0 +1,251 @@
+//! The replica state machine joined to the storage engine.
+
+mod copy;
+mod maintenance;
+mod read;
+mod recovery;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+pub use copy::CopyReceiver;
+use parking_lot::{Mutex, MutexGuard};
+pub use recovery::RecoveredDisk;
+use tercet_cluster::{HEALTH_TIMEOUT, StorageReport, Topology};
+use tercet_data::KeyHasher;
+use tercet_engine::fs::FileSystem;
+use tercet_engine::{Engine, EngineConfig, LogWriter, Result, StagedSnapshot};
+use tercet_log::durable::{LogState, LogWrite};
+use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
+use tercet_log::replica::{
+    ConnectionId, CopyId, DiskWrite, FailureDetector, Hosting, ProtocolError, Replica,
+    ReplicaLimits, ReplicaRole, ReplicaStatus,
+};
+use tercet_log::{NodeId, SlotRange, Time};
+
+use self::maintenance::MaintenanceState;
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub engine: EngineConfig,
+    pub limits: ReplicaLimits,
+    pub max_disk_usage_bytes: Option<u64>,
+    pub accepts_data_loss: bool,
+    /// The slots that exist, in ascending order. A simulation uses a sample.
+    pub slot_ranges: Vec<SlotRange>,
+}
+
+impl Default for NodeOptions {
+    fn default() -> Self {
+        Self {
+            engine: EngineConfig::default(),
+            limits: ReplicaLimits::default(),
+            max_disk_usage_bytes: None,
+            accepts_data_loss: false,
+            slot_ranges: vec![SlotRange::ALL],
+        }
+    }
+}
+
+/// The node's condition at the last [`StorageNode::run_maintenance`].
+#[derive(Clone, Debug, Default)]
+pub struct NodeStatus {
+    pub replica: ReplicaStatus,
+    pub disk_used_bytes: u64,
+    pub disk_total_bytes: u64,
+    pub digest_mismatch_count: u64,
+}
+
+/// A running storage node, shared by the driver's threads. No lock is held during disk I/O, other
+/// than `maintenance`, which only one thread takes.
+pub struct StorageNode<F: FileSystem> {
+    id: NodeId,
+    fs: F,
+    options: NodeOptions,
+    engine: Engine<F>,
+    hasher: KeyHasher,
+    replica: Mutex<Replica>,
+    detector: Mutex<FailureDetector>,
+    maintenance: Mutex<MaintenanceState>,
+    has_down_peer: AtomicBool,
+    staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
+    status: Mutex<NodeStatus>,
+}
+
+/// The state of the one thread that writes the WAL.
+pub struct BatchWriter<F: FileSystem> {
+    writer: LogWriter<F>,
+    batch: Vec<DiskWrite>,
+    log_writes: Vec<LogWrite>,
+}
+
+impl<F: FileSystem> BatchWriter<F> {
+    /// Starts a batch, and returns whether it needs a sync.
+    pub fn take_batch(&mut self, node: &StorageNode<F>) -> bool {
+        node.lock_replica().take_writes(&mut self.batch);
+        self.batch.iter().any(|write| {
+            !matches!(
+                write,
+                DiskWrite::Log(LogWrite::Commit { .. } | LogWrite::PruneHistory { .. })
+            )
+        })
+    }
+
+    /// Makes the batch durable, and returns the position for [`Replica::handle_writes_durable`].
+    /// After an error the process must stop.
+    pub fn write_batch(&mut self, node: &StorageNode<F>) -> Result<u64> {
+        let Self { writer, batch, log_writes } = self;
+        let flush_log = |writer: &mut LogWriter<F>, log_writes: &mut Vec<LogWrite>| {
+            let result = if log_writes.is_empty() { Ok(()) } else { writer.write(log_writes) };
+            log_writes.clear();
+            result
+        };
+        for write in batch.drain(..) {
+            match write {
+                DiskWrite::Log(write) => log_writes.push(write),
+                DiskWrite::InstallSnapshots { copy, snapshots } => {
+                    flush_log(writer, log_writes)?;
+                    let staged = node.staged_snapshots.lock().remove(&copy);
+                    let slots: Vec<_> = snapshots.iter().map(|snapshot| snapshot.slot).collect();
+                    writer.install_snapshot(staged.expect("the snapshot was staged"), &slots)?;
+                }
+                DiskWrite::DropSlots(slots) => {
+                    flush_log(writer, log_writes)?;
+                    writer.remove_slots(&slots)?;
+                }
+            }
+        }
+        flush_log(writer, log_writes)?;
+        Ok(writer.wal_position())
+    }
+}
+
+impl<F: FileSystem> StorageNode<F> {
+    /// See [`RecoveredDisk`] for the steps before this.
+    pub fn start(
+        disk: RecoveredDisk<F>,
+        id: NodeId,
+        topology: &Topology,
+        now: Time,
+    ) -> (Self, BatchWriter<F>) {
+        let RecoveredDisk { fs, options, identity, engine, writer } = disk;
+        let recovered = (options.slot_ranges.iter())
+            .flat_map(|range| range.iter())
+            .map(|slot| (slot, engine.get_log_state(slot)))
+            .filter(|(_, log)| *log != LogState::default());
+        let replica = Replica::new(id, options.limits, identity.boots.clone(), recovered, now);
+        let node = Self {
+            id,
+            fs,
+            options,
+            engine,
+            hasher: KeyHasher::new(topology.hash_seed),
+            replica: Mutex::new(replica),
+            detector: Mutex::new(FailureDetector::new(HEALTH_TIMEOUT, now)),
+            maintenance: Mutex::new(MaintenanceState::new(identity, now)),
+            has_down_peer: AtomicBool::new(false),
+            staged_snapshots: Mutex::default(),
+            status: Mutex::default(),
+        };
+        node.apply_topology(topology, now);
+        node.status.lock().replica = node.lock_replica().get_status();
+        (node, BatchWriter { writer, batch: Vec::new(), log_writes: Vec::new() })
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    pub fn engine(&self) -> &Engine<F> {
+        &self.engine
+    }
+
+    pub fn lock_replica(&self) -> MutexGuard<'_, Replica> {
+        self.replica.lock()
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        self.status.lock().clone()
+    }
+
+    pub fn apply_topology(&self, topology: &Topology, now: Time) {
+        let hostings: Vec<Hosting> = (self.options.slot_ranges.iter())
+            .flat_map(|&range| topology.slots.iter_range(range))
+            .filter(|(_, placement)| placement.is_hosted_by(self.id))
+            .map(|(range, placement)| Hosting {
+                range,
+                role: if placement.replicas.contains(&self.id) {
+                    ReplicaRole::Member
+                } else {
+                    ReplicaRole::Learner
+                },
+                peers: placement.replicas.into_iter().filter(|&peer| peer != self.id).collect(),
+                epoch: placement.assigned_owner.epoch,
+                incarnation: placement.assigned_owner.incarnation,
+            })
+            .collect();
+        let down_nodes = topology.storage_nodes.iter().filter(|(_, node)| node.is_down);
+        let down_nodes: Vec<NodeId> = down_nodes.map(|(&id, _)| id).collect();
+        let has_down_peer = hostings
+            .iter()
+            .flat_map(|hosting| &hosting.peers)
+            .any(|peer| down_nodes.contains(peer));
+        self.has_down_peer.store(has_down_peer, Ordering::Relaxed);
+        self.lock_replica().handle_topology(&hostings, down_nodes, now);
+    }
+
+    pub fn open_lease_connection(
+        &self,
+        hello: &Hello,
+        connection: ConnectionId,
+        now: Time,
+    ) -> Result<(), ProtocolError> {
+        self.lock_replica().handle_hello(hello)?;
+        self.detector.lock().handle_connect(hello, connection, now);
+        Ok(())
+    }
+
+    pub fn answer_lease_request(
+        &self,
+        hello: &Hello,
+        request: &LeaseRequest,
+        now: Time,
+        wall_clock_ms: u64,
+    ) -> Result<LeaseGrant, ProtocolError> {
+        if let LeaseRequest::Renew { request_id, last_grant_id, .. } = *request {
+            self.detector.lock().handle_renewal(hello, request_id, last_grant_id, now);
+        }
+        self.lock_replica().handle_lease_request(hello.incarnation, request, now, wall_clock_ms)
+    }
+
+    pub fn close_lease_connection(&self, hello: &Hello, connection: ConnectionId) {
+        self.detector.lock().handle_disconnect(hello, connection);
+    }
+
+    /// When a compute node next leaves the healthy set, unless it renews.
+    pub fn get_health_deadline(&self, now: Time) -> Option<Time> {
+        self.detector.lock().get_deadline(now)
+    }
+
+    /// Does no disk I/O, so a node with a stalled disk keeps reporting.
+    pub fn build_report(&self, now: Time) -> StorageReport {
+        let view = self.detector.lock().poll_view(now);
+        let status = self.get_status();
+        let replica = self.lock_replica();
+        StorageReport {
+            mark: replica.mark(),
+            healthy: view.healthy,
+            closed: view.closed,
+            is_abstaining: view.is_abstaining,
+            disk_used_bytes: status.disk_used_bytes,
+            disk_total_bytes: status.disk_total_bytes,
+            is_disk_full: replica.is_disk_full(),
+            stale_slot_count: status.replica.stale_slot_count
+                + status.replica.unverified_slot_count,
+            lagging_slot_count: status.replica.lagging_slot_count
+                + status.replica.corrupt_slot_count,
+            digest_mismatch_count: status.digest_mismatch_count,
+            learner_ready: status.replica.ready_learner_slots,
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! `Fetch`, `Scan` and `ReadLog`.
+
+use std::mem;
+use std::ops::ControlFlow;
+
+use tercet_engine::fs::FileSystem;
+use tercet_engine::{EngineError, ScanRequest, Selection};
+use tercet_log::message::{
+    ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget, RejectionReason,
+};
+use tercet_log::{Lsn, Slot};
+
+use super::StorageNode;
+
+/// Items are gathered up to this size, so that thousands of small slots need few messages.
+const RESPONSE_BYTES: usize = 128 << 10;
+const ITEM_OVERHEAD_BYTES: usize = 32;
+
+/// Groups items into responses.
+struct ResponseWriter<'a> {
+    request_id: u64,
+    items: Vec<ReadItem>,
+    item_bytes: usize,
+    is_cancelled: bool,
+    send: &'a mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
+}
+
+impl ResponseWriter<'_> {
+    fn add_item(&mut self, item: ReadItem) -> ControlFlow<()> {
+        self.item_bytes += measure_item(&item);
+        self.items.push(item);
+        if self.item_bytes >= RESPONSE_BYTES {
+            self.send_response(false);
+        }
+        if self.is_cancelled { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn add_failure(&mut self, slot: Slot, error: ReadError) {
+        _ = self.add_item(ReadItem::Failed { slot, error });
+    }
+
+    fn send_response(&mut self, is_last: bool) {
+        let (request_id, items) = (self.request_id, mem::take(&mut self.items));
+        self.item_bytes = 0;
+        self.is_cancelled = self.is_cancelled
+            || (self.send)(ReadResponse { request_id, items, is_last }).is_break();
+    }
+}
+
+/// The approximate encoded size of `item`.
+pub(super) fn measure_item(item: &ReadItem) -> usize {
+    ITEM_OVERHEAD_BYTES
+        + match item {
+            ReadItem::Effects { effects: bytes, .. } | ReadItem::LargeKey { key: bytes, .. } => {
+                bytes.len()
+            }
+            ReadItem::Records(batch) => batch.0.len(),
+            _ => 0,
+        }
+}
+
+impl<F: FileSystem> StorageNode<F> {
+    /// Answers `request`, blocking on the disk and in `send`, which can cancel the rest.
+    pub fn serve_read(
+        &self,
+        request: &ReadRequest,
+        send: &mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
+    ) {
+        let mut writer = ResponseWriter {
+            request_id: request.request_id,
+            items: Vec::new(),
+            item_bytes: 0,
+            is_cancelled: false,
+            send,
+        };
+        let node_check = match request.storage_node == self.id {
+            true => Ok(()),
+            false => Err(RejectionReason::Unavailable.into()),
+        };
+        match request.operation {
+            ReadOperation::Fetch { target, ref key, member_range, max_key_bytes } => {
+                let selection =
+                    Selection::Key { key_hash: self.hasher.hash_key(key), key, member_range };
+                self.scan_slots(node_check, &[target], selection, max_key_bytes, &mut writer);
+            }
+            ReadOperation::Scan { ref targets, hash_range, max_key_bytes } => {
+                let selection = Selection::Range(hash_range);
+                self.scan_slots(node_check, targets, selection, max_key_bytes, &mut writer);
+            }
+            ReadOperation::ReadLog { ref starts, committed_only } => {
+                self.read_logs(node_check, starts, committed_only, &mut writer);
+            }
+        }
+        writer.send_response(true);
+    }
+
+    fn scan_slots(
+        &self,
+        node_check: Result<(), ReadError>,
+        targets: &[ReadTarget],
+        selection: Selection<'_>,
+        max_key_bytes: Option<u64>,
+        writer: &mut ResponseWriter<'_>,
+    ) {
+        let mut scanner = self.engine.create_scanner();
+        for target @ &ReadTarget { slot, min_lsn, .. } in targets {
+            let admission = node_check.and_then(|()| self.lock_replica().admit_read(target));
+            let result = admission.and_then(|commit_lsn| {
+                // Requiring `commit_lsn` detects a slot that was dropped since the admission.
+                let min_lsn = min_lsn.max(commit_lsn);
+                let request = ScanRequest { slot, commit_lsn, min_lsn, selection, max_key_bytes };
+                scanner.scan(request, &mut |item| writer.add_item(item)).map_err(convert_error)
+            });
+            if let Err(error) = result {
+                writer.add_failure(slot, error);
+            }
+            if writer.is_cancelled {
+                return;
+            }
+        }
+    }
+
+    fn read_logs(
+        &self,
+        node_check: Result<(), ReadError>,
+        starts: &[(Slot, Lsn)],
+        committed_only: bool,
+        writer: &mut ResponseWriter<'_>,
+    ) {
+        let mut starts = starts.to_vec();
+        starts.retain(|&(slot, _)| {
+            let admission = node_check.and_then(|()| self.lock_replica().admit_log_read(slot));
+            admission.inspect_err(|&error| writer.add_failure(slot, error)).is_ok()
+        });
+        self.engine.read_log(&starts, committed_only, &mut |item| writer.add_item(item));
+    }
+}
+
+fn convert_error(error: EngineError) -> ReadError {
+    if let EngineError::Behind { commit_lsn, .. } = error {
+        return ReadError::Behind { commit_lsn };
+    }
+    tracing::error!(%error, "a read failed");
+    ReadError::Unreadable
+}

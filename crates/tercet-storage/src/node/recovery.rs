@@ -1,0 +1,149 @@
+//! Startup: the disk's identity, recovery of the engine, and verification against the controller.
+
+use serde::{Deserialize, Serialize};
+use tercet_cluster::{ClusterId, StorageRegistration};
+use tercet_engine::fs::{FileSystem, read_checked_file, write_checked_file};
+use tercet_engine::{Engine, EngineError, LogWriter, Result};
+use tercet_log::replica::BootHistory;
+use tercet_log::{DiskMark, Incarnation};
+
+use super::NodeOptions;
+
+const IDENTITY_FILE_NAME: &str = "identity";
+/// Marks the files of a corrupt engine, which are kept until the node is rebuilt.
+const QUARANTINE_PREFIX: &str = "quarantined-";
+const ENGINE_FILE_PREFIXES: [&str; 3] = ["manifest", "wal-", "run-"];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Identity {
+    disk_uuid: u128,
+    cluster_id: Option<ClusterId>,
+    pub boots: BootHistory,
+    /// Set while files are being quarantined, so that a crash cannot leave a subset in use.
+    is_quarantining: bool,
+}
+
+impl Identity {
+    fn load(fs: &impl FileSystem) -> Result<Option<Self>> {
+        match read_checked_file(fs, IDENTITY_FILE_NAME) {
+            Err(error @ EngineError::Corrupt { .. }) => {
+                tracing::error!(%error, "the disk's identity is lost; registering as a new node");
+                Ok(None)
+            }
+            result => Ok(result?.and_then(|contents| postcard::from_bytes(&contents).ok())),
+        }
+    }
+
+    pub fn save(&self, fs: &impl FileSystem) -> Result<()> {
+        let contents = postcard::to_stdvec(self).expect("an identity is serializable");
+        write_checked_file(fs, IDENTITY_FILE_NAME, &contents)
+    }
+}
+
+/// A recovered data directory that is not yet verified. The driver then:
+/// 1. sends [`Self::build_registration`] to the controller;
+/// 2. passes the answer to [`Self::start_boot`];
+/// 3. registers again, so that the controller knows of this boot before any other node does;
+/// 4. calls [`StorageNode::start`](super::StorageNode::start) with the resulting topology.
+pub struct RecoveredDisk<F: FileSystem> {
+    pub(super) fs: F,
+    pub(super) options: NodeOptions,
+    pub(super) identity: Identity,
+    pub(super) engine: Engine<F>,
+    pub(super) writer: LogWriter<F>,
+}
+
+impl<F: FileSystem + Clone> RecoveredDisk<F> {
+    /// `random` becomes the UUID of an empty disk.
+    pub fn open(fs: F, options: NodeOptions, random: u128) -> anyhow::Result<Self> {
+        let mut identity = match Identity::load(&fs)? {
+            Some(identity) => identity,
+            None => {
+                // Data without an identity has no verifiable past, so it is not used.
+                let identity =
+                    Identity { disk_uuid: random, is_quarantining: true, ..Default::default() };
+                identity.save(&fs)?;
+                identity
+            }
+        };
+        if identity.is_quarantining {
+            quarantine_files(&fs, &mut identity)?;
+        }
+        let open_engine = || Engine::open(fs.clone(), options.engine.clone(), random as u64);
+        let (engine, writer) = match open_engine() {
+            Err(error @ EngineError::Corrupt { .. }) => {
+                tracing::error!(%error, "quarantining the data files; rebuilding from peers");
+                identity.boots.record_data_loss();
+                identity.is_quarantining = true;
+                identity.save(&fs)?;
+                quarantine_files(&fs, &mut identity)?;
+                open_engine()?
+            }
+            result => result?,
+        };
+        Ok(Self { fs, options, identity, engine, writer })
+    }
+
+    /// `incarnation` is random for each call.
+    pub fn build_registration(
+        &self,
+        zone: &str,
+        address: &str,
+        incarnation: Incarnation,
+    ) -> StorageRegistration {
+        StorageRegistration {
+            zone: zone.to_owned(),
+            address: address.to_owned(),
+            disk_uuid: self.identity.disk_uuid,
+            cluster_id: self.identity.cluster_id,
+            mark: self.identity.boots.get_recovered_mark(self.writer.wal_position()),
+            incarnation,
+        }
+    }
+
+    /// Compares the disk with the controller's `recorded_mark`, and persists the verdict together
+    /// with the new boot count.
+    pub fn start_boot(
+        &mut self,
+        cluster_id: ClusterId,
+        recorded_mark: Option<DiskMark>,
+    ) -> Result<()> {
+        let boots = &mut self.identity.boots;
+        let (wal_position, recorded_mark) =
+            (self.writer.wal_position(), recorded_mark.unwrap_or_default());
+        let disk_mark = boots.get_recovered_mark(wal_position);
+        if disk_mark < recorded_mark {
+            tracing::error!(
+                ?disk_mark,
+                ?recorded_mark,
+                "the disk has lost data; rebuilding from peers"
+            );
+        }
+        boots.start_boot(wal_position, recorded_mark);
+        if self.options.accepts_data_loss {
+            boots.accept_data_loss();
+        }
+        self.identity.cluster_id = Some(cluster_id);
+        self.identity.save(&self.fs)
+    }
+}
+
+fn quarantine_files(fs: &impl FileSystem, identity: &mut Identity) -> anyhow::Result<()> {
+    let boot_count = identity.boots.start_mark().boot_count;
+    for name in fs.list()? {
+        if ENGINE_FILE_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) {
+            fs.rename(&name, &format!("{QUARANTINE_PREFIX}{boot_count}-{name}"))?;
+        }
+    }
+    fs.sync_directory()?;
+    identity.is_quarantining = false;
+    Ok(identity.save(fs)?)
+}
+
+pub(super) fn remove_quarantined_files(fs: &impl FileSystem) -> std::io::Result<()> {
+    let names = fs.list()?;
+    names
+        .iter()
+        .filter(|name| name.starts_with(QUARANTINE_PREFIX))
+        .try_for_each(|name| fs.remove(name))
+}

@@ -1,0 +1,135 @@
+//! The background threads. Each task has its own, so that a long compaction delays neither a
+//! flush nor the preparation of the next WAL segment.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use tercet_cluster::STORAGE_REPORT_INTERVAL;
+use tercet_engine::fs::LocalFileSystem;
+use tercet_engine::{Engine, Result};
+
+use super::rate_limiter::RateLimiter;
+use super::{Server, read_clock};
+use crate::StorageConfig;
+
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const ERROR_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_FIRST_SCRUB_DELAY: Duration = Duration::from_secs(30 * 60);
+/// Background I/O pauses after a WAL write that took longer than this, for as long as it took.
+const SLOW_WAL_WRITE: Duration = Duration::from_millis(2);
+const MAX_PAUSE: Duration = Duration::from_millis(10);
+/// The background rate is at least this multiple of the append rate, so that compaction keeps up.
+const WRITE_AMPLIFICATION_BUDGET: f64 = 5.0;
+
+pub(super) struct BackgroundState {
+    limiter: RateLimiter,
+    pending_pause_ns: AtomicU64,
+    wal_thread: OnceLock<Thread>,
+    flush_thread: OnceLock<Thread>,
+}
+
+impl BackgroundState {
+    pub fn new(config: &StorageConfig) -> Self {
+        Self {
+            limiter: RateLimiter::new(config.background_io_rate.as_u64()),
+            pending_pause_ns: AtomicU64::new(0),
+            wal_thread: OnceLock::new(),
+            flush_thread: OnceLock::new(),
+        }
+    }
+
+    pub fn handle_wal_write(&self, engine: &Engine<LocalFileSystem>, duration: Duration) {
+        if duration > SLOW_WAL_WRITE {
+            self.pending_pause_ns
+                .store(duration.min(MAX_PAUSE).as_nanos() as u64, Ordering::Relaxed);
+        }
+        if engine.needs_wal_step() {
+            self.wal_thread.wait().unpark();
+        }
+        if engine.needs_flush_step() {
+            self.flush_thread.wait().unpark();
+        }
+    }
+
+    fn pace_io(&self, byte_count: usize) {
+        thread::sleep(Duration::from_nanos(self.pending_pause_ns.swap(0, Ordering::Relaxed)));
+        self.limiter.wait_for_budget(byte_count);
+    }
+}
+
+pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
+    let compaction_thread = spawn_task(server, "compaction", IDLE_POLL_INTERVAL, |server| {
+        server.node.engine().run_compaction_step(&mut |bytes| server.background.pace_io(bytes))
+    })?;
+    let wal_thread = spawn_task(server, "wal-segments", IDLE_POLL_INTERVAL, |server| {
+        server.node.engine().run_wal_step()
+    })?;
+    server.background.wal_thread.get_or_init(|| wal_thread.clone());
+
+    let flush_thread = spawn_task(server, "flush", IDLE_POLL_INTERVAL, move |server| {
+        let engine = server.node.engine();
+        let has_flushed = engine.run_flush_step(&mut |byte_count| {
+            if !engine.is_flush_lagging() {
+                server.background.pace_io(byte_count);
+            }
+        })?;
+        if has_flushed {
+            wal_thread.unpark();
+            compaction_thread.unpark();
+        }
+        Ok(has_flushed)
+    })?;
+    server.background.flush_thread.get_or_init(|| flush_thread);
+
+    let mut previous_appended_bytes = 0;
+    spawn_task(server, "maintenance", STORAGE_REPORT_INTERVAL, move |server| {
+        let appended_bytes = server.node.engine().get_statistics().appended_bytes_total;
+        let recent_bytes =
+            appended_bytes - std::mem::replace(&mut previous_appended_bytes, appended_bytes);
+        let append_rate = recent_bytes as f64 / STORAGE_REPORT_INTERVAL.as_secs_f64();
+        let needed_rate = (append_rate * WRITE_AMPLIFICATION_BUDGET) as u64;
+        server
+            .background
+            .limiter
+            .set_rate(server.config.background_io_rate.as_u64().max(needed_rate));
+        server.node.run_maintenance(read_clock())?;
+        server.append.request_batch();
+        Ok(false)
+    })?;
+
+    let mut delay = server.config.scrub_interval.min(MAX_FIRST_SCRUB_DELAY);
+    let limiter = RateLimiter::new(server.config.scrub_rate.as_u64());
+    spawn_task(server, "scrub", STORAGE_REPORT_INTERVAL, move |server| {
+        thread::sleep(std::mem::replace(&mut delay, server.config.scrub_interval));
+        while server.node.engine().run_scrub_step(&mut |bytes| limiter.wait_for_budget(bytes))? {}
+        server.metrics.scrub_passes.inc();
+        Ok(false)
+    })?;
+    Ok(())
+}
+
+/// Repeats `run_step`, and waits for an unpark or `idle_interval` whenever it returns false.
+fn spawn_task(
+    server: &Arc<Server>,
+    name: &'static str,
+    idle_interval: Duration,
+    mut run_step: impl FnMut(&Server) -> Result<bool> + Send + 'static,
+) -> io::Result<Thread> {
+    let server = server.clone();
+    let handle = thread::Builder::new().name(name.to_owned()).spawn(move || {
+        loop {
+            match run_step(&server) {
+                Ok(true) => {}
+                Ok(false) => thread::park_timeout(idle_interval),
+                Err(error) => {
+                    server.handle_engine_error(name, error);
+                    thread::sleep(ERROR_RETRY_DELAY);
+                }
+            }
+        }
+    })?;
+    Ok(handle.thread().clone())
+}

@@ -1,0 +1,151 @@
+//! Prometheus metrics and the readiness check.
+
+use std::sync::{Arc, OnceLock};
+use std::{fmt, io};
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tercet_log::message::ReadOperation;
+use tercet_net::{NodeConfig, monitoring};
+
+use super::Server;
+
+/// The metrics that the server updates itself. The others are read from the node on each scrape.
+pub(super) struct Metrics {
+    pub wal_write_seconds: Histogram,
+    pub copied_bytes: Counter,
+    pub io_errors: Counter,
+    pub scrub_passes: Counter,
+    fetches: Counter,
+    scans: Counter,
+    log_reads: Counter,
+}
+
+impl Metrics {
+    pub fn count_read(&self, operation: &ReadOperation) {
+        match operation {
+            ReadOperation::Fetch { .. } => self.fetches.inc(),
+            ReadOperation::Scan { .. } => self.scans.inc(),
+            ReadOperation::ReadLog { .. } => self.log_reads.inc(),
+        };
+    }
+}
+
+/// Empty until the node has registered.
+type StartedServer = Arc<OnceLock<Arc<Server>>>;
+
+pub(super) async fn spawn_endpoints(
+    config: &NodeConfig,
+    server: StartedServer,
+) -> io::Result<Arc<Metrics>> {
+    let mut registry = Registry::with_prefix("tercet_storage");
+    let wal_write_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
+    registry.register(
+        "wal_write_seconds",
+        "Duration of each group commit",
+        wal_write_seconds.clone(),
+    );
+    let mut register_counter = |name: &str, help: &str| {
+        let counter = Counter::default();
+        registry.register(name, help, counter.clone());
+        counter
+    };
+    let metrics = Arc::new(Metrics {
+        wal_write_seconds,
+        copied_bytes: register_counter("copied_bytes", "Bytes received from peers"),
+        io_errors: register_counter("io_errors", "Failed background operations"),
+        scrub_passes: register_counter("scrub_passes", "Completed passes of the scrubber"),
+        fetches: register_counter("fetches", "Fetch requests"),
+        scans: register_counter("scans", "Scan requests"),
+        log_reads: register_counter("log_reads", "ReadLog requests"),
+    });
+    registry.register_collector(Box::new(NodeCollector(server.clone())));
+    monitoring::spawn_server(
+        config,
+        registry,
+        move || check_readiness(&server),
+        Default::default(),
+    )
+    .await?;
+    Ok(metrics)
+}
+
+/// A node is ready when another zone can be restarted without loss of service.
+fn check_readiness(server: &StartedServer) -> Result<(), String> {
+    let server = server.get().ok_or("the node has not registered with the controllers")?;
+    let status = server.node.get_status().replica;
+    let unverified_count = status.stale_slot_count + status.unverified_slot_count;
+    match unverified_count.max(status.lagging_slot_count) {
+        0 => Ok(()),
+        slot_count => Err(format!("{slot_count} slots are catching up")),
+    }
+}
+
+struct NodeCollector(StartedServer);
+
+impl fmt::Debug for NodeCollector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("NodeCollector")
+    }
+}
+
+impl Collector for NodeCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Some(server) = self.0.get() else { return Ok(()) };
+        let totals = server.node.lock_replica().counters();
+        let is_disk_full = server.node.lock_replica().is_disk_full();
+        let engine = server.node.engine().get_statistics();
+        let status = server.node.get_status();
+        let slots = &status.replica;
+        #[rustfmt::skip]
+        let counters = [
+            ("appended_records", "Records received from owners", totals.streamed_records),
+            ("appended_bytes", "Bytes of records received from owners", totals.streamed_bytes),
+            ("rejected_appends", "Records refused for a fenced epoch", totals.rejected_appends),
+            ("rejected_fences", "Slot claims refused for a fenced epoch", totals.rejected_fences),
+            ("rejected_reads", "Slot reads refused for a fenced epoch", totals.rejected_reads),
+            ("fences", "Slot promises raised", totals.fences),
+            ("truncated_records", "Divergent records removed", totals.truncated_records),
+            ("copied_records", "Records copied from peers", totals.copied_records),
+            ("installed_snapshots", "Slot snapshots copied from peers", totals.installed_snapshots),
+            ("repaired_slots", "Corrupt slots replaced from peers", totals.repaired_slots),
+            ("wal_written_bytes", "Bytes written to the WAL", engine.wal_written_bytes_total),
+            ("run_written_bytes", "Bytes written to run files", engine.run_written_bytes_total),
+            ("run_read_bytes", "Bytes read from run files", engine.run_read_bytes_total),
+            ("flushes", "Memtable flushes", engine.flush_count),
+            ("merges", "Merges of runs", engine.merge_count),
+            ("checkpoints", "Checkpoint steps", engine.checkpoint_count),
+        ];
+        #[rustfmt::skip]
+        let gauges = [
+            ("member_slots", "Slots of which the node is a replica", slots.member_slot_count.into()),
+            ("learner_slots", "Slots copied for a replica change", slots.learner_slot_count.into()),
+            ("unverified_slots", "Slots not caught up since the start", slots.unverified_slot_count.into()),
+            ("stale_slots", "Slots known to have lost data", slots.stale_slot_count.into()),
+            ("lagging_slots", "Slots that lack records", slots.lagging_slot_count.into()),
+            ("corrupt_slots", "Slots that await repair", slots.corrupt_slot_count.into()),
+            ("digest_mismatches", "Slots that differed from a peer in the last scrub", status.digest_mismatch_count),
+            ("held_bytes", "Bytes of records that wait behind gaps", slots.held_bytes as u64),
+            ("memtable_bytes", "Bytes of records in memory", engine.memtable_bytes),
+            ("wal_bytes", "Size of the WAL", engine.wal_bytes),
+            ("run_bytes", "Size of the run files", engine.run_bytes),
+            ("run_files", "Number of run files", engine.run_file_count),
+            ("disk_capacity_bytes", "Size to which the data can grow", status.disk_total_bytes),
+            ("disk_full", "1 if the disk counts as full", is_disk_full.into()),
+        ];
+        let mut encode = |name, help, metric: &dyn EncodeMetric| {
+            metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+        };
+        for (name, help, value) in counters {
+            encode(name, help, &ConstCounter::new(value))?;
+        }
+        for (name, help, value) in gauges {
+            encode(name, help, &ConstGauge::<u64>::new(value))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,203 @@
+//! The threads and sockets of a storage node.
+//!
+//! | Thread | Work | Waits for the disk |
+//! |---|---|---|
+//! | main | accepting, leases, topology, reports, metrics | never |
+//! | `append` | append connections and the WAL write | yes |
+//! | `read` and its pool | read connections and copies from peers | the pool only |
+//! | one per background task | see [`background`] | yes |
+
+mod append;
+mod background;
+mod copy;
+mod lease;
+mod metrics;
+mod rate_limiter;
+mod read;
+
+use std::sync::{Arc, OnceLock};
+use std::{future, io, thread};
+
+use anyhow::Context;
+use tercet_cluster::STORAGE_REPORT_INTERVAL;
+use tercet_controller_client::ControllerClient;
+use tercet_engine::EngineError;
+use tercet_engine::fs::LocalFileSystem;
+use tercet_log::replica::ConnectionId;
+use tercet_log::{Incarnation, Time};
+use tercet_net::{Listener, Network, Service, clock};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::timeout;
+
+use self::append::AppendState;
+use self::background::BackgroundState;
+use self::metrics::Metrics;
+use self::rate_limiter::RateLimiter;
+use crate::StorageConfig;
+use crate::node::{BatchWriter, RecoveredDisk, StorageNode};
+
+struct Server {
+    config: StorageConfig,
+    node: StorageNode<LocalFileSystem>,
+    network: Network,
+    controller: ControllerClient,
+    metrics: Arc<Metrics>,
+    append_runtime: Handle,
+    read_runtime: Handle,
+    append: AppendState,
+    background: BackgroundState,
+    copy_limiter: RateLimiter,
+    report_requested: Notify,
+    fatal_errors: mpsc::Sender<EngineError>,
+}
+
+impl Server {
+    fn stop_process(&self, error: EngineError) {
+        // If the channel is full, an earlier error is already stopping the process.
+        _ = self.fatal_errors.try_send(error);
+    }
+
+    /// For errors of work that is retried later.
+    fn handle_engine_error(&self, task: &str, error: EngineError) {
+        self.metrics.io_errors.inc();
+        if error.is_fatal() {
+            self.stop_process(error);
+        } else {
+            tracing::error!(%error, task, "a storage task failed and will be retried");
+        }
+    }
+}
+
+fn read_clock() -> Time {
+    Time(clock::read_monotonic_ns())
+}
+
+/// Runs a storage node until its disk fails. Killing the process is a safe way to stop it.
+pub fn run(config: StorageConfig) -> anyhow::Result<()> {
+    Builder::new_current_thread().enable_all().build()?.block_on(run_server(config))
+}
+
+async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
+    let network = Network::for_node(&config.node)?;
+    let open_disk = || {
+        let fs = LocalFileSystem::new(&config.data_dir)?;
+        RecoveredDisk::open(fs, config.build_node_options(), rand::random())
+    };
+    let disk = open_disk()
+        .with_context(|| format!("cannot open --data-dir {}", config.data_dir.display()))?;
+    let mut listener = network.bind(&config.node.listen).await?;
+    let started_server = Arc::new(OnceLock::new());
+    let metrics = metrics::spawn_endpoints(&config.node, started_server.clone()).await?;
+    let controller =
+        ControllerClient::spawn(network.clone(), config.node.network.controllers.clone());
+    let (node, writer) = register_node(disk, &config, &controller)
+        .await
+        .context("cannot register with the controllers")?;
+
+    let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
+    let server = Arc::new(Server {
+        node,
+        network,
+        controller,
+        metrics,
+        append_runtime: spawn_runtime("append")?,
+        read_runtime: spawn_runtime("read")?,
+        append: AppendState::default(),
+        background: BackgroundState::new(&config),
+        copy_limiter: RateLimiter::new(config.catch_up_rate.as_u64()),
+        report_requested: Notify::new(),
+        fatal_errors,
+        config,
+    });
+    started_server.get_or_init(|| server.clone());
+    listener.set_runtime(Service::Append, server.append_runtime.clone());
+    listener.set_runtime(Service::Read, server.read_runtime.clone());
+    background::spawn_threads(&server)?;
+    server.append_runtime.spawn(append::write_batches(server.clone(), writer));
+    tokio::spawn(accept_connections(server.clone(), listener));
+    tokio::spawn(follow_topology(server.clone()));
+    tokio::spawn(send_reports(server.clone()));
+    tracing::info!(node = %server.node.id(), address = server.config.node.listen, "storage node started");
+
+    let error = fatal_error_receiver.recv().await.expect("the server holds a sender");
+    Err(error).context("stopping, because the state of the disk is unknown")
+}
+
+async fn register_node(
+    mut disk: RecoveredDisk<LocalFileSystem>,
+    config: &StorageConfig,
+    controller: &ControllerClient,
+) -> anyhow::Result<(StorageNode<LocalFileSystem>, BatchWriter<LocalFileSystem>)> {
+    let register = |disk: &RecoveredDisk<_>| {
+        let (zone, address) = (&config.node.zone, config.node.advertised_address());
+        controller.register_storage(disk.build_registration(
+            zone,
+            address,
+            Incarnation(rand::random()),
+        ))
+    };
+    let (_, recorded_mark) = register(&disk).await?;
+    disk.start_boot(controller.get_topology().cluster_id, recorded_mark)?;
+    let (id, _) = register(&disk).await?;
+    Ok(StorageNode::start(disk, id, &controller.get_topology(), read_clock()))
+}
+
+/// Starts an event loop on a thread of its own.
+fn spawn_runtime(name: &str) -> io::Result<Handle> {
+    let runtime =
+        Builder::new_current_thread().enable_all().thread_name(format!("{name}-pool")).build()?;
+    let handle = runtime.handle().clone();
+    thread::Builder::new()
+        .name(name.to_owned())
+        .spawn(move || runtime.block_on(future::pending::<()>()))?;
+    Ok(handle)
+}
+
+async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
+    for id in (1..).map(ConnectionId) {
+        let (preamble, connection) = listener.accept().await;
+        let runtime = match preamble.service {
+            Service::Append => server.append_runtime.clone(),
+            Service::Read => server.read_runtime.clone(),
+            _ => Handle::current(),
+        };
+        let server = server.clone();
+        runtime.spawn(async move {
+            let result = match preamble.service {
+                Service::Append => append::serve_connection(&server, id, connection).await,
+                Service::Lease => lease::serve_connection(&server, id, connection).await,
+                Service::Read => read::serve_connection(&server, connection).await,
+                _ => Err(anyhow::anyhow!("a storage node does not provide this service")),
+            };
+            match result {
+                Err(error) if !error.is::<io::Error>() => {
+                    tracing::warn!(?preamble, %error, "closing a connection");
+                }
+                _ => tracing::debug!(?preamble, ?result, "a connection ended"),
+            }
+        });
+    }
+}
+
+async fn follow_topology(server: Arc<Server>) {
+    let mut topologies = server.controller.watch_topology();
+    loop {
+        let topology = topologies.borrow_and_update().clone();
+        server.node.apply_topology(&topology, read_clock());
+        server.append.request_batch();
+        if topologies.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn send_reports(server: Arc<Server>) {
+    loop {
+        let now = read_clock();
+        server.controller.send_storage_report(server.node.build_report(now));
+        let expiry = server.node.get_health_deadline(now).map(|time| time.duration_since(now));
+        let delay = expiry.unwrap_or(STORAGE_REPORT_INTERVAL).min(STORAGE_REPORT_INTERVAL);
+        _ = timeout(delay, server.report_requested.notified()).await;
+    }
+}
