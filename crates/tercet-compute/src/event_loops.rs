@@ -1,0 +1,44 @@
+//! The threads that serve clients.
+
+use std::io;
+
+use tokio::runtime::{Builder, Handle};
+
+/// One single-threaded runtime per thread. A task on one may call `spawn_local`.
+pub struct EventLoops {
+    handles: Vec<Handle>,
+}
+
+impl EventLoops {
+    pub fn start(thread_count: usize) -> io::Result<Self> {
+        let handles = (0..thread_count).map(|index| spawn_runtime(format!("event-loop-{index}")));
+        Ok(Self { handles: handles.collect::<io::Result<_>>()? })
+    }
+
+    pub fn handles(&self) -> &[Handle] {
+        &self.handles
+    }
+
+    /// Completes once every loop has run a task that was queued after this call.
+    pub async fn probe(&self) {
+        let tasks: Vec<_> = self.handles.iter().map(|handle| handle.spawn(async {})).collect();
+        for task in tasks {
+            task.await.expect("event loops run until the process exits");
+        }
+    }
+}
+
+/// Starts a thread that runs a runtime until the process exits.
+pub(crate) fn spawn_runtime(thread_name: String) -> io::Result<Handle> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name(thread_name).spawn(move || {
+        match Builder::new_current_thread().enable_all().build_local(Default::default()) {
+            Ok(runtime) => {
+                _ = sender.send(Ok(runtime.handle().clone()));
+                runtime.block_on(std::future::pending())
+            }
+            Err(error) => _ = sender.send(Err(error)),
+        }
+    })?;
+    receiver.recv().expect("the thread sends its result")
+}

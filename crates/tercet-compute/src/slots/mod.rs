@@ -1,0 +1,4 @@
+//! The slots of this node.
+
+#[derive(Default)]
+pub struct Slots {}
