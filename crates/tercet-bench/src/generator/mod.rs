@@ -1,0 +1,286 @@
+//! Sends a workload to a cluster from several threads, in an open or closed loop.
+
+mod availability;
+mod connection;
+mod recorder;
+mod router;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::sync::{Barrier, OnceLock, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use humantime::parse_duration;
+use tercet_resp::SLOT_COUNT;
+use tercet_testkit::{Connection, SlotOwner};
+
+use self::availability::Availability;
+pub use self::availability::get_slot_tag;
+use self::recorder::Interval;
+use self::worker::Worker;
+pub use self::worker::{is_refusal, parse_redirect};
+use crate::report::{Report, Second};
+use crate::resources::{ProcessMonitor, sum_usage};
+use crate::workload::Workload;
+
+const MAX_ERROR_SAMPLE_COUNT: usize = 3;
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How to reach a cluster.
+#[derive(Clone, Default, clap::Args)]
+pub struct Endpoint {
+    /// Client addresses of one or more nodes, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    pub addresses: Vec<String>,
+
+    /// File that holds the password of the default user
+    #[arg(long = "password-file", value_name = "PATH", value_parser = read_password)]
+    pub password: Option<String>,
+
+    /// Replaces the host of every advertised address, so that clients bypass a proxy.
+    #[arg(skip)]
+    pub host_override: Option<std::net::IpAddr>,
+}
+
+fn read_password(path: &str) -> std::io::Result<String> {
+    Ok(std::fs::read_to_string(path)?.trim().to_owned())
+}
+
+impl Endpoint {
+    /// Opens an authenticated blocking connection to `address`.
+    pub fn connect_to(&self, address: &str, timeout: Duration) -> anyhow::Result<Connection> {
+        let resolved_address = self.resolve_address(address)?.to_string();
+        let mut connection = Connection::open_with_timeout(&resolved_address, timeout)
+            .with_context(|| format!("cannot connect to {address}"))?;
+        if let Some(password) = &self.password {
+            let reply = connection.try_call(["AUTH", password])?;
+            ensure!(reply.is_ok(), "{address} refused AUTH: {reply:?}");
+        }
+        Ok(connection)
+    }
+
+    /// Returns the result of `request` on the first address where it succeeds.
+    pub fn query_any<T>(
+        &self,
+        request: impl Fn(&mut Connection) -> std::io::Result<T>,
+    ) -> anyhow::Result<T> {
+        let mut result = Err(anyhow::anyhow!("addresses is empty"));
+        for address in &self.addresses {
+            result =
+                result.or_else(|_| Ok(request(&mut self.connect_to(address, CONTROL_TIMEOUT)?)?));
+        }
+        result
+    }
+
+    pub fn read_slot_map(&self) -> anyhow::Result<Vec<SlotOwner>> {
+        self.query_any(Connection::read_slot_map)
+    }
+
+    fn resolve_address(&self, address: &str) -> anyhow::Result<std::net::SocketAddr> {
+        let candidates = std::net::ToSocketAddrs::to_socket_addrs(address);
+        let mut resolved = (candidates.ok().and_then(|mut candidates| candidates.next()))
+            .with_context(|| format!("cannot resolve address {address:?}"))?;
+        resolved.set_ip(self.host_override.unwrap_or(resolved.ip()));
+        Ok(resolved)
+    }
+}
+
+/// When `WAITAOF 1 1 0` follows a pipeline that contains a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum WaitAof {
+    /// In the same packet
+    Pipelined,
+    /// After the pipeline's replies
+    Separate,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Load")]
+pub struct LoadConfig {
+    /// Operations per second, with Poisson arrivals; 0 selects a closed loop
+    #[arg(long, default_value_t = 0)]
+    pub rate: u64,
+
+    /// Length of the measurement, rounded up to whole seconds
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    pub duration: Duration,
+
+    /// Length of the unmeasured load before it
+    #[arg(long, default_value = "2s", value_parser = parse_duration)]
+    pub warmup: Duration,
+
+    /// Total connections, divided evenly among threads and nodes
+    #[arg(long, default_value = "1000")]
+    pub connections: NonZeroUsize,
+
+    /// Operations that a connection sends together
+    #[arg(long, default_value = "1")]
+    pub pipeline: NonZeroUsize,
+
+    /// Generator threads [default: a third of the cores]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+
+    /// Time after which an operation fails [default: 250ms with --fault, otherwise 10s]
+    #[arg(long, value_parser = parse_duration)]
+    pub timeout: Option<Duration>,
+
+    /// Sleep when idle instead of busy-polling. Frees cores on a small machine, but charges the
+    /// servers for the generator's wake-ups (journal/bench-generator.md)
+    #[arg(long)]
+    pub no_busy_poll: bool,
+
+    /// Confirm writes with WAITAOF [default: pipelined for a durable peer, otherwise never]
+    #[arg(long)]
+    pub waitaof: Option<WaitAof>,
+
+    /// Nodes whose slots are excluded from the figures for unaffected slots
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub affected_nodes: Vec<String>,
+
+    /// Print each second's figures to standard error
+    #[arg(long)]
+    pub progress: bool,
+}
+
+impl LoadConfig {
+    fn get_thread_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.map_or((core_count / 3).max(1), usize::from).min(self.connections.get())
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.timeout.unwrap_or(Duration::from_secs(10))
+    }
+
+    fn get_second_count(&self) -> u64 {
+        (self.duration.as_secs_f64().ceil() as u64).max(1)
+    }
+}
+
+/// One run of the generator.
+pub struct Run<'a> {
+    pub endpoint: &'a Endpoint,
+    pub config: &'a LoadConfig,
+    pub monitor: ProcessMonitor,
+    /// The end of the warm-up. Set once every thread has connected.
+    pub start_time: OnceLock<Instant>,
+}
+
+/// State that the threads of a run share.
+struct Shared<'a> {
+    run: &'a Run<'a>,
+    slot_map: Vec<SlotOwner>,
+    is_slot_affected: Vec<bool>,
+    availability: Availability,
+    connected: Barrier,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(endpoint: &'a Endpoint, config: &'a LoadConfig, monitor: ProcessMonitor) -> Self {
+        Self { endpoint, config, monitor, start_time: OnceLock::new() }
+    }
+
+    /// Sends `workload` until it is exhausted or the duration has passed.
+    pub fn execute(&self, workload: &impl Workload) -> anyhow::Result<Report> {
+        let slot_map = self.endpoint.read_slot_map()?;
+        if slot_map.is_empty() {
+            bail!("CLUSTER SLOTS is empty on {:?}", self.endpoint.addresses);
+        }
+        let mut is_slot_affected = vec![false; SLOT_COUNT.into()];
+        for owner in
+            slot_map.iter().filter(|owner| self.config.affected_nodes.contains(&owner.address))
+        {
+            owner.slots.clone().for_each(|slot| is_slot_affected[usize::from(slot)] = true);
+        }
+        let thread_count = self.config.get_thread_count();
+        let shared = Shared {
+            run: self,
+            slot_map,
+            is_slot_affected,
+            availability: Availability::new(),
+            connected: Barrier::new(thread_count),
+        };
+        let (sender, receiver) = mpsc::channel();
+        let workers = std::iter::repeat_n(sender, thread_count)
+            .map(|sender| Worker::new(&shared, workload, sender))
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        let mut report = std::thread::scope(|scope| {
+            for worker in workers {
+                scope.spawn(|| worker.run());
+            }
+            self.collect_intervals(receiver, thread_count)
+        });
+        shared.availability.fill_report(*self.start_time.wait(), &mut report);
+        Ok(report)
+    }
+
+    /// Merges the threads' intervals, and samples the servers after each second.
+    fn collect_intervals(
+        &self,
+        receiver: mpsc::Receiver<(u64, Interval)>,
+        thread_count: usize,
+    ) -> Report {
+        let start_time = *self.start_time.wait();
+        std::thread::sleep(start_time.saturating_duration_since(Instant::now()));
+        let initial_usage = self.monitor.sample_usage();
+        let (mut last_usage, mut peak_usage) = (initial_usage.clone(), initial_usage.clone());
+        let mut report = Report::default();
+        let mut add_second = |interval: Interval| {
+            let Interval { affected: mut all, unaffected, generator_lag, error_samples } = interval;
+            all.merge(&unaffected);
+            let previous_total = sum_usage(&last_usage);
+            last_usage = self.monitor.sample_usage();
+            let total = sum_usage(&last_usage);
+            if total.rss_bytes > sum_usage(&peak_usage).rss_bytes {
+                peak_usage = last_usage.clone();
+            }
+            let second = Second {
+                all: all.summarize(),
+                unaffected: unaffected.summarize(),
+                cpu_seconds: total.cpu_seconds - previous_total.cpu_seconds,
+                rss_bytes: total.rss_bytes,
+            };
+            if self.config.progress {
+                eprintln!(
+                    "{:4} s: {} ok, read {} ms, write {} ms, {:.1} cores, failures {:?}, retries {:?}",
+                    report.series.len(),
+                    all.success_count,
+                    second.all.read,
+                    second.all.write,
+                    second.cpu_seconds,
+                    all.failure_counts,
+                    all.retry_counts,
+                );
+            }
+            report.series.push(second);
+            report.outcomes.merge(&all);
+            report.unaffected_outcomes.merge(&unaffected);
+            report.generator_lag.merge(&generator_lag);
+            report.error_samples.extend(error_samples);
+            report.error_samples.truncate(MAX_ERROR_SAMPLE_COUNT);
+        };
+        let mut incomplete = BTreeMap::<u64, (usize, Interval)>::new();
+        for (second_index, interval) in receiver {
+            let (received_count, merged) = incomplete.entry(second_index).or_default();
+            merged.merge(interval);
+            *received_count += 1;
+            if *received_count == thread_count {
+                add_second(incomplete.remove(&second_index).expect("the entry exists").1);
+            }
+        }
+        incomplete.into_values().for_each(|(_, interval)| add_second(interval));
+
+        for (role, usage) in &mut last_usage {
+            usage.subtract_counters(&initial_usage.get(role).copied().unwrap_or_default());
+            usage.rss_bytes = peak_usage.get(role).map_or(0, |peak| peak.rss_bytes);
+        }
+        report.usage = last_usage;
+        report.duration_seconds =
+            start_time.elapsed().as_secs_f64().min(self.config.get_second_count() as f64);
+        report.summary = report.outcomes.summarize();
+        report
+    }
+}

@@ -1,0 +1,121 @@
+//! The `tercet-bench` command line.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use clap::Parser;
+use tercet_bench::compare::{Experiment, System};
+use tercet_bench::generator::{Endpoint, LoadConfig, Run};
+use tercet_bench::report::{Report, format_reports, read_reports, write_json};
+use tercet_bench::resources::{ProcessMonitor, raise_file_limit};
+use tercet_bench::workload::WorkloadConfig;
+
+/// A cluster-aware load generator that checks its answers. Latencies are p50/p99/p99.9.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+
+    /// Write the full reports to this file
+    #[arg(long, global = true, value_name = "PATH")]
+    json: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start local clusters of Tercet and its peers in turn, and run the same load on each
+    Compare {
+        #[arg(
+            long,
+            value_delimiter = ',',
+            default_value = "tercet,valkey-durable,redis-durable,valkey-async,redis-async"
+        )]
+        systems: Vec<System>,
+        /// Runs of each system, in alternation
+        #[arg(long, default_value_t = 1)]
+        repeat: u64,
+        #[command(flatten)]
+        experiment: Experiment,
+    },
+    /// Write a workload's data set to a running cluster, overwriting its keys
+    Preload(Target),
+    /// Preload and measure a running cluster
+    Run {
+        /// Use the data of an earlier preload with the same --seed and sizes
+        #[arg(long, requires = "seed")]
+        skip_preload: bool,
+        /// Local server processes whose CPU time and memory are reported
+        #[arg(long, value_delimiter = ',')]
+        pids: Vec<u32>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Combine the JSON reports of generators that ran at the same time
+    Merge {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Target {
+    #[command(flatten)]
+    endpoint: Endpoint,
+    #[command(flatten)]
+    workload: WorkloadConfig,
+    #[command(flatten)]
+    load: LoadConfig,
+}
+
+fn main() -> anyhow::Result<()> {
+    let cli = Cli::parse();
+    raise_file_limit()?;
+    let mut reports = Vec::new();
+    let mut add_report = |report: Report| {
+        println!("{}", report.format_details());
+        reports.push(report);
+    };
+    match cli.command {
+        Command::Compare { systems, repeat, mut experiment } => {
+            for _ in 0..repeat {
+                for &system in &systems {
+                    add_report(experiment.run(system).with_context(|| system.get_name())?);
+                }
+                experiment.workload.seed = experiment.workload.seed.wrapping_add(1_000_003);
+            }
+        }
+        Command::Preload(target) => return target.workload.preload(&target.endpoint, &target.load),
+        Command::Run { skip_preload, pids, target: Target { endpoint, workload, load } } => {
+            if !skip_preload {
+                workload.preload(&endpoint, &load)?;
+            }
+            let monitor = ProcessMonitor::default();
+            pids.into_iter().for_each(|pid| monitor.add_process("server", pid));
+            let report = workload.measure(&Run::new(&endpoint, &load, monitor))?;
+            add_report(Report { label: endpoint.addresses[0].clone(), ..report });
+        }
+        Command::Merge { files } => {
+            let mut merged = Report { label: "merged".to_owned(), ..Report::default() };
+            for path in &files {
+                read_reports(path)?.into_iter().for_each(|report| merged.merge(report));
+            }
+            add_report(merged);
+        }
+    }
+    println!("{}", format_reports(&reports));
+    if let Some(path) = &cli.json {
+        write_json(path, &reports)?;
+    }
+    // The peers lose writes in a failover by design.
+    let is_peer = |report: &&Report| {
+        report.label.starts_with("valkey-") || report.label.starts_with("redis-")
+    };
+    let wrong_answer_count: u64 = reports
+        .iter()
+        .filter(|report| !is_peer(report))
+        .map(|report| report.summary.wrong_answer_count)
+        .sum();
+    ensure!(wrong_answer_count == 0, "{wrong_answer_count} answers were wrong");
+    Ok(())
+}

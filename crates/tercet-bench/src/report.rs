@@ -1,0 +1,155 @@
+//! The result of a run, as JSON and as a table.
+
+use std::path::Path;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::resources::{UsageByRole, sum_usage};
+use crate::statistics::{Latencies, Outcomes, Summary};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub label: String,
+    pub seed: u64,
+    pub duration_seconds: f64,
+    pub summary: Summary,
+    pub outcomes: Outcomes,
+    /// The subset of `outcomes` on slots whose initial owner was not the target of a fault.
+    pub unaffected_outcomes: Outcomes,
+    /// How late the generator itself was for each intended send time.
+    pub generator_lag: Latencies,
+    pub max_unavailability_seconds: f64,
+    /// The longest outage of each slot, if it lasted at least 50 ms.
+    pub outages: Vec<Outage>,
+    /// Counters cover the measured interval. RSS is from the sample with the highest total.
+    pub usage: UsageByRole,
+    pub series: Vec<Second>,
+    /// The first few wrong answers and unexpected errors.
+    pub error_samples: Vec<String>,
+}
+
+/// An interval during which a slot had a request outstanding and answered none successfully.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Outage {
+    pub slot: u16,
+    pub start_seconds: f64,
+    pub duration_seconds: f64,
+}
+
+/// The operations that completed during one second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    pub all: Summary,
+    pub unaffected: Summary,
+    pub cpu_seconds: f64,
+    pub rss_bytes: u64,
+}
+
+impl Report {
+    pub fn get_throughput(&self) -> f64 {
+        self.summary.success_count as f64 / self.duration_seconds
+    }
+
+    pub fn get_operations_per_cpu_second(&self) -> f64 {
+        self.summary.success_count as f64 / sum_usage(&self.usage).cpu_seconds
+    }
+
+    /// Adds the report of a generator that ran at the same time. The series is dropped, because
+    /// percentiles cannot be merged.
+    pub fn merge(&mut self, other: Self) {
+        self.duration_seconds = self.duration_seconds.max(other.duration_seconds);
+        self.outcomes.merge(&other.outcomes);
+        self.unaffected_outcomes.merge(&other.unaffected_outcomes);
+        self.summary = self.outcomes.summarize();
+        self.generator_lag.merge(&other.generator_lag);
+        self.max_unavailability_seconds =
+            self.max_unavailability_seconds.max(other.max_unavailability_seconds);
+        self.outages.extend(other.outages);
+        for (role, usage) in other.usage {
+            self.usage.entry(role).or_default().add(&usage);
+        }
+        self.series.clear();
+        self.error_samples.extend(other.error_samples);
+    }
+
+    /// Returns the figures that [`format_reports`] omits.
+    pub fn format_details(&self) -> String {
+        let mut lines = vec![format!(
+            "{}: seed {}, generator lag {} ms, failures {:?}, retries {:?}, slots with an outage {}",
+            self.label,
+            self.seed,
+            self.generator_lag.get_percentiles(),
+            self.outcomes.failure_counts,
+            self.outcomes.retry_counts,
+            self.outages.len(),
+        )];
+        lines.extend(self.usage.iter().map(|(role, usage)| {
+            format!(
+                "  {role}: {:.2} cores, RSS {:.2} GB, disk writes {:.1} MB/s",
+                usage.cpu_seconds / self.duration_seconds,
+                usage.rss_bytes as f64 / 1e9,
+                usage.disk_write_bytes as f64 / 1e6 / self.duration_seconds,
+            )
+        }));
+        lines.extend(self.error_samples.iter().map(|sample| format!("  error: {sample}")));
+        lines.join("\n")
+    }
+}
+
+/// Returns a table with one row per report. Latencies are p50/p99/p99.9.
+pub fn format_reports(reports: &[Report]) -> String {
+    type Column = (&'static str, fn(&Report) -> String);
+    let mut columns: Vec<Column> = vec![
+        ("run", |report| report.label.clone()),
+        ("kops/s", |report| format!("{:.1}", report.get_throughput() / 1e3)),
+        ("read ms", |report| report.summary.read.to_string()),
+        ("write ms", |report| report.summary.write.to_string()),
+        ("failed", |report| report.summary.failure_count.to_string()),
+        ("wrong", |report| report.summary.wrong_answer_count.to_string()),
+        ("outage s", |report| format!("{:.3}", report.max_unavailability_seconds)),
+    ];
+    if reports.iter().any(|report| !report.usage.is_empty()) {
+        columns.extend::<[Column; 2]>([
+            ("kops/CPU-s", |report| format!("{:.1}", report.get_operations_per_cpu_second() / 1e3)),
+            ("RSS GB", |report| format!("{:.2}", sum_usage(&report.usage).rss_bytes as f64 / 1e9)),
+        ]);
+    }
+    if reports
+        .iter()
+        .any(|report| report.unaffected_outcomes.success_count != report.outcomes.success_count)
+    {
+        columns.extend::<[Column; 3]>([
+            ("unaffected read", |report| report.unaffected_outcomes.summarize().read.to_string()),
+            ("write", |report| report.unaffected_outcomes.summarize().write.to_string()),
+            ("failed", |report| report.unaffected_outcomes.summarize().failure_count.to_string()),
+        ]);
+    }
+    let header: Vec<&str> = columns.iter().map(|column| column.0).collect();
+    let format_row = |report| columns.iter().map(|column| column.1(report)).collect();
+    format_table(&header, reports.iter().map(format_row).collect())
+}
+
+/// Returns an aligned Markdown table.
+pub fn format_table(header: &[&str], mut rows: Vec<Vec<String>>) -> String {
+    rows.insert(0, header.iter().map(|&name| name.to_owned()).collect());
+    let get_width = |index: usize| rows.iter().map(|row| row[index].len()).max().unwrap_or(0);
+    let widths: Vec<usize> = (0..header.len()).map(get_width).collect();
+    rows.insert(1, widths.iter().map(|&width| "-".repeat(width)).collect());
+    let format_row = |row: &Vec<String>| {
+        let cells: Vec<_> =
+            row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+        format!("|{}|", cells.join("|"))
+    };
+    rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    std::fs::write(path, serde_json::to_vec(value)?)
+        .with_context(|| format!("cannot write {path:?}"))
+}
+
+pub fn read_reports(path: &Path) -> anyhow::Result<Vec<Report>> {
+    let json = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    serde_json::from_slice(&json).with_context(|| format!("{path:?} is not a list of reports"))
+}

@@ -1,0 +1,373 @@
+//! A `tercet dev` cluster, optionally behind the proxy and on loop disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Read, Write};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tercet_testkit::{Cluster, ClusterBuilder, DEFAULT_TIMEOUT, Node, NodeIndex, Role};
+
+use super::disk::{LoopDisk, damage_files, empty_directory, list_files, replace_directory};
+use super::proxy::{Proxy, ProxyConfig};
+use super::{Fault, FaultKind, FaultTargets, PRIVATE_HOST, PUBLIC_HOST, Testbed};
+use crate::generator::Endpoint;
+use crate::resources::ProcessMonitor;
+
+pub struct TercetConfig<'a> {
+    pub builder: ClusterBuilder,
+    /// The faults that will be injected. They determine whether the proxy and loop disks are used.
+    pub schedule: &'a [Fault],
+    pub zone_round_trip: Duration,
+    pub is_proxy_busy_polling: bool,
+    pub loop_disk_bytes: u64,
+    /// Selects the damage of `Truncate` and `Corrupt`.
+    pub seed: u64,
+}
+
+pub struct TercetCluster {
+    // Fields drop in order: disks must be thawed before their writers can be killed, and the proxy
+    // must close its ports before they are released.
+    disks: BTreeMap<NodeIndex, LoopDisk>,
+    proxy: Option<Proxy>,
+    pub cluster: Cluster,
+    /// Nodes that a fault has stopped or may stop.
+    stopped_nodes: BTreeSet<NodeIndex>,
+    monitor: ProcessMonitor,
+    rng: SmallRng,
+}
+
+impl TercetCluster {
+    pub fn start(config: &TercetConfig) -> anyhow::Result<Self> {
+        let mut testbed = Self {
+            disks: BTreeMap::new(),
+            proxy: None,
+            cluster: config.builder.clone().start(),
+            stopped_nodes: BTreeSet::new(),
+            monitor: ProcessMonitor::default(),
+            rng: SmallRng::seed_from_u64(config.seed),
+        };
+        let needs_proxy = !config.zone_round_trip.is_zero()
+            || config.schedule.iter().any(|fault| fault.kind.needs_proxy());
+        let needs_loop_disks = config.schedule.iter().any(|fault| fault.kind.needs_loop_disks());
+        if needs_proxy || needs_loop_disks {
+            // `tercet dev` has no such options, so its command lines are edited and run afresh.
+            let all_nodes: Vec<_> = (0..testbed.get_nodes().len()).collect();
+            testbed.inject_fault(
+                FaultKind::Wipe,
+                &FaultTargets { nodes: all_nodes.clone(), peers: Vec::new() },
+            )?;
+            if needs_proxy {
+                testbed.install_proxy(config)?;
+            }
+            if needs_loop_disks {
+                testbed.install_loop_disks(config.loop_disk_bytes)?;
+            }
+            testbed.start_nodes(&all_nodes);
+        }
+        testbed.register_processes();
+        testbed.wait_until_stable(DEFAULT_TIMEOUT)?;
+        Ok(testbed)
+    }
+
+    fn install_proxy(&mut self, config: &TercetConfig) -> anyhow::Result<()> {
+        let storage_nodes = self.cluster.find_nodes(Role::Storage);
+        let thread_count = storage_nodes.len();
+        let mut listeners = Vec::new();
+        // A compute node's advertised address is the clients', who are not delayed.
+        for index in [storage_nodes, self.cluster.find_nodes(Role::Controller)].concat() {
+            let node = self.cluster.node_mut(index);
+            let address = node.address.clone();
+            node.set_flag("--listen", address.replace(PUBLIC_HOST, PRIVATE_HOST));
+            node.set_flag("--advertise", &address);
+            listeners.push((address, index));
+        }
+        let proxy_config = ProxyConfig {
+            listeners,
+            zone_round_trip: config.zone_round_trip,
+            has_preamble: true,
+            thread_count,
+            is_busy_polling: config.is_proxy_busy_polling,
+        };
+        self.proxy = Some(Proxy::start(self.cluster.nodes(), &proxy_config)?);
+        Ok(())
+    }
+
+    fn install_loop_disks(&mut self, size_bytes: u64) -> anyhow::Result<()> {
+        for index in self.cluster.find_nodes(Role::Storage) {
+            let disk = LoopDisk::create(size_bytes)?;
+            let data_directory = disk.get_mount_point().join("data");
+            let node = self.cluster.node_mut(index);
+            node.set_flag("--data-dir", data_directory.display());
+            node.data_dir = Some(data_directory);
+            self.disks.insert(index, disk);
+        }
+        Ok(())
+    }
+
+    /// Returns the output of `tercet status --json`.
+    pub fn read_status(&self) -> anyhow::Result<serde_json::Value> {
+        let output = self.cluster.build_command(&["status", "--json"]).output()?;
+        serde_json::from_slice(&output.stdout).with_context(|| {
+            format!("tercet status failed: {}", String::from_utf8_lossy(&output.stderr))
+        })
+    }
+
+    /// Waits until every slot is served, and no claim, handoff or replica change is pending.
+    pub fn wait_until_stable(&self, timeout: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + timeout;
+        while !self.read_status().is_ok_and(|status| status["is_stable"] == true) {
+            self.check_for_crashes()?;
+            if Instant::now() > deadline {
+                let output = self.cluster.build_command(&["status"]).output()?;
+                let status =
+                    String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+                bail!("the cluster is not stable after {timeout:?}:\n{status}");
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(())
+    }
+
+    /// Returns the sum of the samples that start with `prefix`, over the running nodes of `role`.
+    pub fn sum_metric(&self, role: Role, prefix: &str) -> anyhow::Result<f64> {
+        let mut sum = 0.0;
+        for node in self.get_nodes().iter().filter(|node| node.role == role && node.is_running()) {
+            let address =
+                node.get_flag("--metrics-listen").context("the node has no --metrics-listen")?;
+            let mut stream = std::net::TcpStream::connect(address)?;
+            stream.set_read_timeout(Some(DEFAULT_TIMEOUT))?;
+            stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+            let mut response = String::new();
+            stream.read_to_string(&mut response)?;
+            let samples = response.lines().filter(|line| line.starts_with(prefix));
+            sum += samples
+                .filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok())
+                .sum::<f64>();
+        }
+        Ok(sum)
+    }
+
+    /// Removes the storage nodes' files from the page cache.
+    pub fn evict_page_cache(&self) -> anyhow::Result<()> {
+        for (_, directory) in self.get_data_directories(&self.cluster.find_nodes(Role::Storage)) {
+            // Compaction may delete a file meanwhile.
+            for file in list_files(&directory).iter().flat_map(std::fs::File::open) {
+                file.sync_data()?;
+                rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn register_processes(&self) {
+        for node in self.get_nodes() {
+            self.monitor.add_process(&format!("{:?}", node.role).to_lowercase(), node.pid);
+        }
+    }
+
+    fn filter_running(&self, indexes: &[NodeIndex]) -> Vec<NodeIndex> {
+        indexes.iter().copied().filter(|&index| self.cluster.node(index).is_running()).collect()
+    }
+
+    fn get_data_directories(&self, indexes: &[NodeIndex]) -> Vec<(NodeIndex, PathBuf)> {
+        indexes
+            .iter()
+            .filter_map(|&index| Some((index, self.cluster.node(index).data_dir.clone()?)))
+            .collect()
+    }
+
+    fn get_snapshot_directory(&self, index: NodeIndex) -> PathBuf {
+        self.cluster.directory().join(format!("snapshot-{index}"))
+    }
+
+    fn apply_to_disks(
+        &mut self,
+        indexes: &[NodeIndex],
+        action: fn(&mut LoopDisk) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.disks
+            .iter_mut()
+            .filter(|(index, _)| indexes.contains(index))
+            .try_for_each(|(_, disk)| action(disk))
+    }
+
+    fn kill_nodes(&mut self, indexes: &[NodeIndex]) -> anyhow::Result<()> {
+        self.stopped_nodes.extend(indexes);
+        self.apply_to_disks(indexes, LoopDisk::thaw)?;
+        self.cluster.kill_nodes(&self.filter_running(indexes));
+        Ok(())
+    }
+
+    fn start_nodes(&mut self, indexes: &[NodeIndex]) {
+        for index in indexes {
+            if self.stopped_nodes.remove(index) {
+                self.cluster.restart(*index);
+            }
+        }
+        self.register_processes();
+    }
+
+    /// Copies each data directory while its process is stopped, like a snapshot of a volume.
+    fn take_snapshots(&self, indexes: &[NodeIndex]) -> anyhow::Result<()> {
+        let running_nodes = self.filter_running(indexes);
+        running_nodes.iter().for_each(|&index| self.cluster.pause(index));
+        // Lets system calls in progress finish.
+        std::thread::sleep(Duration::from_millis(20));
+        for (index, directory) in self.get_data_directories(indexes) {
+            replace_directory(&directory, &self.get_snapshot_directory(index))?;
+        }
+        running_nodes.iter().for_each(|&index| self.cluster.resume(index));
+        Ok(())
+    }
+
+    fn change_links(
+        &self,
+        kind: FaultKind,
+        targets: &FaultTargets,
+        change: i32,
+    ) -> anyhow::Result<()> {
+        self.proxy
+            .as_ref()
+            .with_context(|| format!("{kind} is not in the schedule"))?
+            .change_links(kind, targets, change);
+        Ok(())
+    }
+
+    /// Appends to `logs/faults.log`, in the time format of the nodes' logs.
+    fn log_event(
+        &self,
+        event: &str,
+        kind: FaultKind,
+        targets: &FaultTargets,
+    ) -> std::io::Result<()> {
+        let get_names = |indexes: &[NodeIndex]| {
+            indexes
+                .iter()
+                .map(|&index| self.cluster.get_node_name(index))
+                .collect::<Vec<_>>()
+                .join(",")
+        };
+        let peers = if kind.needs_proxy() {
+            format!(" / {}", get_names(&targets.peers))
+        } else {
+            String::new()
+        };
+        let time = humantime::format_rfc3339_micros(std::time::SystemTime::now());
+        let mut log = std::fs::File::options()
+            .create(true)
+            .append(true)
+            .open(self.cluster.directory().join("logs/faults.log"))?;
+        writeln!(log, "{time} {event} {kind} {}{peers}", get_names(&targets.nodes))
+    }
+}
+
+impl Testbed for TercetCluster {
+    fn get_nodes(&self) -> &[Node] {
+        self.cluster.nodes()
+    }
+
+    fn get_endpoint(&self) -> Endpoint {
+        Endpoint { addresses: self.cluster.get_addresses(Role::Compute), ..Endpoint::default() }
+    }
+
+    fn get_monitor(&self) -> ProcessMonitor {
+        self.monitor.clone()
+    }
+
+    fn check_for_crashes(&self) -> anyhow::Result<()> {
+        for (index, node) in self.get_nodes().iter().enumerate() {
+            if !self.stopped_nodes.contains(&index) && !node.is_running() {
+                let log = self.cluster.read_log(index);
+                let lines: Vec<_> = log.lines().collect();
+                let start = lines
+                    .iter()
+                    .rposition(|line| line.contains("panicked"))
+                    .unwrap_or(lines.len().saturating_sub(3));
+                bail!(
+                    "{} exited: {}",
+                    self.cluster.get_node_name(index),
+                    lines[start..lines.len().min(start + 3)].join(" | ")
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn find_leader(&self) -> anyhow::Result<NodeIndex> {
+        let leader_address = &self.read_status()?["leader_address"];
+        let index = self.get_nodes().iter().position(|node| *leader_address == node.address);
+        index.with_context(|| format!("leader_address {leader_address} is not a node"))
+    }
+
+    fn inject_fault(&mut self, kind: FaultKind, targets: &FaultTargets) -> anyhow::Result<()> {
+        use FaultKind::*;
+        ensure!(
+            !kind.needs_loop_disks() || !self.disks.is_empty(),
+            "{kind} is not in the schedule"
+        );
+        // The restart at the end of this fault would hide an earlier crash.
+        self.check_for_crashes()?;
+        self.log_event("inject", kind, targets)?;
+        let nodes = &targets.nodes;
+        if matches!(kind, Kill | PowerLoss | Wipe | Rollback | Truncate | Corrupt) {
+            self.kill_nodes(nodes)?;
+        }
+        if matches!(kind, Terminate | FailDisk) {
+            self.stopped_nodes.extend(nodes);
+        }
+        let mut directories = self.get_data_directories(nodes).into_iter();
+        match kind {
+            Kill => {}
+            Terminate => self
+                .filter_running(nodes)
+                .into_iter()
+                .for_each(|index| self.cluster.terminate(index)),
+            Pause => {
+                self.filter_running(nodes).into_iter().for_each(|index| self.cluster.pause(index))
+            }
+            Partition | OneWay | Delay | LossyDelay | Reset => {
+                self.change_links(kind, targets, 1)?
+            }
+            StallDisk => self.apply_to_disks(nodes, LoopDisk::freeze)?,
+            SlowDisk => self.apply_to_disks(nodes, LoopDisk::slow_down)?,
+            FillDisk => self.apply_to_disks(nodes, LoopDisk::fill)?,
+            FailDisk | PowerLoss => self.apply_to_disks(nodes, LoopDisk::shut_down)?,
+            Snapshot => self.take_snapshots(nodes)?,
+            Wipe => directories.try_for_each(|(_, directory)| empty_directory(&directory))?,
+            Rollback => directories.try_for_each(|(index, directory)| {
+                replace_directory(&self.get_snapshot_directory(index), &directory)
+            })?,
+            Truncate | Corrupt => directories.try_for_each(|(_, directory)| {
+                damage_files(&directory, kind == Truncate, &mut self.rng)
+            })?,
+        }
+        Ok(())
+    }
+
+    fn end_fault(&mut self, kind: FaultKind, targets: &FaultTargets) -> anyhow::Result<()> {
+        use FaultKind::*;
+        self.log_event("end", kind, targets)?;
+        let nodes = &targets.nodes;
+        match kind {
+            Kill | Terminate | Wipe | Rollback | Truncate | Corrupt => self.start_nodes(nodes),
+            Pause => {
+                self.filter_running(nodes).into_iter().for_each(|index| self.cluster.resume(index))
+            }
+            Partition | OneWay | Delay | LossyDelay | Reset => {
+                self.change_links(kind, targets, -1)?
+            }
+            StallDisk | SlowDisk => self.apply_to_disks(nodes, LoopDisk::thaw)?,
+            FillDisk => self.apply_to_disks(nodes, LoopDisk::release_space)?,
+            FailDisk | PowerLoss => {
+                self.cluster.kill_nodes(&self.filter_running(nodes));
+                self.apply_to_disks(nodes, LoopDisk::remount)?;
+                self.start_nodes(nodes);
+            }
+            Snapshot => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,210 @@
+//! Operations, their encoding and their expected replies.
+
+mod game;
+mod game_data;
+mod preload;
+mod template;
+mod text;
+
+use std::num::NonZeroU32;
+
+use anyhow::Context;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand_distr::Zipf;
+use tercet_resp::{Frame, parse_frame, parse_integer};
+
+use self::game::Game;
+use self::game_data::GameData;
+use self::template::Templates;
+use crate::generator::{Endpoint, LoadConfig, Run};
+use crate::report::Report;
+
+/// The position of a round trip within its operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Round {
+    Only,
+    /// A read-only round trip that [`Round::Second`] follows on the same connection.
+    First,
+    Second,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Routing {
+    pub slot: u16,
+    pub is_write: bool,
+    pub round: Round,
+}
+
+impl Routing {
+    pub fn new(slot: u16, is_write: bool) -> Self {
+        Self { slot, is_write, round: Round::Only }
+    }
+}
+
+/// A source of operations, shared by all generator threads.
+///
+/// The commands of one round trip must be atomic: if the last is refused, none has taken effect.
+pub trait Workload: Sync {
+    type Operation: Send + std::fmt::Debug;
+
+    /// Returns the Lua scripts that each connection loads.
+    fn get_scripts(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Returns `None` when the workload is exhausted.
+    fn generate(&self, rng: &mut SmallRng) -> Option<(Self::Operation, Routing)>;
+
+    /// Appends the commands of one round trip to `output` and returns their count.
+    fn encode(&self, operation: &Self::Operation, round: Round, output: &mut Vec<u8>) -> usize;
+
+    /// Returns `None` if `replies`, which contain no top-level error, are a wrong answer.
+    fn check(
+        &self,
+        operation: &mut Self::Operation,
+        round: Round,
+        replies: &mut Replies,
+    ) -> Option<()>;
+}
+
+/// A cursor over complete replies. Each method returns `None` on a mismatch.
+pub struct Replies<'a>(&'a [u8]);
+
+impl<'a> Replies<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    pub fn read_frame(&mut self) -> Option<Frame<'a>> {
+        let (frame, length) = parse_frame(self.0).ok()??;
+        self.0 = &self.0[length..];
+        Some(frame)
+    }
+
+    pub fn read_string(&mut self) -> Option<&'a [u8]> {
+        match self.read_frame()? {
+            Frame::Bulk(bytes) | Frame::Simple(bytes) => Some(bytes),
+            _ => None,
+        }
+    }
+
+    /// Reads an integer, or a bulk string that holds one.
+    pub fn read_integer(&mut self) -> Option<i64> {
+        match self.read_frame()? {
+            Frame::Integer(value) => Some(value),
+            Frame::Bulk(bytes) => parse_integer(bytes),
+            _ => None,
+        }
+    }
+
+    pub fn expect_string(&mut self, expected: &str) -> Option<()> {
+        require(self.read_string()? == expected.as_bytes())
+    }
+
+    pub fn expect_array(&mut self, element_count: usize) -> Option<()> {
+        require(self.read_frame()? == Frame::Array(element_count))
+    }
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+/// Draws indexes below `count`: by Zipf's law, or uniformly if the exponent is 0.
+struct IndexDistribution {
+    count: u32,
+    zipf: Option<Zipf<f64>>,
+    /// The most frequent index. It depends on the seed, so that the hot slots differ between runs.
+    offset: u64,
+}
+
+impl IndexDistribution {
+    fn new(count: NonZeroU32, exponent: f64, seed: u64) -> anyhow::Result<Self> {
+        let zipf = (exponent != 0.0).then(|| Zipf::new(count.get().into(), exponent)).transpose();
+        let zipf = zipf.with_context(|| format!("--zipf {exponent} is invalid"))?;
+        Ok(Self { count: count.get(), zipf, offset: seed % u64::from(count.get()) })
+    }
+
+    fn sample(&self, rng: &mut SmallRng) -> u32 {
+        match self.zipf {
+            Some(zipf) => {
+                ((rng.sample(zipf) as u64 - 1 + self.offset) % u64::from(self.count)) as u32
+            }
+            None => rng.random_range(0..self.count),
+        }
+    }
+}
+
+/// The `game` workload, or command templates if there is a `--command`.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Workload")]
+pub struct WorkloadConfig {
+    /// Seed of the data set [default: random]
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+
+    /// Zipf exponent of players or keys; 0 is uniform [default: 0.99 for game, 0 for --command]
+    #[arg(long)]
+    pub zipf: Option<f64>,
+
+    /// game: number of players
+    #[arg(long, default_value = "2000000")]
+    pub players: NonZeroU32,
+
+    /// game: number of large leaderboards
+    #[arg(long, default_value = "3")]
+    pub leaderboards: NonZeroU32,
+
+    /// game: members of each large leaderboard
+    #[arg(long, default_value_t = 5_000_000, value_parser = clap::value_parser!(u32).range(100..1_000_000_000))]
+    pub leaderboard_members: u32,
+
+    /// Command template that replaces game, such as '80 GET key:<key> => <value>'; repeatable
+    /// (see docs/benchmarking.md)
+    #[arg(long = "command", value_name = "TEMPLATE")]
+    pub commands: Vec<String>,
+
+    /// Template that the preload runs once for each key; repeatable
+    #[arg(long, value_name = "TEMPLATE", requires = "commands")]
+    pub setup: Vec<String>,
+
+    /// Number of distinct values of <key>
+    #[arg(long, default_value = "1000000")]
+    pub keys: NonZeroU32,
+
+    /// Number of distinct values of <member>
+    #[arg(long, default_value = "100")]
+    pub members: NonZeroU32,
+
+    /// Bytes in <value> and <random>
+    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(..=512 << 20))]
+    pub value_size: u32,
+}
+
+impl WorkloadConfig {
+    /// Writes the data set. Only the thread count of `load` applies.
+    pub fn preload(&self, endpoint: &Endpoint, load: &LoadConfig) -> anyhow::Result<()> {
+        if self.commands.is_empty() {
+            return preload::write_data_set(endpoint, load, &GameData::new(self));
+        }
+        self.setup.iter().try_for_each(|text| {
+            preload::write_data_set(endpoint, load, &template::Setup::new(self, text)?)
+        })
+    }
+
+    pub fn measure(&self, run: &Run) -> anyhow::Result<Report> {
+        let report = if self.commands.is_empty() {
+            run.execute(&Game::new(self, run.endpoint)?)?
+        } else {
+            run.execute(&Templates::new(self, run.endpoint)?)?
+        };
+        Ok(Report { seed: self.seed, ..report })
+    }
+}
+
+/// Loads `source` on one node and returns its SHA-1 digest.
+fn load_script(endpoint: &Endpoint, source: &str) -> anyhow::Result<String> {
+    let reply = endpoint.query_any(|connection| connection.try_call(["SCRIPT", "LOAD", source]))?;
+    Ok(reply.as_str().with_context(|| format!("SCRIPT LOAD failed: {reply:?}"))?.to_owned())
+}

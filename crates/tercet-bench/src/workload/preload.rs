@@ -1,0 +1,82 @@
+//! Writes a data set through deep pipelines.
+
+use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::ensure;
+use rand::rngs::SmallRng;
+
+use super::{Replies, Round, Routing, Workload};
+use crate::generator::{Endpoint, LoadConfig, Run};
+
+/// The number of members that one command adds to a collection.
+pub(super) const MEMBERS_PER_COMMAND: u32 = 100;
+
+/// A numbered sequence of independent write commands.
+pub(super) trait DataSet: Sync {
+    fn get_command_count(&self) -> u64;
+    fn get_slot(&self, command_index: u64) -> u16;
+    fn encode_command(&self, command_index: u64, output: &mut Vec<u8>);
+}
+
+struct Preload<'a, D> {
+    data_set: &'a D,
+    next_index: AtomicU64,
+    completed_count: AtomicU64,
+}
+
+/// Far above the number of commands in flight, so that only failures reach it.
+const MAX_INCOMPLETE_COUNT: u64 = 200_000;
+
+impl<D: DataSet> Workload for Preload<'_, D> {
+    type Operation = u64;
+
+    fn generate(&self, _: &mut SmallRng) -> Option<(u64, Routing)> {
+        let index = self.next_index.fetch_add(1, Ordering::Relaxed);
+        let failure_limit = self.completed_count.load(Ordering::Relaxed) + MAX_INCOMPLETE_COUNT;
+        (index < self.data_set.get_command_count().min(failure_limit))
+            .then(|| (index, Routing::new(self.data_set.get_slot(index), true)))
+    }
+
+    fn encode(&self, index: &u64, _: Round, output: &mut Vec<u8>) -> usize {
+        self.data_set.encode_command(*index, output);
+        1
+    }
+
+    fn check(&self, _: &mut u64, _: Round, _: &mut Replies) -> Option<()> {
+        self.completed_count.fetch_add(1, Ordering::Relaxed);
+        Some(())
+    }
+}
+
+pub(super) fn write_data_set(
+    endpoint: &Endpoint,
+    load: &LoadConfig,
+    data_set: &impl DataSet,
+) -> anyhow::Result<()> {
+    let config = LoadConfig {
+        rate: 0,
+        duration: Duration::from_hours(24),
+        warmup: Duration::ZERO,
+        connections: const { NonZeroUsize::new(32).unwrap() },
+        pipeline: const { NonZeroUsize::new(32).unwrap() },
+        timeout: Some(Duration::from_secs(30)),
+        no_busy_poll: true,
+        waitaof: None,
+        progress: false,
+        ..load.clone()
+    };
+    let preload = Preload { data_set, next_index: 0.into(), completed_count: 0.into() };
+    let report = Run::new(endpoint, &config, Default::default()).execute(&preload)?;
+    ensure!(
+        report.summary.success_count == data_set.get_command_count(),
+        "the preload completed {} of {} commands: failures {:?}, retries {:?}, errors {:?}",
+        report.summary.success_count,
+        data_set.get_command_count(),
+        report.outcomes.failure_counts,
+        report.outcomes.retry_counts,
+        report.error_samples,
+    );
+    Ok(())
+}
