@@ -1,8 +1,33 @@
 //! Value types, effects and the slot table. `docs/data-model.md` describes the formats.
+//!
+//! A [`SlotTable`] holds one slot's keys. Commands read and change it through a [`Transaction`],
+//! which mutates in place and appends the [`effect`]s that reproduce the change. This crate does
+//! no I/O and reads no clock.
 
 pub mod effect;
+mod entry;
+mod hash_index;
 mod hasher;
+mod memory;
 pub mod stream;
+mod table;
+mod thin_bytes;
+mod transaction;
+mod value;
 mod varint;
 
+pub use effect::EffectError;
 pub use hasher::{KeyHasher, hash_member};
+pub use table::{
+    FetchTicket, Garbage, KeyBuilder, LoadedKey, LoadedSegment, Residency, SegmentBuilder,
+    SlotTable,
+};
+pub use transaction::{
+    AccessError, ExpiryUpdate, HashWriter, KeyEvent, KeyMetadata, ListWriter, SetWriter,
+    SortedSetWriter, Transaction,
+};
+pub use value::list::{End, ListView};
+pub use value::map::{HashView, SetView};
+pub use value::sorted_set::SortedSetView;
+pub use value::string::MAX_STRING_BYTES;
+pub use value::{ValueType, ValueView};

@@ -1,6 +1,8 @@
 //! LEB128 integers and length-prefixed byte strings. Readers advance `input` and return `None`
 //! if it is truncated.
 
+pub(crate) const MAX_ENCODED_LEN: usize = 10;
+
 #[inline]
 pub(crate) fn get_encoded_len(value: u64) -> usize {
     (value | 1).ilog2() as usize / 7 + 1
@@ -27,17 +29,24 @@ pub(crate) fn get_prefixed_len(bytes: &[u8]) -> usize {
     get_encoded_len(bytes.len() as u64) + bytes.len()
 }
 
+/// Writes `value` at the start of `output` and returns the encoded length.
+#[inline]
+pub(crate) fn write(output: &mut [u8], mut value: usize) -> usize {
+    let mut offset = 0;
+    while value >= 0x80 {
+        output[offset] = value as u8 | 0x80;
+        value >>= 7;
+        offset += 1;
+    }
+    output[offset] = value as u8;
+    offset + 1
+}
+
 /// Writes length-prefixed `bytes` at the start of `output` and returns the rest of `output`.
 #[inline]
 pub(crate) fn write_bytes<'a>(output: &'a mut [u8], bytes: &[u8]) -> &'a mut [u8] {
-    let (mut length, mut offset) = (bytes.len(), 0);
-    while length >= 0x80 {
-        output[offset] = length as u8 | 0x80;
-        length >>= 7;
-        offset += 1;
-    }
-    output[offset] = length as u8;
-    let (target, rest) = output[offset + 1..].split_at_mut(bytes.len());
+    let offset = write(output, bytes.len());
+    let (target, rest) = output[offset..].split_at_mut(bytes.len());
     target.copy_from_slice(bytes);
     rest
 }

@@ -10,11 +10,15 @@
 //! `key`, `member` and `body` have a LEB128 length prefix. Storage sorts effects by [`SortKey`]
 //! and passes them to a [`Reducer`]; it never interprets an opcode or a body.
 
+pub(crate) mod apply;
+mod list_deltas;
 mod reducer;
+mod snapshot;
 
 pub use reducer::Reducer;
+pub(crate) use snapshot::PushBatch;
 
-use crate::{hash_member, varint};
+use crate::{End, hash_member, varint};
 
 /// Version of the effect encoding and the hash functions. Effects have no header of their own:
 /// a change to this version requires a new version of every format that contains effects.
@@ -125,6 +129,9 @@ pub enum EffectError {
     /// The body is malformed, or the key is absent or has another type or length.
     #[error("effect {opcode:?} is not applicable to the key with key_hash {key_hash:#018x}")]
     NotApplicable { opcode: Opcode, key_hash: u64 },
+    /// A scan reply is not in key hash order, or leaves its hash range.
+    #[error("key_hash {key_hash:#018x} is out of order")]
+    OutOfOrder { key_hash: u64 },
 }
 
 /// A decoded envelope that borrows from the encoded bytes.
@@ -203,6 +210,28 @@ pub fn decode_effects(mut input: &[u8]) -> impl Iterator<Item = Result<Effect<'_
     })
 }
 
+/// What a record modified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Modification<'a> {
+    Key(&'a [u8]),
+    AllKeys,
+}
+
+/// Lists what the `effects` of a transaction modified, without consecutive duplicates.
+/// Panics if `effects` is malformed.
+pub fn decode_modified_keys(effects: &[u8]) -> impl Iterator<Item = Modification<'_>> {
+    let mut previous = None;
+    decode_effects(effects).filter_map(move |effect| {
+        let effect = effect.expect("a transaction encodes valid effects");
+        let modification = if effect.opcode == Opcode::Clear {
+            Modification::AllKeys
+        } else {
+            Modification::Key(effect.key)
+        };
+        (previous.replace(modification) != Some(modification)).then_some(modification)
+    })
+}
+
 /// Appends effects of one key to a buffer.
 pub struct EffectEncoder<'a> {
     output: &'a mut Vec<u8>,
@@ -265,6 +294,15 @@ impl<'a> EffectEncoder<'a> {
 
     pub fn set_score(&mut self, member: &[u8], score: f64) {
         self.append(Opcode::SetScore, Some(member), &[], &score.to_le_bytes());
+    }
+
+    pub fn set_deadline(&mut self, deadline_ms: Option<u64>) {
+        self.append(Opcode::SetDeadline, None, &[deadline_ms.unwrap_or(0)], &[]);
+    }
+
+    pub fn pop_elements(&mut self, end: End, count: usize, remaining_count: usize) {
+        let opcode = if end == End::Front { Opcode::PopFront } else { Opcode::PopBack };
+        self.append(opcode, None, &[count as u64, remaining_count as u64], &[]);
     }
 
     pub fn remove_member(&mut self, member: &[u8]) {

@@ -1,0 +1,233 @@
+//! Builds entries from storage replies. This runs outside the slot lock, on any thread.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use crate::effect::apply::{apply_effect, decode_score};
+use crate::effect::{Effect, EffectError, Opcode, decode_effects};
+use crate::entry::Entry;
+use crate::value::map::{self, LargeMap};
+use crate::value::sorted_set::bulk::{ElementBuffer, build_tree};
+use crate::value::{LargeValue, sorted_set};
+use crate::{KeyHasher, ValueType, ValueView, hash_member};
+
+/// Smaller sorted sets are built by insertion.
+const MIN_BULK_ELEMENTS: usize = 4096;
+/// Bounds the time for which `install_segment` holds the slot lock.
+const SEGMENT_KEY_COUNT: usize = 512;
+
+/// A fetched key, which may be absent.
+pub struct LoadedKey(pub(super) Option<Entry>);
+
+impl LoadedKey {
+    /// Builds a key from the whole reply to one fetch.
+    pub fn from_effects(effects: &[u8]) -> Result<Self, EffectError> {
+        let mut builder = KeyBuilder::new(0..=u64::MAX);
+        builder.push_effects(effects)?;
+        Ok(builder.finish())
+    }
+
+    /// Combines fetches of one key whose member ranges partition the hash space. A large sorted
+    /// set is built on the current rayon thread pool.
+    ///
+    /// The fetches may see different LSNs, because the table holds every later member update.
+    /// Returns `None` if their types differ: the key was replaced, which revoked its ticket.
+    pub fn from_member_ranges(parts: Vec<KeyBuilder>) -> Option<Self> {
+        let get_type = |part: &KeyBuilder| part.entry.as_ref().map(Entry::value_type);
+        let first = parts.first()?;
+        if parts.iter().any(|part| get_type(part) != get_type(first)) {
+            return None;
+        }
+        let Some(header) = &first.entry else { return Some(Self(None)) };
+        let (key_hash, mut entry) = (
+            first.key_hash,
+            Entry::new_empty(header.key(), header.value_type(), header.deadline_ms()),
+        );
+        entry.set_large(match header.value_type() {
+            ValueType::SortedSet => LargeValue::SortedSet(build_tree(
+                key_hash,
+                parts.into_iter().map(KeyBuilder::into_elements).collect(),
+            )),
+            ValueType::Hash | ValueType::Set => {
+                let mut merged = LargeMap::new(key_hash);
+                for KeyBuilder { entry, member_range, .. } in parts {
+                    let is_in_range =
+                        |field: &[u8]| member_range.contains(&hash_member(key_hash, field));
+                    merged.take_fields(map::convert_to_large(&mut entry?, key_hash), is_in_range);
+                }
+                LargeValue::Map(merged)
+            }
+            _ => return parts.into_iter().next().map(KeyBuilder::finish),
+        });
+        Some(Self(Some(entry)))
+    }
+
+    /// `None` if the key is absent.
+    pub fn value_type(&self) -> Option<ValueType> {
+        self.0.as_ref().map(Entry::value_type)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, Entry::memory_bytes)
+    }
+}
+
+/// Accumulates the reduced effects of one key, or of one member range of it.
+pub struct KeyBuilder {
+    /// A packed replacement also carries members outside this range, which may be stale.
+    member_range: RangeInclusive<u64>,
+    key_hash: u64,
+    entry: Option<Entry>,
+    /// Elements of a large sorted set in addition to those in `entry`.
+    elements: Option<Box<ElementBuffer>>,
+}
+
+impl KeyBuilder {
+    pub fn new(member_range: RangeInclusive<u64>) -> Self {
+        Self { member_range, key_hash: 0, entry: None, elements: None }
+    }
+
+    /// Adds the next whole effects of the reply, which has at most one effect per member.
+    pub fn push_effects(&mut self, effects: &[u8]) -> Result<(), EffectError> {
+        decode_effects(effects).try_for_each(|effect| self.push_effect(effect?))
+    }
+
+    #[inline]
+    fn push_effect(&mut self, effect: Effect<'_>) -> Result<(), EffectError> {
+        self.key_hash = effect.key_hash;
+        if let (Opcode::SetScore, Some(member), Some(entry)) =
+            (effect.opcode, effect.member, &mut self.entry)
+            && (self.elements.is_some()
+                || matches!(entry.as_large(), Some(LargeValue::SortedSet(tree)) if tree.len() >= MIN_BULK_ELEMENTS))
+        {
+            // The packed replacement may hold an older score.
+            sorted_set::remove(entry, member);
+            self.elements
+                .get_or_insert_default()
+                .push(member, decode_score(effect.body).ok_or(effect.to_error())?);
+            return Ok(());
+        }
+        if self.elements.is_some() && effect.member.is_none() {
+            return Err(effect.to_error());
+        }
+        apply_effect(&mut self.entry, effect)
+    }
+
+    fn into_elements(self) -> ElementBuffer {
+        let mut elements = *self.elements.unwrap_or_default();
+        if let Some(ValueView::SortedSet(set)) = self.entry.as_ref().map(|entry| entry.view(&[])) {
+            let in_range = set.iter().filter(|(member, _)| {
+                self.member_range.contains(&hash_member(self.key_hash, member))
+            });
+            in_range.for_each(|(member, score)| elements.push(member, score));
+        }
+        elements
+    }
+
+    #[inline]
+    pub fn finish(self) -> LoadedKey {
+        if self.elements.is_none() {
+            return LoadedKey(self.entry);
+        }
+        LoadedKey::from_member_ranges(vec![self]).expect("one part has one type")
+    }
+}
+
+/// All keys of one hash range, ready for [`super::SlotTable::install_segment`].
+pub struct LoadedSegment {
+    pub(super) hash_range: RangeInclusive<u64>,
+    pub(super) entries: Vec<(u64, Entry)>,
+    pub(super) large_keys: Vec<(u64, Vec<u8>)>,
+}
+
+impl LoadedSegment {
+    fn new(hash_range: RangeInclusive<u64>) -> Self {
+        Self { hash_range, entries: Vec::new(), large_keys: Vec::new() }
+    }
+
+    /// Keeps only keys, types and deadlines, for a node that is at its memory limit.
+    pub fn evict_values(&mut self) {
+        for (_, entry) in &mut self.entries {
+            if entry.memory_bytes() - entry.key().len() >= super::residency::MIN_EVICTED_BYTES {
+                *entry = entry.to_evicted();
+            }
+        }
+    }
+}
+
+/// Cuts the reply to a scan into segments that can be installed while the scan continues.
+pub struct SegmentBuilder {
+    hasher: KeyHasher,
+    key: KeyBuilder,
+    last_hash: u64,
+    open_segment: LoadedSegment,
+    complete_segments: VecDeque<LoadedSegment>,
+}
+
+impl SegmentBuilder {
+    pub fn new(hasher: KeyHasher, hash_range: RangeInclusive<u64>) -> Self {
+        Self {
+            hasher,
+            key: KeyBuilder::new(0..=u64::MAX),
+            last_hash: *hash_range.start(),
+            open_segment: LoadedSegment::new(hash_range),
+            complete_segments: VecDeque::new(),
+        }
+    }
+
+    /// Adds the next whole effects of the reply, which is reduced and in key hash order.
+    pub fn push_effects(&mut self, effects: &[u8]) -> Result<(), EffectError> {
+        for effect in decode_effects(effects) {
+            let effect = effect?;
+            if effect.key_hash != self.last_hash
+                || self.key.entry.as_ref().is_none_or(|entry| entry.key() != effect.key)
+            {
+                self.start_key(effect.key_hash)?;
+            }
+            self.key.push_effect(effect)?;
+        }
+        Ok(())
+    }
+
+    /// Adds, at its position in the reply, a key that the scan omitted. The table is not loaded
+    /// until that key is fetched or replaced.
+    pub fn push_large_key(&mut self, key: &[u8]) -> Result<(), EffectError> {
+        let key_hash = self.hasher.hash_key(key);
+        self.start_key(key_hash)?;
+        self.open_segment.large_keys.push((key_hash, key.to_vec()));
+        Ok(())
+    }
+
+    fn start_key(&mut self, key_hash: u64) -> Result<(), EffectError> {
+        let (first_hash, last_hash) = self.open_segment.hash_range.clone().into_inner();
+        if !(self.last_hash..=last_hash).contains(&key_hash) {
+            return Err(EffectError::OutOfOrder { key_hash });
+        }
+        self.finish_key();
+        if self.open_segment.entries.len() >= SEGMENT_KEY_COUNT && key_hash > self.last_hash {
+            let mut segment =
+                std::mem::replace(&mut self.open_segment, LoadedSegment::new(key_hash..=last_hash));
+            segment.hash_range = first_hash..=key_hash - 1;
+            self.complete_segments.push_back(segment);
+        }
+        self.last_hash = key_hash;
+        Ok(())
+    }
+
+    fn finish_key(&mut self) {
+        let LoadedKey(entry) =
+            std::mem::replace(&mut self.key, KeyBuilder::new(0..=u64::MAX)).finish();
+        self.open_segment.entries.extend(entry.map(|entry| (self.last_hash, entry)));
+    }
+
+    /// Takes the next segment whose keys have all arrived.
+    pub fn pop_segment(&mut self) -> Option<LoadedSegment> {
+        self.complete_segments.pop_front()
+    }
+
+    /// Returns the remaining segments. Call it only if the scan ended successfully.
+    pub fn finish(mut self) -> impl Iterator<Item = LoadedSegment> {
+        self.finish_key();
+        self.complete_segments.into_iter().chain([self.open_segment])
+    }
+}

@@ -1,0 +1,239 @@
+//! Undo logs from which reads reconstruct the committed version of a key.
+//!
+//! Writes change the table in place and leave undo records here until their log record commits.
+//! A key's committed version is the oldest pre-image in its undo log, or else its latest entry,
+//! viewed through the undo records that precede that point.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashTable;
+use smallvec::SmallVec;
+
+use super::Garbage;
+use crate::End;
+use crate::entry::Entry;
+use crate::value::map::FieldUndo;
+use crate::value::sorted_set::ScoreUndo;
+
+pub(crate) type SmallBytes = SmallVec<[u8; 32]>;
+
+/// Bounds the cost of a read, which is linear in the number of undo records that it applies.
+pub(crate) const MAX_UNDO_COUNT: usize = 512;
+const UNSEALED_LSN: u64 = u64::MAX;
+
+/// How to revert one change to a key.
+pub(crate) enum Undo {
+    /// The whole entry before the change, or `None` if the key was absent.
+    PreImage(Option<Entry>),
+    /// The change cannot be reverted, so reads wait until it commits.
+    Unavailable,
+    Deadline(Option<u64>),
+    Append {
+        old_length: usize,
+    },
+    Field(FieldUndo),
+    Score(ScoreUndo),
+    Push(End),
+    Pop(End, SmallBytes),
+}
+
+impl Undo {
+    #[inline]
+    fn discard(self, garbage: &mut Garbage) {
+        if let Self::PreImage(Some(entry)) = self {
+            garbage.add_entry(entry);
+        }
+    }
+}
+
+/// One version of an existing key.
+#[derive(Clone, Copy)]
+pub(crate) struct Version<'a> {
+    pub entry: &'a Entry,
+    pub undo_log: &'a [Undo],
+}
+
+impl<'a> Version<'a> {
+    #[inline]
+    pub fn from_entry(entry: &'a Entry) -> Self {
+        Self { entry, undo_log: &[] }
+    }
+
+    pub fn deadline_ms(self) -> Option<u64> {
+        let old_deadline = self.undo_log.iter().find_map(|undo| match undo {
+            Undo::Deadline(deadline_ms) => Some(*deadline_ms),
+            _ => None,
+        });
+        old_deadline.unwrap_or(self.entry.deadline_ms())
+    }
+
+    /// A passed deadline must be decided on the latest version, which may have renewed it.
+    fn is_readable(self, now_ms: u64) -> bool {
+        let has_passed = |deadline_ms| super::has_passed(deadline_ms, now_ms);
+        self.entry.is_resident()
+            && !has_passed(self.deadline_ms())
+            && !has_passed(self.entry.earliest_field_deadline_ms())
+            && !self
+                .undo_log
+                .iter()
+                .any(|undo| matches!(undo, Undo::Field(undo) if has_passed(undo.old_deadline_ms)))
+    }
+}
+
+pub(crate) struct KeyHistory {
+    key_hash: u64,
+    /// Distinguishes keys with equal hashes.
+    id: u64,
+    key: SmallBytes,
+    last_record_number: u64,
+    /// The first `committed_count` elements are spent.
+    undo_log: SmallVec<[Undo; 1]>,
+    committed_count: usize,
+}
+
+impl KeyHistory {
+    /// The committed version (`Some(None)` if absent), or `None` if a read needs the latest view.
+    pub fn get_committed<'a>(
+        &'a self,
+        get_latest: impl FnOnce() -> Option<&'a Entry>,
+        now_ms: u64,
+    ) -> Option<Option<Version<'a>>> {
+        let undo_log = &self.undo_log[self.committed_count..];
+        let length = undo_log
+            .iter()
+            .take_while(|undo| !matches!(undo, Undo::PreImage(_) | Undo::Unavailable))
+            .count();
+        let entry = match undo_log.get(length) {
+            None => get_latest(),
+            Some(Undo::PreImage(entry)) => entry.as_ref(),
+            Some(_) => return None,
+        };
+        let version = entry.map(|entry| Version { entry, undo_log: &undo_log[..length] });
+        version.is_none_or(|version| version.is_readable(now_ms)).then_some(version)
+    }
+}
+
+struct PendingUndo {
+    lsn: u64,
+    key_hash: u64,
+    /// `None` stands for a `Clear`.
+    history_id: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Versions {
+    pub is_enabled: bool,
+    pending_clear_count: u32,
+    /// One element per undo record, in log order.
+    pending: VecDeque<PendingUndo>,
+    histories: HashTable<KeyHistory>,
+    /// Identifies the record that is being built.
+    record_number: u64,
+    last_history_id: u64,
+}
+
+impl Versions {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    #[inline]
+    pub fn is_clear_pending(&self) -> bool {
+        self.pending_clear_count > 0
+    }
+
+    #[inline]
+    pub fn find(&self, key_hash: u64, key: &[u8]) -> Option<&KeyHistory> {
+        self.histories.find(key_hash, |history| *history.key == *key)
+    }
+
+    #[inline]
+    pub fn push(&mut self, key_hash: u64, key: &[u8], mut undo: Undo, garbage: &mut Garbage) {
+        if !self.is_enabled {
+            return undo.discard(garbage);
+        }
+        let create_history = || {
+            self.last_history_id += 1;
+            let (id, key) = (self.last_history_id, SmallBytes::from_slice(key));
+            KeyHistory {
+                key_hash,
+                id,
+                key,
+                last_record_number: 0,
+                undo_log: SmallVec::new(),
+                committed_count: 0,
+            }
+        };
+        let slot = self.histories.entry(
+            key_hash,
+            |history| *history.key == *key,
+            |history| history.key_hash,
+        );
+        let history = slot.or_insert_with(create_history).into_mut();
+        // A record commits as a whole, so no read needs a state inside it.
+        if history.last_record_number == self.record_number
+            && matches!(history.undo_log.last(), Some(Undo::PreImage(_) | Undo::Unavailable))
+        {
+            return undo.discard(garbage);
+        }
+        if history.undo_log.len() - history.committed_count >= MAX_UNDO_COUNT
+            && !matches!(undo, Undo::PreImage(_))
+        {
+            undo = Undo::Unavailable;
+        }
+        history.last_record_number = self.record_number;
+        history.undo_log.push(undo);
+        self.pending.push_back(PendingUndo {
+            lsn: UNSEALED_LSN,
+            key_hash,
+            history_id: Some(history.id),
+        });
+    }
+
+    pub fn push_clear(&mut self) {
+        if self.is_enabled {
+            self.pending_clear_count += 1;
+            self.pending.push_back(PendingUndo {
+                lsn: UNSEALED_LSN,
+                key_hash: 0,
+                history_id: None,
+            });
+        }
+    }
+
+    #[inline]
+    pub fn seal_record(&mut self, lsn: u64) {
+        self.record_number += 1;
+        let unsealed =
+            self.pending.iter_mut().rev().take_while(|pending| pending.lsn == UNSEALED_LSN);
+        unsealed.for_each(|pending| pending.lsn = lsn);
+    }
+
+    pub fn advance_commit(&mut self, commit_lsn: u64, garbage: &mut Garbage) {
+        while let Some(pending) = self.pending.pop_front_if(|pending| pending.lsn <= commit_lsn) {
+            let Some(id) = pending.history_id else {
+                self.pending_clear_count -= 1;
+                continue;
+            };
+            let Ok(mut slot) =
+                self.histories.find_entry(pending.key_hash, |history| history.id == id)
+            else {
+                unreachable!("history {id} has a pending undo record");
+            };
+            let history = slot.get_mut();
+            std::mem::replace(&mut history.undo_log[history.committed_count], Undo::Unavailable)
+                .discard(garbage);
+            history.committed_count += 1;
+            if history.committed_count == history.undo_log.len() {
+                slot.remove();
+            } else if history.committed_count > history.undo_log.len() / 2 {
+                history.undo_log.drain(..std::mem::take(&mut history.committed_count));
+            }
+        }
+        if self.pending.is_empty() {
+            // Most slots are idle, so they must not retain buffers.
+            (self.pending, self.histories) = Default::default();
+        }
+    }
+}

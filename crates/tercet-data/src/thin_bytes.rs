@@ -1,0 +1,153 @@
+//! An owned byte string behind one tagged word.
+
+use std::alloc::{self, Layout};
+use std::num::NonZeroUsize;
+use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
+
+use crate::hash_index::Item;
+use crate::memory;
+
+const HEADER_BYTES: usize = size_of::<u32>();
+const TAG_SHIFT: u32 = 48;
+const SIZE_HINT_MASK: usize = 7;
+const SIZE_HINT_UNIT: usize = 128;
+const ADDRESS_MASK: usize = (1 << TAG_SHIFT) - 1 - SIZE_HINT_MASK;
+
+/// Owns an allocation that holds a `u32` length and that many initialized bytes.
+///
+/// The pointer's 16 high bits are the hash index tag. Its 3 low bits are the approximate size,
+/// so that all cache lines can be requested before the first one arrives.
+pub(crate) struct ThinBytes(NonNull<u8>);
+
+// SAFETY: the allocation is uniquely owned, like that of a `Box<[u8]>`.
+unsafe impl Send for ThinBytes {}
+// SAFETY: shared references permit reads only.
+unsafe impl Sync for ThinBytes {}
+
+fn get_allocation_size(length: usize) -> usize {
+    memory::round_to_size_class(HEADER_BYTES + length)
+}
+
+fn get_layout(length: usize) -> Layout {
+    Layout::from_size_align(get_allocation_size(length), 8).expect("length fits in a u32")
+}
+
+impl ThinBytes {
+    /// Concatenates `parts` and pads the result with zeros to at least `min_length` bytes.
+    #[inline]
+    pub fn from_parts(parts: &[&[u8]], min_length: usize) -> Self {
+        let copied_length: usize = parts.iter().map(|part| part.len()).sum();
+        let length = copied_length.max(min_length);
+        let header = u32::try_from(length).expect("length exceeds u32::MAX");
+        // SAFETY: the layout's size is not zero.
+        let address = NonNull::new(unsafe { alloc::alloc(get_layout(length)) })
+            .unwrap_or_else(|| alloc::handle_alloc_error(get_layout(length)));
+        assert_eq!(address.addr().get() & !ADDRESS_MASK, 0, "address overlaps the tag bits");
+        // SAFETY: the new allocation is 8-aligned and holds the header and `length` bytes.
+        unsafe {
+            address.cast::<u32>().write(header);
+            let mut target = address.as_ptr().add(HEADER_BYTES);
+            for part in parts {
+                target.copy_from_nonoverlapping(part.as_ptr(), part.len());
+                target = target.add(part.len());
+            }
+            target.write_bytes(0, length - copied_length);
+        }
+        let size_hint = ((HEADER_BYTES + length) / SIZE_HINT_UNIT).min(SIZE_HINT_MASK);
+        Self(address.map_addr(|bits| bits | size_hint))
+    }
+
+    #[inline]
+    fn address(&self) -> *mut u8 {
+        self.0.as_ptr().map_addr(|bits| bits & ADDRESS_MASK)
+    }
+
+    #[inline]
+    fn read_length(&self) -> usize {
+        // SAFETY: the allocation is aligned and starts with an initialized `u32`.
+        unsafe { self.address().cast::<u32>().read() as usize }
+    }
+
+    #[inline]
+    pub fn allocated_bytes(&self) -> usize {
+        get_allocation_size(self.len())
+    }
+
+    /// Replaces the contents and keeps the tag.
+    pub fn assign(&mut self, mut contents: Self) {
+        contents.set_tag(self.tag());
+        *self = contents;
+    }
+
+    /// Truncates, or extends with zeros.
+    pub fn resize(&mut self, length: usize) {
+        let old_length = self.len();
+        if get_allocation_size(length) != self.allocated_bytes() {
+            return self.assign(Self::from_parts(&[&self[..old_length.min(length)]], length));
+        }
+        let header = u32::try_from(length).expect("length exceeds u32::MAX");
+        // SAFETY: the allocation size is the same for both lengths, so it holds `length` bytes.
+        unsafe {
+            let end = self.address().add(HEADER_BYTES + old_length);
+            end.write_bytes(0, length.saturating_sub(old_length));
+            self.address().cast::<u32>().write(header);
+        }
+    }
+
+    /// Requests the first KiB or so without reading the allocation.
+    #[inline]
+    pub fn prefetch_contents(&self) {
+        let size_hint = self.0.addr().get() & SIZE_HINT_MASK;
+        memory::prefetch(self.address(), (size_hint + 1) * SIZE_HINT_UNIT);
+    }
+}
+
+impl Deref for ThinBytes {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the header is followed by that many initialized bytes, owned by `self`.
+        unsafe { std::slice::from_raw_parts(self.address().add(HEADER_BYTES), self.read_length()) }
+    }
+}
+
+impl DerefMut for ThinBytes {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as in `deref`, and `self` is borrowed exclusively.
+        unsafe {
+            std::slice::from_raw_parts_mut(self.address().add(HEADER_BYTES), self.read_length())
+        }
+    }
+}
+
+impl Drop for ThinBytes {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: `from_parts` allocated this address, and `resize` preserves the size.
+        unsafe { alloc::dealloc(self.address(), get_layout(self.len())) }
+    }
+}
+
+impl Item for ThinBytes {
+    #[inline]
+    fn tag(&self) -> u16 {
+        (self.0.addr().get() >> TAG_SHIFT) as u16
+    }
+
+    #[inline]
+    fn set_tag(&mut self, tag: u16) {
+        self.0 = self.0.map_addr(|bits| {
+            let tagged = bits.get() & ((1 << TAG_SHIFT) - 1) | usize::from(tag) << TAG_SHIFT;
+            NonZeroUsize::new(tagged).expect("address is not null")
+        });
+    }
+
+    #[inline]
+    fn prefetch_key(&self) {
+        memory::prefetch(self.address(), 1);
+        memory::prefetch(self.address().wrapping_add(40), 1);
+    }
+}

@@ -1,0 +1,172 @@
+//! Writes to whole keys and strings, and operations on all keys of the slot.
+
+use super::key_writer::KeyWriter;
+use super::{AccessError, ExpiryUpdate, Result, Transaction};
+use crate::ValueType;
+use crate::effect::apply::apply_effect;
+use crate::effect::{self, EffectEncoder, Opcode};
+use crate::entry::Entry;
+use crate::table::has_passed;
+use crate::table::versions::Undo;
+use crate::value::{LargeValue, string};
+
+impl Transaction<'_> {
+    /// Replaces a key of any type. Only `ExpiryUpdate::Keep` needs the key to be resident.
+    pub fn set_string(&mut self, key: &[u8], value: &[u8], expiry: ExpiryUpdate) -> Result<()> {
+        let lookup = if expiry == ExpiryUpdate::Keep {
+            self.find_resident_key(key)?
+        } else {
+            self.find_live_key(key)
+        };
+        let deadline_ms = expiry.resolve(|| self.get_entry(lookup)?.deadline_ms());
+        self.borrow_context()
+            .replace_key(lookup, Some(string::create_entry(key, value, deadline_ms)));
+        Ok(())
+    }
+
+    /// Writes `bytes` at `offset`, creating the string and padding it with zeros as needed, and
+    /// returns its length. The result must not exceed [`crate::MAX_STRING_BYTES`].
+    pub fn set_range(&mut self, key: &[u8], offset: usize, bytes: &[u8]) -> Result<usize> {
+        assert!(
+            offset <= string::MAX_STRING_BYTES,
+            "offset {offset} exceeds the maximum string length"
+        );
+        // Creating the string first keeps the padding out of the log.
+        if !self.contains_key(key)? {
+            self.set_string(key, &[], ExpiryUpdate::Clear)?;
+        }
+        let mut writer = self.open_writer(key, ValueType::String)?;
+        let old_length = string::view(writer.entry(), &[]).len();
+        writer.record_undo(|_| {
+            if offset >= old_length { Undo::Append { old_length } } else { Undo::Unavailable }
+        });
+        writer.log(|encoder| encoder.append(Opcode::SetRange, None, &[offset as u64], bytes));
+        Ok(string::set_range(writer.begin_change(), offset, bytes))
+    }
+
+    /// Applies `delta` to a stream, which is created if absent. Panics if `delta` does not apply.
+    pub fn apply_stream_delta(&mut self, key: &[u8], delta: &[u8]) -> Result<()> {
+        let mut writer = self.open_writer(key, ValueType::Stream)?;
+        writer.record_undo(|_| Undo::Unavailable);
+        writer.log(|encoder| encoder.append(Opcode::UpdateStream, None, &[], delta));
+        let Some(LargeValue::Stream(stream)) = writer.begin_change().as_large_mut() else {
+            unreachable!("value is not a stream");
+        };
+        stream.apply_delta(delta).expect("the command validated the delta");
+        Ok(())
+    }
+
+    /// Returns whether the key existed.
+    pub fn delete(&mut self, key: &[u8]) -> Result<bool> {
+        let lookup = self.find_resident_key(key)?;
+        if lookup.position.is_some() {
+            self.borrow_context().replace_key(lookup, None);
+        }
+        Ok(lookup.position.is_some())
+    }
+
+    /// Returns whether the key existed. A deadline that is not in the future deletes it.
+    pub fn set_deadline(&mut self, key: &[u8], deadline_ms: Option<u64>) -> Result<bool> {
+        if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= self.now_ms) {
+            return self.delete(key);
+        }
+        let lookup = self.find_resident_key(key)?;
+        let Some(entry) = self.get_entry(lookup) else { return Ok(false) };
+        let value_type = entry.value_type();
+        if entry.deadline_ms().or(deadline_ms).is_some() {
+            KeyWriter::new(self.borrow_context(), lookup, value_type).set_deadline(deadline_ms);
+        }
+        Ok(true)
+    }
+
+    /// Overwrites `destination` with the value and deadline of `source`, if that exists.
+    pub fn copy(&mut self, source: &[u8], destination: &[u8]) -> Result<bool> {
+        let lookup = self.find_resident_key(source)?;
+        let Some(entry) = self.get_entry(lookup) else { return Ok(false) };
+        if source != destination {
+            let entry = copy_entry(entry, self.table.hasher().hash_key(destination), destination);
+            let lookup = self.find_live_key(destination);
+            self.borrow_context().replace_key(lookup, entry);
+        }
+        Ok(true)
+    }
+
+    /// Like [`Self::copy`], and deletes `source`.
+    pub fn rename(&mut self, source: &[u8], destination: &[u8]) -> Result<bool> {
+        Ok(self.copy(source, destination)? && (source == destination || self.delete(source)?))
+    }
+
+    /// Deletes all keys of the slot, resident or not.
+    pub fn clear(&mut self) {
+        self.table.clear();
+        self.table.versions.push_clear();
+        effect::encode_clear(self.effects);
+    }
+
+    /// Expires about `limit` keys, or the due fields of as many hashes, in time proportional to
+    /// `limit`. Returns the number of expired keys. Work can remain even if that is 0: see
+    /// [`crate::SlotTable::next_expiry_ms`].
+    pub fn expire_due(&mut self, limit: usize) -> usize {
+        let old_count = self.expired_key_count;
+        for key in self.table.take_due_keys(self.now_ms, limit) {
+            self.find_live_key(&key);
+        }
+        self.expired_key_count - old_count
+    }
+
+    fn check_loaded(&self) -> Result<()> {
+        if self.table.is_loaded() { Ok(()) } else { Err(AccessError::NotResident) }
+    }
+
+    /// Visits about `count` keys of the latest version, in hash order from `cursor` on. Returns
+    /// the next cursor, whose 26 low bits are zero, or 0 at the end.
+    pub fn scan(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        mut visit: impl FnMut(&[u8], ValueType),
+    ) -> Result<u64> {
+        self.check_loaded()?;
+        let mut due_keys = Vec::new();
+        let next_cursor = self.table.entries.scan(cursor, count, |entry, _| {
+            if has_passed(entry.deadline_ms(), self.now_ms)
+                || has_passed(entry.earliest_field_deadline_ms(), self.now_ms)
+            {
+                due_keys.push(entry.key().to_vec());
+            } else {
+                visit(entry.key(), entry.value_type());
+            }
+        });
+        for key in due_keys {
+            let lookup = self.find_live_key(&key);
+            if let Some(entry) = self.get_entry(lookup) {
+                visit(&key, entry.value_type());
+            }
+        }
+        Ok(next_cursor)
+    }
+
+    /// Selects a key of the latest version.
+    pub fn get_random_key(&mut self, mut random: u64) -> Result<Option<&[u8]>> {
+        self.check_loaded()?;
+        while let Some(entry) = self.table.entries.get_random(random) {
+            let key = entry.key().to_vec();
+            if let Some(position) = self.find_live_key(&key).position {
+                return Ok(Some(self.table.entries[position].key()));
+            }
+            random = random.wrapping_add(1);
+        }
+        Ok(None)
+    }
+}
+
+/// Rebuilds a value from its effects, because member hashes depend on the key hash.
+fn copy_entry(source: &Entry, key_hash: u64, key: &[u8]) -> Option<Entry> {
+    assert!(source.is_resident(), "a partial key cannot be copied");
+    let (mut effects, mut entry) = (Vec::new(), None);
+    EffectEncoder::new(&mut effects, key_hash, key).put_entry(source);
+    effect::decode_effects(&effects)
+        .try_for_each(|effect| apply_effect(&mut entry, effect?))
+        .expect("a value's own effects apply");
+    entry
+}

@@ -1,0 +1,333 @@
+//! The only way for commands to read or change a slot table.
+
+mod key_writer;
+mod keyspace;
+mod writers;
+
+pub use writers::{HashWriter, ListWriter, SetWriter, SortedSetWriter};
+
+use crate::effect::EffectEncoder;
+use crate::entry::Entry;
+use crate::hash_index::Position;
+use crate::stream::Stream;
+use crate::table::has_passed;
+use crate::table::versions::{Undo, Version};
+use crate::{
+    HashView, ListView, Residency, SetView, SlotTable, SortedSetView, ValueType, ValueView,
+};
+
+/// A refused access, which changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AccessError {
+    #[error("key holds another value type")]
+    WrongType,
+    /// The state is only in storage. This never means that the key is absent.
+    #[error("key is not resident")]
+    NotResident,
+}
+
+type Result<T> = std::result::Result<T, AccessError>;
+
+/// What a write does to an existing deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExpiryUpdate {
+    Keep,
+    Clear,
+    /// Unix milliseconds.
+    At(u64),
+}
+
+impl ExpiryUpdate {
+    #[inline]
+    fn resolve(self, get_old_deadline: impl FnOnce() -> Option<u64>) -> Option<u64> {
+        match self {
+            Self::Keep => get_old_deadline(),
+            Self::Clear => None,
+            // Effects encode "no deadline" as 0.
+            Self::At(deadline_ms) => Some(deadline_ms.max(1)),
+        }
+    }
+}
+
+/// A change that the command which caused it cannot observe directly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyEvent {
+    Expired,
+    FieldsExpired,
+    Created,
+    /// A collection lost its last element and was deleted.
+    Emptied,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyMetadata {
+    pub value_type: ValueType,
+    pub deadline_ms: Option<u64>,
+    pub memory_bytes: usize,
+}
+
+/// A key and the result of looking it up, valid until a key is added or removed.
+#[derive(Clone, Copy)]
+struct Lookup<'a> {
+    key: &'a [u8],
+    key_hash: u64,
+    position: Option<Position>,
+}
+
+type Events = Option<Vec<(KeyEvent, Vec<u8>)>>;
+
+/// The parts of a transaction that a write changes.
+struct WriteContext<'a> {
+    table: &'a mut SlotTable,
+    effects: &'a mut Vec<u8>,
+    events: &'a mut Events,
+}
+
+impl WriteContext<'_> {
+    #[inline]
+    fn record_event(&mut self, event: KeyEvent, key: &[u8]) {
+        if let Some(events) = self.events {
+            events.push((event, key.to_vec()));
+        }
+    }
+
+    /// Replaces or deletes a key, with the effects and the undo record for that.
+    #[inline]
+    fn replace_key(
+        &mut self,
+        Lookup { key, key_hash, position }: Lookup<'_>,
+        mut entry: Option<Entry>,
+    ) {
+        let mut encoder = EffectEncoder::new(self.effects, key_hash, key);
+        if let Some(entry) = &mut entry {
+            encoder.put_entry(entry);
+            entry.set_referenced(true);
+            if position.is_none() {
+                self.record_event(KeyEvent::Created, key);
+            }
+        } else {
+            encoder.delete_key();
+        }
+        let is_unknown = position.is_none()
+            && self.table.get_residency_at(key_hash, key, None) == Residency::Missing;
+        let old_entry = self.table.replace_entry(key_hash, key, position, entry);
+        self.table.push_undo(
+            key_hash,
+            key,
+            if is_unknown { Undo::Unavailable } else { Undo::PreImage(old_entry) },
+        );
+    }
+}
+
+/// Reads and writes at one instant, whose effects become one log record.
+///
+/// Writes take effect at once and cannot be rolled back. Any access deletes a key or field whose
+/// deadline has passed, so a read can produce effects too.
+pub struct Transaction<'a> {
+    table: &'a mut SlotTable,
+    effects: &'a mut Vec<u8>,
+    events: Events,
+    now_ms: u64,
+    expired_key_count: usize,
+    uses_committed_view: bool,
+    allows_partial_keys: bool,
+}
+
+macro_rules! define_typed_getters {
+    ($($name:ident -> $variant:ident($view:ty),)*) => {$(
+        #[inline]
+        pub fn $name(&mut self, key: &[u8]) -> Result<Option<$view>> {
+            match self.get_value(key)? {
+                Some(ValueView::$variant(view)) => Ok(Some(view)),
+                Some(_) => Err(AccessError::WrongType),
+                None => Ok(None),
+            }
+        }
+    )*};
+}
+
+impl<'a> Transaction<'a> {
+    #[inline]
+    pub(crate) fn new(table: &'a mut SlotTable, now_ms: u64, effects: &'a mut Vec<u8>) -> Self {
+        Self {
+            table,
+            effects,
+            events: None,
+            now_ms,
+            expired_key_count: 0,
+            uses_committed_view: false,
+            allows_partial_keys: false,
+        }
+    }
+
+    #[inline]
+    pub fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    #[inline]
+    pub fn table(&self) -> &SlotTable {
+        self.table
+    }
+
+    /// For installing a key that a script fetches while it holds the slot.
+    pub fn table_mut(&mut self) -> &mut SlotTable {
+        self.table
+    }
+
+    /// The effects buffer, including what it held before this transaction.
+    pub fn effects(&self) -> &[u8] {
+        self.effects
+    }
+
+    /// Makes reads of keys return their committed version. The transaction must not write, and
+    /// [`SlotTable::can_read_committed`] must hold for every key that it reads. If lazy expiry
+    /// produces effects, the reply must wait for their commit.
+    #[inline]
+    pub fn use_committed_view(&mut self) {
+        self.uses_committed_view = true;
+    }
+
+    /// Permits access to [`Residency::Partial`] keys. A command may then only use such a key's
+    /// type and deadline, delete it, and read or insert members for which
+    /// [`SlotTable::is_member_resident`] holds.
+    pub fn allow_partial_keys(&mut self, is_allowed: bool) {
+        self.allows_partial_keys = is_allowed;
+    }
+
+    pub fn enable_events(&mut self) {
+        self.events.get_or_insert_default();
+    }
+
+    /// The events and their keys since the last call. Empty without [`Self::enable_events`].
+    pub fn take_events(&mut self) -> Vec<(KeyEvent, Vec<u8>)> {
+        self.events.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    pub fn expired_key_count(&self) -> usize {
+        self.expired_key_count
+    }
+
+    #[inline]
+    fn borrow_context(&mut self) -> WriteContext<'_> {
+        WriteContext { table: self.table, effects: self.effects, events: &mut self.events }
+    }
+
+    #[inline]
+    fn find_key<'k>(&self, key: &'k [u8]) -> Lookup<'k> {
+        let key_hash = self.table.hasher().hash_key(key);
+        Lookup { key, key_hash, position: self.table.find(key_hash, key) }
+    }
+
+    /// Finds `key` after expiring it or its fields. Expiry is decided on the latest version.
+    #[inline]
+    fn find_live_key<'k>(&mut self, key: &'k [u8]) -> Lookup<'k> {
+        let lookup = self.find_key(key);
+        let Some(position) = lookup.position else { return lookup };
+        let entry = &mut self.table.entries[position];
+        entry.set_referenced(true);
+        if has_passed(entry.deadline_ms(), self.now_ms) {
+            self.expire_key(lookup);
+        } else if has_passed(entry.earliest_field_deadline_ms(), self.now_ms) && entry.is_resident()
+        {
+            self.expire_fields(lookup);
+        } else {
+            return lookup;
+        }
+        self.find_key(key)
+    }
+
+    #[cold]
+    fn expire_key(&mut self, lookup: Lookup<'_>) {
+        self.expired_key_count += 1;
+        let mut context = self.borrow_context();
+        context.replace_key(lookup, None);
+        context.record_event(KeyEvent::Expired, lookup.key);
+    }
+
+    #[inline]
+    fn find_resident_key<'k>(&mut self, key: &'k [u8]) -> Result<Lookup<'k>> {
+        let lookup = self.find_live_key(key);
+        // Expiring a field of a partial hash might empty it, which only the whole value can tell.
+        let has_expired_field = || {
+            has_passed(
+                self.get_entry(lookup).and_then(Entry::earliest_field_deadline_ms),
+                self.now_ms,
+            )
+        };
+        match self.table.get_residency_at(lookup.key_hash, key, lookup.position) {
+            Residency::Resident => Ok(lookup),
+            Residency::Partial if self.allows_partial_keys && !has_expired_field() => Ok(lookup),
+            _ => Err(AccessError::NotResident),
+        }
+    }
+
+    #[inline]
+    fn get_entry(&self, lookup: Lookup<'_>) -> Option<&Entry> {
+        lookup.position.map(|position| &self.table.entries[position])
+    }
+
+    /// The version of a key that this transaction's view selects.
+    #[inline]
+    fn select_version(&self, lookup: Lookup<'_>) -> Option<Version<'_>> {
+        if self.uses_committed_view
+            && self.table.has_uncommitted_writes()
+            && let Some(history) = self.table.versions.find(lookup.key_hash, lookup.key)
+            && let Some(version) = history.get_committed(|| self.get_entry(lookup), self.now_ms)
+        {
+            return version;
+        }
+        self.get_entry(lookup).map(Version::from_entry)
+    }
+
+    #[inline]
+    fn read_version(&mut self, key: &[u8]) -> Result<Option<Version<'_>>> {
+        let lookup = self.find_resident_key(key)?;
+        Ok(self.select_version(lookup))
+    }
+
+    #[inline]
+    pub fn get_value(&mut self, key: &[u8]) -> Result<Option<ValueView<'_>>> {
+        Ok(self.read_version(key)?.map(|version| version.entry.view(version.undo_log)))
+    }
+
+    /// Borrows several values at once.
+    pub fn get_values<'k>(
+        &mut self,
+        keys: impl IntoIterator<Item = &'k [u8]> + Clone,
+    ) -> Result<Vec<Option<ValueView<'_>>>> {
+        for key in keys.clone() {
+            self.find_resident_key(key)?;
+        }
+        let versions = keys.into_iter().map(|key| self.select_version(self.find_key(key)));
+        Ok(versions
+            .map(|version| version.map(|version| version.entry.view(version.undo_log)))
+            .collect())
+    }
+
+    define_typed_getters! {
+        get_string -> String(&[u8]),
+        get_hash -> Hash(HashView<'_>),
+        get_list -> List(ListView<'_>),
+        get_set -> Set(SetView<'_>),
+        get_sorted_set -> SortedSet(SortedSetView<'_>),
+        get_stream -> Stream(&Stream),
+    }
+
+    pub fn contains_key(&mut self, key: &[u8]) -> Result<bool> {
+        Ok(self.read_version(key)?.is_some())
+    }
+
+    pub fn get_metadata(&mut self, key: &[u8]) -> Result<Option<KeyMetadata>> {
+        Ok(self.read_version(key)?.map(|version| KeyMetadata {
+            value_type: version.entry.value_type(),
+            deadline_ms: version.deadline_ms(),
+            memory_bytes: size_of::<Entry>() + version.entry.memory_bytes(),
+        }))
+    }
+
+    /// The name that `OBJECT ENCODING` reports.
+    pub fn get_encoding(&mut self, key: &[u8]) -> Result<Option<&'static str>> {
+        Ok(self.read_version(key)?.map(|version| version.entry.get_encoding_name(version.undo_log)))
+    }
+}

@@ -1,0 +1,307 @@
+//! Write handles for collections. An absent key acts as an empty collection. Dropping the handle
+//! creates the key if it is new and not empty, and deletes it if it became empty.
+
+use std::ops::Range;
+
+use super::key_writer::KeyWriter;
+use super::{ExpiryUpdate, KeyEvent, Lookup, Result, Transaction};
+use crate::effect::{Opcode, PushBatch};
+use crate::table::versions::{MAX_UNDO_COUNT, SmallBytes, Undo};
+use crate::value::map::{self, FieldUndo};
+use crate::value::sorted_set::{self, ScoreUndo};
+use crate::value::{LargeValue, list};
+use crate::{End, HashView, ListView, SetView, SortedSetView, ValueType};
+
+macro_rules! define_writer {
+    ($name:ident { $($field:ident: $field_type:ty),* }, $open:ident, $value_type:ident, $view:ident) => {
+        pub struct $name<'a> {
+            writer: KeyWriter<'a>,
+            $($field: $field_type,)*
+        }
+
+        impl Transaction<'_> {
+            #[inline]
+            pub fn $open<'a>(&'a mut self, key: &'a [u8]) -> Result<$name<'a>> {
+                let writer = self.open_writer(key, ValueType::$value_type)?;
+                Ok($name { writer, $($field: <$field_type>::new(),)* })
+            }
+        }
+
+        impl $name<'_> {
+            #[inline]
+            pub fn view(&self) -> $view<'_> {
+                $view::new(self.writer.entry(), &[])
+            }
+
+            #[inline]
+            pub fn len(&self) -> usize {
+                self.view().len()
+            }
+
+            #[inline]
+            pub fn is_empty(&self) -> bool {
+                self.view().is_empty()
+            }
+
+            /// Whether the key was absent when this handle was opened.
+            #[inline]
+            pub fn is_new(&self) -> bool {
+                self.writer.is_new()
+            }
+        }
+    };
+}
+
+define_writer!(HashWriter {}, write_hash, Hash, HashView);
+define_writer!(ListWriter { pushes: PushBatch }, write_list, List, ListView);
+define_writer!(SetWriter {}, write_set, Set, SetView);
+define_writer!(SortedSetWriter {}, write_sorted_set, SortedSet, SortedSetView);
+
+/// Operations that hashes and sets share.
+impl KeyWriter<'_> {
+    /// Returns whether `field` is new. The caller logs the change.
+    fn insert_field(&mut self, field: &[u8], value: &[u8], deadline_ms: Option<u64>) -> bool {
+        let (key_hash, old_deadline_ms) =
+            (self.key_hash(), HashView::new(self.entry(), &[]).get_deadline(field));
+        let (is_new, old_pair) =
+            map::insert(self.begin_change(), key_hash, field, value, deadline_ms);
+        self.record_undo(|_| {
+            Undo::Field(FieldUndo {
+                field: SmallBytes::from_slice(field),
+                old_pair,
+                old_deadline_ms,
+                is_removal: false,
+            })
+        });
+        is_new
+    }
+
+    fn remove_field(&mut self, field: &[u8]) -> bool {
+        let view = HashView::new(self.entry(), &[]);
+        if view.get(field).is_none() {
+            return false;
+        }
+        let old_deadline_ms = view.get_deadline(field);
+        let old_pair = map::remove(self.begin_change(), field);
+        self.record_undo(|_| {
+            Undo::Field(FieldUndo {
+                field: SmallBytes::from_slice(field),
+                old_pair,
+                old_deadline_ms,
+                is_removal: true,
+            })
+        });
+        self.log_removal(field);
+        true
+    }
+}
+
+impl Transaction<'_> {
+    /// Removes the fields of a hash whose deadlines have passed.
+    #[cold]
+    pub(super) fn expire_fields(&mut self, lookup: Lookup<'_>) {
+        let now_ms = self.now_ms;
+        let mut context = self.borrow_context();
+        context.record_event(KeyEvent::FieldsExpired, lookup.key);
+        let mut writer = KeyWriter::new(context, lookup, ValueType::Hash);
+        while let Some(LargeValue::Map(map)) = writer.entry().as_large()
+            && let Some((field, _)) =
+                map.get_earliest_deadline().filter(|&(_, deadline_ms)| deadline_ms < now_ms)
+        {
+            writer.remove_field(&SmallBytes::from_slice(field));
+        }
+    }
+}
+
+impl HashWriter<'_> {
+    /// Sets `field` and clears its deadline. Returns whether it is new.
+    pub fn insert(&mut self, field: &[u8], value: &[u8]) -> bool {
+        self.insert_with_expiry(field, value, ExpiryUpdate::Clear)
+    }
+
+    /// Returns whether `field` is new. A field deadline must be less than 2^53.
+    pub fn insert_with_expiry(&mut self, field: &[u8], value: &[u8], expiry: ExpiryUpdate) -> bool {
+        let deadline_ms = expiry.resolve(|| self.view().get_deadline(field));
+        self.writer.log(|encoder| encoder.set_field(field, value, deadline_ms));
+        self.writer.insert_field(field, value, deadline_ms)
+    }
+
+    /// Returns whether `field` exists.
+    pub fn set_deadline(&mut self, field: &[u8], deadline_ms: Option<u64>) -> bool {
+        let Some(value) = self.view().get(field).map(SmallBytes::from_slice) else { return false };
+        self.insert_with_expiry(
+            field,
+            &value,
+            deadline_ms.map_or(ExpiryUpdate::Clear, ExpiryUpdate::At),
+        );
+        true
+    }
+
+    /// Returns whether `field` existed.
+    pub fn remove(&mut self, field: &[u8]) -> bool {
+        self.writer.remove_field(field)
+    }
+}
+
+impl SetWriter<'_> {
+    /// Returns whether `member` is new.
+    pub fn insert(&mut self, member: &[u8]) -> bool {
+        if self.view().contains(member) {
+            return false;
+        }
+        self.writer.log(|encoder| encoder.add_member(member));
+        self.writer.insert_field(member, &[], None)
+    }
+
+    /// Returns whether `member` existed.
+    pub fn remove(&mut self, member: &[u8]) -> bool {
+        self.writer.remove_field(member)
+    }
+}
+
+impl SortedSetWriter<'_> {
+    /// Returns the old score.
+    pub fn insert(&mut self, member: &[u8], score: f64) -> Option<f64> {
+        self.update(member, |_| Some(score))
+    }
+
+    /// Sets the score that `get_new_score` derives from the old score, and returns the old score.
+    /// `None` or an equal score changes nothing. Panics on NaN.
+    pub fn update(
+        &mut self,
+        member: &[u8],
+        get_new_score: impl FnOnce(Option<f64>) -> Option<f64>,
+    ) -> Option<f64> {
+        let (mut old_score, mut new_score) = (None, None);
+        let decide = |score: Option<f64>| {
+            (old_score, new_score) =
+                (score, get_new_score(score).filter(|&new_score| Some(new_score) != score));
+            assert!(!new_score.is_some_and(f64::is_nan), "score is NaN");
+            new_score
+        };
+        let key_hash = self.writer.key_hash();
+        if self.writer.entry().is_large() {
+            sorted_set::convert_to_large(self.writer.begin_change(), key_hash)
+                .update(member, decide);
+        } else if let Some(score) = decide(self.view().get_score(member)) {
+            sorted_set::insert(self.writer.begin_change(), key_hash, member, score);
+        }
+        if let Some(score) = new_score {
+            self.record_undo(member, old_score, new_score);
+            self.writer.log(|encoder| encoder.set_score(member, score));
+        }
+        old_score
+    }
+
+    fn record_undo(&mut self, member: &[u8], old_score: Option<f64>, new_score: Option<f64>) {
+        self.writer.record_undo(|_| {
+            Undo::Score(ScoreUndo { member: SmallBytes::from_slice(member), old_score, new_score })
+        });
+    }
+
+    /// Returns whether `member` existed.
+    pub fn remove(&mut self, member: &[u8]) -> bool {
+        let old_score = self.view().get_score(member);
+        if old_score.is_some() {
+            sorted_set::remove(self.writer.begin_change(), member);
+            self.record_undo(member, old_score, None);
+            self.writer.log_removal(member);
+        }
+        old_score.is_some()
+    }
+
+    /// Removes the members at `ranks`, which is clamped to the length.
+    pub fn remove_range(&mut self, ranks: Range<usize>) {
+        const BATCH_LENGTH: usize = 256;
+        let mut end = ranks.end.min(self.len());
+        while end > ranks.start {
+            let elements = self.view().range(ranks.start..end).rev().take(BATCH_LENGTH);
+            let members: Vec<_> =
+                elements.map(|(member, _)| SmallBytes::from_slice(member)).collect();
+            end -= members.len();
+            for member in members {
+                self.remove(&member);
+            }
+        }
+    }
+}
+
+impl ListWriter<'_> {
+    pub fn push(&mut self, end: End, element: &[u8]) {
+        list::push(self.writer.begin_change(), end, element);
+        self.writer.record_undo(|_| Undo::Push(end));
+        self.writer.log(|encoder| self.pushes.push(encoder, end, element));
+    }
+
+    /// Removes up to `count` elements from `end`.
+    pub fn pop(&mut self, end: End, count: usize) {
+        let length = self.len();
+        let count = count.min(length);
+        if count == 0 {
+            return;
+        }
+        if count > MAX_UNDO_COUNT {
+            self.writer.record_undo(|_| Undo::Unavailable);
+        } else {
+            for offset in 0..count {
+                let index = if end == End::Front { offset } else { length - 1 - offset };
+                self.writer.record_undo(|entry| {
+                    let element = ListView::new(entry, &[])
+                        .get(index)
+                        .expect("index is less than the length");
+                    Undo::Pop(end, SmallBytes::from_slice(element))
+                });
+            }
+        }
+        list::remove_range(self.writer.begin_change(), end.get_range(count, length));
+        self.flush_pushes();
+        self.writer.log(|encoder| encoder.pop_elements(end, count, length - count));
+    }
+
+    /// Panics if `index` is out of bounds.
+    pub fn set(&mut self, index: usize, element: &[u8]) {
+        assert!(index < self.len(), "index {index} is out of bounds");
+        list::set_element(self.writer.begin_change(), index, element);
+        self.log_irreversible(Opcode::SetElement, &[index as u64], element);
+    }
+
+    /// Panics if `index` is greater than the length.
+    pub fn insert(&mut self, index: usize, element: &[u8]) {
+        assert!(index <= self.len(), "index {index} is out of bounds");
+        list::insert(self.writer.begin_change(), index, element);
+        self.log_irreversible(Opcode::InsertElement, &[index as u64], element);
+    }
+
+    /// Removes the `max_count` occurrences of `element` that are nearest to `from`, and returns
+    /// how many there were.
+    pub fn remove_matching(&mut self, element: &[u8], max_count: usize, from: End) -> usize {
+        // `begin_change` must not save a pre-image for a call that logs nothing.
+        if max_count == 0
+            || !self.writer.entry().is_large() && self.view().iter().all(|other| other != element)
+        {
+            return 0;
+        }
+        let count = list::remove_matches(self.writer.begin_change(), element, max_count, from);
+        if count > 0 {
+            self.log_irreversible(Opcode::RemoveElements, &[count as u64, from as u64], element);
+        }
+        count
+    }
+
+    /// Logs a change in the middle of the list, for which a large list has no undo record.
+    fn log_irreversible(&mut self, opcode: Opcode, integers: &[u64], element: &[u8]) {
+        self.writer.record_undo(|_| Undo::Unavailable);
+        self.flush_pushes();
+        self.writer.log(|encoder| encoder.append(opcode, None, integers, element));
+    }
+
+    fn flush_pushes(&mut self) {
+        self.writer.log(|encoder| self.pushes.flush(encoder));
+    }
+}
+
+impl Drop for ListWriter<'_> {
+    fn drop(&mut self) {
+        self.flush_pushes();
+    }
+}

@@ -1,0 +1,128 @@
+//! The large map: a hash index of separately allocated pairs.
+
+use crate::hash_index::{HashIndex, Position};
+use crate::thin_bytes::ThinBytes;
+use crate::value::sorted_set::Tree;
+use crate::{hash_member, varint};
+
+/// Allocates a pair: the length-prefixed field, then the value.
+pub(crate) fn create_pair(field: &[u8], value: &[u8]) -> ThinBytes {
+    let mut prefix = [0; varint::MAX_ENCODED_LEN];
+    let prefix_length = varint::write(&mut prefix, field.len());
+    ThinBytes::from_parts(&[&prefix[..prefix_length], field, value], 0)
+}
+
+#[inline]
+pub(crate) fn split_pair(pair: &ThinBytes) -> (&[u8], &[u8]) {
+    let mut rest = &**pair;
+    (varint::read_bytes(&mut rest).expect("pair contains its field"), rest)
+}
+
+pub(crate) struct LargeMap {
+    pub(super) key_hash: u64,
+    pub(super) pairs: HashIndex<ThinBytes>,
+    /// The fields that expire, scored by deadline. Deadlines below 2^53 are exact.
+    deadlines: Option<Box<Tree>>,
+    pair_bytes: usize,
+}
+
+impl LargeMap {
+    pub fn new(key_hash: u64) -> Self {
+        Self { key_hash, pairs: HashIndex::default(), deadlines: None, pair_bytes: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.pairs.len()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let deadline_bytes =
+            self.deadlines.as_ref().map_or(0, |tree| size_of::<Tree>() + tree.heap_bytes());
+        self.pair_bytes + self.pairs.heap_bytes() + deadline_bytes
+    }
+
+    #[inline]
+    fn find(&self, field: &[u8]) -> (u64, Option<Position>) {
+        let hash = hash_member(self.key_hash, field);
+        (hash, self.pairs.find(hash, |pair| split_pair(pair).0 == field))
+    }
+
+    #[inline]
+    fn find_existing(&self, field: &[u8]) -> Option<Position> {
+        if self.len() == 0 { None } else { self.find(field).1 }
+    }
+
+    #[inline]
+    pub fn get(&self, field: &[u8]) -> Option<&[u8]> {
+        Some(split_pair(&self.pairs[self.find_existing(field)?]).1)
+    }
+
+    pub fn prefetch_bucket(&self, field: &[u8]) {
+        self.pairs.prefetch_bucket(hash_member(self.key_hash, field));
+    }
+
+    pub fn prefetch_pair(&self, field: &[u8]) {
+        self.pairs.find(hash_member(self.key_hash, field), |pair| {
+            pair.prefetch_contents();
+            false
+        });
+    }
+
+    pub fn get_deadline(&self, field: &[u8]) -> Option<u64> {
+        Some(self.deadlines.as_ref()?.get_score(field)? as u64)
+    }
+
+    /// The field that expires first, and its deadline.
+    pub fn get_earliest_deadline(&self) -> Option<(&[u8], u64)> {
+        let (field, deadline_ms) = self.deadlines.as_ref()?.find_leaf_by_rank(0).0.get(0);
+        Some((field, deadline_ms as u64))
+    }
+
+    fn set_deadline(&mut self, field: &[u8], deadline_ms: Option<u64>) {
+        if let Some(deadline_ms) = deadline_ms {
+            let tree = self.deadlines.get_or_insert_with(|| Box::new(Tree::new(self.key_hash)));
+            tree.insert(field, deadline_ms as f64);
+        } else if let Some(tree) = &mut self.deadlines {
+            tree.remove(field);
+            self.deadlines.take_if(|tree| tree.len() == 0);
+        }
+    }
+
+    /// Returns the replaced pair.
+    pub fn insert(&mut self, pair: ThinBytes, deadline_ms: Option<u64>) -> Option<ThinBytes> {
+        let field = split_pair(&pair).0;
+        self.set_deadline(field, deadline_ms);
+        self.pair_bytes += pair.allocated_bytes();
+        match self.find(field) {
+            (_, Some(position)) => {
+                let old_pair = self.pairs.replace(position, pair);
+                self.pair_bytes -= old_pair.allocated_bytes();
+                Some(old_pair)
+            }
+            (hash, None) => {
+                self.pairs
+                    .insert(hash, pair, |pair, _| hash_member(self.key_hash, split_pair(pair).0));
+                None
+            }
+        }
+    }
+
+    /// Moves the fields of `source` that satisfy `predicate` into `self`, and empties `source`.
+    pub fn take_fields(&mut self, source: &mut Self, predicate: impl Fn(&[u8]) -> bool) {
+        let mut source = std::mem::replace(source, Self::new(self.key_hash));
+        for pair in std::mem::take(&mut source.pairs).into_items() {
+            let field = split_pair(&pair).0;
+            if predicate(field) {
+                let deadline_ms = source.get_deadline(field);
+                self.insert(pair, deadline_ms);
+            }
+        }
+    }
+
+    pub fn remove(&mut self, field: &[u8]) -> Option<ThinBytes> {
+        let pair = self.pairs.remove(self.find_existing(field)?);
+        self.pair_bytes -= pair.allocated_bytes();
+        self.set_deadline(field, None);
+        Some(pair)
+    }
+}

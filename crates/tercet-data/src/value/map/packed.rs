@@ -1,0 +1,96 @@
+//! The packed map: `count: u8`, then length-prefixed fields and values in insertion order.
+
+use std::ops::Range;
+
+use crate::memory::Buffer;
+use crate::value::{MAX_PACKED_BYTES, MAX_PACKED_COUNT, string};
+use crate::varint;
+
+/// Iterates over the fields and values of a packed map.
+#[derive(Clone)]
+pub(crate) struct Pairs<'a> {
+    rest: &'a [u8],
+}
+
+impl<'a> Pairs<'a> {
+    #[inline]
+    pub fn new(packed: &'a [u8]) -> Self {
+        Self { rest: &packed[1..] }
+    }
+}
+
+impl<'a> Iterator for Pairs<'a> {
+    type Item = (&'a [u8], &'a [u8]);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        Some((varint::read_bytes(&mut self.rest)?, varint::read_bytes(&mut self.rest)?))
+    }
+}
+
+pub(crate) fn is_valid(packed: &[u8]) -> bool {
+    let count = usize::from(packed[0]);
+    let mut pairs = Pairs::new(packed);
+    count <= MAX_PACKED_COUNT
+        && pairs.by_ref().take(count).count() == count
+        && pairs.rest.is_empty()
+}
+
+/// The byte range and value of the first pair whose field satisfies `predicate`.
+#[inline]
+fn find_by(packed: &[u8], predicate: impl Fn(&[u8]) -> bool) -> Option<(Range<usize>, &[u8])> {
+    let mut pairs = Pairs::new(packed);
+    loop {
+        let start = packed.len() - pairs.rest.len();
+        let (field, value) = pairs.next()?;
+        if predicate(field) {
+            return Some((start..packed.len() - pairs.rest.len(), value));
+        }
+    }
+}
+
+#[inline]
+pub(super) fn find<'a>(packed: &'a [u8], field: &[u8]) -> Option<(Range<usize>, &'a [u8])> {
+    // Fields often share a prefix. Comparing the last byte avoids most `memcmp` calls.
+    find_by(packed, |candidate| candidate.last() == field.last() && candidate == field)
+}
+
+/// The offset that keeps a set of integers in numeric order, in which Redis returns it.
+fn find_integer_offset(packed: &[u8], member: &[u8]) -> Option<usize> {
+    let integer = string::parse_integer(member)?;
+    let (range, _) =
+        find_by(packed, |other| string::parse_integer(other).is_none_or(|other| other > integer))?;
+    let mut successors = Pairs { rest: &packed[range.start..] };
+    successors.all(|(other, _)| string::parse_integer(other).is_some()).then_some(range.start)
+}
+
+/// Returns whether `field` is new, or `None` if the result would exceed the packed limits.
+pub(super) fn insert(
+    buffer: &mut impl Buffer,
+    field: &[u8],
+    value: &[u8],
+    is_set: bool,
+) -> Option<bool> {
+    let packed = buffer.bytes();
+    let range = find(packed, field).map(|(range, _)| range).unwrap_or_else(|| {
+        let offset =
+            is_set.then(|| find_integer_offset(packed, field)).flatten().unwrap_or(packed.len());
+        offset..offset
+    });
+    let is_new = range.is_empty();
+    let count = usize::from(packed[0]) + usize::from(is_new);
+    let length = varint::get_prefixed_len(field) + varint::get_prefixed_len(value);
+    if count > MAX_PACKED_COUNT || packed.len() - range.len() + length > MAX_PACKED_BYTES {
+        return None;
+    }
+    varint::write_bytes(varint::write_bytes(buffer.replace_range(range, length), field), value);
+    buffer.bytes_mut()[0] = count as u8;
+    Some(is_new)
+}
+
+pub(super) fn remove(buffer: &mut impl Buffer, field: &[u8]) {
+    if let Some((range, _)) = find(buffer.bytes(), field) {
+        buffer.replace_range(range, 0);
+        buffer.bytes_mut()[0] -= 1;
+    }
+}

@@ -1,0 +1,106 @@
+//! The inner node of the counted B+ tree.
+
+use super::Element;
+
+/// A branch splits when it reaches this many children.
+pub(super) const BRANCH_CAPACITY: usize = 64;
+
+/// A subtree: its root node, its element count, and a separator that is greater than all elements
+/// to its left and not greater than any of its own.
+pub(super) struct Child {
+    pub id: u32,
+    pub element_count: u32,
+    pub score: f64,
+    pub member: Box<[u8]>,
+}
+
+/// Children as parallel arrays, so that searches and sums vectorize. The first child's separator
+/// is never compared.
+pub(super) struct Branch {
+    pub parent_id: Option<u32>,
+    members: Vec<Box<[u8]>>,
+    pub ids: [u32; BRANCH_CAPACITY],
+    pub element_counts: [u32; BRANCH_CAPACITY],
+    scores: [f64; BRANCH_CAPACITY],
+}
+
+impl Default for Branch {
+    fn default() -> Self {
+        Self {
+            parent_id: None,
+            members: Vec::new(),
+            ids: [0; BRANCH_CAPACITY],
+            element_counts: [0; BRANCH_CAPACITY],
+            scores: [0.0; BRANCH_CAPACITY],
+        }
+    }
+}
+
+impl Branch {
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    #[inline]
+    pub fn get_separator(&self, index: usize) -> Element<'_> {
+        (&self.members[index], self.scores[index])
+    }
+
+    /// The index of the child `id`.
+    #[inline]
+    pub fn find_child(&self, id: u32) -> usize {
+        crate::memory::prefetch(
+            self.element_counts.as_ptr().cast(),
+            size_of_val(&self.element_counts),
+        );
+        // Stale IDs past the length follow the live match.
+        let has_id = |group: &[u32; 8]| {
+            group.iter().fold(false, |is_found, &other| is_found | (other == id))
+        };
+        let start =
+            8 * self.ids.as_chunks().0.iter().position(has_id).expect("parent contains the child");
+        start + self.ids[start..].iter().take_while(|&&other| other != id).count()
+    }
+
+    /// The index of the child whose range contains the element.
+    #[inline]
+    pub fn route_element(&self, member: &[u8], score: f64) -> usize {
+        crate::memory::prefetch(self.ids.as_ptr().cast(), size_of_val(&self.ids));
+        let scores = &self.scores[1..self.len()];
+        // A linear count has no dependent loads, so its cache misses overlap.
+        let lower_count = scores.iter().filter(|&&other| other < score).count();
+        let tie_count = scores[lower_count..].iter().take_while(|&&other| other == score).count();
+        lower_count
+            + self.members[1 + lower_count..][..tie_count]
+                .partition_point(|other| **other <= *member)
+    }
+
+    /// The number of elements under the children before `index`.
+    #[inline]
+    pub fn count_elements_before(&self, index: usize) -> usize {
+        self.element_counts[..index].iter().sum::<u32>() as usize
+    }
+
+    pub fn insert(&mut self, index: usize, child: Child) {
+        self.move_children(index, index + 1);
+        self.ids[index] = child.id;
+        self.element_counts[index] = child.element_count;
+        self.scores[index] = child.score;
+        self.members.insert(index, child.member);
+    }
+
+    pub fn remove(&mut self, index: usize) -> Child {
+        let (id, element_count, score) =
+            (self.ids[index], self.element_counts[index], self.scores[index]);
+        self.move_children(index + 1, index);
+        Child { id, element_count, score, member: self.members.remove(index) }
+    }
+
+    fn move_children(&mut self, source: usize, target: usize) {
+        let length = self.len();
+        self.ids.copy_within(source..length, target);
+        self.element_counts.copy_within(source..length, target);
+        self.scores.copy_within(source..length, target);
+    }
+}
