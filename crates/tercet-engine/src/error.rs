@@ -8,8 +8,7 @@ pub type Result<T, E = EngineError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum EngineError {
-    /// The operation had no effect and can be retried. An error from a
-    /// [`LogWriter`](crate::LogWriter) is the exception: the process must stop.
+    /// The operation lost nothing and can be retried.
     #[error("cannot {operation} {file_name}: {source}")]
     Io { operation: &'static str, file_name: String, source: io::Error },
 
@@ -41,6 +40,15 @@ pub enum EngineError {
 impl EngineError {
     pub(crate) fn corrupt(file_name: &str, offset: u64, reason: &'static str) -> Self {
         Self::Corrupt { file_name: file_name.into(), offset, reason }
+    }
+
+    pub(crate) fn invalid_effects(slot: Slot, reason: impl ToString) -> Self {
+        Self::InvalidEffects { slot, reason: reason.to_string() }
+    }
+
+    /// Whether stored data could not be read back.
+    pub(crate) fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::Io { operation: "read", .. })
     }
 
     /// Whether the process must stop.

@@ -21,3 +21,45 @@ pub(crate) fn compute_checksum(data: &[u8]) -> u32 {
 pub(crate) fn read_u32(data: &[u8], offset: usize) -> u32 {
     u32::from_le_bytes(*data[offset..].first_chunk().expect("the caller checked the length"))
 }
+
+#[inline]
+pub(crate) fn read_u64(data: &[u8], offset: usize) -> u64 {
+    u64::from_le_bytes(*data[offset..].first_chunk().expect("the caller checked the length"))
+}
+
+pub(crate) fn serialize(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("serialization to a Vec cannot fail")
+}
+
+pub(crate) fn deserialize<T: serde::de::DeserializeOwned>(
+    file_name: &str,
+    data: &[u8],
+) -> Result<T> {
+    postcard::from_bytes(data).map_err(|_| EngineError::corrupt(file_name, 0, "invalid encoding"))
+}
+
+/// The files whose name ends with a number.
+#[derive(Clone, Copy)]
+pub(crate) enum FileKind {
+    Segment,
+    Run,
+    State,
+}
+
+impl FileKind {
+    fn prefix(self) -> &'static str {
+        match self {
+            Self::Segment => "wal-",
+            Self::Run => "run-",
+            Self::State => "slots-",
+        }
+    }
+
+    pub(crate) fn format_name(self, number: u64) -> String {
+        format!("{}{number:012}", self.prefix())
+    }
+
+    pub(crate) fn parse_name(self, name: &str) -> Option<u64> {
+        name.strip_prefix(self.prefix())?.parse().ok()
+    }
+}

@@ -1,12 +1,40 @@
-//! Everything that a storage node keeps on disk.
+//! Everything that a storage node keeps on disk: a small LSM tree with a merge operator.
+//!
+//! The [`LogWriter`] appends to one WAL that all slots share, and then to each slot's memtable. A
+//! *flush* sorts and reduces the committed records into a *run file*, which has one *section* per
+//! slot. A *merge* combines a slot's sections of one level, and a *checkpoint* combines all of
+//! them. The *manifest* lists the run files and names the *state file*, which holds each slot's
+//! log state and unflushed records as of the last flush. `docs/storage-format.md` has the layouts.
+//!
+//! The engine spawns no thread and reads no clock. Background work is done by step functions on
+//! [`Engine`], and all I/O goes through [`fs::FileSystem`], so a simulator can run it
+//! deterministically.
 
-mod api;
+mod background;
+mod catalog;
 mod config;
+mod engine;
 mod error;
 mod format;
 pub mod fs;
+mod log_writer;
+mod memtable;
+mod merge;
+mod read;
+mod recovery;
+mod run;
+mod selection;
+mod slot;
+mod snapshot;
+mod statistics;
+mod wal;
 
-pub use api::*;
 pub use config::EngineConfig;
+pub use engine::Engine;
 pub use error::{EngineError, Result};
 pub use format::FORMAT_VERSION;
+pub use log_writer::LogWriter;
+pub use read::{ScanRequest, Scanner};
+pub use selection::Selection;
+pub use snapshot::{SnapshotBuilder, SnapshotSlot, StagedSnapshot};
+pub use statistics::EngineStatistics;

@@ -24,9 +24,11 @@ pub fn write_checked_file(fs: &impl FileSystem, name: &str, contents: &[u8]) -> 
 
     let temporary_name = format!("{name}.tmp");
     let file = fs.create(&temporary_name).context("create", &temporary_name)?;
-    file.write_direct(0, &buffer).context("write", &temporary_name)?;
-    file.sync().sync_context(&temporary_name)?;
-    fs.rename(&temporary_name, name).context("rename", &temporary_name)?;
+    file.write_direct(0, &buffer)
+        .context("write", &temporary_name)
+        .and_then(|()| file.sync().sync_context(&temporary_name))
+        .and_then(|()| fs.rename(&temporary_name, name).context("rename", &temporary_name))
+        .inspect_err(|_| drop(fs.remove(&temporary_name)))?;
     fs.sync_directory().sync_context(name)
 }
 

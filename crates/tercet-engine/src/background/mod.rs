@@ -1,0 +1,36 @@
+//! Background work, as step functions.
+//!
+//! Each step does a bounded amount of blocking I/O and returns whether there was work. Steps of
+//! different kinds may run concurrently, and should have separate threads so that a long compaction
+//! delays neither flushes nor WAL segments. `pace` is called with the size of each transfer, and may
+//! sleep to limit the rate. A step that failed can be retried unless the error is fatal.
+
+mod compaction;
+mod flush;
+mod planner;
+mod scrub;
+
+pub use planner::Planner;
+
+use crate::engine::Engine;
+use crate::error::Result;
+use crate::fs::FileSystem;
+
+impl<F: FileSystem> Engine<F> {
+    /// Cheap enough to call after each write.
+    pub fn needs_wal_step(&self) -> bool {
+        self.shared.wal.needs_step(self.get_max_wal_bytes())
+    }
+
+    /// Prepares, recycles or removes one WAL segment.
+    pub fn run_wal_step(&self) -> Result<bool> {
+        self.shared.wal.run_step(self.shared.get_retained_wal_bytes(), self.get_max_wal_bytes())
+    }
+
+    /// A flush releases many segments at once. They are kept, since the next cycle needs as many.
+    fn get_max_wal_bytes(&self) -> u64 {
+        self.shared
+            .get_retained_wal_bytes()
+            .saturating_add(self.shared.config.max_unflushed_wal_bytes)
+    }
+}

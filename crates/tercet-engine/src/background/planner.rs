@@ -1,0 +1,182 @@
+//! Chooses the next compaction step.
+//!
+//! Files span slots, so a file is freed only when all its sections are rewritten. Work therefore
+//! sweeps over the slots in order, one output file at a time, which frees the files of the previous
+//! sweep as it passes them and needs only one step's worth of free space.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+
+use tercet_log::Slot;
+
+use crate::config::EngineConfig;
+use crate::fs::FileSystem;
+use crate::run::{CHECKPOINT_LEVEL, Section};
+
+/// Files much smaller than a step are combined once there are this many.
+const MAX_SMALL_FILE_COUNT: usize = 64;
+
+/// Rewrites consecutive sections of one slot as one section.
+pub struct Task<F: FileSystem> {
+    pub inputs: Vec<Section<F>>,
+    pub output_level: u8,
+}
+
+pub struct Step<F: FileSystem> {
+    pub tasks: Vec<Task<F>>,
+    pub is_checkpoint: bool,
+}
+
+/// Each slot's sections, in slot order. No element is empty.
+pub type Slots<F> = [Vec<Section<F>>];
+
+#[derive(Default)]
+pub struct Planner {
+    /// The next slot of each level's merge sweep, while one is in progress.
+    merge_cursors: BTreeMap<u8, Slot>,
+    checkpoint_cursor: Slot,
+}
+
+impl Planner {
+    pub fn plan_step<F: FileSystem>(
+        &mut self,
+        slots: &Slots<F>,
+        config: &EngineConfig,
+        is_disk_full: bool,
+    ) -> Option<Step<F>> {
+        self.plan_merge(slots, config).or_else(|| self.plan_checkpoint(slots, config, is_disk_full))
+    }
+
+    /// Merges a level in all slots once any slot has `merge_fan_in` sections of it.
+    fn plan_merge<F: FileSystem>(
+        &mut self,
+        slots: &Slots<F>,
+        config: &EngineConfig,
+    ) -> Option<Step<F>> {
+        for sections in slots {
+            for group in group_by_level(sections).filter(|group| group.len() >= config.merge_fan_in)
+            {
+                self.merge_cursors.entry(group[0].level).or_insert(0);
+            }
+        }
+        while let Some((level, cursor)) = self.merge_cursors.pop_first() {
+            let output_level = level.saturating_add(1).min(CHECKPOINT_LEVEL - 1);
+            let (tasks, next_cursor) = collect_tasks(slots, cursor, config, |sections| {
+                let groups = group_by_level(sections).filter(|group| group[0].level == level);
+                groups.map(|group| Task { inputs: group.to_vec(), output_level }).collect()
+            });
+            self.merge_cursors.extend(next_cursor.map(|cursor| (level, cursor)));
+            if !tasks.is_empty() {
+                return Some(Step { tasks, is_checkpoint: false });
+            }
+        }
+        None
+    }
+
+    /// Checkpoints slots while space exceeds the budget. The same sweep copies the remaining
+    /// sections out of files that are sparse, small or damaged.
+    fn plan_checkpoint<F: FileSystem>(
+        &mut self,
+        slots: &Slots<F>,
+        config: &EngineConfig,
+        is_disk_full: bool,
+    ) -> Option<Step<F>> {
+        let runs: BTreeMap<_, _> =
+            slots.iter().flatten().map(|section| (section.run.id, &section.run)).collect();
+        let dead_bytes: u64 = runs.values().map(|run| run.get_dead_bytes()).sum();
+        let section_bytes: u64 = slots.iter().map(|sections| sum_disk_bytes(sections)).sum();
+        let garbage_bytes: u64 = slots
+            .iter()
+            .filter(|sections| can_checkpoint(sections, config))
+            .map(|sections| estimate_garbage_bytes(sections))
+            .sum();
+        let budget_bytes =
+            (section_bytes - garbage_bytes).saturating_mul(config.max_space_overhead_percent) / 100;
+        let is_over_budget = is_disk_full || dead_bytes + garbage_bytes > budget_bytes;
+        let is_small = |file_length| file_length < config.compaction_step_bytes / 16;
+        let has_many_small_files =
+            runs.values().filter(|run| is_small(run.file_length)).count() > MAX_SMALL_FILE_COUNT;
+
+        let needs_copy = |Section { run, .. }: &&Section<F>| {
+            run.needs_rewrite.load(Ordering::Relaxed)
+                || (has_many_small_files && is_small(run.file_length))
+                || (is_over_budget && run.get_dead_bytes() > run.file_length / 4)
+        };
+        let plan_slot = |sections: &[Section<F>]| {
+            if is_over_budget && can_checkpoint(sections, config) {
+                return vec![Task { inputs: sections.to_vec(), output_level: CHECKPOINT_LEVEL }];
+            }
+            let copy = |section: &Section<F>| Task {
+                inputs: vec![section.clone()],
+                output_level: section.level,
+            };
+            sections.iter().filter(needs_copy).map(copy).collect()
+        };
+        for cursor in [self.checkpoint_cursor, 0] {
+            let (tasks, next_cursor) = collect_tasks(slots, cursor, config, plan_slot);
+            if !tasks.is_empty() {
+                self.checkpoint_cursor = next_cursor.unwrap_or(0);
+                let is_checkpoint = tasks.iter().any(|task| {
+                    task.output_level == CHECKPOINT_LEVEL && !get_tail(&task.inputs).is_empty()
+                });
+                return Some(Step { tasks, is_checkpoint });
+            }
+        }
+        None
+    }
+}
+
+/// Plans slots from `cursor` on until the step is full. Also returns the next slot that has work.
+fn collect_tasks<F: FileSystem>(
+    slots: &Slots<F>,
+    cursor: Slot,
+    config: &EngineConfig,
+    plan_slot: impl Fn(&[Section<F>]) -> Vec<Task<F>>,
+) -> (Vec<Task<F>>, Option<Slot>) {
+    let mut tasks = Vec::new();
+    let mut input_bytes = 0;
+    for sections in slots.iter().filter(|sections| sections[0].slot >= cursor) {
+        let slot_tasks = plan_slot(sections);
+        input_bytes += slot_tasks.iter().map(|task| sum_disk_bytes(&task.inputs)).sum::<u64>();
+        if input_bytes > config.compaction_step_bytes && !tasks.is_empty() && !slot_tasks.is_empty()
+        {
+            return (tasks, Some(sections[0].slot));
+        }
+        tasks.extend(slot_tasks);
+    }
+    (tasks, None)
+}
+
+fn group_by_level<F: FileSystem>(sections: &[Section<F>]) -> impl Iterator<Item = &[Section<F>]> {
+    sections.chunk_by(|a, b| a.level == b.level)
+}
+
+pub fn sum_disk_bytes<F: FileSystem>(sections: &[Section<F>]) -> u64 {
+    sections.iter().map(|section| section.contents().get_disk_bytes()).sum()
+}
+
+/// The sections after the slot's checkpoint.
+fn get_tail<F: FileSystem>(sections: &[Section<F>]) -> &[Section<F>] {
+    &sections[usize::from(sections[0].level == CHECKPOINT_LEVEL)..]
+}
+
+fn can_checkpoint<F: FileSystem>(sections: &[Section<F>], config: &EngineConfig) -> bool {
+    let log_bytes: u64 = get_tail(sections).iter().map(|section| section.log_bytes).sum();
+    log_bytes >= config.checkpoint_min_tail_bytes.max(1)
+}
+
+/// Estimates what a checkpoint would free. A tail is assumed to supersede its own size. A delete is
+/// smaller than its target, so each replacement also counts as one of the oldest section's keys.
+fn estimate_garbage_bytes<F: FileSystem>(sections: &[Section<F>]) -> u64 {
+    let oldest = sections[0].contents();
+    let large_key_bytes: u64 = oldest.large_keys.iter().map(|&(_, key_bytes)| key_bytes).sum();
+    let mean_key_bytes = oldest
+        .estimate_compressed_bytes(oldest.uncompressed_bytes - large_key_bytes)
+        / oldest.key_count.max(1);
+    let superseded_bytes = sections[1..].iter().map(|section| {
+        section.contents().replacement_count * mean_key_bytes + section.superseded_large_key_bytes
+    });
+    superseded_bytes
+        .sum::<u64>()
+        .clamp(sum_disk_bytes(get_tail(sections)), sum_disk_bytes(sections))
+}

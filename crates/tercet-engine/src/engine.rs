@@ -1,0 +1,152 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use tercet_log::Slot;
+use tercet_log::durable::LogState;
+
+use crate::background::Planner;
+use crate::catalog::Catalog;
+use crate::config::EngineConfig;
+use crate::error::{EngineError, IoContext, Result};
+use crate::fs::FileSystem;
+use crate::log_writer::LogWriter;
+use crate::read::SegmentSummaries;
+use crate::recovery::recover;
+use crate::slot::SlotTable;
+use crate::statistics::{Counters, EngineStatistics, SharedU64};
+use crate::wal::Wal;
+
+/// A handle for reads and background steps, usable from any thread.
+pub struct Engine<F: FileSystem> {
+    pub(crate) shared: Arc<Shared<F>>,
+}
+
+impl<F: FileSystem> Clone for Engine<F> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone() }
+    }
+}
+
+/// Lock order: `flush_lock`, `planner` or `next_scrub_id`; then `catalog`; then one slot. The log
+/// writer and readers take only slot locks.
+pub(crate) struct Shared<F: FileSystem> {
+    pub fs: Arc<F>,
+    pub config: EngineConfig,
+    pub wal: Wal<F>,
+    pub slots: SlotTable<F>,
+    pub catalog: Mutex<Catalog<F>>,
+    pub counters: Arc<Counters>,
+    /// The source of file IDs and generations.
+    pub next_id: SharedU64,
+    /// `slots` reflects every batch before this WAL position.
+    pub applied_position: SharedU64,
+    /// Every record that left a memtable is before this WAL position.
+    pub flushed_position: SharedU64,
+    pub min_retained_wal_bytes: SharedU64,
+    pub segment_summaries: SegmentSummaries,
+    pub is_flush_requested: AtomicBool,
+    pub is_disk_full: AtomicBool,
+    pub flush_lock: Mutex<()>,
+    pub planner: Mutex<Planner>,
+    pub next_scrub_id: Mutex<u64>,
+}
+
+impl<F: FileSystem> Shared<F> {
+    pub fn allocate_id(&self) -> u64 {
+        self.next_id.add(1)
+    }
+
+    /// Retention follows the data size, because a snapshot is cheaper than a much longer log.
+    pub fn get_retained_wal_bytes(&self) -> u64 {
+        if self.is_disk_full.load(Ordering::Relaxed) {
+            return 0;
+        }
+        (self.counters.run_bytes.get() / 4)
+            .max(self.config.max_unflushed_wal_bytes)
+            .max(self.min_retained_wal_bytes.get())
+            .min(self.config.max_retained_wal_bytes)
+    }
+
+    /// A failure only leaks the file until the next recovery.
+    pub fn remove_obsolete_file(&self, name: &str) {
+        if let Err(error) = self.fs.remove(name) {
+            tracing::warn!(%error, name, "cannot remove an obsolete file");
+        }
+    }
+
+    /// Marks the slot if `error` shows that its data is unusable. Returns whether it does.
+    pub fn record_slot_error(&self, slot: Slot, generation: u64, error: &EngineError) -> bool {
+        let has_invalid_effects = matches!(error, EngineError::InvalidEffects { .. });
+        let mut data = self.slots.lock(slot);
+        if data.state.generation == generation {
+            data.is_corrupt |= error.is_unreadable();
+            data.has_invalid_effects |= has_invalid_effects;
+        }
+        error.is_unreadable() || has_invalid_effects
+    }
+}
+
+impl<F: FileSystem> Engine<F> {
+    /// Recovers the directory, or initializes an empty one with the random `salt`. All recovered
+    /// state is durable on return.
+    pub fn open(fs: F, config: EngineConfig, salt: u64) -> Result<(Self, LogWriter<F>)> {
+        let shared = Arc::new(recover(Arc::new(fs), config, salt)?);
+        Ok((Self { shared: shared.clone() }, LogWriter::new(shared)))
+    }
+
+    /// The slot's durable state.
+    pub fn get_log_state(&self, slot: Slot) -> LogState {
+        self.shared.slots.get_log_state(slot)
+    }
+
+    /// Extends WAL retention, for example while a peer is down, up to `max_retained_wal_bytes`.
+    pub fn set_min_retained_wal_bytes(&self, byte_count: u64) {
+        self.shared.min_retained_wal_bytes.set(byte_count);
+    }
+
+    /// The slots in which a read, compaction or scrub found an unreadable block. Their log state
+    /// and unflushed records are intact. Installing a snapshot or removing the slot repairs it.
+    pub fn get_corrupt_slots(&self) -> Vec<Slot> {
+        let mut slots = Vec::new();
+        self.shared.slots.for_each(|slot, data| slots.extend(data.is_corrupt.then_some(slot)));
+        slots
+    }
+
+    /// Checks whether only the reserved space is left, in which case the caller must accept only
+    /// fences and removals. Until a later call returns `false`, the engine retains no flushed WAL
+    /// and checkpoints every slot that changes.
+    pub fn is_disk_full(&self) -> Result<bool> {
+        let Shared { fs, config, counters, .. } = &*self.shared;
+        let available_bytes = fs.get_available_bytes().context("stat", "the data directory")?;
+        let step_bytes = config.compaction_step_bytes.min(counters.run_bytes.get());
+        let is_full = available_bytes
+            < config
+                .reserved_bytes
+                .saturating_add(step_bytes.max(counters.largest_slot_bytes.get()));
+        self.shared.is_disk_full.store(is_full, Ordering::Relaxed);
+        Ok(is_full)
+    }
+
+    pub fn get_statistics(&self) -> EngineStatistics {
+        let Shared { wal, counters, .. } = &*self.shared;
+        EngineStatistics {
+            memtable_bytes: self.get_memtable_bytes(),
+            wal_bytes: wal.get_segment_range().count() as u64 * wal.segment_bytes,
+            run_bytes: counters.run_bytes.get(),
+            run_file_count: counters.run_file_count.get(),
+            appended_bytes_total: counters.appended_bytes.get(),
+            wal_written_bytes_total: counters.wal_written_bytes.get(),
+            run_written_bytes_total: counters.run_written_bytes.get(),
+            run_read_bytes_total: counters.run_read_bytes.get(),
+            flush_count: counters.flush_count.get(),
+            merge_count: counters.merge_count.get(),
+            checkpoint_count: counters.checkpoint_count.get(),
+        }
+    }
+
+    pub(crate) fn get_memtable_bytes(&self) -> u64 {
+        let flushed_bytes = self.shared.counters.flushed_bytes.get();
+        self.shared.counters.appended_bytes.get() - flushed_bytes
+    }
+}

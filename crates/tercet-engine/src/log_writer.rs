@@ -1,0 +1,119 @@
+use std::sync::Arc;
+
+use tercet_log::durable::LogWrite;
+use tercet_log::{EpochHistory, Slot};
+
+use crate::engine::Shared;
+use crate::error::Result;
+use crate::fs::FileSystem;
+use crate::run::Section;
+use crate::snapshot::StagedSnapshot;
+use crate::wal::{Reset, WalWriter, encode_reset, encode_write};
+
+/// Entries that need no sync are written anyway once they reach this size.
+const MAX_DEFERRED_BYTES: usize = 1 << 20;
+const MAX_IDLE_BUFFER_BYTES: usize = 16 << 20;
+
+/// The only handle that changes logs.
+///
+/// Each call is atomic, and its changes are durable and visible to readers when it returns. After
+/// an error that is not [fatal](crate::EngineError::is_fatal), the call had no effect.
+pub struct LogWriter<F: FileSystem> {
+    shared: Arc<Shared<F>>,
+    wal_writer: WalWriter<F>,
+    /// Between calls, the entries that are applied but wait for the next batch.
+    batch: Vec<u8>,
+    batch_entry_count: u64,
+}
+
+impl<F: FileSystem> LogWriter<F> {
+    pub(crate) fn new(shared: Arc<Shared<F>>) -> Self {
+        let wal_writer = WalWriter::new(&shared.wal);
+        Self { shared, wal_writer, batch: Vec::new(), batch_entry_count: 0 }
+    }
+
+    /// The end of the durable WAL. It never decreases, across restarts too.
+    pub fn wal_position(&self) -> u64 {
+        self.shared.wal.durable_position.get()
+    }
+
+    /// Persists `writes` with one synchronous write. If all are `Commit` or `PruneHistory`, they
+    /// take effect without I/O and become durable with the next batch.
+    pub fn write(&mut self, writes: &[LogWrite]) -> Result<()> {
+        let needs_sync =
+            self.batch.len() >= MAX_DEFERRED_BYTES || !writes.iter().all(is_deferrable);
+        let first_sequence = self.log_entries(writes, encode_write, needs_sync)?;
+        let mut appended_bytes = 0;
+        for (sequence, write) in (first_sequence..).zip(writes) {
+            appended_bytes += self.shared.slots.lock(write.slot()).apply_write(write, sequence);
+        }
+        self.shared.counters.appended_bytes.add(appended_bytes);
+        self.shared.applied_position.set(self.wal_position());
+        Ok(())
+    }
+
+    /// Replaces the log and data of `slots`, which must be in `snapshot`. Promises are kept.
+    pub fn install_snapshot(&mut self, snapshot: StagedSnapshot<F>, slots: &[Slot]) -> Result<()> {
+        let resets = slots.iter().map(|&slot| {
+            let (reset, section) = snapshot.create_reset(slot);
+            (reset, Some(section))
+        });
+        self.reset_slots(resets.collect())
+    }
+
+    /// Resets each slot to an empty log. Promises are kept.
+    pub fn remove_slots(&mut self, slots: &[Slot]) -> Result<()> {
+        let generation = self.shared.allocate_id();
+        let resets = slots.iter().map(|&slot| {
+            (Reset { slot, generation, lsn: 0, history: EpochHistory::default() }, None)
+        });
+        self.reset_slots(resets.collect())
+    }
+
+    fn reset_slots(&mut self, resets: Vec<(Reset, Option<Section<F>>)>) -> Result<()> {
+        let encode = |(reset, _): &(Reset, _), output: &mut _| encode_reset(reset, output);
+        let first_sequence = self.log_entries(&resets, encode, !resets.is_empty())?;
+        for (sequence, (reset, section)) in (first_sequence..).zip(resets) {
+            let mut data = self.shared.slots.lock(reset.slot);
+            data.apply_reset(reset, sequence);
+            if let Some(section) = section {
+                data.insert_section(section);
+            }
+        }
+        self.shared.applied_position.set(self.wal_position());
+        Ok(())
+    }
+
+    /// Returns the sequence number of the first entry: its batch's position plus its index in the
+    /// batch. An entry takes at least one byte, so sequence numbers increase across batches.
+    fn log_entries<T>(
+        &mut self,
+        entries: &[T],
+        encode: impl Fn(&T, &mut Vec<u8>),
+        needs_sync: bool,
+    ) -> Result<u64> {
+        let position = self.wal_position();
+        let first_sequence = position + self.batch_entry_count;
+        let deferred_length = self.batch.len();
+        for entry in entries {
+            encode(entry, &mut self.batch);
+        }
+        if !needs_sync {
+            self.batch_entry_count += entries.len() as u64;
+            return Ok(first_sequence);
+        }
+        self.wal_writer
+            .write_batch(&self.shared.wal, &self.batch, self.shared.get_retained_wal_bytes())
+            .inspect_err(|_| self.batch.truncate(deferred_length))?;
+        self.shared.counters.wal_written_bytes.add(self.wal_position() - position);
+        self.batch.clear();
+        self.batch.shrink_to(MAX_IDLE_BUFFER_BYTES);
+        self.batch_entry_count = 0;
+        Ok(first_sequence)
+    }
+}
+
+/// Whether `write` is idempotent and harmless to lose in a crash.
+pub(crate) fn is_deferrable(write: &LogWrite) -> bool {
+    matches!(write, LogWrite::Commit { .. } | LogWrite::PruneHistory { .. })
+}

@@ -1,0 +1,114 @@
+use std::ops::RangeInclusive;
+use std::sync::OnceLock;
+
+use tercet_data::effect::{Effect, EffectClass, EffectError};
+use tercet_log::{Lsn, Record};
+
+use crate::format::read_u32;
+use crate::selection::{IndexKey, Selection};
+
+/// Immutable, consecutive, encoded records of one slot.
+pub struct Chunk {
+    /// The LSN before the first record.
+    pub base_lsn: Lsn,
+    pub last_lsn: Lsn,
+    records: Vec<u8>,
+    index: OnceLock<Result<ChunkIndex, EffectError>>,
+}
+
+/// Effect offsets, built by the first read that selects a part of the slot.
+#[derive(Default)]
+struct ChunkIndex {
+    entries: Vec<(IndexKey, u32)>,
+    clear_offsets: Vec<u32>,
+}
+
+impl ChunkIndex {
+    fn find_offsets(&self, range: RangeInclusive<IndexKey>) -> impl Iterator<Item = u32> {
+        let start = self.entries.partition_point(|(key, _)| key < range.start());
+        let entries = self.entries[start..].iter().take_while(move |(key, _)| key <= range.end());
+        entries.map(|&(_, offset)| offset)
+    }
+}
+
+impl Chunk {
+    pub fn new(base_lsn: Lsn, last_lsn: Lsn, records: Vec<u8>) -> Self {
+        Self { base_lsn, last_lsn, records, index: OnceLock::new() }
+    }
+
+    /// The chunk's records after `base_lsn`, up to `last_lsn`.
+    pub fn get_records(&self, base_lsn: Lsn, last_lsn: Lsn) -> &[u8] {
+        &self.records[self.find_end(base_lsn.min(last_lsn))..self.find_end(last_lsn)]
+    }
+
+    /// The offset after the chunk's records up to `lsn`.
+    fn find_end(&self, lsn: Lsn) -> usize {
+        if lsn >= self.last_lsn {
+            return self.records.len();
+        }
+        (self.base_lsn..lsn).fold(0, |offset, _| self.get_record_end(offset))
+    }
+
+    #[inline]
+    fn get_record_end(&self, offset: usize) -> usize {
+        const PAYLOAD_LENGTH_OFFSET: usize = 4;
+        let payload_length = read_u32(&self.records, offset + PAYLOAD_LENGTH_OFFSET);
+        offset + Record::HEADER_LENGTH + payload_length as usize
+    }
+
+    /// Visits each effect of the records up to `last_lsn`, with its offset.
+    #[inline]
+    pub fn visit_all<'a>(
+        &'a self,
+        last_lsn: Lsn,
+        mut visit: impl FnMut(Effect<'a>, u32),
+    ) -> Result<(), EffectError> {
+        let mut offset = 0;
+        for _ in self.base_lsn..last_lsn.min(self.last_lsn) {
+            let record_end = self.get_record_end(offset);
+            offset += Record::HEADER_LENGTH;
+            while offset < record_end {
+                let effect = Effect::decode(&self.records[offset..record_end])?;
+                visit(effect, offset as u32);
+                offset += effect.encoded.len();
+            }
+        }
+        Ok(())
+    }
+
+    /// Like `visit_all`, in any order, for each `Clear` and at least the effects of `selection`.
+    pub fn visit_indexed<'a>(
+        &'a self,
+        last_lsn: Lsn,
+        selection: Selection<'_>,
+        mut visit: impl FnMut(Effect<'a>, u32),
+    ) -> Result<(), EffectError> {
+        let index =
+            self.index.get_or_init(|| self.build_index()).as_ref().map_err(|error| *error)?;
+        let (keys, members) = (selection.key_range(), selection.member_range());
+        let key_level = IndexKey::new(keys.first, 0);
+        let key_level_offsets =
+            (members.first > 0).then(|| index.find_offsets(key_level..=key_level));
+        let range =
+            IndexKey::new(keys.first, members.first)..=IndexKey::new(keys.last, members.last);
+        let offsets = index.find_offsets(range).chain(key_level_offsets.into_iter().flatten());
+        let end = self.find_end(last_lsn);
+        for offset in offsets.chain(index.clear_offsets.iter().copied()) {
+            if (offset as usize) < end {
+                visit(Effect::decode(&self.records[offset as usize..])?, offset);
+            }
+        }
+        Ok(())
+    }
+
+    fn build_index(&self) -> Result<ChunkIndex, EffectError> {
+        let mut index = ChunkIndex::default();
+        index.entries.reserve((self.last_lsn - self.base_lsn) as usize);
+        self.visit_all(self.last_lsn, |effect, offset| match effect.class() {
+            EffectClass::Clear => index.clear_offsets.push(offset),
+            _ => index.entries.push((IndexKey::from_effect(&effect), offset)),
+        })?;
+        index.entries.sort_unstable();
+        Ok(index)
+    }
+}

@@ -1,0 +1,112 @@
+//! One slot's unflushed records, in log order.
+//!
+//! An append is one copy and maintains no index: most records are flushed without ever being
+//! read. Sorting is left to the reader or the flush.
+
+mod chunk;
+mod sort;
+
+use std::sync::Arc;
+
+use chunk::Chunk;
+use tercet_log::Lsn;
+
+/// Bounds what a reader copies under the slot lock and searches linearly.
+const MAX_OPEN_CHUNK_BYTES: usize = 256 << 10;
+
+#[derive(Clone)]
+pub struct Memtable {
+    sealed: Vec<Arc<Chunk>>,
+    open: Vec<u8>,
+    /// The LSN before the first record.
+    base_lsn: Lsn,
+    last_lsn: Lsn,
+}
+
+impl Memtable {
+    pub fn new(base_lsn: Lsn) -> Self {
+        Self { sealed: Vec::new(), open: Vec::new(), base_lsn, last_lsn: base_lsn }
+    }
+
+    /// `records` are the encoded records after `base_lsn`, up to `last_lsn`.
+    pub fn from_records(base_lsn: Lsn, last_lsn: Lsn, records: Vec<u8>) -> Self {
+        let mut memtable = Self { sealed: Vec::new(), open: records, base_lsn, last_lsn };
+        memtable.seal();
+        memtable
+    }
+
+    pub fn base_lsn(&self) -> Lsn {
+        self.base_lsn
+    }
+
+    #[inline]
+    pub fn append(&mut self, record: &[u8]) {
+        if self.open.len() + record.len() > MAX_OPEN_CHUNK_BYTES {
+            self.seal();
+            self.open.reserve(record.len().max(MAX_OPEN_CHUNK_BYTES));
+        }
+        self.open.extend_from_slice(record);
+        self.last_lsn += 1;
+        if self.open.len() > MAX_OPEN_CHUNK_BYTES {
+            self.seal();
+        }
+    }
+
+    /// Makes all records immutable, so that a snapshot copies none.
+    pub fn seal(&mut self) {
+        if !self.open.is_empty() {
+            let records = std::mem::take(&mut self.open);
+            self.sealed.push(Arc::new(Chunk::new(
+                self.get_open_base_lsn(),
+                self.last_lsn,
+                records,
+            )));
+        }
+    }
+
+    fn get_open_base_lsn(&self) -> Lsn {
+        self.sealed.last().map_or(self.base_lsn, |chunk| chunk.last_lsn)
+    }
+
+    /// Removes the records after `last_lsn`.
+    pub fn truncate(&mut self, last_lsn: Lsn) {
+        self.seal();
+        self.sealed.retain(|chunk| chunk.base_lsn < last_lsn);
+        if let Some(chunk) = self.sealed.pop_if(|chunk| chunk.last_lsn > last_lsn) {
+            self.open = chunk.get_records(0, last_lsn).to_vec();
+        }
+        self.last_lsn = last_lsn;
+    }
+
+    /// Removes the records up to `flushed_lsn`, and returns the chunks that it no longer needs.
+    pub fn trim(&mut self, flushed_lsn: Lsn) -> MemtableSnapshot {
+        if self.get_open_base_lsn() < flushed_lsn {
+            self.seal();
+        }
+        let chunks = self.sealed.extract_if(.., |chunk| chunk.last_lsn <= flushed_lsn).collect();
+        if let Some(chunk) = self.sealed.first_mut().filter(|chunk| chunk.base_lsn < flushed_lsn) {
+            let records = chunk.get_records(flushed_lsn, Lsn::MAX).to_vec();
+            *chunk = Arc::new(Chunk::new(flushed_lsn, chunk.last_lsn, records));
+        }
+        self.base_lsn = flushed_lsn;
+        MemtableSnapshot { chunks }
+    }
+
+    pub fn create_snapshot(&self) -> MemtableSnapshot {
+        let mut copy = self.clone();
+        copy.seal();
+        MemtableSnapshot { chunks: copy.sealed }
+    }
+}
+
+pub struct MemtableSnapshot {
+    chunks: Vec<Arc<Chunk>>,
+}
+
+impl MemtableSnapshot {
+    /// The encoded records after `base_lsn` up to `last_lsn`, in slices of whole records.
+    pub fn get_records(&self, base_lsn: Lsn, last_lsn: Lsn) -> impl Iterator<Item = &[u8]> {
+        let slices = self.chunks.iter().map(move |chunk| chunk.get_records(base_lsn, last_lsn));
+        slices.filter(|records| !records.is_empty())
+    }
+}

@@ -1,0 +1,110 @@
+//! Turns records in log order into reduced effects in storage order.
+
+use std::sync::Arc;
+
+use tercet_data::effect::{Effect, EffectClass, EffectError, Reducer};
+use tercet_log::Lsn;
+
+use super::MemtableSnapshot;
+use crate::selection::{IndexKey, Selection};
+
+struct SortEntry<'a> {
+    index_key: IndexKey,
+    /// The chunk index in the high half, and the offset in the low half.
+    sequence: u64,
+    encoded: &'a [u8],
+}
+
+impl<'a> SortEntry<'a> {
+    #[inline]
+    fn decode(&self) -> Effect<'a> {
+        Effect::decode(self.encoded).expect("the effect was decoded before")
+    }
+}
+
+pub struct SortedEffects<'a> {
+    entries: Vec<SortEntry<'a>>,
+    /// Whether these effects supersede all older effects of the selection.
+    pub is_complete: bool,
+}
+
+impl MemtableSnapshot {
+    /// Sorts the effects of `selection` in the records up to `last_lsn`.
+    pub fn sort_effects<'a>(
+        &'a self,
+        last_lsn: Lsn,
+        selection: Selection<'_>,
+    ) -> Result<SortedEffects<'a>, EffectError> {
+        let is_single_key = matches!(selection, Selection::Key { .. });
+        let mut entries = Vec::new();
+        // The newest effect that supersedes the whole selection.
+        let mut min_sequence = None;
+        for (chunk_index, chunk) in self.chunks.iter().enumerate().rev() {
+            let visit = |effect: Effect<'a>, offset: u32| {
+                let sequence = (chunk_index as u64) << 32 | u64::from(offset);
+                if effect.class() == EffectClass::Clear {
+                    min_sequence = min_sequence.max(Some(sequence));
+                } else if selection.contains(&effect) {
+                    if is_single_key && effect.class() == EffectClass::Replacement {
+                        min_sequence = min_sequence.max(Some(sequence));
+                    }
+                    let index_key = IndexKey::from_effect(&effect);
+                    entries.push(SortEntry { index_key, sequence, encoded: effect.encoded });
+                }
+            };
+            // An index on this snapshot's private copy of the open chunk would not be reused.
+            if selection == Selection::ALL || Arc::strong_count(chunk) == 1 {
+                chunk.visit_all(last_lsn, visit)?;
+            } else {
+                chunk.visit_indexed(last_lsn, selection, visit)?;
+            }
+            if let Some(min_sequence) = min_sequence {
+                entries.retain(|entry| entry.sequence >= min_sequence);
+                break;
+            }
+        }
+        entries.sort_unstable_by_key(|entry| (entry.index_key, entry.sequence));
+        Ok(SortedEffects { entries, is_complete: min_sequence.is_some() })
+    }
+}
+
+impl SortedEffects<'_> {
+    /// Emits the reduced effects. Deletes are dropped if `is_complete` is set.
+    pub fn reduce(mut self, emit: &mut impl FnMut(Effect<'_>)) -> Result<(), EffectError> {
+        let mut reducer = Reducer::new(self.is_complete);
+        let has_same_hash =
+            |a: &SortEntry, b: &SortEntry| a.index_key.key_hash == b.index_key.key_hash;
+        for group in self.entries.chunk_by_mut(has_same_hash) {
+            let min_sequence = find_min_live_sequence(group).unwrap_or_else(|| {
+                group.sort_unstable_by_key(|entry| (entry.decode().sort_key(), entry.sequence));
+                0
+            });
+            for entry in group.iter().filter(|entry| entry.sequence >= min_sequence) {
+                reducer.push(entry.decode(), entry.sequence, emit)?;
+            }
+        }
+        reducer.finish(emit)
+    }
+}
+
+/// Returns the sequence of the newest replacement among the effects of one key hash, or 0. Returns
+/// `None` if hashes collide, in which case `group` is not in storage order.
+fn find_min_live_sequence(group: &[SortEntry<'_>]) -> Option<u64> {
+    let mut min_sequence = 0;
+    if group.len() > 1 {
+        let mut previous = (group[0].index_key, group[0].decode());
+        for entry in group {
+            let effect = entry.decode();
+            if effect.key != previous.1.key
+                || (entry.index_key == previous.0 && effect.member != previous.1.member)
+            {
+                return None;
+            }
+            if effect.class() == EffectClass::Replacement {
+                min_sequence = entry.sequence;
+            }
+            previous = (entry.index_key, effect);
+        }
+    }
+    Some(min_sequence)
+}

@@ -1,0 +1,173 @@
+//! Merges sorted sources key by key, for both reads and compaction.
+
+use std::ops::ControlFlow;
+
+use tercet_data::effect::{Effect, EffectClass, Reducer};
+use tercet_log::{HashRange, Slot};
+
+use crate::error::{EngineError, Result};
+use crate::fs::FileSystem;
+use crate::run::Cursor;
+use crate::selection::Selection;
+
+pub trait MergeOutput {
+    /// Returns whether to read the key. `estimated_bytes` is 0 unless the key is large.
+    fn start_key(&mut self, _key: &[u8], _estimated_bytes: u64) -> bool {
+        true
+    }
+
+    fn add_effect(&mut self, effect: Effect<'_>);
+
+    fn finish_key(&mut self, _key: &[u8]) {}
+
+    /// Passes buffered output on, if there is enough. `Break` cancels the merge.
+    fn drain(&mut self) -> Result<ControlFlow<()>>;
+}
+
+/// Reduces the effects of `selection` in `cursors`, which are ordered oldest first.
+/// `is_complete` states that nothing is older than the cursors.
+pub fn merge_cursors<F: FileSystem>(
+    slot: Slot,
+    cursors: &mut [Cursor<F>],
+    selection: Selection<'_>,
+    is_complete: bool,
+    output: &mut impl MergeOutput,
+) -> Result<ControlFlow<()>> {
+    let mut merger = Merger {
+        slot,
+        cursors,
+        is_complete,
+        reducer: Reducer::new(is_complete),
+        key_hash: 0,
+        key: Vec::new(),
+        sources: Vec::new(),
+    };
+    while merger.select_next_key(selection.key_range().last) {
+        if merger.merge_key(selection.member_range(), output)?.is_break() {
+            return Ok(ControlFlow::Break(()));
+        }
+        if matches!(selection, Selection::Key { .. }) {
+            break;
+        }
+        for &index in &merger.sources {
+            merger.cursors[index].skip_key(merger.key_hash, &merger.key)?;
+        }
+    }
+    Ok(ControlFlow::Continue(()))
+}
+
+struct Merger<'a, F: FileSystem> {
+    slot: Slot,
+    cursors: &'a mut [Cursor<F>],
+    is_complete: bool,
+    reducer: Reducer,
+    key_hash: u64,
+    key: Vec<u8>,
+    /// The indexes of the cursors that have the current key, ascending.
+    sources: Vec<usize>,
+}
+
+impl<F: FileSystem> Merger<'_, F> {
+    /// A slot has few sections, so a linear search is used instead of a heap.
+    #[inline]
+    fn select_next_key(&mut self, max_key_hash: u64) -> bool {
+        self.sources.clear();
+        self.key_hash = max_key_hash;
+        for (index, cursor) in self.cursors.iter().enumerate() {
+            let Some(head) = cursor.head() else { continue };
+            if head.index_key.key_hash < self.key_hash {
+                self.key_hash = head.index_key.key_hash;
+                self.sources.clear();
+            }
+            if head.index_key.key_hash == self.key_hash {
+                self.sources.push(index);
+            }
+        }
+        let get_key = |&index: &usize| self.cursors[index].effect().key;
+        let Some(key) = self.sources.iter().map(get_key).min() else { return false };
+        if self.sources.len() > 1 {
+            self.sources.retain(|index| get_key(index) == key);
+        }
+        key.clone_into(&mut self.key);
+        true
+    }
+
+    #[inline]
+    fn merge_key(
+        &mut self,
+        member_range: HashRange,
+        output: &mut impl MergeOutput,
+    ) -> Result<ControlFlow<()>> {
+        let Self { slot, key_hash, ref key, ref mut cursors, ref mut reducer, .. } = *self;
+        let convert_error = |error| EngineError::invalid_effects(slot, error);
+        // In a reduced source, a replacement is the key's first effect.
+        let is_replacement = |&index: &usize| {
+            cursors[index]
+                .head()
+                .is_some_and(|head| head.opcode.class() == EffectClass::Replacement)
+        };
+        let sources = &self.sources[self.sources.iter().rposition(is_replacement).unwrap_or(0)..];
+        let large_sizes =
+            sources.iter().filter_map(|&index| cursors[index].find_large_key_bytes(key_hash));
+        if !output.start_key(key, large_sizes.sum()) {
+            return output.drain();
+        }
+
+        let is_reduced =
+            sources.len() == 1 && (cursors[sources[0]].is_complete || !self.is_complete);
+        while let Some(index) = find_next_effect(cursors, sources, key_hash, key) {
+            let cursor = &mut cursors[index];
+            let head = cursor.head().expect("the cursor has an effect of the key");
+            if head.index_key.member_hash > member_range.last {
+                break;
+            }
+            if head.is_member_update() && head.index_key.member_hash < member_range.first {
+                cursor.skip_members(key_hash, key, member_range.first)?;
+                continue;
+            }
+            if is_reduced {
+                output.add_effect(cursor.effect());
+            } else {
+                reducer
+                    .push(cursor.effect(), index as u64, &mut |effect| output.add_effect(effect))
+                    .map_err(convert_error)?;
+            }
+            cursor.advance()?;
+            if output.drain()?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        if !is_reduced {
+            reducer.finish(&mut |effect| output.add_effect(effect)).map_err(convert_error)?;
+        }
+        output.finish_key(key);
+        output.drain()
+    }
+}
+
+/// The source with the key's next effect in sort order, and the oldest of those that tie.
+#[inline]
+fn find_next_effect<F: FileSystem>(
+    cursors: &[Cursor<F>],
+    sources: &[usize],
+    key_hash: u64,
+    key: &[u8],
+) -> Option<usize> {
+    let mut next: Option<(usize, u64)> = None;
+    for &index in sources {
+        let Some(head) = cursors[index].head() else { continue };
+        let member_hash = head.index_key.member_hash;
+        let precedes_next = next.is_none_or(|(next_index, next_hash)| {
+            member_hash < next_hash
+                || (member_hash == next_hash
+                    && cursors[index].effect().member < cursors[next_index].effect().member)
+        });
+        if precedes_next && cursors[index].get_head_of_key(key_hash, key).is_some() {
+            next = Some((index, member_hash));
+            if !head.is_member_update() {
+                break;
+            }
+        }
+    }
+    next.map(|(index, _)| index)
+}

@@ -1,0 +1,228 @@
+//! `Scan` and `Fetch`.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use tercet_data::effect::{Effect, EffectClass};
+use tercet_log::message::ReadItem;
+use tercet_log::{EpochHistory, Lsn, Slot};
+
+use super::ITEM_BYTES;
+use crate::engine::Engine;
+use crate::error::{EngineError, Result};
+use crate::fs::FileSystem;
+use crate::memtable::MemtableSnapshot;
+use crate::merge::{MergeOutput, merge_cursors};
+use crate::run::{Cursor, CursorPool, Section};
+use crate::selection::Selection;
+use crate::slot::SlotData;
+
+/// Which part of which state of a slot to read.
+#[derive(Clone, Copy, Debug)]
+pub struct ScanRequest<'a> {
+    pub slot: Slot,
+    /// The caller knows that the durable records up to this LSN are committed.
+    pub commit_lsn: Lsn,
+    /// The scan fails with `Behind` if the committed, durable prefix ends before this LSN.
+    pub min_lsn: Lsn,
+    pub selection: Selection<'a>,
+    /// A key that exceeds this size is reported as a `LargeKey` item.
+    pub max_key_bytes: Option<u64>,
+}
+
+/// Reads slots. It keeps buffers and readahead between calls, so it should be reused, with slots
+/// in ascending order. It pins no file between calls.
+pub struct Scanner<F: FileSystem> {
+    pub(super) engine: Engine<F>,
+    pool: CursorPool,
+}
+
+/// A slot's committed state at one LSN.
+pub(super) struct SlotSnapshot<F: FileSystem> {
+    slot: Slot,
+    generation: u64,
+    lsn: Lsn,
+    history: EpochHistory,
+    memtable: MemtableSnapshot,
+    sections: Vec<Section<F>>,
+}
+
+impl<F: FileSystem> SlotSnapshot<F> {
+    pub fn new(slot: Slot, data: &SlotData<F>, lsn: Lsn) -> Self {
+        let mut history = data.state.log.history.clone();
+        history.truncate(lsn);
+        Self {
+            slot,
+            generation: data.state.generation,
+            lsn,
+            history,
+            memtable: data.memtable.create_snapshot(),
+            sections: data.sections().to_vec(),
+        }
+    }
+}
+
+impl<F: FileSystem> Engine<F> {
+    pub fn create_scanner(&self) -> Scanner<F> {
+        Scanner { engine: self.clone(), pool: CursorPool::default() }
+    }
+}
+
+impl<F: FileSystem> Scanner<F> {
+    /// Emits `Effects` and `LargeKey` items, then `SnapshotEnd`. After an error, the items emitted
+    /// so far are void. If `emit` returns `Break`, the scan ends with `Ok`.
+    pub fn scan(
+        &mut self,
+        request: ScanRequest<'_>,
+        emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let ScanRequest { slot, min_lsn, selection, max_key_bytes, .. } = request;
+        let snapshot = {
+            let data = self.engine.shared.slots.lock(slot);
+            let commit_lsn =
+                request.commit_lsn.clamp(data.state.log.commit_lsn, data.state.log.last_lsn);
+            if commit_lsn < min_lsn {
+                return Err(EngineError::Behind { slot, commit_lsn, min_lsn });
+            }
+            SlotSnapshot::new(slot, &data, commit_lsn)
+        };
+        let member_range = selection.member_range();
+        let mut output = ItemOutput {
+            slot,
+            max_key_bytes,
+            member_fraction: member_range.last.saturating_sub(member_range.first) as f64
+                / u64::MAX as f64,
+            effects: Vec::new(),
+            key_offset: None,
+            emit,
+            flow: ControlFlow::Continue(()),
+        };
+        self.read_snapshot(&snapshot, selection, &mut output)?;
+        output.emit_effects();
+        output.emit_item(ReadItem::SnapshotEnd {
+            slot,
+            lsn: snapshot.lsn,
+            history: snapshot.history,
+        });
+        Ok(())
+    }
+
+    pub(super) fn read_snapshot(
+        &mut self,
+        snapshot: &SlotSnapshot<F>,
+        selection: Selection<'_>,
+        output: &mut impl MergeOutput,
+    ) -> Result<()> {
+        let result = self.open_cursors(snapshot, selection).and_then(|mut cursors| {
+            let result = merge_cursors(snapshot.slot, &mut cursors, selection, true, output);
+            cursors.into_iter().for_each(|cursor| self.pool.release(cursor));
+            result
+        });
+        result.map(drop).inspect_err(|error| {
+            self.engine.shared.record_slot_error(snapshot.slot, snapshot.generation, error);
+        })
+    }
+
+    /// Returns cursors, oldest first, on the sources that are not wholly superseded.
+    fn open_cursors(
+        &mut self,
+        snapshot: &SlotSnapshot<F>,
+        selection: Selection<'_>,
+    ) -> Result<Vec<Cursor<F>>> {
+        let convert_error = |error| EngineError::invalid_effects(snapshot.slot, error);
+        let mut sorted =
+            snapshot.memtable.sort_effects(snapshot.lsn, selection).map_err(convert_error)?;
+        sorted.is_complete |= snapshot.sections.is_empty();
+        let is_complete = sorted.is_complete;
+        let mut effects = Vec::new();
+        sorted
+            .reduce(&mut |effect| effects.extend_from_slice(effect.encoded))
+            .map_err(convert_error)?;
+
+        let mut cursors = vec![Cursor::from_effects(effects, is_complete)?];
+        for section in snapshot.sections.iter().rev().filter(|_| !is_complete) {
+            let cursor = self.pool.open(section.clone(), selection)?;
+            let is_replaced = matches!(selection, Selection::Key { .. })
+                && cursor
+                    .head()
+                    .is_some_and(|head| head.opcode.class() == EffectClass::Replacement);
+            cursors.push(cursor);
+            if is_replaced {
+                break;
+            }
+        }
+        cursors.reverse();
+        Ok(cursors)
+    }
+}
+
+struct ItemOutput<'a> {
+    slot: Slot,
+    max_key_bytes: Option<u64>,
+    /// The selected share of a key's members.
+    member_fraction: f64,
+    effects: Vec<u8>,
+    /// Where the current key starts in `effects`, while it may yet exceed `max_key_bytes`.
+    key_offset: Option<usize>,
+    emit: &'a mut dyn FnMut(ReadItem) -> ControlFlow<()>,
+    flow: ControlFlow<()>,
+}
+
+impl ItemOutput<'_> {
+    fn emit_item(&mut self, item: ReadItem) {
+        if self.flow.is_continue() {
+            self.flow = (self.emit)(item);
+        }
+    }
+
+    fn emit_effects(&mut self) {
+        if !self.effects.is_empty() {
+            let effects = std::mem::take(&mut self.effects).into();
+            self.emit_item(ReadItem::Effects { slot: self.slot, effects });
+        }
+    }
+
+    fn emit_large_key(&mut self, key: &[u8], estimated_bytes: u64) {
+        self.emit_effects();
+        let key = Bytes::copy_from_slice(key);
+        self.emit_item(ReadItem::LargeKey { slot: self.slot, key, estimated_bytes });
+    }
+}
+
+impl MergeOutput for ItemOutput<'_> {
+    #[inline]
+    fn start_key(&mut self, key: &[u8], estimated_bytes: u64) -> bool {
+        let Some(max_key_bytes) = self.max_key_bytes else { return true };
+        let estimated_bytes = (estimated_bytes as f64 * self.member_fraction) as u64;
+        if estimated_bytes > max_key_bytes {
+            self.emit_large_key(key, estimated_bytes);
+            return false;
+        }
+        self.key_offset = Some(self.effects.len());
+        true
+    }
+
+    #[inline]
+    fn add_effect(&mut self, effect: Effect<'_>) {
+        self.effects.extend_from_slice(effect.encoded);
+    }
+
+    #[inline]
+    fn finish_key(&mut self, key: &[u8]) {
+        let Some(key_offset) = self.key_offset.take() else { return };
+        let key_bytes = (self.effects.len() - key_offset) as u64;
+        if Some(key_bytes) > self.max_key_bytes {
+            self.effects.truncate(key_offset);
+            self.emit_large_key(key, key_bytes);
+        }
+    }
+
+    #[inline]
+    fn drain(&mut self) -> Result<ControlFlow<()>> {
+        if self.effects.len() >= ITEM_BYTES && self.key_offset.is_none() {
+            self.emit_effects();
+            self.effects.reserve(ITEM_BYTES + ITEM_BYTES / 8);
+        }
+        Ok(self.flow)
+    }
+}

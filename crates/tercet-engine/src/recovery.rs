@@ -1,0 +1,156 @@
+//! Opening a data directory: manifest, state file, WAL replay, runs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::catalog::{Catalog, MANIFEST_NAME, Manifest, StoredSlot};
+use crate::config::EngineConfig;
+use crate::engine::Shared;
+use crate::error::{EngineError, IoContext, Result};
+use crate::format::{FileKind, deserialize, serialize};
+use crate::fs::{File, FileSystem, PAGE_SIZE, read_checked_file, write_checked_file};
+use crate::memtable::Memtable;
+use crate::run::Run;
+use crate::statistics::SharedU64;
+use crate::wal::{Entry, Wal, WalReader, decode_entry};
+
+pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Result<Shared<F>> {
+    assert!(
+        config.segment_bytes > 0 && config.segment_bytes.is_multiple_of(PAGE_SIZE as u64),
+        "segment_bytes {} is not a positive multiple of {PAGE_SIZE}",
+        config.segment_bytes
+    );
+    assert!(config.merge_fan_in >= 2, "merge_fan_in {} is less than 2", config.merge_fan_in);
+    // A killed process can leave a rename visible but not durable.
+    fs.sync_directory().sync_context("the data directory")?;
+    let names = fs.list().context("list", "the data directory")?;
+    let manifest = load_manifest(&*fs, &names, config.segment_bytes, salt)?;
+    let shared = Shared {
+        wal: Wal::open(
+            fs.clone(),
+            manifest.segment_bytes,
+            manifest.salt,
+            manifest.replay_position,
+        )?,
+        fs,
+        config,
+        slots: crate::slot::SlotTable::new(),
+        catalog: Mutex::new(Catalog {
+            runs: BTreeMap::new(),
+            state_file_ids: manifest.state_file_id.into_iter().collect(),
+            replay_position: manifest.replay_position,
+            is_dirty: false,
+        }),
+        counters: Arc::default(),
+        next_id: SharedU64::new(manifest.next_id),
+        applied_position: SharedU64::default(),
+        flushed_position: SharedU64::default(),
+        min_retained_wal_bytes: SharedU64::default(),
+        segment_summaries: Default::default(),
+        is_flush_requested: false.into(),
+        is_disk_full: false.into(),
+        flush_lock: Mutex::default(),
+        planner: Mutex::default(),
+        next_scrub_id: Mutex::default(),
+    };
+    if let Some(id) = manifest.state_file_id {
+        load_state_file(&shared, id)?;
+    }
+    replay_wal(&shared, &manifest)?;
+    load_runs(&shared, &manifest)?;
+
+    let is_orphan = |name: &&String| {
+        let stem = name.strip_suffix(".tmp").unwrap_or(name);
+        FileKind::Run
+            .parse_name(stem)
+            .is_some_and(|id| manifest.run_ids.binary_search(&id).is_err())
+            || FileKind::State.parse_name(stem).is_some_and(|id| Some(id) != manifest.state_file_id)
+    };
+    names.iter().filter(is_orphan).for_each(|name| shared.remove_obsolete_file(name));
+    shared.wal.reserve(1, 0)?;
+    Ok(shared)
+}
+
+fn load_manifest(
+    fs: &impl FileSystem,
+    names: &[String],
+    segment_bytes: u64,
+    salt: u64,
+) -> Result<Manifest> {
+    if let Some(contents) = read_checked_file(fs, MANIFEST_NAME)? {
+        return deserialize(MANIFEST_NAME, &contents);
+    }
+    let kinds = [FileKind::Segment, FileKind::Run, FileKind::State];
+    if names.iter().any(|name| kinds.iter().any(|kind| kind.parse_name(name).is_some())) {
+        return Err(EngineError::corrupt(MANIFEST_NAME, 0, "file is missing"));
+    }
+    let manifest = Manifest { segment_bytes, salt, next_id: 1, ..Manifest::default() };
+    write_checked_file(fs, MANIFEST_NAME, &serialize(&manifest))?;
+    Ok(manifest)
+}
+
+fn load_state_file<F: FileSystem>(shared: &Shared<F>, id: u64) -> Result<()> {
+    let name = FileKind::State.format_name(id);
+    let contents = read_checked_file(&*shared.fs, &name)?
+        .ok_or_else(|| EngineError::corrupt(&name, 0, "file is missing"))?;
+    for stored in deserialize::<Vec<StoredSlot>>(&name, &contents)? {
+        let StoredSlot { slot, state, flushed_lsn, records } = stored;
+        shared.counters.appended_bytes.add(records.len() as u64);
+        let mut data = shared.slots.lock(slot);
+        data.memtable = Memtable::from_records(flushed_lsn, state.log.last_lsn, records.into());
+        data.state = state;
+    }
+    Ok(())
+}
+
+fn replay_wal<F: FileSystem>(shared: &Shared<F>, manifest: &Manifest) -> Result<()> {
+    let wal = &shared.wal;
+    let mut reader = WalReader::new(wal, manifest.replay_position);
+    while let Some(mut batch) = reader.read_batch(u64::MAX)? {
+        let mut sequence = batch.position;
+        while !batch.entries.is_empty() {
+            let entry = decode_entry(&mut batch.entries)
+                .ok_or_else(|| reader.create_error("the preceding batch has an invalid entry"))?;
+            let mut data = shared.slots.lock(entry.slot());
+            match entry {
+                _ if sequence < data.state.next_sequence => {}
+                Entry::Write(write) => {
+                    shared.counters.appended_bytes.add(data.apply_write(&write, sequence));
+                }
+                Entry::Reset(reset) => {
+                    shared.next_id.set(shared.next_id.get().max(reset.generation + 1));
+                    data.apply_reset(reset, sequence);
+                }
+            }
+            sequence += 1;
+        }
+    }
+    reader.verify_end()?;
+    if reader.position < manifest.min_wal_position {
+        return Err(reader.create_error("the WAL ends before the position in the manifest"));
+    }
+    // A killed process can leave its last frame readable but not durable.
+    if reader.position > manifest.replay_position {
+        let name = FileKind::Segment.format_name((reader.position - 1) / wal.segment_bytes);
+        shared.fs.open(&name).context("open", &name)?.sync().sync_context(&name)?;
+    }
+    wal.durable_position.set(reader.position);
+    shared.applied_position.set(reader.position);
+    shared.flushed_position.set(reader.position);
+    Ok(())
+}
+
+fn load_runs<F: FileSystem>(shared: &Shared<F>, manifest: &Manifest) -> Result<()> {
+    let mut catalog = shared.catalog.lock();
+    for &id in &manifest.run_ids {
+        let run = Run::open(&*shared.fs, id, shared.counters.clone())?;
+        for section in run.get_sections() {
+            shared.slots.lock(section.slot).insert_section(section);
+        }
+        catalog.runs.insert(id, run);
+    }
+    catalog.update_counters(shared);
+    Ok(())
+}

@@ -1,0 +1,82 @@
+//! Block layout, little-endian: checksum (4 bytes), stored length (4), uncompressed length (4),
+//! stored bytes. The bytes are LZ4-compressed if the two lengths differ.
+
+use crate::format::{compute_checksum, read_u32};
+
+pub const HEADER_LENGTH: usize = 12;
+const MAX_SKIPPED_BLOCK_COUNT: u32 = 32;
+
+/// The checksum covers the block's address, which detects misdirected and lost writes.
+fn compute_block_checksum(block: &[u8], run_id: u64, offset: u64) -> u32 {
+    compute_checksum(&block[4..]) ^ (run_id as u32).wrapping_mul(0x9e37_79b1) ^ offset as u32
+}
+
+/// Appends a block that will be at `offset` of the run.
+pub fn encode_block(
+    stored: &[u8],
+    uncompressed_length: usize,
+    run_id: u64,
+    offset: u64,
+    output: &mut Vec<u8>,
+) {
+    let start = output.len();
+    output.extend_from_slice(&[0; 4]);
+    for length in [stored.len(), uncompressed_length] {
+        let length = u32::try_from(length).expect("a block is shorter than 4 GiB");
+        output.extend_from_slice(&length.to_le_bytes());
+    }
+    output.extend_from_slice(stored);
+    let checksum = compute_block_checksum(&output[start..], run_id, offset);
+    output[start..start + 4].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// The length of the whole block, not yet verified.
+pub fn get_block_length(header: &[u8]) -> usize {
+    HEADER_LENGTH + read_u32(header, 4) as usize
+}
+
+pub fn is_block_valid(block: &[u8], run_id: u64, offset: u64) -> bool {
+    block.len() >= HEADER_LENGTH
+        && read_u32(block, 0) == compute_block_checksum(block, run_id, offset)
+}
+
+/// Replaces `output` with the contents of a valid block. Returns whether it could be decompressed.
+pub fn decode_block(block: &[u8], output: &mut Vec<u8>) -> bool {
+    let (stored, length) = (&block[HEADER_LENGTH..], read_u32(block, 8) as usize);
+    if stored.len() == length {
+        output.clear();
+        output.extend_from_slice(stored);
+        return true;
+    }
+    output.resize(length, 0);
+    lz4_flex::block::decompress_into(stored, output).is_ok_and(|actual| actual == length)
+}
+
+/// Compresses blocks, and backs off exponentially while they are incompressible.
+#[derive(Default)]
+pub struct Compressor {
+    buffer: Vec<u8>,
+    backoff_block_count: u32,
+    remaining_skip_count: u32,
+}
+
+impl Compressor {
+    /// Returns `contents` itself unless compression saves at least an eighth.
+    pub fn compress<'a>(&'a mut self, contents: &'a [u8]) -> &'a [u8] {
+        if self.remaining_skip_count > 0 {
+            self.remaining_skip_count -= 1;
+            return contents;
+        }
+        let capacity = lz4_flex::block::get_maximum_output_size(contents.len());
+        self.buffer.resize(capacity.max(self.buffer.len()), 0);
+        let length = lz4_flex::block::compress_into(contents, &mut self.buffer)
+            .expect("the buffer has the maximum output size");
+        if length < contents.len() - contents.len() / 8 {
+            self.backoff_block_count = 0;
+            return &self.buffer[..length];
+        }
+        self.remaining_skip_count = self.backoff_block_count;
+        self.backoff_block_count = (self.backoff_block_count * 2).clamp(1, MAX_SKIPPED_BLOCK_COUNT);
+        contents
+    }
+}

@@ -1,0 +1,60 @@
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Current sizes, and totals since the engine was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EngineStatistics {
+    pub memtable_bytes: u64,
+    pub wal_bytes: u64,
+    pub run_bytes: u64,
+    pub run_file_count: u64,
+    pub appended_bytes_total: u64,
+    pub wal_written_bytes_total: u64,
+    pub run_written_bytes_total: u64,
+    pub run_read_bytes_total: u64,
+    pub flush_count: u64,
+    pub merge_count: u64,
+    pub checkpoint_count: u64,
+}
+
+/// An atomic integer whose updates publish the writes that precede them.
+#[derive(Default)]
+pub(crate) struct SharedU64(AtomicU64);
+
+impl SharedU64 {
+    pub fn new(value: u64) -> Self {
+        Self(AtomicU64::new(value))
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Acquire)
+    }
+
+    pub fn set(&self, value: u64) {
+        self.0.store(value, Ordering::Release);
+    }
+
+    /// Returns the previous value.
+    pub fn add(&self, amount: u64) -> u64 {
+        self.0.fetch_add(amount, Ordering::AcqRel)
+    }
+
+    pub fn subtract(&self, amount: u64) {
+        self.0.fetch_sub(amount, Ordering::AcqRel);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub appended_bytes: SharedU64,
+    /// The value of `appended_bytes` at the start of the last completed flush.
+    pub flushed_bytes: SharedU64,
+    pub wal_written_bytes: SharedU64,
+    pub run_bytes: SharedU64,
+    pub run_file_count: SharedU64,
+    pub run_written_bytes: SharedU64,
+    pub run_read_bytes: SharedU64,
+    pub largest_slot_bytes: SharedU64,
+    pub flush_count: SharedU64,
+    pub merge_count: SharedU64,
+    pub checkpoint_count: SharedU64,
+}

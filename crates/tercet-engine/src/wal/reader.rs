@@ -1,0 +1,86 @@
+use bytes::Bytes;
+
+use super::Wal;
+use super::frame::Frame;
+use crate::error::{EngineError, IoContext, Result};
+use crate::format::FileKind;
+use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
+
+pub struct Batch {
+    /// The position of the first frame.
+    pub position: u64,
+    pub entries: Bytes,
+}
+
+/// Reads batches in order, one whole segment at a time.
+pub struct WalReader<'a, F> {
+    wal: &'a Wal<F>,
+    /// The position of the next frame.
+    pub position: u64,
+    buffer: AlignedBuffer,
+    buffered_segment: Option<u64>,
+}
+
+impl<'a, F: FileSystem> WalReader<'a, F> {
+    pub fn new(wal: &'a Wal<F>, position: u64) -> Self {
+        let buffer = AlignedBuffer::new(wal.segment_bytes as usize);
+        Self { wal, position, buffer, buffered_segment: None }
+    }
+
+    /// Returns the next complete batch that starts before `end_position`. `None` with `position`
+    /// less than `end_position` means that the frame at `position` is invalid.
+    pub fn read_batch(&mut self, end_position: u64) -> Result<Option<Batch>> {
+        let mut partial: Option<(u64, Vec<u8>)> = None;
+        while partial.is_some() || self.position < end_position {
+            let position = self.position;
+            let Some(frame) = self.read_frame(position)? else { break };
+            if frame.is_first {
+                // This discards a batch that a crash left incomplete.
+                partial = (position < end_position).then(|| (position, Vec::new()));
+            }
+            if let Some((_, entries)) = &mut partial {
+                entries.extend_from_slice(frame.payload);
+            }
+            let is_last = frame.is_last;
+            self.position = position + frame.padded_length() as u64;
+            if is_last && let Some((position, entries)) = partial {
+                return Ok(Some(Batch { position, entries: entries.into() }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Checks that the invalid frame at `position` is the end of the log. A frame is written only
+    /// after its predecessor is durable, so any later valid frame proves corruption.
+    pub fn verify_end(&mut self) -> Result<()> {
+        let end_position = self.wal.get_segment_range().end * self.wal.segment_bytes;
+        for position in (self.position..end_position).step_by(PAGE_SIZE) {
+            if self.read_frame(position)?.is_some() {
+                return Err(self.create_error("an invalid frame precedes a valid frame"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Describes corruption at the current position.
+    pub fn create_error(&self, reason: &'static str) -> EngineError {
+        let name = FileKind::Segment.format_name(self.position / self.wal.segment_bytes);
+        EngineError::corrupt(&name, self.position % self.wal.segment_bytes, reason)
+    }
+
+    fn read_frame(&mut self, position: u64) -> Result<Option<Frame<'_>>> {
+        let number = position / self.wal.segment_bytes;
+        if self.buffered_segment != Some(number) {
+            if !self.wal.get_segment_range().contains(&number) {
+                return Ok(None);
+            }
+            self.buffered_segment = None;
+            let name = FileKind::Segment.format_name(number);
+            let file = self.wal.fs.open(&name).context("open", &name)?;
+            file.read_direct(0, &mut self.buffer).context("read", &name)?;
+            self.buffered_segment = Some(number);
+        }
+        let offset = (position % self.wal.segment_bytes) as usize;
+        Ok(Frame::decode(&self.buffer[offset..], position, self.wal.salt))
+    }
+}

@@ -1,0 +1,67 @@
+use super::Wal;
+use super::frame::{Frame, HEADER_LENGTH, MAX_FRAME_LENGTH};
+use crate::error::{IoContext, Result};
+use crate::format::FileKind;
+use crate::fs::{AlignedBuffer, File, FileSystem};
+
+pub struct WalWriter<F: FileSystem> {
+    open_segment: Option<(u64, F::File)>,
+    frame_buffer: AlignedBuffer,
+}
+
+impl<F: FileSystem> WalWriter<F> {
+    pub fn new(wal: &Wal<F>) -> Self {
+        let frame_buffer = AlignedBuffer::new(MAX_FRAME_LENGTH.min(wal.segment_bytes as usize));
+        Self { open_segment: None, frame_buffer }
+    }
+
+    /// Makes `batch` durable at `wal.durable_position`. After a non-fatal error nothing is written.
+    pub fn write_batch(&mut self, wal: &Wal<F>, batch: &[u8], retained_bytes: u64) -> Result<()> {
+        let frames = split_batch(batch, wal.durable_position.get(), wal.segment_bytes);
+        let (last_position, last_frame) = frames.clone().last().expect("batch is not empty");
+        let end_position = last_position + last_frame.padded_length() as u64;
+        wal.reserve(end_position, retained_bytes)?;
+        for (position, frame) in frames {
+            if let error @ Err(_) = self.write_frame(wal, position, &frame) {
+                return error
+                    .sync_context(&FileKind::Segment.format_name(position / wal.segment_bytes));
+            }
+        }
+        wal.durable_position.set(end_position);
+        Ok(())
+    }
+
+    fn write_frame(&mut self, wal: &Wal<F>, position: u64, frame: &Frame) -> std::io::Result<()> {
+        let number = position / wal.segment_bytes;
+        let (_, file) = match &mut self.open_segment {
+            Some(segment) if segment.0 == number => segment,
+            other => {
+                let file = wal.fs.open_synchronous(&FileKind::Segment.format_name(number))?;
+                other.insert((number, file))
+            }
+        };
+        let encoded = frame.encode(position, wal.salt, &mut self.frame_buffer);
+        file.write_direct(position % wal.segment_bytes, encoded)
+    }
+}
+
+/// Yields each frame with its position. No frame crosses a segment boundary.
+fn split_batch(
+    batch: &[u8],
+    mut position: u64,
+    segment_bytes: u64,
+) -> impl Iterator<Item = (u64, Frame<'_>)> + Clone {
+    let mut rest = batch;
+    std::iter::from_fn(move || {
+        if rest.is_empty() {
+            return None;
+        }
+        let capacity = MAX_FRAME_LENGTH.min((segment_bytes - position % segment_bytes) as usize);
+        let is_first = rest.len() == batch.len();
+        let payload = rest.split_off(..rest.len().min(capacity - HEADER_LENGTH))?;
+        let frame = Frame { is_first, is_last: rest.is_empty(), payload };
+        let frame_position = position;
+        position += frame.padded_length() as u64;
+        Some((frame_position, frame))
+    })
+}
