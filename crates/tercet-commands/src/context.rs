@@ -1,9 +1,9 @@
 //! Execution of one command.
 
-type Transaction<'t> = std::marker::PhantomData<&'t ()>;
+use tercet_data::Transaction;
 use tercet_resp::ReplyWriter;
 
-use crate::{CommandError, CommandResult, CommandSpec, EventSink, Handler};
+use crate::{CommandError, CommandResult, CommandFlags, CommandSpec, EventClasses, EventSink, Handler};
 
 /// What a data command runs against. Build one for each command.
 pub struct Context<'a, 't> {
@@ -47,6 +47,24 @@ impl<'a, 't> Context<'a, 't> {
     pub fn new(transaction: &'a mut Transaction<'t>, reply: ReplyWriter<'a>) -> Self {
         Self { transaction, reply, events: None, is_retry: false, block_request: None }
     }
+
+    #[inline]
+    pub(crate) fn get_now_ms(&mut self) -> i64 {
+        self.transaction.now_ms() as i64
+    }
+
+    /// Records the event of a change that has just been made.
+    #[inline]
+    pub(crate) fn emit_event(&mut self, class: EventClasses, name: &'static str, key: &[u8]) {
+        if let Some(sink) = &mut self.events {
+            sink.record_change(self.transaction, Some((class, name, key)));
+        }
+    }
+
+    pub(crate) fn request_block(&mut self, keys: &[&[u8]], timeout_ms: Option<u64>) -> &mut BlockRequest {
+        let keys = keys.iter().map(|key| key.to_vec()).collect();
+        self.block_request.insert(Box::new(BlockRequest { keys, timeout_ms, rewritten_arguments: None }))
+    }
 }
 
 impl CommandSpec {
@@ -60,7 +78,16 @@ impl CommandSpec {
             return self.execute_without_slot(&mut context.reply, arguments);
         };
         let reply_offset = context.reply.get_offset();
+        if let Some(sink) = &mut context.events {
+            context.transaction.enable_events();
+            if self.flags.contains(CommandFlags::READONLY) {
+                sink.record_misses(context.transaction, self.get_keys(arguments));
+            }
+        }
         let result = handler(context, arguments);
+        if let Some(sink) = &mut context.events {
+            sink.collect_events(context.transaction);
+        }
         match context.block_request.take() {
             Some(request) => Outcome::WouldBlock(request),
             None => finish_reply(result, &mut context.reply, reply_offset),
@@ -78,7 +105,12 @@ impl CommandSpec {
                 let reply_offset = reply.get_offset();
                 finish_reply(handler(self, reply, arguments), reply, reply_offset)
             }
-            Handler::Data(_) => todo!(),
+            Handler::Data(_) => {
+                let mut table = tercet_data::SlotTable::new(tercet_data::KeyHasher::new(0));
+                let mut effects = Vec::new();
+                let reply = ReplyWriter::new(reply.buffer, reply.protocol);
+                self.execute(&mut Context::new(&mut table.begin(0, &mut effects), reply), arguments)
+            }
             Handler::Server(command) => panic!("{command:?} must be executed by the server"),
         }
     }

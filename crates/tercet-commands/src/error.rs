@@ -64,10 +64,7 @@ impl CommandError {
     /// Returns the error for a known subcommand with invalid options.
     #[cold]
     pub fn from_subcommand_syntax(arguments: &[&[u8]]) -> Self {
-        Self::from_subcommand_problem(
-            "unknown subcommand or wrong number of arguments for",
-            arguments,
-        )
+        Self::from_subcommand_problem("unknown subcommand or wrong number of arguments for", arguments)
     }
 
     fn from_subcommand_problem(problem: &str, arguments: &[&[u8]]) -> Self {
@@ -92,5 +89,14 @@ impl From<&'static str> for CommandError {
 impl From<String> for CommandError {
     fn from(message: String) -> Self {
         Self::Generic(message.into())
+    }
+}
+
+impl From<tercet_data::AccessError> for CommandError {
+    fn from(error: tercet_data::AccessError) -> Self {
+        match error {
+            tercet_data::AccessError::WrongType => Self::WrongType,
+            tercet_data::AccessError::NotResident => Self::NotResident,
+        }
     }
 }

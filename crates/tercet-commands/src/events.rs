@@ -2,6 +2,8 @@
 
 use std::fmt::{self, Write};
 
+use tercet_data::{KeyEvent, Transaction};
+
 bitflags::bitflags! {
     /// The value of `notify-keyspace-events`.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -102,6 +104,40 @@ impl EventSink {
     pub fn record_event(&mut self, class: EventClasses, name: &'static str, key: &[u8]) {
         if self.setting.is_enabled(class) {
             self.events.push(KeyspaceEvent { name, key: key.to_vec() });
+        }
+    }
+
+    /// Collects the events, such as expiry, that `transaction` recorded since `enable_events`.
+    pub fn collect_events(&mut self, transaction: &mut Transaction) {
+        self.record_change(transaction, None);
+    }
+
+    /// Records `change` after the expiry or creation that preceded it, and before the deletion of
+    /// a collection that it emptied.
+    pub(crate) fn record_change(&mut self, transaction: &mut Transaction, change: Option<(EventClasses, &'static str, &[u8])>) {
+        let mut emptied_keys = Vec::new();
+        for (event, key) in transaction.take_events() {
+            match event {
+                KeyEvent::Expired => self.record_event(EventClasses::EXPIRED, "expired", &key),
+                KeyEvent::FieldsExpired => self.record_event(EventClasses::HASH, "hexpired", &key),
+                KeyEvent::Created => self.record_event(EventClasses::NEW_KEY, "new", &key),
+                KeyEvent::Emptied => emptied_keys.push(key),
+            }
+        }
+        if let Some((class, name, key)) = change {
+            self.record_event(class, name, key);
+        }
+        emptied_keys.iter().for_each(|key| self.record_event(EventClasses::GENERIC, "del", key));
+    }
+
+    pub(crate) fn record_misses<'a>(&mut self, transaction: &mut Transaction, keys: impl Iterator<Item = &'a [u8]>) {
+        if !self.setting.is_enabled(EventClasses::KEY_MISS) {
+            return;
+        }
+        for key in keys {
+            if matches!(transaction.contains_key(key), Ok(false)) {
+                self.record_change(transaction, Some((EventClasses::KEY_MISS, "keymiss", key)));
+            }
         }
     }
 }

@@ -10,8 +10,9 @@
 //!
 //! Handlers validate before they mutate, so a command that fails has changed nothing.
 
-#![allow(dead_code)]
-
+mod arguments;
+mod handlers;
+mod long_double;
 mod context;
 mod error;
 mod events;
@@ -28,6 +29,7 @@ pub use context::{BlockRequest, Context, Outcome};
 pub use error::{CommandError, CommandResult};
 pub use events::{EventClasses, EventSink, KeyspaceEvent};
 pub use flags::{AclCategories, CommandFlags, KeyFlags};
+pub use handlers::scan::ScanOptions;
 pub use glob::matches_glob;
 pub use lookup::{find_command, get_all_commands, resolve_command};
 pub use residency::Requirement;

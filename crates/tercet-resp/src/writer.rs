@@ -124,8 +124,13 @@ impl<'a> ReplyWriter<'a> {
 
     #[inline]
     pub fn write_double(&mut self, value: f64) {
-        let mut buffer = DoubleBuffer::new();
-        let text = buffer.format(value).as_bytes();
+        self.write_double_text(DoubleBuffer::new().format(value));
+    }
+
+    /// Writes a double that is already formatted.
+    #[inline]
+    pub fn write_double_text(&mut self, text: &str) {
+        let text = text.as_bytes();
         if self.is_resp3() { self.write_line(b',', text) } else { self.write_bulk(text) }
     }
 

@@ -1,5 +1,6 @@
 //! The command table. Arity, flags, key positions and tips are those of Redis 7.2.
 
+mod data;
 mod server;
 
 pub use server::ServerCommand;
@@ -13,7 +14,7 @@ type Group = (&'static str, Vec<CommandSpec>);
 pub(crate) fn build_table() -> Vec<CommandSpec> {
     let mut table = Vec::new();
     let mut next_index = 0;
-    for (group, specs) in server::define_groups() {
+    for (group, specs) in data::define_groups().into_iter().chain(server::define_groups()) {
         let mut register_spec = |spec: &mut CommandSpec| {
             (spec.group, spec.index) = (group, next_index);
             next_index += 1;

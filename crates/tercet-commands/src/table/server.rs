@@ -227,6 +227,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_server("memory|malloc-stats", 2, "", MemoryMallocStats).with_tips("nondeterministic_output request_policy:all_shards response_policy:special"),
                 define_server("memory|purge", 2, "", MemoryPurge).with_tips("request_policy:all_shards response_policy:all_succeeded"),
                 define_server("memory|stats", 2, "", MemoryStats).with_tips("nondeterministic_output request_policy:all_shards response_policy:special"),
+                super::data::define_memory_usage(),
             ]),
             define_container("module").with_subcommands(vec![
                 define_help("module|help", "loading stale"),

@@ -1,0 +1,168 @@
+//! Bitmap commands. Bit 0 is the most significant bit of the first byte.
+
+use std::ops::Range;
+
+use tercet_data::{ExpiryUpdate, ValueView};
+
+use super::key::delete_key;
+use super::string::MAX_STRING_BYTES;
+use crate::arguments::{Keyword, parse_integer, resolve_string_range};
+use crate::{CommandError, CommandResult, Context, EventClasses};
+
+/// Parses a bit offset and multiplies it by `scale`.
+pub(super) fn parse_bit_offset(argument: &[u8], scale: i64) -> CommandResult<usize> {
+    let offset = parse_integer(argument).ok().and_then(|offset| usize::try_from(offset.checked_mul(scale)?).ok());
+    Ok(offset.filter(|offset| offset / 8 < MAX_STRING_BYTES).ok_or("bit offset is not an integer or out of range")?)
+}
+
+fn get_bit(bytes: &[u8], offset: usize) -> bool {
+    bytes.get(offset / 8).is_some_and(|byte| byte & (0x80 >> (offset % 8)) != 0)
+}
+
+pub(crate) fn execute_getbit(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let offset = parse_bit_offset(arguments[2], 1)?;
+    let bytes = context.transaction.get_string(arguments[1])?.unwrap_or_default();
+    context.reply.write_count(get_bit(bytes, offset).into());
+    Ok(())
+}
+
+pub(crate) fn execute_setbit(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let (key, offset) = (arguments[1], parse_bit_offset(arguments[2], 1)?);
+    let mask = 0x80 >> (offset % 8);
+    let bit = match arguments[3] {
+        b"0" => 0,
+        b"1" => mask,
+        _ => return Err("bit is not an integer or out of range".into()),
+    };
+    let bytes = context.transaction.get_string(key)?.unwrap_or_default();
+    context.reply.write_count(get_bit(bytes, offset).into());
+    let old_byte = bytes.get(offset / 8).copied();
+    let new_byte = old_byte.unwrap_or(0) & !mask | bit;
+    if old_byte != Some(new_byte) {
+        context.transaction.set_range(key, offset / 8, &[new_byte])?;
+        context.emit_event(EventClasses::STRING, "setbit", key);
+    }
+    Ok(())
+}
+
+/// The arguments `[start [end [BYTE | BIT]]]`.
+struct BitInterval {
+    start: i64,
+    stop: i64,
+    bits_per_unit: usize,
+}
+
+impl BitInterval {
+    fn parse(operands: &[&[u8]]) -> CommandResult<Self> {
+        if operands.len() > 3 {
+            return Err(CommandError::Syntax);
+        }
+        let start = operands.first().map_or(Ok(0), |start| parse_integer(start))?;
+        let bits_per_unit = match operands.get(2).map(|unit| Keyword::new(unit)).as_deref() {
+            None | Some(b"BYTE") => 8,
+            Some(b"BIT") => 1,
+            Some(_) => return Err(CommandError::Syntax),
+        };
+        Ok(Self { start, stop: operands.get(1).map_or(Ok(-1), |stop| parse_integer(stop))?, bits_per_unit })
+    }
+
+    /// Returns the offsets of the leading bits, the whole bytes and the trailing bits in `bytes`.
+    fn split_range(&self, bytes: &[u8]) -> [Range<usize>; 3] {
+        let units = resolve_string_range(self.start, self.stop, bytes.len() * 8 / self.bits_per_unit);
+        let (start, end) = (units.start * self.bits_per_unit, units.end * self.bits_per_unit);
+        let whole_bytes = start.div_ceil(8)..end / 8;
+        if whole_bytes.is_empty() {
+            return [start..end, 0..0, end..end];
+        }
+        [start..whole_bytes.start * 8, whole_bytes.clone(), whole_bytes.end * 8..end]
+    }
+}
+
+fn count_bits(bytes: &[u8], operands: &[&[u8]]) -> CommandResult<usize> {
+    match operands {
+        [_] => return Err(CommandError::Syntax),
+        [start, stop] | [start, stop, _] => {
+            let (start, stop) = (parse_integer(start)?, parse_integer(stop)?);
+            if stop < start && start < 0 {
+                return Ok(0);
+            }
+        }
+        _ => {}
+    }
+    let [leading_bits, whole_bytes, trailing_bits] = BitInterval::parse(operands)?.split_range(bytes);
+    let (words, remainder) = bytes[whole_bytes].as_chunks();
+    Ok(words.iter().map(|word| u64::from_ne_bytes(*word).count_ones() as usize).sum::<usize>()
+        + remainder.iter().map(|byte| byte.count_ones() as usize).sum::<usize>()
+        + leading_bits.chain(trailing_bits).filter(|&offset| get_bit(bytes, offset)).count())
+}
+
+pub(crate) fn execute_bitcount(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let bytes = context.transaction.get_string(arguments[1])?;
+    context.reply.write_count(bytes.map_or(Ok(0), |bytes| count_bits(bytes, &arguments[2..]))?);
+    Ok(())
+}
+
+fn find_bit(bytes: &[u8], bit: bool, operands: &[&[u8]]) -> CommandResult<Option<usize>> {
+    let [leading_bits, whole_bytes, trailing_bits] = BitInterval::parse(operands)?.split_range(bytes);
+    // Without an explicit end, the string counts as padded with zeros.
+    let is_padded = !bit && operands.len() < 2 && leading_bits.start < trailing_bits.end;
+    let padding_offset = is_padded.then_some(trailing_bits.end);
+    let mismatch = [if bit { 0 } else { 0xff }; 16];
+    let skipped_count = bytes[whole_bytes.clone()].as_chunks().0.iter().take_while(|&word| *word == mismatch).count();
+    let middle_bits = (whole_bytes.start + skipped_count * mismatch.len()) * 8..whole_bytes.end * 8;
+    let mut offsets = leading_bits.chain(middle_bits).chain(trailing_bits);
+    Ok(offsets.find(|&offset| get_bit(bytes, offset) == bit).or(padding_offset))
+}
+
+pub(crate) fn execute_bitpos(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let bit = match parse_integer(arguments[2])? {
+        bit @ (0 | 1) => bit == 1,
+        _ => return Err("The bit argument must be 1 or 0.".into()),
+    };
+    let offset = match context.transaction.get_string(arguments[1])? {
+        Some(bytes) => find_bit(bytes, bit, &arguments[3..])?,
+        None => (!bit).then_some(0),
+    };
+    context.reply.write_integer(offset.map_or(-1, |offset| offset as i64));
+    Ok(())
+}
+
+/// Combines `operand`, padded with zeros, into `result`.
+fn combine_bytes(result: &mut [u8], operand: &[u8], operation: impl Fn(u8, u8) -> u8) {
+    let (overlap, padding) = result.split_at_mut(operand.len());
+    overlap.iter_mut().zip(operand).for_each(|(target, byte)| *target = operation(*target, *byte));
+    padding.iter_mut().for_each(|target| *target = operation(*target, 0));
+}
+
+pub(crate) fn execute_bitop(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let (destination, sources) = (arguments[2], &arguments[3..]);
+    let operation = Keyword::new(arguments[1]);
+    let initial_byte = match &*operation {
+        b"NOT" if sources.len() > 1 => return Err("BITOP NOT must be called with a single source key.".into()),
+        b"AND" | b"NOT" => 0xff,
+        b"OR" | b"XOR" => 0,
+        _ => return Err(CommandError::Syntax),
+    };
+    let values = context.transaction.get_values(sources.iter().copied())?.into_iter();
+    let operands = values.map(|value| match value {
+        None => Ok(&b""[..]),
+        Some(ValueView::String(bytes)) => Ok(bytes),
+        Some(_) => Err(CommandError::WrongType),
+    });
+    let operands = operands.collect::<CommandResult<Vec<_>>>()?;
+    let mut result = vec![initial_byte; operands.iter().map(|operand| operand.len()).max().unwrap_or(0)];
+    for operand in operands {
+        match &*operation {
+            b"AND" => combine_bytes(&mut result, operand, |left, right| left & right),
+            b"OR" => combine_bytes(&mut result, operand, |left, right| left | right),
+            _ => combine_bytes(&mut result, operand, |left, right| left ^ right),
+        }
+    }
+    context.reply.write_count(result.len());
+    if result.is_empty() {
+        return delete_key(context, destination).map(drop);
+    }
+    context.transaction.set_string(destination, &result, ExpiryUpdate::Clear)?;
+    context.emit_event(EventClasses::STRING, "set", destination);
+    Ok(())
+}

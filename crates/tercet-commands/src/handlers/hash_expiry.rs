@@ -1,0 +1,224 @@
+//! Hash commands with a `FIELDS` clause: field expiry, HGETEX, HSETEX and HGETDEL.
+//!
+//! Redis 7.2 has none of these. Replies and error texts follow Valkey 9.
+
+use tercet_data::{ExpiryUpdate, HashWriter};
+
+use super::expiry::{ExpiryOption, TimeFormat, UpdateConditions};
+use crate::arguments::{Options, is_keyword, parse_integer};
+use crate::{CommandError, CommandResult, Context, EventClasses};
+
+/// The result of changing one field's deadline. The discriminant is the reply.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum FieldOutcome {
+    Absent = -2,
+    HadNoDeadline = -1,
+    ConditionFailed = 0,
+    Updated = 1,
+    Deleted = 2,
+}
+
+impl FieldOutcome {
+    fn is_change(self) -> bool {
+        self >= Self::Updated
+    }
+}
+
+/// The arguments `key [option ...] FIELDS numfields item ...`.
+struct FieldsClause<'a> {
+    options: &'a [&'a [u8]],
+    /// The arguments after `FIELDS`.
+    operands: &'a [&'a [u8]],
+}
+
+impl<'a> FieldsClause<'a> {
+    fn split(arguments: &'a [&'a [u8]]) -> Self {
+        match arguments[..arguments.len() - 1].iter().position(|argument| is_keyword(argument, "FIELDS")) {
+            Some(index) => Self { options: &arguments[..index], operands: &arguments[index + 1..] },
+            None => Self { options: &[], operands: &[] },
+        }
+    }
+
+    /// Checks `numfields` and returns the items, of which each field has `items_per_field`.
+    fn get_items(&self, items_per_field: usize) -> CommandResult<&'a [&'a [u8]]> {
+        if let [field_count, items @ ..] = self.operands
+            && parse_integer(field_count)?.checked_mul(items_per_field as i64) == Some(items.len() as i64)
+            && !items.is_empty()
+        {
+            return Ok(items);
+        }
+        Err("numfields should be greater than 0 and match the provided number of fields".into())
+    }
+}
+
+/// Parses the fields of a command that has no options.
+fn parse_fields<'a>(arguments: &'a [&'a [u8]]) -> CommandResult<&'a [&'a [u8]]> {
+    let fields = FieldsClause { options: &[], operands: &arguments[3..] }.get_items(1)?;
+    if is_keyword(arguments[2], "FIELDS") { Ok(fields) } else { Err(CommandError::Syntax) }
+}
+
+fn is_expired(update: ExpiryUpdate, now_ms: i64) -> bool {
+    matches!(update, ExpiryUpdate::At(deadline_ms) if deadline_ms as i64 <= now_ms)
+}
+
+fn update_deadline(hash: &mut HashWriter, field: &[u8], update: ExpiryUpdate, conditions: UpdateConditions, now_ms: i64) -> FieldOutcome {
+    if hash.view().get(field).is_none() {
+        return FieldOutcome::Absent;
+    }
+    let old_deadline_ms = hash.view().get_deadline(field);
+    let new_deadline_ms = match update {
+        ExpiryUpdate::At(deadline_ms) if conditions.allows_deadline(old_deadline_ms, deadline_ms as i64) => Some(deadline_ms),
+        ExpiryUpdate::At(_) | ExpiryUpdate::Keep => return FieldOutcome::ConditionFailed,
+        ExpiryUpdate::Clear if old_deadline_ms.is_none() => return FieldOutcome::HadNoDeadline,
+        ExpiryUpdate::Clear => None,
+    };
+    if is_expired(update, now_ms) {
+        hash.remove(field);
+        return FieldOutcome::Deleted;
+    }
+    hash.set_deadline(field, new_deadline_ms);
+    FieldOutcome::Updated
+}
+
+fn emit_deadline_event(context: &mut Context, key: &[u8], update: ExpiryUpdate) {
+    let event = match update {
+        _ if is_expired(update, context.get_now_ms()) => "hexpired",
+        ExpiryUpdate::At(_) => "hexpire",
+        _ => "hpersist",
+    };
+    context.emit_event(EventClasses::HASH, event, key);
+}
+
+/// What the reply holds for each field.
+#[derive(Clone, Copy, PartialEq)]
+enum FieldReply {
+    Outcome,
+    OldValue,
+}
+
+fn update_deadlines(
+    context: &mut Context,
+    key: &[u8],
+    fields: &[&[u8]],
+    update: ExpiryUpdate,
+    conditions: UpdateConditions,
+    field_reply: FieldReply,
+) -> CommandResult {
+    let now_ms = context.get_now_ms();
+    let mut hash = context.transaction.write_hash(key)?;
+    let mut is_changed = false;
+    context.reply.write_array_header(fields.len());
+    for field in fields {
+        if field_reply == FieldReply::OldValue {
+            context.reply.write_optional_bulk(hash.view().get(field));
+        }
+        let outcome = update_deadline(&mut hash, field, update, conditions, now_ms);
+        is_changed |= outcome.is_change();
+        if field_reply == FieldReply::Outcome {
+            context.reply.write_integer(outcome as i64);
+        }
+    }
+    drop(hash);
+    if is_changed {
+        emit_deadline_event(context, key, update);
+    }
+    Ok(())
+}
+
+pub(crate) fn execute_hexpire(context: &mut Context, arguments: &[&[u8]], format: TimeFormat) -> CommandResult {
+    let clause = FieldsClause::split(&arguments[3..]);
+    let conditions = UpdateConditions::parse_expiry_options(clause.options)?;
+    let fields = clause.get_items(1)?;
+    let update = ExpiryUpdate::At(format.parse_deadline(arguments[2], 0, context.get_now_ms(), arguments)? as u64);
+    update_deadlines(context, arguments[1], fields, update, conditions, FieldReply::Outcome)
+}
+
+pub(crate) fn execute_hpersist(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let (fields, conditions) = (parse_fields(arguments)?, UpdateConditions::default());
+    update_deadlines(context, arguments[1], fields, ExpiryUpdate::Clear, conditions, FieldReply::Outcome)
+}
+
+pub(crate) fn execute_hgetex(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let clause = FieldsClause::split(&arguments[2..]);
+    let mut expiry = ExpiryOption::Unspecified;
+    let mut options = Options::new(clause.options);
+    while let Some(keyword) = options.take_keyword() {
+        expiry.parse_option(&keyword, &mut options, ExpiryOption::Persist)?;
+    }
+    let fields = clause.get_items(1)?;
+    context.transaction.get_hash(arguments[1])?;
+    let update = expiry.resolve_update(0, context.get_now_ms(), arguments)?.unwrap_or(ExpiryUpdate::Keep);
+    update_deadlines(context, arguments[1], fields, update, UpdateConditions::default(), FieldReply::OldValue)
+}
+
+pub(crate) fn execute_httl(context: &mut Context, arguments: &[&[u8]], format: TimeFormat) -> CommandResult {
+    let (fields, now_ms) = (parse_fields(arguments)?, context.get_now_ms());
+    let hash = context.transaction.get_hash(arguments[1])?;
+    context.reply.write_array_header(fields.len());
+    for field in fields {
+        let deadline_ms = hash.and_then(|hash| hash.get(field).map(|_| hash.get_deadline(field)));
+        context.reply.write_integer(format.format_deadline(deadline_ms, now_ms));
+    }
+    Ok(())
+}
+
+pub(crate) fn execute_hgetdel(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let fields = parse_fields(arguments)?;
+    let mut hash = context.transaction.write_hash(arguments[1])?;
+    let mut is_changed = false;
+    context.reply.write_array_header(fields.len());
+    for field in fields {
+        context.reply.write_optional_bulk(hash.view().get(field));
+        is_changed |= hash.remove(field);
+    }
+    drop(hash);
+    if is_changed {
+        context.emit_event(EventClasses::HASH, "hdel", arguments[1]);
+    }
+    Ok(())
+}
+
+pub(crate) fn execute_hsetex(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let (key, now_ms) = (arguments[1], context.get_now_ms());
+    let clause = FieldsClause::split(&arguments[2..]);
+    let (mut expects_key, mut expects_fields, mut expiry) = (None, None, ExpiryOption::Unspecified);
+    let mut options = Options::new(clause.options);
+    while let Some(keyword) = options.take_keyword() {
+        match &*keyword {
+            b"NX" if expects_key != Some(true) => expects_key = Some(false),
+            b"XX" if expects_key != Some(false) => expects_key = Some(true),
+            b"FNX" if expects_fields != Some(true) => expects_fields = Some(false),
+            b"FXX" if expects_fields != Some(false) => expects_fields = Some(true),
+            keyword => expiry.parse_option(keyword, &mut options, ExpiryOption::KeepTtl)?,
+        }
+    }
+    let pairs = clause.get_items(2)?.as_chunks().0;
+    let hash = context.transaction.get_hash(key)?;
+    let update = expiry.resolve_update(0, now_ms, arguments)?.unwrap_or(ExpiryUpdate::Clear);
+    let has_field = |field| hash.is_some_and(|hash| hash.get(field).is_some());
+    let is_allowed = expects_key.is_none_or(|expected| expected == hash.is_some())
+        && expects_fields.is_none_or(|expected| pairs.iter().all(|&[field, _]| has_field(field) == expected));
+    context.reply.write_count(is_allowed.into());
+    if !is_allowed {
+        return Ok(());
+    }
+
+    let mut hash = context.transaction.write_hash(key)?;
+    let mut is_changed = false;
+    for [field, value] in pairs {
+        if is_expired(update, now_ms) {
+            is_changed |= hash.remove(field);
+        } else {
+            hash.insert_with_expiry(field, value, update);
+            is_changed = true;
+        }
+    }
+    drop(hash);
+    if is_changed {
+        context.emit_event(EventClasses::HASH, "hset", key);
+        if matches!(update, ExpiryUpdate::At(_)) {
+            emit_deadline_event(context, key, update);
+        }
+    }
+    Ok(())
+}

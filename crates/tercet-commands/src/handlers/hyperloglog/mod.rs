@@ -1,0 +1,107 @@
+//! HyperLogLog commands. A sketch is a string with the same bytes as in Redis.
+
+mod estimator;
+mod sketch;
+
+use tercet_data::{ExpiryUpdate, Transaction};
+
+use self::estimator::{REGISTER_COUNT, Registers, estimate_cardinality, hash_element};
+use self::sketch::{CACHE_OFFSET, STALE_FLAG, STALE_FLAG_OFFSET, Sketch};
+use crate::{CommandResult, Context, EventClasses};
+
+/// Up to this many elements are added to a dense sketch as individual 2-byte effects.
+const MAX_INCREMENTAL_ELEMENT_COUNT: usize = 128;
+
+fn get_sketch<'a>(transaction: &'a mut Transaction, key: &[u8]) -> CommandResult<Option<Sketch<&'a [u8]>>> {
+    transaction.get_string(key)?.map(Sketch::parse).transpose()
+}
+
+fn store_sketch(transaction: &mut Transaction, key: &[u8], Sketch(mut bytes): Sketch<Vec<u8>>) -> CommandResult {
+    bytes[STALE_FLAG_OFFSET] |= STALE_FLAG;
+    Ok(transaction.set_string(key, &bytes, ExpiryUpdate::Keep)?)
+}
+
+/// Returns whether the key changed.
+fn add_elements(transaction: &mut Transaction, key: &[u8], elements: &[&[u8]]) -> CommandResult<bool> {
+    let observations = elements.iter().map(|element| hash_element(element));
+    let sketch = get_sketch(transaction, key)?;
+    let mut is_changed = sketch.is_none();
+    match sketch {
+        Some(sketch) if sketch.is_dense() && elements.len() <= MAX_INCREMENTAL_ELEMENT_COUNT => {
+            let flag_byte = sketch.0[STALE_FLAG_OFFSET];
+            for (index, value) in observations {
+                let sketch = Sketch(transaction.get_string(key)?.expect("the sketch exists"));
+                if let Some((offset, bytes)) = sketch.plan_dense_update(index, value) {
+                    transaction.set_range(key, offset, &bytes)?;
+                    is_changed = true;
+                }
+            }
+            if is_changed && flag_byte & STALE_FLAG == 0 {
+                transaction.set_range(key, STALE_FLAG_OFFSET, &[flag_byte | STALE_FLAG])?;
+            }
+        }
+        _ => {
+            let mut sketch = Sketch::copy_or_create(sketch);
+            for (index, value) in observations {
+                is_changed |= sketch.raise_register(index, value)?;
+            }
+            if is_changed {
+                store_sketch(transaction, key, sketch)?;
+            }
+        }
+    }
+    Ok(is_changed)
+}
+
+pub(crate) fn execute_pfadd(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let is_changed = add_elements(context.transaction, arguments[1], &arguments[2..])?;
+    super::finish_counted_change(context, arguments[1], (EventClasses::STRING, "pfadd"), is_changed.into())
+}
+
+/// Merges the sketches of `keys` into `registers`. Returns whether any of them is dense.
+fn merge_sketches(transaction: &mut Transaction, keys: &[&[u8]], registers: &mut Registers) -> CommandResult<bool> {
+    let mut is_any_dense = false;
+    for key in keys {
+        if let Some(sketch) = get_sketch(transaction, key)? {
+            is_any_dense |= sketch.is_dense();
+            sketch.merge_into(registers)?;
+        }
+    }
+    Ok(is_any_dense)
+}
+
+/// With a single key this stores the result in the sketch's header, as Redis does.
+pub(crate) fn execute_pfcount(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let keys = &arguments[1..];
+    let cache = get_sketch(context.transaction, keys[0])?.filter(|_| keys.len() == 1).map(|sketch| sketch.get_cached_cardinality());
+    if let Some(Some(cardinality)) = cache {
+        context.reply.write_integer(cardinality);
+        return Ok(());
+    }
+    let mut registers = [0; REGISTER_COUNT];
+    merge_sketches(context.transaction, keys, &mut registers)?;
+    let cardinality = estimate_cardinality(&registers);
+    if cache.is_some() {
+        context.transaction.set_range(keys[0], CACHE_OFFSET, &cardinality.to_le_bytes())?;
+    }
+    context.reply.write_integer(cardinality);
+    Ok(())
+}
+
+pub(crate) fn execute_pfmerge(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let key = arguments[1];
+    let mut registers = [0; REGISTER_COUNT];
+    let is_any_dense = merge_sketches(context.transaction, &arguments[1..], &mut registers)?;
+    let mut sketch = Sketch::copy_or_create(get_sketch(context.transaction, key)?);
+    if is_any_dense {
+        sketch.store_dense(&registers);
+    } else {
+        for (index, &value) in registers.iter().enumerate().filter(|(_, value)| **value > 0) {
+            sketch.raise_register(index, value)?;
+        }
+    }
+    store_sketch(context.transaction, key, sketch)?;
+    context.emit_event(EventClasses::STRING, "pfadd", key);
+    context.reply.write_ok();
+    Ok(())
+}

@@ -1,0 +1,114 @@
+//! Commands that apply to a key of any type.
+
+use crate::arguments::{Options, parse_integer_in_range};
+use crate::{CommandError, CommandResult, Context, EventClasses};
+
+/// Deletes `key` and emits its event. Returns whether it existed.
+pub(super) fn delete_key(context: &mut Context, key: &[u8]) -> CommandResult<bool> {
+    let was_present = context.transaction.delete(key)?;
+    if was_present {
+        context.emit_event(EventClasses::GENERIC, "del", key);
+    }
+    Ok(was_present)
+}
+
+pub(crate) fn execute_del(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let results = arguments[1..].iter().map(|key| delete_key(context, key).map(usize::from));
+    let deleted_count = results.sum::<CommandResult<_>>()?;
+    context.reply.write_count(deleted_count);
+    Ok(())
+}
+
+pub(crate) fn execute_exists(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let results = arguments[1..].iter().map(|key| context.transaction.contains_key(key).map(usize::from));
+    context.reply.write_count(results.sum::<Result<_, _>>()?);
+    Ok(())
+}
+
+pub(crate) fn execute_type(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let metadata = context.transaction.get_metadata(arguments[1])?;
+    context.reply.write_simple(metadata.map_or("none", |metadata| metadata.value_type.name()));
+    Ok(())
+}
+
+/// Returns whether the key was renamed.
+fn rename_key(context: &mut Context, source: &[u8], destination: &[u8], overwrites: bool) -> CommandResult<bool> {
+    if !context.transaction.contains_key(source)? {
+        return Err(CommandError::NoSuchKey);
+    }
+    if source == destination || (!overwrites && context.transaction.contains_key(destination)?) {
+        return Ok(false);
+    }
+    context.transaction.rename(source, destination)?;
+    context.emit_event(EventClasses::GENERIC, "rename_from", source);
+    context.emit_event(EventClasses::GENERIC, "rename_to", destination);
+    Ok(true)
+}
+
+pub(crate) fn execute_rename(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    rename_key(context, arguments[1], arguments[2], true)?;
+    context.reply.write_ok();
+    Ok(())
+}
+
+pub(crate) fn execute_renamenx(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let is_renamed = rename_key(context, arguments[1], arguments[2], false)?;
+    context.reply.write_count(is_renamed.into());
+    Ok(())
+}
+
+pub(crate) fn execute_copy(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let (source, destination) = (arguments[1], arguments[2]);
+    let mut overwrites = false;
+    let mut options = Options::new(&arguments[3..]);
+    while let Some(keyword) = options.take_keyword() {
+        match &*keyword {
+            b"REPLACE" => overwrites = true,
+            b"DB" => match parse_integer_in_range(options.take_operand()?, i32::MIN.into()..=i32::MAX.into())? {
+                0 => {}
+                _ => return Err("DB index is out of range".into()),
+            },
+            _ => return Err(CommandError::Syntax),
+        }
+    }
+    if source == destination {
+        return Err("source and destination objects are the same".into());
+    }
+    let is_copied = (overwrites || !context.transaction.contains_key(destination)?) && context.transaction.copy(source, destination)?;
+    super::finish_counted_change(context, destination, (EventClasses::GENERIC, "copy_to"), is_copied.into())
+}
+
+pub(crate) fn execute_object_encoding(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    context.reply.write_optional_bulk(context.transaction.get_encoding(arguments[2])?);
+    Ok(())
+}
+
+/// Replies with a `property` that is the same for all keys, or with null if the key is absent.
+pub(crate) fn write_object_property(context: &mut Context, arguments: &[&[u8]], property: CommandResult<usize>) -> CommandResult {
+    if context.transaction.contains_key(arguments[2])? {
+        context.reply.write_count(property?);
+    } else {
+        context.reply.write_null();
+    }
+    Ok(())
+}
+
+pub(crate) fn execute_object_freq(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let message = "An LFU maxmemory policy is not selected, access frequency not tracked.";
+    write_object_property(context, arguments, Err(message.into()))
+}
+
+pub(crate) fn execute_memory_usage(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let mut options = Options::new(&arguments[3..]);
+    while options.take_flag("SAMPLES") {
+        if options.take_integer()? < 0 {
+            return Err(CommandError::Syntax);
+        }
+    }
+    options.expect_end()?;
+    match context.transaction.get_metadata(arguments[2])? {
+        Some(metadata) => context.reply.write_count(metadata.memory_bytes),
+        None => context.reply.write_null(),
+    }
+    Ok(())
+}

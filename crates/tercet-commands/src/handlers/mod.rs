@@ -1,0 +1,49 @@
+//! Command handlers, one module per family.
+
+pub(crate) mod bitfield;
+pub(crate) mod bitmap;
+pub(crate) mod geo;
+pub(crate) mod hyperloglog;
+pub(crate) mod expiry;
+pub(crate) mod hash;
+pub(crate) mod hash_expiry;
+pub(crate) mod key;
+pub(crate) mod lcs;
+pub(crate) mod list;
+mod pop;
+mod sampling;
+pub(crate) mod scan;
+pub(crate) mod set;
+pub(crate) mod sort;
+pub(crate) mod sorted_set;
+pub(crate) mod string;
+
+use crate::{CommandResult, Context, EventClasses};
+
+/// Implements the last step of the STORE commands: replaces `key` with the collection that `insert`
+/// builds, and replies with the element count that `insert` returns.
+fn store_collection(
+    context: &mut Context,
+    key: &[u8],
+    (class, event): (EventClasses, &'static str),
+    insert: impl FnOnce(&mut tercet_data::Transaction) -> CommandResult<usize>,
+) -> CommandResult {
+    let was_present = context.transaction.delete(key)?;
+    let element_count = insert(context.transaction)?;
+    if element_count > 0 {
+        context.emit_event(class, event, key);
+    } else if was_present {
+        context.emit_event(EventClasses::GENERIC, "del", key);
+    }
+    context.reply.write_count(element_count);
+    Ok(())
+}
+
+/// Replies with the number of changed elements, and emits `event` if there is any.
+fn finish_counted_change(context: &mut Context, key: &[u8], (class, event): (EventClasses, &'static str), count: usize) -> CommandResult {
+    if count > 0 {
+        context.emit_event(class, event, key);
+    }
+    context.reply.write_count(count);
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! Set commands.
+
+use std::collections::HashSet;
+
+use tercet_data::{SetView, Transaction, ValueView};
+
+use super::sampling::{Population, SampleRequest};
+use super::{finish_counted_change, store_collection};
+use crate::arguments::{Options, parse_count, parse_pop_count};
+use crate::{CommandError, CommandResult, Context, EventClasses};
+
+pub(crate) fn execute_sadd(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let added_count = insert_members(context.transaction, arguments[1], &arguments[2..])?;
+    finish_counted_change(context, arguments[1], (EventClasses::SET, "sadd"), added_count)
+}
+
+pub(crate) fn execute_srem(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let removed_count = remove_members(context.transaction, arguments[1], &arguments[2..])?;
+    finish_counted_change(context, arguments[1], (EventClasses::SET, "srem"), removed_count)
+}
+
+fn insert_members(transaction: &mut Transaction, key: &[u8], members: &[impl AsRef<[u8]>]) -> CommandResult<usize> {
+    let mut set = transaction.write_set(key)?;
+    Ok(members.iter().filter(|member| set.insert(member.as_ref())).count())
+}
+
+fn remove_members(transaction: &mut Transaction, key: &[u8], members: &[impl AsRef<[u8]>]) -> CommandResult<usize> {
+    let mut set = transaction.write_set(key)?;
+    Ok(members.iter().filter(|member| set.remove(member.as_ref())).count())
+}
+
+pub(crate) fn execute_smove(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let (source, destination, member) = (arguments[1], arguments[2], arguments[3]);
+    let Some(is_member) = context.transaction.get_set(source)?.map(|set| set.contains(member)) else {
+        context.reply.write_count(0);
+        return Ok(());
+    };
+    context.transaction.get_set(destination)?;
+    if is_member && source != destination {
+        remove_members(context.transaction, source, &[member])?;
+        context.emit_event(EventClasses::SET, "srem", source);
+        if insert_members(context.transaction, destination, &[member])? > 0 {
+            context.emit_event(EventClasses::SET, "sadd", destination);
+        }
+    }
+    context.reply.write_count(is_member.into());
+    Ok(())
+}
+
+pub(crate) fn execute_scard(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    context.reply.write_count(context.transaction.get_set(arguments[1])?.map_or(0, |set| set.len()));
+    Ok(())
+}
+
+pub(crate) fn execute_sismember(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let set = context.transaction.get_set(arguments[1])?;
+    for member in &arguments[2..] {
+        context.reply.write_count(set.is_some_and(|set| set.contains(member)).into());
+    }
+    Ok(())
+}
+
+pub(crate) fn execute_smismember(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    context.reply.write_array_header(arguments.len() - 2);
+    execute_sismember(context, arguments)
+}
+
+pub(crate) fn execute_smembers(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let set = context.transaction.get_set(arguments[1])?;
+    context.reply.write_set_header(set.map_or(0, |set| set.len()));
+    set.into_iter().flat_map(|set| set.iter()).for_each(|member| context.reply.write_bulk(member));
+    Ok(())
+}
+
+pub(crate) fn execute_srandmember(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    if arguments.len() > 3 {
+        return Err(CommandError::Syntax);
+    }
+    let request = SampleRequest::parse(&arguments[2..], "")?;
+    request.write_sample(&mut context.reply, context.transaction.get_set(arguments[1])?)
+}
+
+pub(crate) fn execute_spop(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let (key, count) = (arguments[1], parse_pop_count(&arguments[2..])?);
+    let members: Vec<_> = match (context.transaction.get_set(key)?, count) {
+        (None, _) => Vec::new(),
+        (Some(set), None) => vec![set.draw_entry().0.to_vec()],
+        (Some(set), Some(count)) => set.draw_distinct_entries(count).iter().map(|entry| entry.0.to_vec()).collect(),
+    };
+    if count.is_some() {
+        context.reply.write_set_header(members.len());
+        members.iter().for_each(|member| context.reply.write_bulk(member));
+    } else {
+        context.reply.write_optional_bulk(members.first());
+    }
+    if remove_members(context.transaction, key, &members)? > 0 {
+        context.emit_event(EventClasses::SET, "spop", key);
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum SetOperation {
+    Union,
+    Intersection,
+    Difference,
+}
+
+/// Returns the set of each key, or `None` for an absent key.
+fn get_sets<'a>(transaction: &'a mut Transaction, keys: &[&[u8]]) -> CommandResult<Vec<Option<SetView<'a>>>> {
+    let convert_value = |value| match value {
+        None => Ok(None),
+        Some(ValueView::Set(set)) => Ok(Some(set)),
+        Some(_) => Err(CommandError::WrongType),
+    };
+    transaction.get_values(keys.iter().copied())?.into_iter().map(convert_value).collect()
+}
+
+fn intersect_sets<'a>(sets: Vec<Option<SetView<'a>>>) -> impl Iterator<Item = &'a [u8]> {
+    let mut sets: Vec<_> = sets.into_iter().collect::<Option<_>>().unwrap_or_default();
+    sets.sort_by_key(|set| set.len());
+    let candidates = sets.first().copied().into_iter().flat_map(|set| set.iter());
+    candidates.filter(move |member| sets[1..].iter().all(|set| set.contains(member)))
+}
+
+fn combine_sets<'a>(sets: Vec<Option<SetView<'a>>>, operation: SetOperation) -> Vec<&'a [u8]> {
+    let iterate_members = |set: &Option<SetView<'a>>| set.map(|set| set.iter()).into_iter().flatten();
+    match operation {
+        SetOperation::Intersection => intersect_sets(sets).collect(),
+        SetOperation::Union => {
+            let mut seen_members = HashSet::new();
+            sets.iter().flat_map(iterate_members).filter(|&member| seen_members.insert(member)).collect()
+        }
+        SetOperation::Difference => {
+            let mut members: Vec<_> = iterate_members(&sets[0]).collect();
+            // Each subtrahend costs the smaller of its length and the minuend's.
+            let (large_sets, small_sets): (Vec<SetView>, _) = sets[1..].iter().flatten().partition(|set| set.len() * 4 >= members.len());
+            let excluded_members: HashSet<_> = small_sets.iter().flat_map(|set| set.iter()).collect();
+            members.retain(|member| !excluded_members.contains(member) && !large_sets.iter().any(|set| set.contains(member)));
+            members
+        }
+    }
+}
+
+/// SUNION, SINTER and SDIFF.
+pub(crate) fn execute_combine(context: &mut Context, arguments: &[&[u8]], operation: SetOperation) -> CommandResult {
+    let members = combine_sets(get_sets(context.transaction, &arguments[1..])?, operation);
+    context.reply.write_set_header(members.len());
+    members.iter().for_each(|member| context.reply.write_bulk(member));
+    Ok(())
+}
+
+/// SUNIONSTORE, SINTERSTORE and SDIFFSTORE.
+pub(crate) fn execute_store(context: &mut Context, arguments: &[&[u8]], operation: SetOperation) -> CommandResult {
+    let members = combine_sets(get_sets(context.transaction, &arguments[2..])?, operation);
+    let members: Vec<_> = members.into_iter().map(<[u8]>::to_vec).collect();
+    let event = match operation {
+        SetOperation::Union => "sunionstore",
+        SetOperation::Intersection => "sinterstore",
+        SetOperation::Difference => "sdiffstore",
+    };
+    let key = arguments[1];
+    store_collection(context, key, (EventClasses::SET, event), |transaction| insert_members(transaction, key, &members))
+}
+
+/// Parses the `[LIMIT limit]` that ends SINTERCARD and ZINTERCARD.
+pub(super) fn parse_cardinality_limit(mut options: Options) -> CommandResult<usize> {
+    let mut limit = 0;
+    while options.take_flag("LIMIT") {
+        limit = parse_count(options.take_operand()?, 0, "LIMIT can't be negative")?;
+    }
+    options.expect_end()?;
+    Ok(if limit == 0 { usize::MAX } else { limit })
+}
+
+pub(crate) fn execute_sintercard(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let key_count = parse_count(arguments[1], 1, "numkeys should be greater than 0")?;
+    let mut options = Options::new(&arguments[2..]);
+    let keys = options.take_operands(key_count).map_err(|_| "Number of keys can't be greater than number of args")?;
+    let limit = parse_cardinality_limit(options)?;
+    context.reply.write_count(intersect_sets(get_sets(context.transaction, keys)?).take(limit).count());
+    Ok(())
+}

@@ -1,0 +1,166 @@
+//! Union, intersection and difference of sorted sets. A plain set is an input with all scores 1.
+
+use std::collections::HashMap;
+
+use tercet_data::{Transaction, ValueView};
+
+use super::{Layout, copy_entries, normalize_score, store_entries};
+use crate::arguments::{Keyword, Options, get_command_name, parse_double};
+use crate::handlers::set::{SetOperation, parse_cardinality_limit};
+use crate::{CommandError, CommandResult, Context};
+
+type Entry<'a> = (&'a [u8], f64);
+type Aggregate = fn(f64, f64) -> f64;
+
+fn replace_nan(score: f64) -> f64 {
+    if score.is_nan() { 0.0 } else { score }
+}
+
+fn add_scores(total: f64, score: f64) -> f64 {
+    replace_nan(total + score)
+}
+
+/// A set, a sorted set or an absent key, whose scores are multiplied by `weight`.
+struct Input<'a> {
+    value: Option<ValueView<'a>>,
+    length: usize,
+    weight: f64,
+}
+
+impl<'a> Input<'a> {
+    fn new(value: Option<ValueView<'a>>) -> CommandResult<Self> {
+        let length = match &value {
+            None => 0,
+            Some(ValueView::Set(set)) => set.len(),
+            Some(ValueView::SortedSet(set)) => set.len(),
+            Some(_) => return Err(CommandError::WrongType),
+        };
+        Ok(Self { value, length, weight: 1.0 })
+    }
+
+    fn get_score(&self, member: &[u8]) -> Option<f64> {
+        match &self.value {
+            Some(ValueView::Set(set)) => set.contains(member).then_some(self.weight),
+            Some(ValueView::SortedSet(set)) => set.get_score(member).map(|score| score * self.weight),
+            _ => None,
+        }
+    }
+
+    fn iterate_entries(&self) -> impl Iterator<Item = Entry<'a>> {
+        let (members, entries) = match &self.value {
+            Some(ValueView::Set(set)) => (Some(set.iter()), None),
+            Some(ValueView::SortedSet(set)) => (None, Some(set.iter())),
+            _ => (None, None),
+        };
+        let entries = members.into_iter().flatten().map(|member| (member, 1.0)).chain(entries.into_iter().flatten());
+        entries.map(|(member, score)| (member, score * self.weight))
+    }
+}
+
+/// Parses `numkeys key [key ...]` and looks up the keys. `arguments` names the command.
+fn take_inputs<'a>(transaction: &'a mut Transaction, options: &mut Options, arguments: &[&[u8]]) -> CommandResult<Vec<Input<'a>>> {
+    let key_count = options.take_integer()?;
+    if key_count < 1 {
+        return Err(format!("at least 1 input key is needed for '{}' command", get_command_name(arguments)).into());
+    }
+    let keys = options.take_operands(key_count as usize)?;
+    transaction.get_values(keys.iter().copied())?.into_iter().map(Input::new).collect()
+}
+
+fn intersect_inputs<'a>(inputs: &mut [Input<'a>], aggregate: Aggregate) -> impl Iterator<Item = Entry<'a>> {
+    inputs.sort_by_key(|input| input.length);
+    let (smallest, others) = inputs.split_first().expect("there is at least one input");
+    smallest.iterate_entries().filter_map(move |(member, score)| {
+        let add_input = |total, input: &Input| Some(aggregate(total, input.get_score(member)?));
+        Some((member, others.iter().try_fold(replace_nan(score), add_input)?))
+    })
+}
+
+fn unite_inputs<'a>(inputs: &mut [Input<'a>], aggregate: Aggregate) -> HashMap<&'a [u8], f64> {
+    // Redis adds in order of length, and floating-point addition is not associative.
+    inputs.sort_by_key(|input| input.length);
+    let mut totals = HashMap::with_capacity(inputs.last().map_or(0, |input| input.length));
+    for (member, score) in inputs.iter().flat_map(Input::iterate_entries) {
+        let score = replace_nan(score);
+        totals.entry(member).and_modify(|total| *total = aggregate(*total, score)).or_insert(score);
+    }
+    totals
+}
+
+fn subtract_inputs<'a>(inputs: &[Input<'a>]) -> HashMap<&'a [u8], f64> {
+    let mut entries: HashMap<_, _> = inputs[0].iterate_entries().collect();
+    for input in &inputs[1..] {
+        if input.length < entries.capacity() {
+            input.iterate_entries().for_each(|(member, _)| _ = entries.remove(member));
+        } else {
+            entries.retain(|member, _| input.get_score(member).is_none());
+        }
+    }
+    entries
+}
+
+/// Evaluates the arguments from `numkeys` on. Returns the sorted result and whether `WITHSCORES` is set.
+fn evaluate_operation<'a>(
+    transaction: &'a mut Transaction,
+    arguments: &[&[u8]],
+    operation: SetOperation,
+    is_store: bool,
+) -> CommandResult<(Vec<Entry<'a>>, bool)> {
+    let mut options = Options::new(&arguments[1 + usize::from(is_store)..]);
+    let mut inputs = take_inputs(transaction, &mut options, arguments)?;
+    let (mut aggregate, mut includes_scores): (Aggregate, _) = (add_scores, false);
+    while let Some(keyword) = options.take_keyword() {
+        match &*keyword {
+            b"WEIGHTS" if operation != SetOperation::Difference => {
+                for (weight, input) in options.take_operands(inputs.len())?.iter().zip(&mut inputs) {
+                    input.weight = parse_double(weight).map_err(|_| "weight value is not a float")?;
+                }
+            }
+            b"AGGREGATE" if operation != SetOperation::Difference => {
+                aggregate = match &*Keyword::new(options.take_operand()?) {
+                    b"SUM" => add_scores,
+                    b"MIN" => |total, score| if score < total { score } else { total },
+                    b"MAX" => |total, score| if score > total { score } else { total },
+                    _ => return Err(CommandError::Syntax),
+                }
+            }
+            b"WITHSCORES" if !is_store => includes_scores = true,
+            _ => return Err(CommandError::Syntax),
+        }
+    }
+    let mut entries: Vec<_> = match operation {
+        SetOperation::Intersection => intersect_inputs(&mut inputs, aggregate).collect(),
+        SetOperation::Union => unite_inputs(&mut inputs, aggregate).into_iter().collect(),
+        SetOperation::Difference => subtract_inputs(&inputs).into_iter().collect(),
+    };
+    entries.sort_unstable_by(|left, right| {
+        normalize_score(left.1).total_cmp(&normalize_score(right.1)).then_with(|| left.0.cmp(right.0))
+    });
+    Ok((entries, includes_scores))
+}
+
+/// ZUNION, ZINTER and ZDIFF.
+pub(crate) fn execute_combine(context: &mut Context, arguments: &[&[u8]], operation: SetOperation) -> CommandResult {
+    let (entries, includes_scores) = evaluate_operation(context.transaction, arguments, operation, false)?;
+    Layout::select(includes_scores, &context.reply).write_entries(&mut context.reply, entries.len(), entries.into_iter());
+    Ok(())
+}
+
+/// ZUNIONSTORE, ZINTERSTORE and ZDIFFSTORE.
+pub(crate) fn execute_store(context: &mut Context, arguments: &[&[u8]], operation: SetOperation) -> CommandResult {
+    let entries = copy_entries(evaluate_operation(context.transaction, arguments, operation, true)?.0);
+    let event = match operation {
+        SetOperation::Union => "zunionstore",
+        SetOperation::Intersection => "zinterstore",
+        SetOperation::Difference => "zdiffstore",
+    };
+    store_entries(context, arguments[1], event, entries)
+}
+
+pub(crate) fn execute_zintercard(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let mut options = Options::new(&arguments[1..]);
+    let mut inputs = take_inputs(context.transaction, &mut options, arguments)?;
+    let limit = parse_cardinality_limit(options)?;
+    context.reply.write_count(intersect_inputs(&mut inputs, add_scores).take(limit).count());
+    Ok(())
+}
