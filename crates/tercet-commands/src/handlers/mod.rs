@@ -16,6 +16,7 @@ pub(crate) mod scan;
 pub(crate) mod set;
 pub(crate) mod sort;
 pub(crate) mod sorted_set;
+pub(crate) mod stream;
 pub(crate) mod string;
 
 use crate::{CommandResult, Context, EventClasses};

@@ -10,7 +10,8 @@ use crate::handlers::set::SetOperation::*;
 use crate::handlers::sorted_set::range::RangeKind::*;
 use crate::handlers::sorted_set::{algebra, range};
 use crate::handlers::geo::search::{self, Syntax};
-use crate::handlers::{bitfield, bitmap, expiry, geo, hash, hash_expiry, hyperloglog, key, lcs, list, scan, set, sort, sorted_set, string};
+use crate::handlers::stream::{group, info, pending, read};
+use crate::handlers::{bitfield, bitmap, expiry, geo, hash, hash_expiry, hyperloglog, key, lcs, list, scan, set, sort, sorted_set, stream, string};
 use crate::keys::KeyLocator::*;
 use crate::residency::Residency::*;
 use crate::{CommandSpec, DataHandler, Handler};
@@ -32,7 +33,7 @@ fn define_data(name: &'static str, arity: i32, attributes: &str, handler: DataHa
 }
 
 pub(super) fn define_groups() -> Vec<Group> {
-    vec![("generic", define_key_commands()),("string", define_string_commands()),("hash", define_hash_commands()),("list", define_list_commands()),("set", define_set_commands()),("sorted-set", define_sorted_set_commands()),("bitmap", define_bitmap_commands()),("hyperloglog", define_hyperloglog_commands()),("geo", define_geo_commands()),]
+    vec![("generic", define_key_commands()),("string", define_string_commands()),("hash", define_hash_commands()),("list", define_list_commands()),("set", define_set_commands()),("sorted-set", define_sorted_set_commands()),("bitmap", define_bitmap_commands()),("hyperloglog", define_hyperloglog_commands()),("geo", define_geo_commands()),("stream", define_stream_commands()),]
 }
 
 pub(super) fn define_memory_usage() -> CommandSpec {
@@ -407,5 +408,54 @@ fn define_geo_commands() -> Vec<CommandSpec> {
             .with_key("RO access"),
         define_data("geosearchstore", -8, "write denyoom @geo", bind!(search::execute_search, Syntax::SearchStore))
             .with_key("OW update").with_keys(Index(2), "RO access"),
+    ]
+}
+
+#[rustfmt::skip]
+fn define_stream_commands() -> Vec<CommandSpec> {
+    vec![
+        define_data("xack", -4, "write fast @stream", pending::execute_xack).with_key("RW update"),
+        define_data("xadd", -5, "write denyoom fast @stream", stream::execute_xadd)
+            .with_key("RW update").with_tips("nondeterministic_output")
+            .with_difference("`~` removes whole chunks of 100 entries or 4 KiB in Tercet's encoding."),
+        define_data("xautoclaim", -6, "write fast @stream", pending::execute_xautoclaim)
+            .with_key("RW delete").with_tips("nondeterministic_output"),
+        define_data("xclaim", -6, "write fast @stream", pending::execute_xclaim)
+            .with_key("RW update").with_tips("nondeterministic_output"),
+        define_data("xdel", -3, "write fast @stream", stream::execute_xdel).with_key("RW delete"),
+        define_container("xgroup").with_subcommands(vec![
+            define_data("xgroup|create", -5, "write denyoom @stream", bind!(group::execute_set_position, true))
+                .with_keys(Index(2), "RW insert"),
+            define_data("xgroup|createconsumer", 5, "write denyoom @stream", group::execute_createconsumer)
+                .with_keys(Index(2), "RW insert"),
+            define_data("xgroup|delconsumer", 5, "write @stream", group::execute_delconsumer)
+                .with_keys(Index(2), "RW delete"),
+            define_data("xgroup|destroy", 4, "write @stream", group::execute_destroy).with_keys(Index(2), "RW delete"),
+            define_help("xgroup|help", "loading stale @stream"),
+            define_data("xgroup|setid", -5, "write @stream", bind!(group::execute_set_position, false))
+                .with_keys(Index(2), "RW update"),
+        ]),
+        define_container("xinfo").with_subcommands(vec![
+            define_data("xinfo|consumers", 4, "readonly @stream", info::execute_xinfo_consumers)
+                .with_keys(Index(2), "RO access").with_tips("nondeterministic_output"),
+            define_data("xinfo|groups", 3, "readonly @stream", info::execute_xinfo_groups)
+                .with_keys(Index(2), "RO access"),
+            define_help("xinfo|help", "loading stale @stream"),
+            define_data("xinfo|stream", -3, "readonly @stream", info::execute_xinfo_stream)
+                .with_keys(Index(2), "RO access").with_difference("The `radix-tree` fields count Tercet's chunks."),
+        ]),
+        define_data("xlen", 2, "readonly fast @stream", stream::execute_xlen).with_key("RO"),
+        define_data("xpending", -3, "readonly @stream", pending::execute_xpending)
+            .with_key("RO access").with_tips("nondeterministic_output"),
+        define_data("xrange", -4, "readonly @stream", bind!(stream::execute_xrange, Front)).with_key("RO access"),
+        define_data("xread", -4, "readonly blocking @stream", bind!(read::execute_xread, false))
+            .with_keys(Streams(1), "RO access"),
+        define_data("xreadgroup", -7, "write blocking @stream", bind!(read::execute_xread, true))
+            .with_keys(Streams(4), "RO access"),
+        define_data("xrevrange", -4, "readonly @stream", bind!(stream::execute_xrange, Back)).with_key("RO access"),
+        define_data("xsetid", -3, "write denyoom fast @stream", stream::execute_xsetid).with_key("RW update"),
+        define_data("xtrim", -4, "write @stream", stream::execute_xtrim)
+            .with_key("RW delete").with_tips("nondeterministic_output")
+            .with_difference("`~` removes whole chunks of 100 entries or 4 KiB in Tercet's encoding."),
     ]
 }

@@ -175,7 +175,10 @@ impl Stream {
     }
 
     fn update_last_chunk(&mut self, update: impl FnOnce(&mut Chunk)) {
-        self.update_chunk(self.chunks.len().saturating_sub(1), |chunk| Some(chunk).map(update));
+        self.update_chunk(self.chunks.len().saturating_sub(1), |chunk| {
+            update(chunk);
+            Some(())
+        });
     }
 
     /// Runs `update` on a chunk, maintains the totals, and removes the chunk if it is now empty.

@@ -1,0 +1,107 @@
+//! The trimming options of XADD and XTRIM.
+
+use tercet_data::stream::{MAX_CHUNK_ENTRY_COUNT, Stream, StreamDelta, StreamId};
+
+use super::apply_delta;
+use super::id::parse_id;
+use crate::arguments::{Keyword, Options, parse_integer};
+use crate::{CommandResult, Context, EventClasses};
+
+const DEFAULT_LIMIT: usize = 100 * MAX_CHUNK_ENTRY_COUNT;
+
+#[derive(Clone, Copy)]
+enum Threshold {
+    MaxLength(usize),
+    MinId(StreamId),
+}
+
+#[derive(Default)]
+pub(super) struct TrimOptions {
+    threshold: Option<Threshold>,
+    /// Whether only whole chunks are removed.
+    is_approximate: bool,
+    limit: Option<usize>,
+}
+
+impl TrimOptions {
+    pub(super) fn parse(mut options: Options) -> CommandResult<Self> {
+        let mut parsed = Self::default();
+        while parsed.parse_option(&mut options)? {}
+        options.expect_end()?;
+        if parsed.threshold.is_none() && parsed.limit.unwrap_or(0) == 0 {
+            return Err("syntax error, XTRIM must be called with a trimming strategy".into());
+        }
+        parsed.check_limit().map(|()| parsed)
+    }
+
+    /// Consumes the next option and returns true if it concerns trimming.
+    pub(super) fn parse_option(&mut self, options: &mut Options) -> CommandResult<bool> {
+        let parse_size = |argument, name| -> CommandResult<usize> {
+            usize::try_from(parse_integer(argument)?).map_err(|_| format!("The {name} argument must be >= 0.").into())
+        };
+        let [keyword, first_operand, ..] = *options.remaining else {
+            return Ok(false);
+        };
+        match &*Keyword::new(keyword) {
+            b"LIMIT" => self.limit = Some(parse_size(options.take_operands(2)?[1], "LIMIT")?),
+            b"MAXLEN" | b"MINID" if self.threshold.is_some() => {
+                return Err("syntax error, MAXLEN and MINID options at the same time are not \
+                            compatible".into());
+            }
+            keyword @ (b"MAXLEN" | b"MINID") => {
+                let has_operator = matches!(first_operand, b"~" | b"=") && options.remaining.len() > 2;
+                self.is_approximate = has_operator && first_operand == b"~";
+                options.take_operands(1 + usize::from(has_operator))?;
+                self.threshold = Some(match (keyword, options.take_operand()?) {
+                    (b"MAXLEN", length) => Threshold::MaxLength(parse_size(length, "MAXLEN")?),
+                    (_, id) => Threshold::MinId(parse_id(id)?),
+                });
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    pub(super) fn check_limit(&self) -> CommandResult {
+        let requirement = match self.limit {
+            Some(1..) if self.threshold.is_none() => "specifying a trimming strategy",
+            Some(_) if !self.is_approximate => "the special ~ option",
+            _ => return Ok(()),
+        };
+        Err(format!("syntax error, LIMIT cannot be used without {requirement}").into())
+    }
+
+    fn count_removable_entries(&self, stream: &Stream, threshold: Threshold) -> usize {
+        let limit = match (self.is_approximate, threshold) {
+            (false, Threshold::MaxLength(length)) => return stream.len().saturating_sub(length),
+            (false, Threshold::MinId(id)) => return stream.iter_from(StreamId::MIN).take_while(|entry| entry.id < id).count(),
+            (true, _) => self.limit.unwrap_or(DEFAULT_LIMIT),
+        };
+        let mut removable_count = 0;
+        for (entry_count, last_id) in stream.iter_chunk_bounds() {
+            let next_count = removable_count + entry_count;
+            let is_removable = match threshold {
+                Threshold::MaxLength(length) => stream.len() - next_count >= length,
+                Threshold::MinId(id) => last_id < id,
+            };
+            if !is_removable || (limit > 0 && next_count > limit) {
+                break;
+            }
+            removable_count = next_count;
+        }
+        removable_count
+    }
+
+    /// Returns the number of removed entries.
+    pub(super) fn trim_stream(&self, context: &mut Context, key: &[u8]) -> CommandResult<usize> {
+        let Some(threshold) = self.threshold else {
+            return Ok(0);
+        };
+        let count = context.transaction.get_stream(key)?.map_or(0, |stream| self.count_removable_entries(stream, threshold));
+        if count > 0 {
+            apply_delta(context, key, StreamDelta::Trim(count))?;
+            context.emit_event(EventClasses::STREAM, "xtrim", key);
+        }
+        Ok(count)
+    }
+}
