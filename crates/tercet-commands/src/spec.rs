@@ -124,6 +124,13 @@ impl CommandSpec {
         self.flags.contains(CommandFlags::WRITE)
     }
 
+    /// Returns whether the handler only reads. PFCOUNT has the `READONLY` flag, as in Redis, but
+    /// stores its result in the sketch.
+    #[inline]
+    pub fn is_pure_read(&self) -> bool {
+        self.flags.contains(CommandFlags::READONLY) && !self.categories.contains(AclCategories::HYPERLOGLOG)
+    }
+
     /// Returns the name of the top-level command: `client` for `client|list`.
     pub fn get_root_name(&self) -> &'static str {
         self.name.split_once('|').map_or(self.name, |names| names.0)

@@ -4,6 +4,7 @@ pub(crate) mod bitfield;
 pub(crate) mod bitmap;
 pub(crate) mod geo;
 pub(crate) mod hyperloglog;
+pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod hash;
 pub(crate) mod hash_expiry;

@@ -11,7 +11,7 @@ use crate::handlers::sorted_set::range::RangeKind::*;
 use crate::handlers::sorted_set::{algebra, range};
 use crate::handlers::geo::search::{self, Syntax};
 use crate::handlers::stream::{group, info, pending, read};
-use crate::handlers::{bitfield, bitmap, expiry, geo, hash, hash_expiry, hyperloglog, key, lcs, list, scan, set, sort, sorted_set, stream, string};
+use crate::handlers::{bitfield, bitmap, dump, expiry, geo, hash, hash_expiry, hyperloglog, key, lcs, list, scan, set, sort, sorted_set, stream, string};
 use crate::keys::KeyLocator::*;
 use crate::residency::Residency::*;
 use crate::{CommandSpec, DataHandler, Handler};
@@ -48,6 +48,9 @@ fn define_key_commands() -> Vec<CommandSpec> {
         define_data("del", -2, "write @keyspace", key::execute_del)
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RM delete")
             .with_tips("request_policy:multi_shard response_policy:agg_sum").with_residency(Metadata),
+        define_data("dump", 2, "readonly @keyspace", dump::execute_dump)
+            .with_key("RO access").with_tips("nondeterministic_output")
+            .with_difference("Uncompressed RDB version 11, or 12 for a hash with field deadlines."),
         define_data("exists", -2, "readonly fast @keyspace", key::execute_exists)
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RO")
             .with_tips("request_policy:multi_shard response_policy:agg_sum").with_residency(Metadata),
@@ -85,6 +88,9 @@ fn define_key_commands() -> Vec<CommandSpec> {
             .with_key("RW access delete").with_keys(Index(2), "OW update"),
         define_data("renamenx", 3, "write fast @keyspace", key::execute_renamenx)
             .with_key("RW access delete").with_keys(Index(2), "OW insert"),
+        define_data("restore", -4, "write denyoom @keyspace @dangerous", dump::execute_restore)
+            .with_key("OW update")
+            .with_difference("Also accepts Redis 8 and Valkey 9 payloads. `IDLETIME` and `FREQ` have no effect."),
         define_data("sort", -2, "write denyoom @set @sortedset @list @dangerous", bind!(sort::execute_sort, true))
             .with_key("RO access").with_keys(SortPatterns, "RO access").with_keys(SortDestination, "OW update")
             .with_difference(SORT_ORDER),

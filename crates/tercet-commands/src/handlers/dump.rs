@@ -1,0 +1,62 @@
+//! DUMP and RESTORE.
+
+use tercet_rdb::{RdbError, RdbValue, decode_payload};
+
+use super::expiry::TimeFormat;
+use super::key::delete_key;
+use crate::arguments::{Options, parse_integer};
+use crate::{CommandError, CommandResult, Context, EventClasses};
+
+pub(crate) fn execute_dump(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let value = context.transaction.get_value(arguments[1])?;
+    context.reply.write_optional_bulk(value.map(|view| RdbValue::from(view).encode_payload()));
+    Ok(())
+}
+
+/// Returns whether `REPLACE` is set, and the format of the `ttl` argument.
+fn parse_restore_options(mut options: Options) -> CommandResult<(bool, TimeFormat)> {
+    let (mut overwrites, mut format) = (false, TimeFormat::Milliseconds);
+    let (mut idle_time, mut frequency) = (None, None);
+    while let Some(keyword) = options.take_keyword() {
+        match &*keyword {
+            b"REPLACE" => overwrites = true,
+            b"ABSTTL" => format = TimeFormat::UnixMilliseconds,
+            b"IDLETIME" if frequency.is_none() => idle_time = Some(options.take_integer()?),
+            b"FREQ" if idle_time.is_none() => frequency = Some(options.take_integer()?),
+            _ => return Err(CommandError::Syntax),
+        }
+        match (idle_time, frequency) {
+            (Some(..0), _) => return Err("Invalid IDLETIME value, must be >= 0".into()),
+            (_, Some(..0 | 256..)) => return Err("Invalid FREQ value, must be >= 0 and <= 255".into()),
+            _ => {}
+        }
+    }
+    Ok((overwrites, format))
+}
+
+pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let (key, ttl, now_ms) = (arguments[1], arguments[2], context.get_now_ms());
+    let (overwrites, format) = parse_restore_options(Options::new(&arguments[4..]))?;
+    if !overwrites && context.transaction.contains_key(key)? {
+        return Err(CommandError::Coded("BUSYKEY Target key name already exists.".into()));
+    }
+    let deadline_ms = match parse_integer(ttl)? {
+        ..0 => return Err("Invalid TTL value, must be >= 0".into()),
+        0 => None,
+        _ => Some(format.parse_deadline(ttl, 1, now_ms, arguments)?),
+    };
+    let value = decode_payload(arguments[3]).map_err(|error| match error {
+        RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => "DUMP payload version or checksum are wrong",
+        _ => "Bad data format",
+    })?;
+    context.reply.write_ok();
+    if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
+        return delete_key(context, key).map(drop);
+    }
+    value.store(context.transaction, key)?;
+    if let Some(deadline_ms) = deadline_ms {
+        context.transaction.set_deadline(key, Some(deadline_ms as u64))?;
+    }
+    context.emit_event(EventClasses::GENERIC, "restore", key);
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! Encoding of DUMP payloads.
+
+use crate::{HashField, RdbValue, format};
+
+#[derive(Default)]
+pub(crate) struct Encoder {
+    pub(crate) output: Vec<u8>,
+}
+
+impl RdbValue<'_> {
+    /// Returns the payload of DUMP and RESTORE: the type, the value, the version and a checksum.
+    pub fn encode_payload(&self) -> Vec<u8> {
+        let mut encoder = Encoder::default();
+        encoder.write_value(self);
+        let mut payload = encoder.output;
+        let version: u16 = if payload[0] == format::HASH_WITH_DEADLINES { 12 } else { 11 };
+        payload.extend(version.to_le_bytes());
+        payload.extend(crc_fast::checksum(format::CHECKSUM_ALGORITHM, &payload).to_le_bytes());
+        payload
+    }
+}
+
+impl Encoder {
+    pub(crate) fn write_length(&mut self, length: u64) {
+        let bytes = length.to_be_bytes();
+        let (first_byte, remaining_bytes) = match length {
+            0..0x40 => (bytes[7], &bytes[8..]),
+            0x40..0x4000 => (0x40 | bytes[6], &bytes[7..]),
+            0x4000..0x1_0000_0000 => (0x80, &bytes[4..]),
+            _ => (0x81, &bytes[..]),
+        };
+        self.output.push(first_byte);
+        self.output.extend(remaining_bytes);
+    }
+
+    pub(crate) fn write_string(&mut self, bytes: &[u8]) {
+        self.write_length(bytes.len() as u64);
+        self.output.extend(bytes);
+    }
+
+    fn write_collection<T>(&mut self, type_byte: u8, elements: &[T], write_element: impl Fn(&mut Self, &T)) {
+        self.output.push(type_byte);
+        self.write_length(elements.len() as u64);
+        elements.iter().for_each(|element| write_element(self, element));
+    }
+
+    fn write_value(&mut self, value: &RdbValue) {
+        match value {
+            RdbValue::String(bytes) => {
+                self.output.push(format::STRING);
+                self.write_string(bytes);
+            }
+            RdbValue::List(elements) => self.write_collection(format::LIST, elements, |encoder, bytes| encoder.write_string(bytes)),
+            RdbValue::Set(members) => self.write_collection(format::SET, members, |encoder, bytes| encoder.write_string(bytes)),
+            RdbValue::SortedSet(entries) => self.write_collection(format::SORTED_SET, entries, |encoder, (member, score)| {
+                encoder.write_string(member);
+                encoder.output.extend(score.to_le_bytes());
+            }),
+            RdbValue::Hash(fields) => self.write_hash(fields),
+            RdbValue::Stream(stream) => self.write_stream(stream),
+        }
+    }
+
+    fn write_hash(&mut self, fields: &[HashField]) {
+        let min_deadline_ms = fields.iter().filter_map(|field| field.deadline_ms).min();
+        self.output.push(min_deadline_ms.map_or(format::HASH, |_| format::HASH_WITH_DEADLINES));
+        self.output.extend(min_deadline_ms.into_iter().flat_map(u64::to_le_bytes));
+        self.write_length(fields.len() as u64);
+        for field in fields {
+            if let Some(min_deadline_ms) = min_deadline_ms {
+                self.write_length(field.deadline_ms.map_or(0, |deadline_ms| deadline_ms - min_deadline_ms + 1));
+            }
+            self.write_string(&field.name);
+            self.write_string(&field.value);
+        }
+    }
+}

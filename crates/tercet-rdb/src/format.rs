@@ -1,0 +1,36 @@
+//! Type bytes, versions and the checksum.
+
+use crate::{RdbError, Result};
+
+pub(crate) const STRING: u8 = 0;
+pub(crate) const LIST: u8 = 1;
+pub(crate) const SET: u8 = 2;
+pub(crate) const SORTED_SET_WITH_TEXT_SCORES: u8 = 3;
+pub(crate) const HASH: u8 = 4;
+pub(crate) const SORTED_SET: u8 = 5;
+pub(crate) const LIST_ZIPLIST: u8 = 10;
+pub(crate) const SET_INTSET: u8 = 11;
+pub(crate) const SORTED_SET_ZIPLIST: u8 = 12;
+pub(crate) const HASH_ZIPLIST: u8 = 13;
+pub(crate) const LIST_OF_ZIPLISTS: u8 = 14;
+pub(crate) const STREAM: u8 = 15;
+pub(crate) const HASH_LISTPACK: u8 = 16;
+pub(crate) const SORTED_SET_LISTPACK: u8 = 17;
+pub(crate) const LIST_OF_LISTPACKS: u8 = 18;
+pub(crate) const STREAM_WITH_COUNTERS: u8 = 19;
+pub(crate) const SET_LISTPACK: u8 = 20;
+pub(crate) const STREAM_WITH_ACTIVE_TIMES: u8 = 21;
+/// Only release candidates of Redis 7.4 gave this number another meaning.
+pub(crate) const VALKEY_HASH_WITH_DEADLINES: u8 = 22;
+pub(crate) const HASH_WITH_DEADLINES: u8 = 24;
+pub(crate) const HASH_LISTPACK_WITH_DEADLINES: u8 = 25;
+pub(crate) const STREAM_WITH_PRODUCERS: u8 = 26;
+pub(crate) const STREAM_WITH_RELEASED_ENTRIES: u8 = 27;
+
+pub(crate) const CHECKSUM_ALGORITHM: crc_fast::CrcAlgorithm = crc_fast::CrcAlgorithm::Crc64Redis;
+
+/// Accepts the versions of Redis up to 8.8, and Valkey 9's version 80. Values are decoded by their
+/// type byte alone, because migration tools label every payload with an old version.
+pub(crate) fn check_version(version: u16) -> Result<()> {
+    if matches!(version, 0..=14 | 80) { Ok(()) } else { Err(RdbError::UnsupportedVersion(version)) }
+}
