@@ -18,7 +18,10 @@ impl Keyword {
     #[inline]
     pub(crate) fn new(argument: &[u8]) -> Self {
         let mut bytes = [0; 16];
-        bytes.iter_mut().zip(argument).for_each(|(target, byte)| *target = byte.to_ascii_uppercase());
+        bytes
+            .iter_mut()
+            .zip(argument)
+            .for_each(|(target, byte)| *target = byte.to_ascii_uppercase());
         Self { bytes, length: argument.len().min(bytes.len()) }
     }
 }
@@ -89,7 +92,10 @@ pub(crate) fn parse_integer(argument: &[u8]) -> CommandResult<i64> {
     tercet_resp::parse_integer(argument).ok_or(CommandError::NotInteger)
 }
 
-pub(crate) fn parse_integer_in_range(argument: &[u8], range: RangeInclusive<i64>) -> CommandResult<i64> {
+pub(crate) fn parse_integer_in_range(
+    argument: &[u8],
+    range: RangeInclusive<i64>,
+) -> CommandResult<i64> {
     let value = parse_integer(argument)?;
     if !range.contains(&value) {
         let (min, max) = range.into_inner();
@@ -104,7 +110,11 @@ pub(crate) fn parse_negatable_integer(argument: &[u8]) -> CommandResult<i64> {
 }
 
 /// Parses an integer of at least `minimum`. Any failure is reported as `message`.
-pub(crate) fn parse_count(argument: &[u8], minimum: usize, message: &'static str) -> CommandResult<usize> {
+pub(crate) fn parse_count(
+    argument: &[u8],
+    minimum: usize,
+    message: &'static str,
+) -> CommandResult<usize> {
     let count = tercet_resp::parse_integer(argument).and_then(|value| usize::try_from(value).ok());
     Ok(count.filter(|&count| count >= minimum).ok_or(message)?)
 }

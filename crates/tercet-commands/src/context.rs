@@ -3,7 +3,9 @@
 use tercet_data::Transaction;
 use tercet_resp::ReplyWriter;
 
-use crate::{CommandError, CommandResult, CommandFlags, CommandSpec, EventClasses, EventSink, Handler};
+use crate::{
+    CommandError, CommandFlags, CommandResult, CommandSpec, EventClasses, EventSink, Handler,
+};
 
 /// What a data command runs against. Build one for each command.
 pub struct Context<'a, 't> {
@@ -61,9 +63,17 @@ impl<'a, 't> Context<'a, 't> {
         }
     }
 
-    pub(crate) fn request_block(&mut self, keys: &[&[u8]], timeout_ms: Option<u64>) -> &mut BlockRequest {
+    pub(crate) fn request_block(
+        &mut self,
+        keys: &[&[u8]],
+        timeout_ms: Option<u64>,
+    ) -> &mut BlockRequest {
         let keys = keys.iter().map(|key| key.to_vec()).collect();
-        self.block_request.insert(Box::new(BlockRequest { keys, timeout_ms, rewritten_arguments: None }))
+        self.block_request.insert(Box::new(BlockRequest {
+            keys,
+            timeout_ms,
+            rewritten_arguments: None,
+        }))
     }
 }
 

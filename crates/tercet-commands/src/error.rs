@@ -64,7 +64,10 @@ impl CommandError {
     /// Returns the error for a known subcommand with invalid options.
     #[cold]
     pub fn from_subcommand_syntax(arguments: &[&[u8]]) -> Self {
-        Self::from_subcommand_problem("unknown subcommand or wrong number of arguments for", arguments)
+        Self::from_subcommand_problem(
+            "unknown subcommand or wrong number of arguments for",
+            arguments,
+        )
     }
 
     fn from_subcommand_problem(problem: &str, arguments: &[&[u8]]) -> Self {

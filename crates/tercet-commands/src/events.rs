@@ -114,7 +114,11 @@ impl EventSink {
 
     /// Records `change` after the expiry or creation that preceded it, and before the deletion of
     /// a collection that it emptied.
-    pub(crate) fn record_change(&mut self, transaction: &mut Transaction, change: Option<(EventClasses, &'static str, &[u8])>) {
+    pub(crate) fn record_change(
+        &mut self,
+        transaction: &mut Transaction,
+        change: Option<(EventClasses, &'static str, &[u8])>,
+    ) {
         let mut emptied_keys = Vec::new();
         for (event, key) in transaction.take_events() {
             match event {
@@ -130,7 +134,11 @@ impl EventSink {
         emptied_keys.iter().for_each(|key| self.record_event(EventClasses::GENERIC, "del", key));
     }
 
-    pub(crate) fn record_misses<'a>(&mut self, transaction: &mut Transaction, keys: impl Iterator<Item = &'a [u8]>) {
+    pub(crate) fn record_misses<'a>(
+        &mut self,
+        transaction: &mut Transaction,
+        keys: impl Iterator<Item = &'a [u8]>,
+    ) {
         if !self.setting.is_enabled(EventClasses::KEY_MISS) {
             return;
         }

@@ -11,15 +11,15 @@
 //! Handlers validate before they mutate, so a command that fails has changed nothing.
 
 mod arguments;
-mod handlers;
-mod long_double;
 mod context;
 mod error;
 mod events;
 mod flags;
 mod glob;
+mod handlers;
 mod introspection;
 mod keys;
+mod long_double;
 mod lookup;
 mod residency;
 mod spec;
@@ -29,8 +29,8 @@ pub use context::{BlockRequest, Context, Outcome};
 pub use error::{CommandError, CommandResult};
 pub use events::{EventClasses, EventSink, KeyspaceEvent};
 pub use flags::{AclCategories, CommandFlags, KeyFlags};
-pub use handlers::scan::ScanOptions;
 pub use glob::matches_glob;
+pub use handlers::scan::ScanOptions;
 pub use lookup::{find_command, get_all_commands, resolve_command};
 pub use residency::Requirement;
 pub use spec::{CommandSpec, DataHandler, Handler, StatelessHandler};

@@ -63,7 +63,8 @@ pub(crate) fn format_sum(left: LongDouble, right: LongDouble) -> CommandResult<S
     if rounded == 0 {
         return Ok("0".into());
     }
-    write!(text, "{}.{:017}", rounded / FRACTION_SCALE, rounded % FRACTION_SCALE).expect("writes to a string");
+    write!(text, "{}.{:017}", rounded / FRACTION_SCALE, rounded % FRACTION_SCALE)
+        .expect("writes to a string");
     text.truncate(text.trim_end_matches('0').trim_end_matches('.').len());
     Ok(text)
 }

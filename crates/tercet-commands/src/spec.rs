@@ -128,7 +128,8 @@ impl CommandSpec {
     /// stores its result in the sketch.
     #[inline]
     pub fn is_pure_read(&self) -> bool {
-        self.flags.contains(CommandFlags::READONLY) && !self.categories.contains(AclCategories::HYPERLOGLOG)
+        self.flags.contains(CommandFlags::READONLY)
+            && !self.categories.contains(AclCategories::HYPERLOGLOG)
     }
 
     /// Returns the name of the top-level command: `client` for `client|list`.

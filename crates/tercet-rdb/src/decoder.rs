@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::io::{ErrorKind, Read};
 
 use crate::format::*;
-use crate::packed::{decode_intset, decode_listpack, decode_signed, decode_ziplist, format_integer, parse_number};
+use crate::packed::{
+    decode_intset, decode_listpack, decode_signed, decode_ziplist, format_integer, parse_number,
+};
 use crate::{Bytes, HashField, RdbError, RdbValue, Result};
 
 const MAX_STRING_BYTES: u64 = 512 << 20;
@@ -50,7 +52,9 @@ impl<R: Read> Decoder<R> {
     fn finish_length(&mut self, first_byte: u8) -> Result<u64> {
         match first_byte {
             0..0x40 => Ok(first_byte.into()),
-            0x40..0x80 => Ok(u16::from_be_bytes([first_byte & 0x3f, self.read_array::<1>()?[0]]).into()),
+            0x40..0x80 => {
+                Ok(u16::from_be_bytes([first_byte & 0x3f, self.read_array::<1>()?[0]]).into())
+            }
             0x80 => Ok(u32::from_be_bytes(self.read_array()?).into()),
             0x81 => Ok(u64::from_be_bytes(self.read_array()?)),
             _ => Err(RdbError::Invalid("length encoding")),
@@ -74,13 +78,21 @@ impl<R: Read> Decoder<R> {
 
     pub(crate) fn read_string(&mut self) -> Result<Bytes<'static>> {
         match self.read_array()? {
-            [encoding @ 0xc0..=0xc2] => Ok(format_integer(decode_signed(&self.read_bytes(1 << (encoding & 3))?))),
+            [encoding @ 0xc0..=0xc2] => {
+                Ok(format_integer(decode_signed(&self.read_bytes(1 << (encoding & 3))?)))
+            }
             [0xc3] => {
                 let (compressed_length, length) = (self.read_length()?, self.read_length()?);
                 let compressed = self.read_bytes(compressed_length)?;
-                let is_plausible = length <= MAX_STRING_BYTES.min(compressed_length * MAX_COMPRESSION_RATIO);
-                let bytes = is_plausible.then(|| lzf::decompress(&compressed, length as usize).ok()).flatten();
-                bytes.filter(|bytes| bytes.len() as u64 == length).map(Cow::from).ok_or(RdbError::Invalid("compressed string"))
+                let is_plausible =
+                    length <= MAX_STRING_BYTES.min(compressed_length * MAX_COMPRESSION_RATIO);
+                let bytes = is_plausible
+                    .then(|| lzf::decompress(&compressed, length as usize).ok())
+                    .flatten();
+                bytes
+                    .filter(|bytes| bytes.len() as u64 == length)
+                    .map(Cow::from)
+                    .ok_or(RdbError::Invalid("compressed string"))
             }
             [first_byte] => {
                 let length = self.finish_length(first_byte)?;
@@ -90,21 +102,36 @@ impl<R: Read> Decoder<R> {
     }
 
     /// Reads a count and that many elements.
-    pub(crate) fn read_sequence<T>(&mut self, mut read_element: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+    pub(crate) fn read_sequence<T>(
+        &mut self,
+        mut read_element: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<Vec<T>> {
         (0..self.read_length()?).map(|_| read_element(self)).collect()
     }
 
     pub(crate) fn read_value(&mut self, type_byte: u8) -> Result<RdbValue<'static>> {
         Ok(match type_byte {
             STRING => RdbValue::String(self.read_string()?),
-            LIST | LIST_ZIPLIST | LIST_OF_ZIPLISTS | LIST_OF_LISTPACKS => RdbValue::List(require_elements(self.read_elements(type_byte)?)?),
-            SET | SET_INTSET | SET_LISTPACK => RdbValue::Set(require_elements(self.read_elements(type_byte)?)?),
+            LIST | LIST_ZIPLIST | LIST_OF_ZIPLISTS | LIST_OF_LISTPACKS => {
+                RdbValue::List(require_elements(self.read_elements(type_byte)?)?)
+            }
+            SET | SET_INTSET | SET_LISTPACK => {
+                RdbValue::Set(require_elements(self.read_elements(type_byte)?)?)
+            }
             SORTED_SET | SORTED_SET_WITH_TEXT_SCORES | SORTED_SET_ZIPLIST | SORTED_SET_LISTPACK => {
                 RdbValue::SortedSet(require_elements(self.read_sorted_set(type_byte)?)?)
             }
-            HASH | HASH_WITH_DEADLINES | VALKEY_HASH_WITH_DEADLINES => RdbValue::Hash(require_elements(self.read_plain_hash(type_byte)?)?),
-            HASH_ZIPLIST | HASH_LISTPACK | HASH_LISTPACK_WITH_DEADLINES => RdbValue::Hash(require_elements(self.read_packed_hash(type_byte)?)?),
-            STREAM | STREAM_WITH_COUNTERS | STREAM_WITH_ACTIVE_TIMES | STREAM_WITH_PRODUCERS | STREAM_WITH_RELEASED_ENTRIES => {
+            HASH | HASH_WITH_DEADLINES | VALKEY_HASH_WITH_DEADLINES => {
+                RdbValue::Hash(require_elements(self.read_plain_hash(type_byte)?)?)
+            }
+            HASH_ZIPLIST | HASH_LISTPACK | HASH_LISTPACK_WITH_DEADLINES => {
+                RdbValue::Hash(require_elements(self.read_packed_hash(type_byte)?)?)
+            }
+            STREAM
+            | STREAM_WITH_COUNTERS
+            | STREAM_WITH_ACTIVE_TIMES
+            | STREAM_WITH_PRODUCERS
+            | STREAM_WITH_RELEASED_ENTRIES => {
                 RdbValue::Stream(Cow::Owned(self.read_stream(type_byte)?))
             }
             _ => return Err(RdbError::UnsupportedType(type_byte)),
@@ -116,8 +143,12 @@ impl<R: Read> Decoder<R> {
         let nodes = match type_byte {
             LIST | SET => return self.read_sequence(Self::read_string),
             SET_INTSET => return decode_intset(&self.read_string()?),
-            LIST_ZIPLIST | SORTED_SET_ZIPLIST | HASH_ZIPLIST => return decode_ziplist(&self.read_string()?),
-            LIST_OF_ZIPLISTS => self.read_sequence(|decoder| decode_ziplist(&decoder.read_string()?))?,
+            LIST_ZIPLIST | SORTED_SET_ZIPLIST | HASH_ZIPLIST => {
+                return decode_ziplist(&self.read_string()?);
+            }
+            LIST_OF_ZIPLISTS => {
+                self.read_sequence(|decoder| decode_ziplist(&decoder.read_string()?))?
+            }
             LIST_OF_LISTPACKS => self.read_sequence(|decoder| match decoder.read_length()? {
                 1 => Ok(vec![decoder.read_string()?]),
                 2 => decode_listpack(&decoder.read_string()?),
@@ -139,20 +170,33 @@ impl<R: Read> Decoder<R> {
 
     fn read_sorted_set(&mut self, type_byte: u8) -> Result<Vec<(Bytes<'static>, f64)>> {
         let entries = match type_byte {
-            SORTED_SET => self.read_sequence(|decoder| Ok((decoder.read_string()?, f64::from_le_bytes(decoder.read_array()?))))?,
-            SORTED_SET_WITH_TEXT_SCORES => self.read_sequence(|decoder| Ok((decoder.read_string()?, decoder.read_text_score()?)))?,
-            _ => map_tuples(self.read_elements(type_byte)?, |[member, score]| Ok((member, parse_number(&score)?)))?,
+            SORTED_SET => self.read_sequence(|decoder| {
+                Ok((decoder.read_string()?, f64::from_le_bytes(decoder.read_array()?)))
+            })?,
+            SORTED_SET_WITH_TEXT_SCORES => self.read_sequence(|decoder| {
+                Ok((decoder.read_string()?, decoder.read_text_score()?))
+            })?,
+            _ => map_tuples(self.read_elements(type_byte)?, |[member, score]| {
+                Ok((member, parse_number(&score)?))
+            })?,
         };
-        if entries.iter().any(|(_, score)| score.is_nan()) { Err(RdbError::Invalid("score")) } else { Ok(entries) }
+        if entries.iter().any(|(_, score)| score.is_nan()) {
+            Err(RdbError::Invalid("score"))
+        } else {
+            Ok(entries)
+        }
     }
 
     fn read_plain_hash(&mut self, type_byte: u8) -> Result<Vec<HashField<'static>>> {
-        let min_deadline_ms = if type_byte == HASH_WITH_DEADLINES { self.read_time()?.or(Some(0)) } else { None };
+        let min_deadline_ms =
+            if type_byte == HASH_WITH_DEADLINES { self.read_time()?.or(Some(0)) } else { None };
         self.read_sequence(|decoder| {
             let mut deadline_ms = None;
             if let Some(min_deadline_ms) = min_deadline_ms {
                 let offset_ms = decoder.read_length()?.checked_sub(1);
-                deadline_ms = offset_ms.map(|offset_ms| offset_ms.saturating_add(min_deadline_ms).min(i64::MAX as u64));
+                deadline_ms = offset_ms.map(|offset_ms| {
+                    offset_ms.saturating_add(min_deadline_ms).min(i64::MAX as u64)
+                });
             }
             let (name, value) = (decoder.read_string()?, decoder.read_string()?);
             if type_byte == VALKEY_HASH_WITH_DEADLINES {
@@ -164,12 +208,18 @@ impl<R: Read> Decoder<R> {
 
     fn read_packed_hash(&mut self, type_byte: u8) -> Result<Vec<HashField<'static>>> {
         if type_byte != HASH_LISTPACK_WITH_DEADLINES {
-            return map_tuples(self.read_elements(type_byte)?, |[name, value]| Ok(HashField { name, value, deadline_ms: None }));
+            return map_tuples(self.read_elements(type_byte)?, |[name, value]| {
+                Ok(HashField { name, value, deadline_ms: None })
+            });
         }
         let _min_deadline_ms = self.read_time()?;
         map_tuples(self.read_elements(type_byte)?, |[name, value, deadline]| {
             let deadline_ms: i64 = parse_number(&deadline)?;
-            Ok(HashField { name, value, deadline_ms: (deadline_ms > 0).then_some(deadline_ms as u64) })
+            Ok(HashField {
+                name,
+                value,
+                deadline_ms: (deadline_ms > 0).then_some(deadline_ms as u64),
+            })
         })
     }
 }
@@ -179,7 +229,10 @@ fn require_elements<T>(elements: Vec<T>) -> Result<Vec<T>> {
 }
 
 /// Converts each `N` consecutive elements.
-fn map_tuples<const N: usize, T>(mut elements: Vec<Bytes<'static>>, convert: impl Fn([Bytes<'static>; N]) -> Result<T>) -> Result<Vec<T>> {
+fn map_tuples<const N: usize, T>(
+    mut elements: Vec<Bytes<'static>>,
+    convert: impl Fn([Bytes<'static>; N]) -> Result<T>,
+) -> Result<Vec<T>> {
     let (tuples, []) = elements.as_chunks_mut::<N>() else {
         return Err(RdbError::Invalid("element count"));
     };

@@ -38,7 +38,12 @@ impl Encoder {
         self.output.extend(bytes);
     }
 
-    fn write_collection<T>(&mut self, type_byte: u8, elements: &[T], write_element: impl Fn(&mut Self, &T)) {
+    fn write_collection<T>(
+        &mut self,
+        type_byte: u8,
+        elements: &[T],
+        write_element: impl Fn(&mut Self, &T),
+    ) {
         self.output.push(type_byte);
         self.write_length(elements.len() as u64);
         elements.iter().for_each(|element| write_element(self, element));
@@ -50,12 +55,22 @@ impl Encoder {
                 self.output.push(format::STRING);
                 self.write_string(bytes);
             }
-            RdbValue::List(elements) => self.write_collection(format::LIST, elements, |encoder, bytes| encoder.write_string(bytes)),
-            RdbValue::Set(members) => self.write_collection(format::SET, members, |encoder, bytes| encoder.write_string(bytes)),
-            RdbValue::SortedSet(entries) => self.write_collection(format::SORTED_SET, entries, |encoder, (member, score)| {
-                encoder.write_string(member);
-                encoder.output.extend(score.to_le_bytes());
-            }),
+            RdbValue::List(elements) => {
+                self.write_collection(format::LIST, elements, |encoder, bytes| {
+                    encoder.write_string(bytes)
+                })
+            }
+            RdbValue::Set(members) => {
+                self.write_collection(format::SET, members, |encoder, bytes| {
+                    encoder.write_string(bytes)
+                })
+            }
+            RdbValue::SortedSet(entries) => {
+                self.write_collection(format::SORTED_SET, entries, |encoder, (member, score)| {
+                    encoder.write_string(member);
+                    encoder.output.extend(score.to_le_bytes());
+                })
+            }
             RdbValue::Hash(fields) => self.write_hash(fields),
             RdbValue::Stream(stream) => self.write_stream(stream),
         }
@@ -68,7 +83,9 @@ impl Encoder {
         self.write_length(fields.len() as u64);
         for field in fields {
             if let Some(min_deadline_ms) = min_deadline_ms {
-                self.write_length(field.deadline_ms.map_or(0, |deadline_ms| deadline_ms - min_deadline_ms + 1));
+                self.write_length(
+                    field.deadline_ms.map_or(0, |deadline_ms| deadline_ms - min_deadline_ms + 1),
+                );
             }
             self.write_string(&field.name);
             self.write_string(&field.value);

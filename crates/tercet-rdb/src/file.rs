@@ -19,7 +19,12 @@ const END_OF_FILE: u8 = 0xff;
 
 #[derive(Debug)]
 pub enum FileEntry {
-    Key { database: u64, key: Vec<u8>, deadline_ms: Option<u64>, value: RdbValue<'static> },
+    Key {
+        database: u64,
+        key: Vec<u8>,
+        deadline_ms: Option<u64>,
+        value: RdbValue<'static>,
+    },
     /// The source code of a library, for FUNCTION LOAD.
     FunctionLibrary(Vec<u8>),
 }
@@ -64,18 +69,31 @@ impl<R: Read> FileReader<R> {
                 FREQUENCY => _ = decoder.read_array::<1>()?,
                 AUXILIARY_FIELD => _ = (decoder.read_string()?, decoder.read_string()?),
                 DEADLINE_MILLISECONDS => deadline_ms = decoder.read_time()?.or(Some(0)),
-                DEADLINE_SECONDS => deadline_ms = Some(u64::from(u32::from_le_bytes(decoder.read_array()?)) * 1000),
+                DEADLINE_SECONDS => {
+                    deadline_ms = Some(u64::from(u32::from_le_bytes(decoder.read_array()?)) * 1000)
+                }
                 SELECT_DATABASE => self.database = decoder.read_length()?,
-                FUNCTION_LIBRARY => return Ok(Some(FileEntry::FunctionLibrary(decoder.read_string()?.into()))),
+                FUNCTION_LIBRARY => {
+                    return Ok(Some(FileEntry::FunctionLibrary(decoder.read_string()?.into())));
+                }
                 END_OF_FILE => {
                     let actual = decoder.input.digest.finalize();
                     // A server with `rdbchecksum no` writes zero.
                     let expected = u64::from_le_bytes(decoder.read_array()?);
-                    return if expected == 0 || expected == actual { Ok(None) } else { Err(RdbError::ChecksumMismatch) };
+                    return if expected == 0 || expected == actual {
+                        Ok(None)
+                    } else {
+                        Err(RdbError::ChecksumMismatch)
+                    };
                 }
                 0..=format::STREAM_WITH_RELEASED_ENTRIES => {
                     let (key, value) = (decoder.read_string()?.into(), decoder.read_value(opcode)?);
-                    return Ok(Some(FileEntry::Key { database: self.database, key, deadline_ms, value }));
+                    return Ok(Some(FileEntry::Key {
+                        database: self.database,
+                        key,
+                        deadline_ms,
+                        value,
+                    }));
                 }
                 _ => return Err(RdbError::UnsupportedType(opcode)),
             }

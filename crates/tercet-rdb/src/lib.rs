@@ -14,7 +14,7 @@ mod value;
 
 pub use decoder::decode_payload;
 pub use file::{FileEntry, FileReader};
-pub use value::{Bytes, HashField, RdbValue};
+pub use value::{Bytes, HashField, MAX_FIELD_DEADLINE_MS, RdbValue};
 
 /// Input that cannot be decoded.
 #[derive(Debug, thiserror::Error)]

@@ -34,7 +34,11 @@ fn take_integer(input: &mut &[u8], width: usize) -> Option<Bytes<'static>> {
 }
 
 /// Decodes a container that starts with its size in 4 bytes and ends with the terminator.
-fn decode_container(bytes: &[u8], header_bytes: usize, take_element: fn(&mut &[u8]) -> Option<Bytes<'static>>) -> Option<Vec<Bytes<'static>>> {
+fn decode_container(
+    bytes: &[u8],
+    header_bytes: usize,
+    take_element: fn(&mut &[u8]) -> Option<Bytes<'static>>,
+) -> Option<Vec<Bytes<'static>>> {
     if u32::from_le_bytes(*bytes.first_chunk()?) as usize != bytes.len() {
         return None;
     }
@@ -43,17 +47,21 @@ fn decode_container(bytes: &[u8], header_bytes: usize, take_element: fn(&mut &[u
 }
 
 pub(crate) fn decode_listpack(bytes: &[u8]) -> Result<Vec<Bytes<'static>>> {
-    decode_container(bytes, LISTPACK_HEADER_BYTES, take_listpack_element).ok_or(RdbError::Invalid("listpack"))
+    decode_container(bytes, LISTPACK_HEADER_BYTES, take_listpack_element)
+        .ok_or(RdbError::Invalid("listpack"))
 }
 
 pub(crate) fn decode_ziplist(bytes: &[u8]) -> Result<Vec<Bytes<'static>>> {
-    decode_container(bytes, ZIPLIST_HEADER_BYTES, take_ziplist_element).ok_or(RdbError::Invalid("ziplist"))
+    decode_container(bytes, ZIPLIST_HEADER_BYTES, take_ziplist_element)
+        .ok_or(RdbError::Invalid("ziplist"))
 }
 
 pub(crate) fn decode_intset(mut bytes: &[u8]) -> Result<Vec<Bytes<'static>>> {
     let mut take_size = || take_array(&mut bytes).map(|size| u32::from_le_bytes(size) as usize);
     match (take_size(), take_size()) {
-        (Some(width @ (2 | 4 | 8)), Some(count)) if width * count == bytes.len() => Ok(bytes.chunks(width).map(decode_signed).map(format_integer).collect()),
+        (Some(width @ (2 | 4 | 8)), Some(count)) if width * count == bytes.len() => {
+            Ok(bytes.chunks(width).map(decode_signed).map(format_integer).collect())
+        }
         _ => Err(RdbError::Invalid("intset")),
     }
 }
@@ -69,7 +77,9 @@ fn take_listpack_element(input: &mut &[u8]) -> Option<Bytes<'static>> {
     let element = match tag {
         0..0x80 => format_integer(tag.into()),
         0x80..0xc0 => take_string(input, (tag & 0x3f).into())?,
-        0xc0..0xe0 => format_integer((i16::from_be_bytes([tag, *input.split_off_first()?]) << 3 >> 3).into()),
+        0xc0..0xe0 => {
+            format_integer((i16::from_be_bytes([tag, *input.split_off_first()?]) << 3 >> 3).into())
+        }
         0xe0..0xf0 => {
             let length = u16::from_be_bytes([tag & 0x0f, *input.split_off_first()?]);
             take_string(input, length.into())?
@@ -95,7 +105,9 @@ fn take_ziplist_element(input: &mut &[u8]) -> Option<Bytes<'static>> {
         0..0x40 => tag.into(),
         0x40..0x80 => u16::from_be_bytes([tag & 0x3f, *input.split_off_first()?]).into(),
         0x80 => u32::from_be_bytes(take_array(input)?),
-        0xc0 | 0xd0 | 0xe0 | 0xf0 => return take_integer(input, [2, 4, 8, 3][usize::from(tag >> 4 & 3)]),
+        0xc0 | 0xd0 | 0xe0 | 0xf0 => {
+            return take_integer(input, [2, 4, 8, 3][usize::from(tag >> 4 & 3)]);
+        }
         0xfe => return take_integer(input, 1),
         0xf1..0xfe => return Some(format_integer((tag - 0xf1).into())),
         _ => return None,
@@ -112,7 +124,11 @@ pub(crate) struct ListpackBuilder {
 
 impl ListpackBuilder {
     pub(crate) fn push_integer(&mut self, value: u64) {
-        if value < 0x80 { self.push_element(&[value as u8], &[]) } else { self.push_element(&[0xf4], &value.to_le_bytes()) }
+        if value < 0x80 {
+            self.push_element(&[value as u8], &[])
+        } else {
+            self.push_element(&[0xf4], &value.to_le_bytes())
+        }
     }
 
     pub(crate) fn push_string(&mut self, bytes: &[u8]) {
@@ -138,6 +154,7 @@ impl ListpackBuilder {
 
     pub(crate) fn into_bytes(self) -> Vec<u8> {
         let size = (LISTPACK_HEADER_BYTES + self.body.len() + 1) as u32;
-        [&size.to_le_bytes()[..], &self.element_count.to_le_bytes(), &self.body, &[TERMINATOR]].concat()
+        [&size.to_le_bytes()[..], &self.element_count.to_le_bytes(), &self.body, &[TERMINATOR]]
+            .concat()
     }
 }

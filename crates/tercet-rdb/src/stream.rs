@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::io::Read;
 
 use tercet_data::stream::{
-    ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, Stream, StreamDelta, StreamEntry, StreamId, StreamMetadata, encode_items,
+    ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, Stream, StreamDelta, StreamEntry,
+    StreamId, StreamMetadata, encode_items,
 };
 
 use crate::decoder::Decoder;
@@ -49,7 +50,10 @@ fn append_node(stream: &mut Stream, base_id: StreamId, listpack: &[u8]) -> Resul
     while !cursor.0.is_empty() {
         let flags = cursor.take_integer()?;
         let milliseconds = base_id.milliseconds.wrapping_add(cursor.take_integer()?);
-        let id = StreamId { milliseconds, sequence: base_id.sequence.wrapping_add(cursor.take_integer()?) };
+        let id = StreamId {
+            milliseconds,
+            sequence: base_id.sequence.wrapping_add(cursor.take_integer()?),
+        };
         let items = if flags & SHARED_NAMES_FLAG == 0 {
             let field_count = cursor.take_integer()?;
             encode_items(cursor.take_elements(field_count.saturating_mul(2))?)
@@ -85,10 +89,15 @@ impl<R: Read> Decoder<R> {
         if length != stream.len() as u64 {
             return Err(INVALID_STREAM);
         }
-        let mut metadata = StreamMetadata { last_id: self.read_id()?, max_deleted_id: StreamId::MIN, added_count: length };
+        let mut metadata = StreamMetadata {
+            last_id: self.read_id()?,
+            max_deleted_id: StreamId::MIN,
+            added_count: length,
+        };
         if type_byte >= format::STREAM_WITH_COUNTERS {
             let _first_id = self.read_id()?;
-            (metadata.max_deleted_id, metadata.added_count) = (self.read_id()?, self.read_length()?);
+            (metadata.max_deleted_id, metadata.added_count) =
+                (self.read_id()?, self.read_length()?);
         }
         apply_delta(&mut stream, StreamDelta::SetMetadata(metadata))?;
         self.read_sequence(|decoder| decoder.read_group(&mut stream, type_byte))?;
@@ -107,24 +116,48 @@ impl<R: Read> Decoder<R> {
         apply_delta(stream, StreamDelta::SetGroup { group, position })?;
         let mut deliveries = BTreeMap::from_iter(self.read_sequence(|decoder| {
             let id = decoder.read_fixed_size_id()?;
-            Ok((id, Delivery { time_ms: decoder.read_time()?.unwrap_or(0), count: decoder.read_length()? }))
+            Ok((
+                id,
+                Delivery {
+                    time_ms: decoder.read_time()?.unwrap_or(0),
+                    count: decoder.read_length()?,
+                },
+            ))
         })?);
 
         let mut consumers = self.read_sequence(|decoder| {
             let (name, seen_ms) = (decoder.read_string()?, decoder.read_time()?.unwrap_or(0));
-            let active_ms = if type_byte >= format::STREAM_WITH_ACTIVE_TIMES { decoder.read_time()? } else { Some(seen_ms) };
-            Ok((name, ConsumerActivity { seen_ms, active_ms }, decoder.read_sequence(Self::read_fixed_size_id)?))
+            let active_ms = if type_byte >= format::STREAM_WITH_ACTIVE_TIMES {
+                decoder.read_time()?
+            } else {
+                Some(seen_ms)
+            };
+            Ok((
+                name,
+                ConsumerActivity { seen_ms, active_ms },
+                decoder.read_sequence(Self::read_fixed_size_id)?,
+            ))
         })?;
         if type_byte >= format::STREAM_WITH_RELEASED_ENTRIES {
             // XNACK leaves entries pending without a consumer. An unnamed one keeps them claimable.
             let ids = self.read_sequence(Self::read_fixed_size_id)?;
-            consumers.extend((!ids.is_empty()).then(|| (Bytes::default(), ConsumerActivity::default(), ids)));
+            consumers.extend(
+                (!ids.is_empty()).then(|| (Bytes::default(), ConsumerActivity::default(), ids)),
+            );
         }
         for &(ref consumer, activity, ref ids) in &consumers {
             apply_delta(stream, StreamDelta::SetConsumer { group, consumer, activity })?;
             for id in ids {
                 let delivery = deliveries.remove(id).ok_or(INVALID_STREAM)?;
-                apply_delta(stream, StreamDelta::Deliver { group, consumer, ids: std::slice::from_ref(id).into(), delivery })?;
+                apply_delta(
+                    stream,
+                    StreamDelta::Deliver {
+                        group,
+                        consumer,
+                        ids: std::slice::from_ref(id).into(),
+                        delivery,
+                    },
+                )?;
             }
         }
         if deliveries.is_empty() { Ok(()) } else { Err(INVALID_STREAM) }
@@ -135,7 +168,9 @@ impl<R: Read> Decoder<R> {
         self.skip_lengths(2)?;
         for _ in 0..self.read_length()? {
             self.read_string()?;
-            self.read_sequence(|decoder| decoder.read_string().and_then(|_| decoder.skip_lengths(2)))?;
+            self.read_sequence(|decoder| {
+                decoder.read_string().and_then(|_| decoder.skip_lengths(2))
+            })?;
         }
         self.skip_lengths(2)
     }
@@ -145,7 +180,9 @@ fn encode_node(entries: &[StreamEntry]) -> Vec<u8> {
     let first_entry = entries[0];
     let names: Vec<_> = first_entry.iter_fields().map(|(name, _)| name).collect();
     let mut listpack = ListpackBuilder::default();
-    [entries.len(), 0, names.len()].into_iter().for_each(|count| listpack.push_integer(count as u64));
+    [entries.len(), 0, names.len()]
+        .into_iter()
+        .for_each(|count| listpack.push_integer(count as u64));
     names.iter().for_each(|name| listpack.push_string(name));
     listpack.push_integer(0);
     for entry in entries {
@@ -185,7 +222,9 @@ impl Encoder {
         }
         let metadata = stream.get_metadata();
         self.write_length(stream.len() as u64);
-        [metadata.last_id, stream.get_first_id(), metadata.max_deleted_id].into_iter().for_each(|id| self.write_id(id));
+        [metadata.last_id, stream.get_first_id(), metadata.max_deleted_id]
+            .into_iter()
+            .for_each(|id| self.write_id(id));
         self.write_length(metadata.added_count);
         self.write_length(stream.get_groups().len() as u64);
         stream.get_groups().iter().for_each(|(name, group)| self.write_group(name, group));
@@ -207,7 +246,8 @@ impl Encoder {
             self.output.extend(consumer.activity.seen_ms.to_le_bytes());
             self.output.extend(consumer.activity.active_ms.unwrap_or(u64::MAX).to_le_bytes());
             self.write_length(consumer.pending_ids.len() as u64);
-            self.output.extend(consumer.pending_ids.iter().flat_map(|&id| u128::from(id).to_be_bytes()));
+            self.output
+                .extend(consumer.pending_ids.iter().flat_map(|&id| u128::from(id).to_be_bytes()));
         }
     }
 }

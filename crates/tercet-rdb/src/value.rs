@@ -5,6 +5,9 @@ use std::borrow::Cow;
 use tercet_data::stream::Stream;
 use tercet_data::{AccessError, End, ExpiryUpdate, Transaction, ValueView};
 
+/// The latest deadline that a hash field can have. [`RdbValue::store`] clamps later ones.
+pub const MAX_FIELD_DEADLINE_MS: u64 = (1 << 53) - 1;
+
 pub type Bytes<'a> = Cow<'a, [u8]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,9 +34,15 @@ impl<'a> From<ValueView<'a>> for RdbValue<'a> {
             ValueView::String(bytes) => Self::String(bytes.into()),
             ValueView::List(list) => Self::List(list.iter().map(Cow::from).collect()),
             ValueView::Set(set) => Self::Set(set.iter().map(Cow::from).collect()),
-            ValueView::SortedSet(set) => Self::SortedSet(set.iter().map(|(member, score)| (member.into(), score)).collect()),
+            ValueView::SortedSet(set) => {
+                Self::SortedSet(set.iter().map(|(member, score)| (member.into(), score)).collect())
+            }
             ValueView::Hash(hash) => {
-                let fields = hash.iter().map(|(name, value)| HashField { name: name.into(), value: value.into(), deadline_ms: hash.get_deadline(name) });
+                let fields = hash.iter().map(|(name, value)| HashField {
+                    name: name.into(),
+                    value: value.into(),
+                    deadline_ms: hash.get_deadline(name),
+                });
                 Self::Hash(fields.collect())
             }
             ValueView::Stream(stream) => Self::Stream(Cow::Borrowed(stream)),
@@ -63,13 +72,20 @@ impl RdbValue<'_> {
                 let now_ms = transaction.now_ms();
                 let mut hash = transaction.write_hash(key)?;
                 for HashField { name, value, deadline_ms } in fields {
+                    let deadline_ms = deadline_ms.min(&Some(MAX_FIELD_DEADLINE_MS));
                     if deadline_ms.is_none_or(|deadline_ms| deadline_ms > now_ms) {
-                        hash.insert_with_expiry(name, value, deadline_ms.map_or(ExpiryUpdate::Clear, ExpiryUpdate::At));
+                        hash.insert_with_expiry(
+                            name,
+                            value,
+                            deadline_ms.map_or(ExpiryUpdate::Clear, ExpiryUpdate::At),
+                        );
                     }
                 }
             }
             Self::Stream(stream) => stream.encode_as_deltas(|delta| {
-                transaction.apply_stream_delta(key, delta).expect("a deleted key is resident and has no type");
+                transaction
+                    .apply_stream_delta(key, delta)
+                    .expect("a deleted key is resident and has no type");
             }),
         }
         Ok(())

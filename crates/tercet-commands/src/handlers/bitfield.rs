@@ -28,12 +28,16 @@ struct Field {
 
 impl Field {
     fn parse(encoding: &[u8], offset: &[u8]) -> CommandResult<Self> {
-        let (is_signed, width) = match encoding.split_first().map(|(sign, width)| (sign, parse_integer(width))) {
+        let (is_signed, width) = match encoding
+            .split_first()
+            .map(|(sign, width)| (sign, parse_integer(width)))
+        {
             Some((b'i', Ok(width @ 1..=64))) => (true, width),
             Some((b'u', Ok(width @ 1..=63))) => (false, width),
             _ => {
                 return Err("Invalid bitfield type. Use something like i16 u8. Note that u64 is \
-                            not supported but i64 is.".into());
+                            not supported but i64 is."
+                    .into());
             }
         };
         let offset = match offset {
@@ -90,15 +94,23 @@ fn parse_operations(mut options: Options) -> CommandResult<Vec<(Field, Operation
             (b"OVERFLOW", b"SAT") => overflow = Overflow::Saturate,
             (b"OVERFLOW", b"FAIL") => overflow = Overflow::Fail,
             (b"GET", _) => operations.push((parse_field()?, Operation::Get)),
-            (b"SET", _) => operations.push((parse_field()?, Operation::Set(parse_integer(operands[2])?, overflow))),
-            (b"INCRBY", _) => operations.push((parse_field()?, Operation::Increment(parse_integer(operands[2])?, overflow))),
+            (b"SET", _) => operations
+                .push((parse_field()?, Operation::Set(parse_integer(operands[2])?, overflow))),
+            (b"INCRBY", _) => operations.push((
+                parse_field()?,
+                Operation::Increment(parse_integer(operands[2])?, overflow),
+            )),
             _ => return Err(CommandError::Syntax),
         }
     }
     Ok(operations)
 }
 
-pub(crate) fn execute_bitfield(context: &mut Context, arguments: &[&[u8]], allows_writes: bool) -> CommandResult {
+pub(crate) fn execute_bitfield(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    allows_writes: bool,
+) -> CommandResult {
     let (key, operations) = (arguments[1], parse_operations(Options::new(&arguments[2..]))?);
     let writes = operations.iter().filter(|(_, operation)| !matches!(operation, Operation::Get));
     let required_length = writes.map(|(field, _)| field.get_byte_range().end).max().unwrap_or(0);
@@ -106,31 +118,44 @@ pub(crate) fn execute_bitfield(context: &mut Context, arguments: &[&[u8]], allow
         return Err("BITFIELD_RO only supports the GET subcommand".into());
     }
     // The string grows even if every write fails with an overflow.
-    let mut is_changed = context.transaction.get_string(key)?.map_or(0, <[u8]>::len) < required_length;
+    let mut is_changed =
+        context.transaction.get_string(key)?.map_or(0, <[u8]>::len) < required_length;
     if is_changed {
         context.transaction.set_range(key, required_length - 1, &[0])?;
     }
 
     context.reply.write_array_header(operations.len());
     for (field, operation) in operations {
-        let old_window = field.read_window(context.transaction.get_string(key)?.unwrap_or_default());
+        let old_window =
+            field.read_window(context.transaction.get_string(key)?.unwrap_or_default());
         let new_window = match operation {
             Operation::Get => Some(old_window),
-            Operation::Set(value, overflow) if field.is_signed => field.replace_value(old_window, value.into(), overflow),
-            Operation::Set(value, overflow) => field.replace_value(old_window, (value as u64).into(), overflow),
-            Operation::Increment(increment, overflow) => {
-                field.replace_value(old_window, field.extract_value(old_window) + i128::from(increment), overflow)
+            Operation::Set(value, overflow) if field.is_signed => {
+                field.replace_value(old_window, value.into(), overflow)
             }
+            Operation::Set(value, overflow) => {
+                field.replace_value(old_window, (value as u64).into(), overflow)
+            }
+            Operation::Increment(increment, overflow) => field.replace_value(
+                old_window,
+                field.extract_value(old_window) + i128::from(increment),
+                overflow,
+            ),
         };
         let Some(new_window) = new_window else {
             context.reply.write_null();
             continue;
         };
-        let reported_window = if matches!(operation, Operation::Set(..)) { old_window } else { new_window };
+        let reported_window =
+            if matches!(operation, Operation::Set(..)) { old_window } else { new_window };
         context.reply.write_integer(field.extract_value(reported_window) as i64);
         if new_window != old_window {
             let range = field.get_byte_range();
-            context.transaction.set_range(key, range.start, &new_window.to_be_bytes()[..range.len()])?;
+            context.transaction.set_range(
+                key,
+                range.start,
+                &new_window.to_be_bytes()[..range.len()],
+            )?;
             is_changed = true;
         }
     }

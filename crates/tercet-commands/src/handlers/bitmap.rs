@@ -2,17 +2,20 @@
 
 use std::ops::Range;
 
-use tercet_data::{ExpiryUpdate, ValueView};
+use tercet_data::{ExpiryUpdate, MAX_STRING_BYTES, ValueView};
 
 use super::key::delete_key;
-use super::string::MAX_STRING_BYTES;
 use crate::arguments::{Keyword, parse_integer, resolve_string_range};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 /// Parses a bit offset and multiplies it by `scale`.
 pub(super) fn parse_bit_offset(argument: &[u8], scale: i64) -> CommandResult<usize> {
-    let offset = parse_integer(argument).ok().and_then(|offset| usize::try_from(offset.checked_mul(scale)?).ok());
-    Ok(offset.filter(|offset| offset / 8 < MAX_STRING_BYTES).ok_or("bit offset is not an integer or out of range")?)
+    let offset = parse_integer(argument)
+        .ok()
+        .and_then(|offset| usize::try_from(offset.checked_mul(scale)?).ok());
+    Ok(offset
+        .filter(|offset| offset / 8 < MAX_STRING_BYTES)
+        .ok_or("bit offset is not an integer or out of range")?)
 }
 
 fn get_bit(bytes: &[u8], offset: usize) -> bool {
@@ -63,12 +66,17 @@ impl BitInterval {
             Some(b"BIT") => 1,
             Some(_) => return Err(CommandError::Syntax),
         };
-        Ok(Self { start, stop: operands.get(1).map_or(Ok(-1), |stop| parse_integer(stop))?, bits_per_unit })
+        Ok(Self {
+            start,
+            stop: operands.get(1).map_or(Ok(-1), |stop| parse_integer(stop))?,
+            bits_per_unit,
+        })
     }
 
     /// Returns the offsets of the leading bits, the whole bytes and the trailing bits in `bytes`.
     fn split_range(&self, bytes: &[u8]) -> [Range<usize>; 3] {
-        let units = resolve_string_range(self.start, self.stop, bytes.len() * 8 / self.bits_per_unit);
+        let units =
+            resolve_string_range(self.start, self.stop, bytes.len() * 8 / self.bits_per_unit);
         let (start, end) = (units.start * self.bits_per_unit, units.end * self.bits_per_unit);
         let whole_bytes = start.div_ceil(8)..end / 8;
         if whole_bytes.is_empty() {
@@ -89,7 +97,8 @@ fn count_bits(bytes: &[u8], operands: &[&[u8]]) -> CommandResult<usize> {
         }
         _ => {}
     }
-    let [leading_bits, whole_bytes, trailing_bits] = BitInterval::parse(operands)?.split_range(bytes);
+    let [leading_bits, whole_bytes, trailing_bits] =
+        BitInterval::parse(operands)?.split_range(bytes);
     let (words, remainder) = bytes[whole_bytes].as_chunks();
     Ok(words.iter().map(|word| u64::from_ne_bytes(*word).count_ones() as usize).sum::<usize>()
         + remainder.iter().map(|byte| byte.count_ones() as usize).sum::<usize>()
@@ -103,12 +112,18 @@ pub(crate) fn execute_bitcount(context: &mut Context, arguments: &[&[u8]]) -> Co
 }
 
 fn find_bit(bytes: &[u8], bit: bool, operands: &[&[u8]]) -> CommandResult<Option<usize>> {
-    let [leading_bits, whole_bytes, trailing_bits] = BitInterval::parse(operands)?.split_range(bytes);
+    let [leading_bits, whole_bytes, trailing_bits] =
+        BitInterval::parse(operands)?.split_range(bytes);
     // Without an explicit end, the string counts as padded with zeros.
     let is_padded = !bit && operands.len() < 2 && leading_bits.start < trailing_bits.end;
     let padding_offset = is_padded.then_some(trailing_bits.end);
     let mismatch = [if bit { 0 } else { 0xff }; 16];
-    let skipped_count = bytes[whole_bytes.clone()].as_chunks().0.iter().take_while(|&word| *word == mismatch).count();
+    let skipped_count = bytes[whole_bytes.clone()]
+        .as_chunks()
+        .0
+        .iter()
+        .take_while(|&word| *word == mismatch)
+        .count();
     let middle_bits = (whole_bytes.start + skipped_count * mismatch.len()) * 8..whole_bytes.end * 8;
     let mut offsets = leading_bits.chain(middle_bits).chain(trailing_bits);
     Ok(offsets.find(|&offset| get_bit(bytes, offset) == bit).or(padding_offset))
@@ -138,7 +153,9 @@ pub(crate) fn execute_bitop(context: &mut Context, arguments: &[&[u8]]) -> Comma
     let (destination, sources) = (arguments[2], &arguments[3..]);
     let operation = Keyword::new(arguments[1]);
     let initial_byte = match &*operation {
-        b"NOT" if sources.len() > 1 => return Err("BITOP NOT must be called with a single source key.".into()),
+        b"NOT" if sources.len() > 1 => {
+            return Err("BITOP NOT must be called with a single source key.".into());
+        }
         b"AND" | b"NOT" => 0xff,
         b"OR" | b"XOR" => 0,
         _ => return Err(CommandError::Syntax),
@@ -150,7 +167,8 @@ pub(crate) fn execute_bitop(context: &mut Context, arguments: &[&[u8]]) -> Comma
         Some(_) => Err(CommandError::WrongType),
     });
     let operands = operands.collect::<CommandResult<Vec<_>>>()?;
-    let mut result = vec![initial_byte; operands.iter().map(|operand| operand.len()).max().unwrap_or(0)];
+    let mut result =
+        vec![initial_byte; operands.iter().map(|operand| operand.len()).max().unwrap_or(0)];
     for operand in operands {
         match &*operation {
             b"AND" => combine_bytes(&mut result, operand, |left, right| left & right),

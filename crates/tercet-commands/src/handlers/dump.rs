@@ -27,7 +27,9 @@ fn parse_restore_options(mut options: Options) -> CommandResult<(bool, TimeForma
         }
         match (idle_time, frequency) {
             (Some(..0), _) => return Err("Invalid IDLETIME value, must be >= 0".into()),
-            (_, Some(..0 | 256..)) => return Err("Invalid FREQ value, must be >= 0 and <= 255".into()),
+            (_, Some(..0 | 256..)) => {
+                return Err("Invalid FREQ value, must be >= 0 and <= 255".into());
+            }
             _ => {}
         }
     }
@@ -46,7 +48,9 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
         _ => Some(format.parse_deadline(ttl, 1, now_ms, arguments)?),
     };
     let value = decode_payload(arguments[3]).map_err(|error| match error {
-        RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => "DUMP payload version or checksum are wrong",
+        RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {
+            "DUMP payload version or checksum are wrong"
+        }
         _ => "Bad data format",
     })?;
     context.reply.write_ok();

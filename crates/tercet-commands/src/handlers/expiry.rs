@@ -26,13 +26,18 @@ impl TimeFormat {
 
     /// Parses a `time` of at least `minimum` to Unix milliseconds. `arguments` names the command.
     #[inline]
-    pub(super) fn parse_deadline(self, time: &[u8], minimum: i64, now_ms: i64, arguments: &[&[u8]]) -> CommandResult<i64> {
+    pub(super) fn parse_deadline(
+        self,
+        time: &[u8],
+        minimum: i64,
+        now_ms: i64,
+        arguments: &[&[u8]],
+    ) -> CommandResult<i64> {
         let time = parse_integer(time)?;
         let (scale, origin_ms) = self.get_scale_and_origin(now_ms);
-        let deadline_ms = time.checked_mul(scale).and_then(|time_ms| time_ms.checked_add(origin_ms));
-        deadline_ms
-            .filter(|_| time >= minimum)
-            .ok_or_else(|| format!("invalid expire time in '{}' command", get_command_name(arguments)).into())
+        let deadline_ms =
+            time.checked_mul(scale).and_then(|time_ms| time_ms.checked_add(origin_ms));
+        deadline_ms.filter(|_| time >= minimum).ok_or_else(|| build_invalid_time_error(arguments))
     }
 
     /// Returns the reply of TTL and its variants: -2 if absent, -1 if there is no deadline.
@@ -42,9 +47,15 @@ impl TimeFormat {
         match deadline_ms {
             None => -2,
             Some(None) => -1,
-            Some(Some(deadline_ms)) => ((deadline_ms.saturating_sub(origin_ms) + scale / 2) / scale) as i64,
+            Some(Some(deadline_ms)) => {
+                ((deadline_ms.saturating_sub(origin_ms) + scale / 2) / scale) as i64
+            }
         }
     }
+}
+
+pub(super) fn build_invalid_time_error(arguments: &[&[u8]]) -> CommandError {
+    format!("invalid expire time in '{}' command", get_command_name(arguments)).into()
 }
 
 /// The mutually exclusive expiry options of SET, GETEX, HSETEX and HGETEX.
@@ -60,7 +71,12 @@ pub(super) enum ExpiryOption<'a> {
 impl<'a> ExpiryOption<'a> {
     /// Parses the option named `keyword`. `allowed_flag` is `KeepTtl` or `Persist`.
     #[inline]
-    pub(super) fn parse_option(&mut self, keyword: &[u8], options: &mut Options<'a>, allowed_flag: Self) -> CommandResult {
+    pub(super) fn parse_option(
+        &mut self,
+        keyword: &[u8],
+        options: &mut Options<'a>,
+        allowed_flag: Self,
+    ) -> CommandResult {
         let option = match keyword {
             b"EX" => Self::Time(TimeFormat::Seconds, options.take_operand()?),
             b"PX" => Self::Time(TimeFormat::Milliseconds, options.take_operand()?),
@@ -73,7 +89,9 @@ impl<'a> ExpiryOption<'a> {
         // An option may be repeated, but not combined with another.
         match (std::mem::replace(self, option), option) {
             (Self::Unspecified, _) => Ok(()),
-            (Self::Time(old_format, _), Self::Time(new_format, _)) if old_format == new_format => Ok(()),
+            (Self::Time(old_format, _), Self::Time(new_format, _)) if old_format == new_format => {
+                Ok(())
+            }
             (old_option, _) if old_option == option => Ok(()),
             _ => Err(CommandError::Syntax),
         }
@@ -81,12 +99,19 @@ impl<'a> ExpiryOption<'a> {
 
     /// Validates the time, which must be at least `minimum`. Returns `None` if unspecified.
     #[inline]
-    pub(super) fn resolve_update(self, minimum: i64, now_ms: i64, arguments: &[&[u8]]) -> CommandResult<Option<ExpiryUpdate>> {
+    pub(super) fn resolve_update(
+        self,
+        minimum: i64,
+        now_ms: i64,
+        arguments: &[&[u8]],
+    ) -> CommandResult<Option<ExpiryUpdate>> {
         Ok(match self {
             Self::Unspecified => None,
             Self::KeepTtl => Some(ExpiryUpdate::Keep),
             Self::Persist => Some(ExpiryUpdate::Clear),
-            Self::Time(format, time) => Some(ExpiryUpdate::At(format.parse_deadline(time, minimum, now_ms, arguments)? as u64)),
+            Self::Time(format, time) => Some(ExpiryUpdate::At(
+                format.parse_deadline(time, minimum, now_ms, arguments)? as u64,
+            )),
         })
     }
 }
@@ -115,10 +140,14 @@ impl UpdateConditions {
 
     pub(super) fn parse_expiry_options(options: &[&[u8]]) -> CommandResult<Self> {
         let mut conditions = Self::default();
-        if let Some(option) = options.iter().find(|option| !conditions.parse_option(&Keyword::new(option))) {
+        if let Some(option) =
+            options.iter().find(|option| !conditions.parse_option(&Keyword::new(option)))
+        {
             return Err(format!("Unsupported option {}", String::from_utf8_lossy(option)).into());
         }
-        if conditions.if_absent && (conditions.if_present || conditions.if_greater || conditions.if_less) {
+        if conditions.if_absent
+            && (conditions.if_present || conditions.if_greater || conditions.if_less)
+        {
             return Err("NX and XX, GT or LT options at the same time are not compatible".into());
         }
         if conditions.if_greater && conditions.if_less {
@@ -128,15 +157,23 @@ impl UpdateConditions {
     }
 
     /// A missing deadline compares as infinitely late.
-    pub(super) fn allows_deadline(self, old_deadline_ms: Option<u64>, new_deadline_ms: i64) -> bool {
+    pub(super) fn allows_deadline(
+        self,
+        old_deadline_ms: Option<u64>,
+        new_deadline_ms: i64,
+    ) -> bool {
         match old_deadline_ms {
             None => !self.if_present && !self.if_greater,
-            Some(old_deadline_ms) => self.allows_replacement(old_deadline_ms as i64, new_deadline_ms),
+            Some(old_deadline_ms) => {
+                self.allows_replacement(old_deadline_ms as i64, new_deadline_ms)
+            }
         }
     }
 
     pub(super) fn allows_replacement<T: PartialOrd>(self, old_value: T, new_value: T) -> bool {
-        !self.if_absent && (!self.if_greater || new_value > old_value) && (!self.if_less || new_value < old_value)
+        !self.if_absent
+            && (!self.if_greater || new_value > old_value)
+            && (!self.if_less || new_value < old_value)
     }
 }
 
@@ -146,7 +183,11 @@ fn get_deadline(context: &mut Context, key: &[u8]) -> CommandResult<Option<Optio
 }
 
 /// Sets the deadline of `key`, or deletes it if the deadline has passed. Returns whether it existed.
-pub(super) fn set_deadline(context: &mut Context, key: &[u8], deadline_ms: u64) -> CommandResult<bool> {
+pub(super) fn set_deadline(
+    context: &mut Context,
+    key: &[u8],
+    deadline_ms: u64,
+) -> CommandResult<bool> {
     let was_present = context.transaction.set_deadline(key, Some(deadline_ms))?;
     if was_present {
         let event = if deadline_ms <= context.transaction.now_ms() { "del" } else { "expire" };
@@ -165,17 +206,27 @@ pub(super) fn clear_deadline(context: &mut Context, key: &[u8]) -> CommandResult
     Ok(has_deadline)
 }
 
-pub(crate) fn execute_expire(context: &mut Context, arguments: &[&[u8]], format: TimeFormat) -> CommandResult {
+pub(crate) fn execute_expire(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    format: TimeFormat,
+) -> CommandResult {
     let key = arguments[1];
     let conditions = UpdateConditions::parse_expiry_options(&arguments[3..])?;
-    let deadline_ms = format.parse_deadline(arguments[2], i64::MIN, context.get_now_ms(), arguments)?;
-    let is_allowed = arguments.len() == 3 || conditions.allows_deadline(get_deadline(context, key)?.flatten(), deadline_ms);
+    let deadline_ms =
+        format.parse_deadline(arguments[2], i64::MIN, context.get_now_ms(), arguments)?;
+    let is_allowed = arguments.len() == 3
+        || conditions.allows_deadline(get_deadline(context, key)?.flatten(), deadline_ms);
     let is_updated = is_allowed && set_deadline(context, key, deadline_ms.max(0) as u64)?;
     context.reply.write_count(is_updated.into());
     Ok(())
 }
 
-pub(crate) fn execute_ttl(context: &mut Context, arguments: &[&[u8]], format: TimeFormat) -> CommandResult {
+pub(crate) fn execute_ttl(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    format: TimeFormat,
+) -> CommandResult {
     let time = format.format_deadline(get_deadline(context, arguments[1])?, context.get_now_ms());
     context.reply.write_integer(time);
     Ok(())

@@ -33,7 +33,10 @@ pub(crate) fn execute_hmset(context: &mut Context, arguments: &[&[u8]]) -> Comma
 
 /// Returns the value of the field in argument 2 of the hash in argument 1.
 #[inline]
-fn get_field<'a>(transaction: &'a mut tercet_data::Transaction, arguments: &[&[u8]]) -> CommandResult<Option<&'a [u8]>> {
+fn get_field<'a>(
+    transaction: &'a mut tercet_data::Transaction,
+    arguments: &[&[u8]],
+) -> CommandResult<Option<&'a [u8]>> {
     Ok(transaction.get_hash(arguments[1])?.and_then(|hash| hash.get(arguments[2])))
 }
 
@@ -70,7 +73,9 @@ pub(crate) fn execute_hmget(context: &mut Context, arguments: &[&[u8]]) -> Comma
 }
 
 pub(crate) fn execute_hlen(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    context.reply.write_count(context.transaction.get_hash(arguments[1])?.map_or(0, |hash| hash.len()));
+    context
+        .reply
+        .write_count(context.transaction.get_hash(arguments[1])?.map_or(0, |hash| hash.len()));
     Ok(())
 }
 
@@ -83,7 +88,11 @@ pub(crate) enum Projection {
 }
 
 #[inline]
-pub(crate) fn execute_hgetall(context: &mut Context, arguments: &[&[u8]], projection: Projection) -> CommandResult {
+pub(crate) fn execute_hgetall(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    projection: Projection,
+) -> CommandResult {
     let hash = context.transaction.get_hash(arguments[1])?;
     let length = hash.map_or(0, |hash| hash.len());
     match projection {
@@ -114,9 +123,17 @@ pub(crate) fn execute_hdel(context: &mut Context, arguments: &[&[u8]]) -> Comman
 pub(crate) fn execute_hincrby(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (key, field, increment) = (arguments[1], arguments[2], parse_integer(arguments[3])?);
     let mut hash = context.transaction.write_hash(key)?;
-    let old_value = hash.view().get(field).map_or(Ok(0), parse_integer).map_err(|_| "hash value is not an integer")?;
+    let old_value = hash
+        .view()
+        .get(field)
+        .map_or(Ok(0), parse_integer)
+        .map_err(|_| "hash value is not an integer")?;
     let new_value = old_value.checked_add(increment).ok_or(OVERFLOW_MESSAGE)?;
-    hash.insert_with_expiry(field, itoa::Buffer::new().format(new_value).as_bytes(), ExpiryUpdate::Keep);
+    hash.insert_with_expiry(
+        field,
+        itoa::Buffer::new().format(new_value).as_bytes(),
+        ExpiryUpdate::Keep,
+    );
     drop(hash);
     context.emit_event(EventClasses::HASH, "hincrby", key);
     context.reply.write_integer(new_value);

@@ -3,8 +3,9 @@
 //! Redis 7.2 has none of these. Replies and error texts follow Valkey 9.
 
 use tercet_data::{ExpiryUpdate, HashWriter};
+use tercet_rdb::MAX_FIELD_DEADLINE_MS;
 
-use super::expiry::{ExpiryOption, TimeFormat, UpdateConditions};
+use super::expiry::{ExpiryOption, TimeFormat, UpdateConditions, build_invalid_time_error};
 use crate::arguments::{Options, is_keyword, parse_integer};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
@@ -33,7 +34,10 @@ struct FieldsClause<'a> {
 
 impl<'a> FieldsClause<'a> {
     fn split(arguments: &'a [&'a [u8]]) -> Self {
-        match arguments[..arguments.len() - 1].iter().position(|argument| is_keyword(argument, "FIELDS")) {
+        match arguments[..arguments.len() - 1]
+            .iter()
+            .position(|argument| is_keyword(argument, "FIELDS"))
+        {
             Some(index) => Self { options: &arguments[..index], operands: &arguments[index + 1..] },
             None => Self { options: &[], operands: &[] },
         }
@@ -42,7 +46,8 @@ impl<'a> FieldsClause<'a> {
     /// Checks `numfields` and returns the items, of which each field has `items_per_field`.
     fn get_items(&self, items_per_field: usize) -> CommandResult<&'a [&'a [u8]]> {
         if let [field_count, items @ ..] = self.operands
-            && parse_integer(field_count)?.checked_mul(items_per_field as i64) == Some(items.len() as i64)
+            && parse_integer(field_count)?.checked_mul(items_per_field as i64)
+                == Some(items.len() as i64)
             && !items.is_empty()
         {
             return Ok(items);
@@ -57,17 +62,40 @@ fn parse_fields<'a>(arguments: &'a [&'a [u8]]) -> CommandResult<&'a [&'a [u8]]> 
     if is_keyword(arguments[2], "FIELDS") { Ok(fields) } else { Err(CommandError::Syntax) }
 }
 
+fn resolve_field_update(
+    expiry: ExpiryOption,
+    now_ms: i64,
+    arguments: &[&[u8]],
+) -> CommandResult<Option<ExpiryUpdate>> {
+    match expiry.resolve_update(0, now_ms, arguments)? {
+        Some(ExpiryUpdate::At(deadline_ms)) if deadline_ms > MAX_FIELD_DEADLINE_MS => {
+            Err(build_invalid_time_error(arguments))
+        }
+        update => Ok(update),
+    }
+}
+
 fn is_expired(update: ExpiryUpdate, now_ms: i64) -> bool {
     matches!(update, ExpiryUpdate::At(deadline_ms) if deadline_ms as i64 <= now_ms)
 }
 
-fn update_deadline(hash: &mut HashWriter, field: &[u8], update: ExpiryUpdate, conditions: UpdateConditions, now_ms: i64) -> FieldOutcome {
+fn update_deadline(
+    hash: &mut HashWriter,
+    field: &[u8],
+    update: ExpiryUpdate,
+    conditions: UpdateConditions,
+    now_ms: i64,
+) -> FieldOutcome {
     if hash.view().get(field).is_none() {
         return FieldOutcome::Absent;
     }
     let old_deadline_ms = hash.view().get_deadline(field);
     let new_deadline_ms = match update {
-        ExpiryUpdate::At(deadline_ms) if conditions.allows_deadline(old_deadline_ms, deadline_ms as i64) => Some(deadline_ms),
+        ExpiryUpdate::At(deadline_ms)
+            if conditions.allows_deadline(old_deadline_ms, deadline_ms as i64) =>
+        {
+            Some(deadline_ms)
+        }
         ExpiryUpdate::At(_) | ExpiryUpdate::Keep => return FieldOutcome::ConditionFailed,
         ExpiryUpdate::Clear if old_deadline_ms.is_none() => return FieldOutcome::HadNoDeadline,
         ExpiryUpdate::Clear => None,
@@ -125,17 +153,30 @@ fn update_deadlines(
     Ok(())
 }
 
-pub(crate) fn execute_hexpire(context: &mut Context, arguments: &[&[u8]], format: TimeFormat) -> CommandResult {
+pub(crate) fn execute_hexpire(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    format: TimeFormat,
+) -> CommandResult {
     let clause = FieldsClause::split(&arguments[3..]);
     let conditions = UpdateConditions::parse_expiry_options(clause.options)?;
     let fields = clause.get_items(1)?;
-    let update = ExpiryUpdate::At(format.parse_deadline(arguments[2], 0, context.get_now_ms(), arguments)? as u64);
+    let expiry = ExpiryOption::Time(format, arguments[2]);
+    let update = resolve_field_update(expiry, context.get_now_ms(), arguments)?
+        .expect("a time is specified");
     update_deadlines(context, arguments[1], fields, update, conditions, FieldReply::Outcome)
 }
 
 pub(crate) fn execute_hpersist(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (fields, conditions) = (parse_fields(arguments)?, UpdateConditions::default());
-    update_deadlines(context, arguments[1], fields, ExpiryUpdate::Clear, conditions, FieldReply::Outcome)
+    update_deadlines(
+        context,
+        arguments[1],
+        fields,
+        ExpiryUpdate::Clear,
+        conditions,
+        FieldReply::Outcome,
+    )
 }
 
 pub(crate) fn execute_hgetex(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
@@ -147,11 +188,23 @@ pub(crate) fn execute_hgetex(context: &mut Context, arguments: &[&[u8]]) -> Comm
     }
     let fields = clause.get_items(1)?;
     context.transaction.get_hash(arguments[1])?;
-    let update = expiry.resolve_update(0, context.get_now_ms(), arguments)?.unwrap_or(ExpiryUpdate::Keep);
-    update_deadlines(context, arguments[1], fields, update, UpdateConditions::default(), FieldReply::OldValue)
+    let update = resolve_field_update(expiry, context.get_now_ms(), arguments)?
+        .unwrap_or(ExpiryUpdate::Keep);
+    update_deadlines(
+        context,
+        arguments[1],
+        fields,
+        update,
+        UpdateConditions::default(),
+        FieldReply::OldValue,
+    )
 }
 
-pub(crate) fn execute_httl(context: &mut Context, arguments: &[&[u8]], format: TimeFormat) -> CommandResult {
+pub(crate) fn execute_httl(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    format: TimeFormat,
+) -> CommandResult {
     let (fields, now_ms) = (parse_fields(arguments)?, context.get_now_ms());
     let hash = context.transaction.get_hash(arguments[1])?;
     context.reply.write_array_header(fields.len());
@@ -194,10 +247,11 @@ pub(crate) fn execute_hsetex(context: &mut Context, arguments: &[&[u8]]) -> Comm
     }
     let pairs = clause.get_items(2)?.as_chunks().0;
     let hash = context.transaction.get_hash(key)?;
-    let update = expiry.resolve_update(0, now_ms, arguments)?.unwrap_or(ExpiryUpdate::Clear);
+    let update = resolve_field_update(expiry, now_ms, arguments)?.unwrap_or(ExpiryUpdate::Clear);
     let has_field = |field| hash.is_some_and(|hash| hash.get(field).is_some());
     let is_allowed = expects_key.is_none_or(|expected| expected == hash.is_some())
-        && expects_fields.is_none_or(|expected| pairs.iter().all(|&[field, _]| has_field(field) == expected));
+        && expects_fields
+            .is_none_or(|expected| pairs.iter().all(|&[field, _]| has_field(field) == expected));
     context.reply.write_count(is_allowed.into());
     if !is_allowed {
         return Ok(());

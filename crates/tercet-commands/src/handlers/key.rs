@@ -20,7 +20,8 @@ pub(crate) fn execute_del(context: &mut Context, arguments: &[&[u8]]) -> Command
 }
 
 pub(crate) fn execute_exists(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let results = arguments[1..].iter().map(|key| context.transaction.contains_key(key).map(usize::from));
+    let results =
+        arguments[1..].iter().map(|key| context.transaction.contains_key(key).map(usize::from));
     context.reply.write_count(results.sum::<Result<_, _>>()?);
     Ok(())
 }
@@ -32,7 +33,12 @@ pub(crate) fn execute_type(context: &mut Context, arguments: &[&[u8]]) -> Comman
 }
 
 /// Returns whether the key was renamed.
-fn rename_key(context: &mut Context, source: &[u8], destination: &[u8], overwrites: bool) -> CommandResult<bool> {
+fn rename_key(
+    context: &mut Context,
+    source: &[u8],
+    destination: &[u8],
+    overwrites: bool,
+) -> CommandResult<bool> {
     if !context.transaction.contains_key(source)? {
         return Err(CommandError::NoSuchKey);
     }
@@ -64,7 +70,10 @@ pub(crate) fn execute_copy(context: &mut Context, arguments: &[&[u8]]) -> Comman
     while let Some(keyword) = options.take_keyword() {
         match &*keyword {
             b"REPLACE" => overwrites = true,
-            b"DB" => match parse_integer_in_range(options.take_operand()?, i32::MIN.into()..=i32::MAX.into())? {
+            b"DB" => match parse_integer_in_range(
+                options.take_operand()?,
+                i32::MIN.into()..=i32::MAX.into(),
+            )? {
                 0 => {}
                 _ => return Err("DB index is out of range".into()),
             },
@@ -74,8 +83,14 @@ pub(crate) fn execute_copy(context: &mut Context, arguments: &[&[u8]]) -> Comman
     if source == destination {
         return Err("source and destination objects are the same".into());
     }
-    let is_copied = (overwrites || !context.transaction.contains_key(destination)?) && context.transaction.copy(source, destination)?;
-    super::finish_counted_change(context, destination, (EventClasses::GENERIC, "copy_to"), is_copied.into())
+    let is_copied = (overwrites || !context.transaction.contains_key(destination)?)
+        && context.transaction.copy(source, destination)?;
+    super::finish_counted_change(
+        context,
+        destination,
+        (EventClasses::GENERIC, "copy_to"),
+        is_copied.into(),
+    )
 }
 
 pub(crate) fn execute_object_encoding(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
@@ -84,7 +99,11 @@ pub(crate) fn execute_object_encoding(context: &mut Context, arguments: &[&[u8]]
 }
 
 /// Replies with a `property` that is the same for all keys, or with null if the key is absent.
-pub(crate) fn write_object_property(context: &mut Context, arguments: &[&[u8]], property: CommandResult<usize>) -> CommandResult {
+pub(crate) fn write_object_property(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    property: CommandResult<usize>,
+) -> CommandResult {
     if context.transaction.contains_key(arguments[2])? {
         context.reply.write_count(property?);
     } else {

@@ -1,14 +1,15 @@
 //! LCS: the longest common subsequence of two strings.
 
-use tercet_data::ValueView;
+use tercet_data::{MAX_STRING_BYTES, ValueView};
 
-use super::string::MAX_STRING_BYTES;
 use crate::arguments::Options;
 use crate::{CommandError, CommandResult, Context};
 
 pub(crate) fn execute_lcs(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let mut strings: [&[u8]; 2] = [b"", b""];
-    for (string, value) in strings.iter_mut().zip(context.transaction.get_values([arguments[1], arguments[2]])?) {
+    for (string, value) in
+        strings.iter_mut().zip(context.transaction.get_values([arguments[1], arguments[2]])?)
+    {
         match value {
             None => {}
             Some(ValueView::String(bytes)) => *string = bytes,
@@ -17,7 +18,8 @@ pub(crate) fn execute_lcs(context: &mut Context, arguments: &[&[u8]]) -> Command
     }
     let [left, right] = strings;
 
-    let (mut returns_length, mut returns_indexes, mut includes_match_length) = (false, false, false);
+    let (mut returns_length, mut returns_indexes, mut includes_match_length) =
+        (false, false, false);
     let mut min_match_length = 0;
     let mut options = Options::new(&arguments[3..]);
     while let Some(keyword) = options.take_keyword() {
@@ -33,7 +35,9 @@ pub(crate) fn execute_lcs(context: &mut Context, arguments: &[&[u8]]) -> Command
         return Err("If you want both the length and indexes, please just use IDX.".into());
     }
     if (left.len() + 1) * (right.len() + 1) > MAX_STRING_BYTES / size_of::<u32>() {
-        return Err("Insufficient memory, transient memory for LCS exceeds proto-max-bulk-len".into());
+        return Err(
+            "Insufficient memory, transient memory for LCS exceeds proto-max-bulk-len".into()
+        );
     }
 
     let positions = find_common_positions(left, right);
@@ -74,7 +78,9 @@ fn find_common_positions(left: &[u8], right: &[u8]) -> Vec<[usize; 2]> {
     for (row, left_byte) in left.iter().enumerate() {
         let (previous_row, current_row) = lengths[row * width..].split_at_mut(width);
         let mut length = 0;
-        for ((right_byte, above), cell) in right.iter().zip(previous_row.windows(2)).zip(&mut current_row[1..]) {
+        for ((right_byte, above), cell) in
+            right.iter().zip(previous_row.windows(2)).zip(&mut current_row[1..])
+        {
             length = if left_byte == right_byte { above[0] + 1 } else { above[1].max(length) };
             *cell = length;
         }

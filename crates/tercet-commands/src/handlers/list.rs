@@ -5,12 +5,18 @@ use tercet_data::{End, ValueType};
 use super::finish_counted_change;
 use super::pop::{self, iterate_from, parse_end, take_from_end};
 use crate::arguments::{
-    Keyword, Options, parse_count, parse_integer, parse_negatable_integer, parse_pop_count, resolve_index_range,
+    Keyword, Options, parse_count, parse_integer, parse_negatable_integer, parse_pop_count,
+    resolve_index_range,
 };
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 /// Returns the new length.
-fn push_elements(context: &mut Context, key: &[u8], end: End, elements: &[&[u8]]) -> CommandResult<usize> {
+fn push_elements(
+    context: &mut Context,
+    key: &[u8],
+    end: End,
+    elements: &[&[u8]],
+) -> CommandResult<usize> {
     let mut list = context.transaction.write_list(key)?;
     elements.iter().for_each(|element| list.push(end, element));
     let length = list.len();
@@ -38,7 +44,12 @@ fn emit_pop_event(context: &mut Context, key: &[u8], end: End) {
 }
 
 /// Pops and writes an array of up to `count` elements, or a single element if there is no `count`.
-fn pop_elements(context: &mut Context, key: &[u8], end: End, count: Option<usize>) -> CommandResult {
+fn pop_elements(
+    context: &mut Context,
+    key: &[u8],
+    end: End,
+    count: Option<usize>,
+) -> CommandResult {
     let mut list = context.transaction.write_list(key)?;
     let range = take_from_end(0..list.len(), end, count.unwrap_or(1));
     match (count, list.is_empty()) {
@@ -48,7 +59,8 @@ fn pop_elements(context: &mut Context, key: &[u8], end: End, count: Option<usize
         (Some(_), false) => context.reply.write_array_header(range.len()),
     }
     if !range.is_empty() {
-        iterate_from(list.view().range(range.clone()), end).for_each(|element| context.reply.write_bulk(element));
+        iterate_from(list.view().range(range.clone()), end)
+            .for_each(|element| context.reply.write_bulk(element));
         list.pop(end, range.len());
         drop(list);
         emit_pop_event(context, key, end);
@@ -63,7 +75,11 @@ pub(crate) fn execute_pop(context: &mut Context, arguments: &[&[u8]], end: End) 
     pop_elements(context, arguments[1], end, parse_pop_count(&arguments[2..])?)
 }
 
-pub(crate) fn execute_blocking_pop(context: &mut Context, arguments: &[&[u8]], end: End) -> CommandResult {
+pub(crate) fn execute_blocking_pop(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    end: End,
+) -> CommandResult {
     let (timeout, keys) = arguments[1..].split_last().expect("arity is at least 3");
     match pop::start_keyed_reply(context, keys, ValueType::List, Some(timeout), 2)? {
         Some(key) => pop_elements(context, key, end, None),
@@ -72,14 +88,29 @@ pub(crate) fn execute_blocking_pop(context: &mut Context, arguments: &[&[u8]], e
 }
 
 /// LMPOP, or BLMPOP if there is a `timeout`.
-pub(crate) fn execute_lmpop(context: &mut Context, operands: &[&[u8]], timeout: Option<&[u8]>) -> CommandResult {
-    pop::execute_multi_pop(context, operands, timeout, ValueType::List, |context, key, end, count| {
-        pop_elements(context, key, end, Some(count))
-    })
+pub(crate) fn execute_lmpop(
+    context: &mut Context,
+    operands: &[&[u8]],
+    timeout: Option<&[u8]>,
+) -> CommandResult {
+    pop::execute_multi_pop(
+        context,
+        operands,
+        timeout,
+        ValueType::List,
+        |context, key, end, count| pop_elements(context, key, end, Some(count)),
+    )
 }
 
-fn move_element(context: &mut Context, arguments: &[&[u8]], from: End, to: End, timeout: Option<&[u8]>) -> CommandResult {
-    let Some(source) = pop::find_ready_key(context, &arguments[1..2], ValueType::List, timeout)? else {
+fn move_element(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    from: End,
+    to: End,
+    timeout: Option<&[u8]>,
+) -> CommandResult {
+    let Some(source) = pop::find_ready_key(context, &arguments[1..2], ValueType::List, timeout)?
+    else {
         context.reply.write_null();
         return Ok(());
     };
@@ -97,7 +128,8 @@ fn move_element(context: &mut Context, arguments: &[&[u8]], from: End, to: End, 
 
 /// LMOVE and BLMOVE.
 pub(crate) fn execute_lmove(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let (from, to) = (parse_end(arguments[3], ValueType::List)?, parse_end(arguments[4], ValueType::List)?);
+    let (from, to) =
+        (parse_end(arguments[3], ValueType::List)?, parse_end(arguments[4], ValueType::List)?);
     move_element(context, arguments, from, to, arguments.get(5).copied())
 }
 
@@ -107,7 +139,9 @@ pub(crate) fn execute_rpoplpush(context: &mut Context, arguments: &[&[u8]]) -> C
 }
 
 pub(crate) fn execute_llen(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    context.reply.write_count(context.transaction.get_list(arguments[1])?.map_or(0, |list| list.len()));
+    context
+        .reply
+        .write_count(context.transaction.get_list(arguments[1])?.map_or(0, |list| list.len()));
     Ok(())
 }
 
@@ -192,7 +226,11 @@ fn get_search_start(signed_count: i64) -> End {
 pub(crate) fn execute_lrem(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let count = parse_negatable_integer(arguments[2])?;
     let max_count = if count == 0 { usize::MAX } else { count.unsigned_abs() as usize };
-    let removed_count = context.transaction.write_list(arguments[1])?.remove_matching(arguments[3], max_count, get_search_start(count));
+    let removed_count = context.transaction.write_list(arguments[1])?.remove_matching(
+        arguments[3],
+        max_count,
+        get_search_start(count),
+    );
     finish_counted_change(context, arguments[1], (EventClasses::LIST, "lrem"), removed_count)
 }
 
@@ -201,7 +239,10 @@ pub(crate) fn execute_lpos(context: &mut Context, arguments: &[&[u8]]) -> Comman
     let mut options = Options::new(&arguments[3..]);
     while let Some(keyword) = options.take_keyword() {
         let operand = options.take_operand()?;
-        let parse_limit = |message| parse_count(operand, 0, message).map(|limit| if limit == 0 { usize::MAX } else { limit });
+        let parse_limit = |message| {
+            parse_count(operand, 0, message)
+                .map(|limit| if limit == 0 { usize::MAX } else { limit })
+        };
         match &*keyword {
             b"RANK" => rank = parse_negatable_integer(operand)?,
             b"COUNT" => count = Some(parse_limit("COUNT can't be negative")?),
@@ -209,19 +250,24 @@ pub(crate) fn execute_lpos(context: &mut Context, arguments: &[&[u8]]) -> Comman
             _ => return Err(CommandError::Syntax),
         }
         if rank == 0 {
-            return Err("RANK can't be zero: use 1 to start from the first match, 2 from the second \
-                        ... or use negative to start from the end of the list".into());
+            return Err(
+                "RANK can't be zero: use 1 to start from the first match, 2 from the second \
+                        ... or use negative to start from the end of the list"
+                    .into(),
+            );
         }
     }
     let mut indexes = context.transaction.get_list(arguments[1])?.into_iter().flat_map(|list| {
         let start = get_search_start(rank);
-        let entries = iterate_from(0..list.len(), start).zip(iterate_from(list.range(0..list.len()), start));
+        let entries =
+            iterate_from(0..list.len(), start).zip(iterate_from(list.range(0..list.len()), start));
         let matches = entries.take(max_length).filter(|(_, element)| *element == arguments[2]);
         matches.map(|(index, _)| index).skip(rank.unsigned_abs() as usize - 1)
     });
     if let Some(count) = count {
         let offset = context.reply.get_offset();
-        let match_count = indexes.take(count).inspect(|&index| context.reply.write_count(index)).count();
+        let match_count =
+            indexes.take(count).inspect(|&index| context.reply.write_count(index)).count();
         context.reply.insert_array_header(offset, match_count);
     } else if let Some(index) = indexes.next() {
         context.reply.write_count(index);

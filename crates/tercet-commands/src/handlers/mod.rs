@@ -2,12 +2,12 @@
 
 pub(crate) mod bitfield;
 pub(crate) mod bitmap;
-pub(crate) mod geo;
-pub(crate) mod hyperloglog;
 pub(crate) mod dump;
 pub(crate) mod expiry;
+pub(crate) mod geo;
 pub(crate) mod hash;
 pub(crate) mod hash_expiry;
+pub(crate) mod hyperloglog;
 pub(crate) mod key;
 pub(crate) mod lcs;
 pub(crate) mod list;
@@ -42,7 +42,12 @@ fn store_collection(
 }
 
 /// Replies with the number of changed elements, and emits `event` if there is any.
-fn finish_counted_change(context: &mut Context, key: &[u8], (class, event): (EventClasses, &'static str), count: usize) -> CommandResult {
+fn finish_counted_change(
+    context: &mut Context,
+    key: &[u8],
+    (class, event): (EventClasses, &'static str),
+    count: usize,
+) -> CommandResult {
     if count > 0 {
         context.emit_event(class, event, key);
     }

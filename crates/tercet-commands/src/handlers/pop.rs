@@ -7,7 +7,8 @@ use crate::{CommandError, CommandResult, Context};
 
 /// Parses `LEFT | RIGHT` for a list, or `MIN | MAX` for a sorted set.
 pub(super) fn parse_end(argument: &[u8], value_type: ValueType) -> CommandResult<End> {
-    let (front, back) = if value_type == ValueType::List { ("LEFT", "RIGHT") } else { ("MIN", "MAX") };
+    let (front, back) =
+        if value_type == ValueType::List { ("LEFT", "RIGHT") } else { ("MIN", "MAX") };
     match argument {
         _ if is_keyword(argument, front) => Ok(End::Front),
         _ if is_keyword(argument, back) => Ok(End::Back),
@@ -22,7 +23,8 @@ pub(super) fn find_ready_key<'a>(
     value_type: ValueType,
     timeout: Option<&[u8]>,
 ) -> CommandResult<Option<&'a [u8]>> {
-    let timeout = timeout.map(|timeout| parse_timeout_seconds(timeout, context.get_now_ms())).transpose()?;
+    let timeout =
+        timeout.map(|timeout| parse_timeout_seconds(timeout, context.get_now_ms())).transpose()?;
     for key in keys {
         match context.transaction.get_metadata(key)? {
             Some(metadata) if metadata.value_type == value_type => return Ok(Some(key)),
@@ -83,7 +85,10 @@ pub(super) fn start_keyed_reply<'a>(
 
 /// Iterates over `elements` starting at `end`.
 #[inline]
-pub(super) fn iterate_from<I: DoubleEndedIterator>(mut elements: I, end: End) -> impl Iterator<Item = I::Item> {
+pub(super) fn iterate_from<I: DoubleEndedIterator>(
+    mut elements: I,
+    end: End,
+) -> impl Iterator<Item = I::Item> {
     std::iter::from_fn(move || match end {
         End::Front => elements.next(),
         End::Back => elements.next_back(),
@@ -91,7 +96,11 @@ pub(super) fn iterate_from<I: DoubleEndedIterator>(mut elements: I, end: End) ->
 }
 
 /// Returns the indexes of up to `count` elements at `end` of `range`.
-pub(super) fn take_from_end(range: std::ops::Range<usize>, end: End, count: usize) -> std::ops::Range<usize> {
+pub(super) fn take_from_end(
+    range: std::ops::Range<usize>,
+    end: End,
+    count: usize,
+) -> std::ops::Range<usize> {
     let count = count.min(range.len());
     match end {
         End::Front => range.start..range.start + count,

@@ -3,10 +3,9 @@
 use std::collections::HashSet;
 
 use rand::seq::SliceRandom;
-use tercet_data::{HashView, SetView, SortedSetView};
+use tercet_data::{HashView, MAX_STRING_BYTES, SetView, SortedSetView};
 use tercet_resp::ReplyWriter;
 
-use super::string::MAX_STRING_BYTES;
 use crate::CommandResult;
 use crate::arguments::{Options, parse_negatable_integer};
 
@@ -32,7 +31,11 @@ pub(super) trait Population<'a>: Copy {
             return entries.filter(|entry| drawn_members.insert(entry.0)).take(count).collect();
         }
         let mut entries: Vec<_> = self.iterate_entries().collect();
-        if count >= entries.len() { entries } else { entries.partial_shuffle(&mut rand::rng(), count).0.to_vec() }
+        if count >= entries.len() {
+            entries
+        } else {
+            entries.partial_shuffle(&mut rand::rng(), count).0.to_vec()
+        }
     }
 }
 
@@ -82,9 +85,15 @@ impl SampleRequest {
         Ok(Self { count, includes_values })
     }
 
-    pub(super) fn write_sample<'a, P: Population<'a>>(&self, reply: &mut ReplyWriter, population: Option<P>) -> CommandResult {
+    pub(super) fn write_sample<'a, P: Population<'a>>(
+        &self,
+        reply: &mut ReplyWriter,
+        population: Option<P>,
+    ) -> CommandResult {
         match (self.count, population) {
-            (None, _) => reply.write_optional_bulk(population.map(|population| population.draw_entry().0)),
+            (None, _) => {
+                reply.write_optional_bulk(population.map(|population| population.draw_entry().0))
+            }
             (Some(_), None) => reply.write_array_header(0),
             (Some(count @ 0..), Some(population)) => {
                 let entries = population.draw_distinct_entries(count as usize);

@@ -47,7 +47,8 @@ impl<'a> ScanOptions<'a> {
 
     /// Returns whether a key passes the `MATCH` and `TYPE` filters.
     pub fn matches_key(&self, key: &[u8], value_type: ValueType) -> bool {
-        self.type_name.is_none_or(|name| name.eq_ignore_ascii_case(value_type.name().as_bytes())) && self.matches_pattern(key)
+        self.type_name.is_none_or(|name| name.eq_ignore_ascii_case(value_type.name().as_bytes()))
+            && self.matches_pattern(key)
     }
 
     fn matches_pattern(&self, element: &[u8]) -> bool {
@@ -55,7 +56,11 @@ impl<'a> ScanOptions<'a> {
     }
 }
 
-pub(crate) fn execute_scan(context: &mut Context, arguments: &[&[u8]], value_type: ValueType) -> CommandResult {
+pub(crate) fn execute_scan(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    value_type: ValueType,
+) -> CommandResult {
     let key = arguments[1];
     let cursor = ScanOptions::parse_cursor(arguments[2])?;
     // The options are validated only if the key exists.
@@ -78,10 +83,16 @@ pub(crate) fn execute_scan(context: &mut Context, arguments: &[&[u8]], value_typ
     };
     let (transaction, count) = (&mut *context.transaction, options.count);
     let next_cursor = match value_type {
-        ValueType::Hash => transaction.get_hash(key)?.map(|hash| hash.scan(cursor, count, |field, value| write_entry(field, Some(value)))),
-        ValueType::Set => transaction.get_set(key)?.map(|set| set.scan(cursor, count, |member| write_entry(member, None))),
+        ValueType::Hash => transaction
+            .get_hash(key)?
+            .map(|hash| hash.scan(cursor, count, |field, value| write_entry(field, Some(value)))),
+        ValueType::Set => transaction
+            .get_set(key)?
+            .map(|set| set.scan(cursor, count, |member| write_entry(member, None))),
         _ => transaction.get_sorted_set(key)?.map(|set| {
-            set.scan(cursor, count, |member, score| write_entry(member, Some(DoubleBuffer::new().format(score).as_bytes())))
+            set.scan(cursor, count, |member, score| {
+                write_entry(member, Some(DoubleBuffer::new().format(score).as_bytes()))
+            })
         }),
     };
     context.reply.insert_at(offset, |reply: &mut ReplyWriter| {

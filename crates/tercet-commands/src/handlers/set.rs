@@ -19,19 +19,28 @@ pub(crate) fn execute_srem(context: &mut Context, arguments: &[&[u8]]) -> Comman
     finish_counted_change(context, arguments[1], (EventClasses::SET, "srem"), removed_count)
 }
 
-fn insert_members(transaction: &mut Transaction, key: &[u8], members: &[impl AsRef<[u8]>]) -> CommandResult<usize> {
+fn insert_members(
+    transaction: &mut Transaction,
+    key: &[u8],
+    members: &[impl AsRef<[u8]>],
+) -> CommandResult<usize> {
     let mut set = transaction.write_set(key)?;
     Ok(members.iter().filter(|member| set.insert(member.as_ref())).count())
 }
 
-fn remove_members(transaction: &mut Transaction, key: &[u8], members: &[impl AsRef<[u8]>]) -> CommandResult<usize> {
+fn remove_members(
+    transaction: &mut Transaction,
+    key: &[u8],
+    members: &[impl AsRef<[u8]>],
+) -> CommandResult<usize> {
     let mut set = transaction.write_set(key)?;
     Ok(members.iter().filter(|member| set.remove(member.as_ref())).count())
 }
 
 pub(crate) fn execute_smove(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (source, destination, member) = (arguments[1], arguments[2], arguments[3]);
-    let Some(is_member) = context.transaction.get_set(source)?.map(|set| set.contains(member)) else {
+    let Some(is_member) = context.transaction.get_set(source)?.map(|set| set.contains(member))
+    else {
         context.reply.write_count(0);
         return Ok(());
     };
@@ -48,7 +57,9 @@ pub(crate) fn execute_smove(context: &mut Context, arguments: &[&[u8]]) -> Comma
 }
 
 pub(crate) fn execute_scard(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    context.reply.write_count(context.transaction.get_set(arguments[1])?.map_or(0, |set| set.len()));
+    context
+        .reply
+        .write_count(context.transaction.get_set(arguments[1])?.map_or(0, |set| set.len()));
     Ok(())
 }
 
@@ -85,7 +96,9 @@ pub(crate) fn execute_spop(context: &mut Context, arguments: &[&[u8]]) -> Comman
     let members: Vec<_> = match (context.transaction.get_set(key)?, count) {
         (None, _) => Vec::new(),
         (Some(set), None) => vec![set.draw_entry().0.to_vec()],
-        (Some(set), Some(count)) => set.draw_distinct_entries(count).iter().map(|entry| entry.0.to_vec()).collect(),
+        (Some(set), Some(count)) => {
+            set.draw_distinct_entries(count).iter().map(|entry| entry.0.to_vec()).collect()
+        }
     };
     if count.is_some() {
         context.reply.write_set_header(members.len());
@@ -107,7 +120,10 @@ pub(crate) enum SetOperation {
 }
 
 /// Returns the set of each key, or `None` for an absent key.
-fn get_sets<'a>(transaction: &'a mut Transaction, keys: &[&[u8]]) -> CommandResult<Vec<Option<SetView<'a>>>> {
+fn get_sets<'a>(
+    transaction: &'a mut Transaction,
+    keys: &[&[u8]],
+) -> CommandResult<Vec<Option<SetView<'a>>>> {
     let convert_value = |value| match value {
         None => Ok(None),
         Some(ValueView::Set(set)) => Ok(Some(set)),
@@ -124,26 +140,39 @@ fn intersect_sets<'a>(sets: Vec<Option<SetView<'a>>>) -> impl Iterator<Item = &'
 }
 
 fn combine_sets<'a>(sets: Vec<Option<SetView<'a>>>, operation: SetOperation) -> Vec<&'a [u8]> {
-    let iterate_members = |set: &Option<SetView<'a>>| set.map(|set| set.iter()).into_iter().flatten();
+    let iterate_members =
+        |set: &Option<SetView<'a>>| set.map(|set| set.iter()).into_iter().flatten();
     match operation {
         SetOperation::Intersection => intersect_sets(sets).collect(),
         SetOperation::Union => {
             let mut seen_members = HashSet::new();
-            sets.iter().flat_map(iterate_members).filter(|&member| seen_members.insert(member)).collect()
+            sets.iter()
+                .flat_map(iterate_members)
+                .filter(|&member| seen_members.insert(member))
+                .collect()
         }
         SetOperation::Difference => {
             let mut members: Vec<_> = iterate_members(&sets[0]).collect();
             // Each subtrahend costs the smaller of its length and the minuend's.
-            let (large_sets, small_sets): (Vec<SetView>, _) = sets[1..].iter().flatten().partition(|set| set.len() * 4 >= members.len());
-            let excluded_members: HashSet<_> = small_sets.iter().flat_map(|set| set.iter()).collect();
-            members.retain(|member| !excluded_members.contains(member) && !large_sets.iter().any(|set| set.contains(member)));
+            let (large_sets, small_sets): (Vec<SetView>, _) =
+                sets[1..].iter().flatten().partition(|set| set.len() * 4 >= members.len());
+            let excluded_members: HashSet<_> =
+                small_sets.iter().flat_map(|set| set.iter()).collect();
+            members.retain(|member| {
+                !excluded_members.contains(member)
+                    && !large_sets.iter().any(|set| set.contains(member))
+            });
             members
         }
     }
 }
 
 /// SUNION, SINTER and SDIFF.
-pub(crate) fn execute_combine(context: &mut Context, arguments: &[&[u8]], operation: SetOperation) -> CommandResult {
+pub(crate) fn execute_combine(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    operation: SetOperation,
+) -> CommandResult {
     let members = combine_sets(get_sets(context.transaction, &arguments[1..])?, operation);
     context.reply.write_set_header(members.len());
     members.iter().for_each(|member| context.reply.write_bulk(member));
@@ -151,7 +180,11 @@ pub(crate) fn execute_combine(context: &mut Context, arguments: &[&[u8]], operat
 }
 
 /// SUNIONSTORE, SINTERSTORE and SDIFFSTORE.
-pub(crate) fn execute_store(context: &mut Context, arguments: &[&[u8]], operation: SetOperation) -> CommandResult {
+pub(crate) fn execute_store(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    operation: SetOperation,
+) -> CommandResult {
     let members = combine_sets(get_sets(context.transaction, &arguments[2..])?, operation);
     let members: Vec<_> = members.into_iter().map(<[u8]>::to_vec).collect();
     let event = match operation {
@@ -160,7 +193,9 @@ pub(crate) fn execute_store(context: &mut Context, arguments: &[&[u8]], operatio
         SetOperation::Difference => "sdiffstore",
     };
     let key = arguments[1];
-    store_collection(context, key, (EventClasses::SET, event), |transaction| insert_members(transaction, key, &members))
+    store_collection(context, key, (EventClasses::SET, event), |transaction| {
+        insert_members(transaction, key, &members)
+    })
 }
 
 /// Parses the `[LIMIT limit]` that ends SINTERCARD and ZINTERCARD.
@@ -176,8 +211,12 @@ pub(super) fn parse_cardinality_limit(mut options: Options) -> CommandResult<usi
 pub(crate) fn execute_sintercard(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let key_count = parse_count(arguments[1], 1, "numkeys should be greater than 0")?;
     let mut options = Options::new(&arguments[2..]);
-    let keys = options.take_operands(key_count).map_err(|_| "Number of keys can't be greater than number of args")?;
+    let keys = options
+        .take_operands(key_count)
+        .map_err(|_| "Number of keys can't be greater than number of args")?;
     let limit = parse_cardinality_limit(options)?;
-    context.reply.write_count(intersect_sets(get_sets(context.transaction, keys)?).take(limit).count());
+    context
+        .reply
+        .write_count(intersect_sets(get_sets(context.transaction, keys)?).take(limit).count());
     Ok(())
 }

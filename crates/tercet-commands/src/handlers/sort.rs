@@ -36,7 +36,9 @@ impl<'a> SortOptions<'a> {
                     }
                     parsed.keeps_order = true;
                 }
-                b"GET" if !options.remaining.is_empty() => return Err("GET option of SORT denied in Cluster mode.".into()),
+                b"GET" if !options.remaining.is_empty() => {
+                    return Err("GET option of SORT denied in Cluster mode.".into());
+                }
                 _ => return Err(CommandError::Syntax),
             }
         }
@@ -47,16 +49,26 @@ impl<'a> SortOptions<'a> {
 fn sort_numerically(elements: &mut Vec<&[u8]>) -> CommandResult {
     let mut entries = Vec::with_capacity(elements.len());
     for element in elements.drain(..) {
-        let score = if element.is_empty() { Ok(0.0) } else { parse_double(element.trim_ascii_start()) };
+        let score =
+            if element.is_empty() { Ok(0.0) } else { parse_double(element.trim_ascii_start()) };
         // Adding zero converts -0 to 0, which `total_cmp` would otherwise distinguish.
-        entries.push((score.map_err(|_| "One or more scores can't be converted into double")? + 0.0, element));
+        entries.push((
+            score.map_err(|_| "One or more scores can't be converted into double")? + 0.0,
+            element,
+        ));
     }
-    entries.sort_unstable_by(|left, right| left.0.total_cmp(&right.0).then_with(|| left.1.cmp(right.1)));
+    entries.sort_unstable_by(|left, right| {
+        left.0.total_cmp(&right.0).then_with(|| left.1.cmp(right.1))
+    });
     elements.extend(entries.into_iter().map(|(_, element)| element));
     Ok(())
 }
 
-pub(crate) fn execute_sort(context: &mut Context, arguments: &[&[u8]], allows_store: bool) -> CommandResult {
+pub(crate) fn execute_sort(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    allows_store: bool,
+) -> CommandResult {
     let mut options = SortOptions::parse(Options::new(&arguments[2..]), allows_store)?;
     let mut elements: Vec<_> = match context.transaction.get_value(arguments[1])? {
         None => Vec::new(),
@@ -77,7 +89,8 @@ pub(crate) fn execute_sort(context: &mut Context, arguments: &[&[u8]], allows_st
     if options.is_descending {
         elements.reverse();
     }
-    let elements = elements.into_iter().skip(options.offset).take(options.limit.unwrap_or(usize::MAX));
+    let elements =
+        elements.into_iter().skip(options.offset).take(options.limit.unwrap_or(usize::MAX));
     let Some(destination) = options.destination else {
         context.reply.write_bulk_array(elements);
         return Ok(());

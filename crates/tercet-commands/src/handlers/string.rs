@@ -1,7 +1,7 @@
 //! String commands.
 
 use rustc_apfloat::Float;
-use tercet_data::{AccessError, ExpiryUpdate};
+use tercet_data::{AccessError, ExpiryUpdate, MAX_STRING_BYTES};
 
 use super::expiry::{self, ExpiryOption, TimeFormat};
 use super::key::delete_key;
@@ -9,7 +9,6 @@ use crate::arguments::{Options, parse_integer, resolve_string_range};
 use crate::long_double::{LongDouble, format_sum, parse_float};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
-pub(super) const MAX_STRING_BYTES: usize = 512 << 20;
 pub(super) const OVERFLOW_MESSAGE: &str = "increment or decrement would overflow";
 
 pub(crate) fn execute_get(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
@@ -18,7 +17,12 @@ pub(crate) fn execute_get(context: &mut Context, arguments: &[&[u8]]) -> Command
 }
 
 #[inline]
-fn set_string(context: &mut Context, key: &[u8], value: &[u8], expiry: Option<ExpiryUpdate>) -> CommandResult {
+fn set_string(
+    context: &mut Context,
+    key: &[u8],
+    value: &[u8],
+    expiry: Option<ExpiryUpdate>,
+) -> CommandResult {
     let has_deadline = matches!(expiry, Some(ExpiryUpdate::At(_)));
     context.transaction.set_string(key, value, expiry.unwrap_or(ExpiryUpdate::Clear))?;
     context.emit_event(EventClasses::STRING, "set", key);
@@ -40,7 +44,8 @@ pub(crate) fn execute_set(context: &mut Context, arguments: &[&[u8]]) -> Command
     use SetCondition::*;
 
     let key = arguments[1];
-    let (mut condition, mut expiry, mut returns_old_value) = (Always, ExpiryOption::Unspecified, false);
+    let (mut condition, mut expiry, mut returns_old_value) =
+        (Always, ExpiryOption::Unspecified, false);
     let mut options = Options::new(&arguments[3..]);
     while let Some(keyword) = options.take_keyword() {
         match (&*keyword, condition) {
@@ -72,8 +77,16 @@ pub(crate) fn execute_set(context: &mut Context, arguments: &[&[u8]]) -> Command
     Ok(())
 }
 
-pub(crate) fn execute_setex(context: &mut Context, arguments: &[&[u8]], format: TimeFormat) -> CommandResult {
-    let expiry = ExpiryOption::Time(format, arguments[2]).resolve_update(1, context.get_now_ms(), arguments)?;
+pub(crate) fn execute_setex(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    format: TimeFormat,
+) -> CommandResult {
+    let expiry = ExpiryOption::Time(format, arguments[2]).resolve_update(
+        1,
+        context.get_now_ms(),
+        arguments,
+    )?;
     set_string(context, arguments[1], arguments[3], expiry)?;
     context.reply.write_ok();
     Ok(())
@@ -91,7 +104,8 @@ pub(crate) fn execute_getdel(context: &mut Context, arguments: &[&[u8]]) -> Comm
 
 pub(crate) fn execute_delifeq(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let key = arguments[1];
-    let is_deleted = context.transaction.get_string(key)? == Some(arguments[2]) && delete_key(context, key)?;
+    let is_deleted =
+        context.transaction.get_string(key)? == Some(arguments[2]) && delete_key(context, key)?;
     context.reply.write_count(is_deleted.into());
     Ok(())
 }
@@ -109,7 +123,9 @@ pub(crate) fn execute_getex(context: &mut Context, arguments: &[&[u8]]) -> Comma
         return Ok(());
     }
     match expiry.resolve_update(1, context.get_now_ms(), arguments)? {
-        Some(ExpiryUpdate::At(deadline_ms)) => expiry::set_deadline(context, key, deadline_ms).map(drop),
+        Some(ExpiryUpdate::At(deadline_ms)) => {
+            expiry::set_deadline(context, key, deadline_ms).map(drop)
+        }
         Some(ExpiryUpdate::Clear) => expiry::clear_deadline(context, key).map(drop),
         _ => Ok(()),
     }
@@ -127,7 +143,10 @@ pub(crate) fn execute_mget(context: &mut Context, arguments: &[&[u8]]) -> Comman
 }
 
 /// Splits `arguments` into pairs, or fails with the arity error of `command_name`.
-pub(super) fn split_pairs<'a>(arguments: &'a [&'a [u8]], command_name: &'static str) -> CommandResult<&'a [[&'a [u8]; 2]]> {
+pub(super) fn split_pairs<'a>(
+    arguments: &'a [&'a [u8]],
+    command_name: &'static str,
+) -> CommandResult<&'a [[&'a [u8]; 2]]> {
     match arguments.as_chunks() {
         (pairs, []) => Ok(pairs),
         _ => Err(CommandError::WrongArity(command_name)),
@@ -168,12 +187,22 @@ pub(crate) fn execute_strlen(context: &mut Context, arguments: &[&[u8]]) -> Comm
 pub(crate) fn execute_getrange(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (start, stop) = (parse_integer(arguments[2])?, parse_integer(arguments[3])?);
     let value = context.transaction.get_string(arguments[1])?.unwrap_or_default();
-    let range = if stop < start && start < 0 { 0..0 } else { resolve_string_range(start, stop, value.len()) };
+    let range = if stop < start && start < 0 {
+        0..0
+    } else {
+        resolve_string_range(start, stop, value.len())
+    };
     context.reply.write_bulk(&value[range]);
     Ok(())
 }
 
-fn write_range(context: &mut Context, key: &[u8], offset: usize, bytes: &[u8], event: &'static str) -> CommandResult {
+fn write_range(
+    context: &mut Context,
+    key: &[u8],
+    offset: usize,
+    bytes: &[u8],
+    event: &'static str,
+) -> CommandResult {
     if offset + bytes.len() > MAX_STRING_BYTES {
         return Err("string exceeds maximum allowed size (proto-max-bulk-len)".into());
     }
@@ -183,7 +212,8 @@ fn write_range(context: &mut Context, key: &[u8], offset: usize, bytes: &[u8], e
 }
 
 pub(crate) fn execute_setrange(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let offset = usize::try_from(parse_integer(arguments[2])?).map_err(|_| "offset is out of range")?;
+    let offset =
+        usize::try_from(parse_integer(arguments[2])?).map_err(|_| "offset is out of range")?;
     let length = get_length(context, arguments[1])?;
     if arguments[3].is_empty() {
         context.reply.write_count(length);
@@ -200,7 +230,11 @@ pub(crate) fn execute_append(context: &mut Context, arguments: &[&[u8]]) -> Comm
 pub(crate) fn add_integer(context: &mut Context, key: &[u8], increment: i64) -> CommandResult {
     let old_value = context.transaction.get_string(key)?.map_or(Ok(0), parse_integer)?;
     let new_value = old_value.checked_add(increment).ok_or(OVERFLOW_MESSAGE)?;
-    context.transaction.set_string(key, itoa::Buffer::new().format(new_value).as_bytes(), ExpiryUpdate::Keep)?;
+    context.transaction.set_string(
+        key,
+        itoa::Buffer::new().format(new_value).as_bytes(),
+        ExpiryUpdate::Keep,
+    )?;
     context.emit_event(EventClasses::STRING, "incrby", key);
     context.reply.write_integer(new_value);
     Ok(())
@@ -217,7 +251,8 @@ pub(crate) fn execute_decrby(context: &mut Context, arguments: &[&[u8]]) -> Comm
 
 pub(crate) fn execute_incrbyfloat(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let key = arguments[1];
-    let old_value = context.transaction.get_string(key)?.map_or(Ok(LongDouble::ZERO), parse_float)?;
+    let old_value =
+        context.transaction.get_string(key)?.map_or(Ok(LongDouble::ZERO), parse_float)?;
     let new_value = format_sum(old_value, parse_float(arguments[2])?)?;
     context.transaction.set_string(key, new_value.as_bytes(), ExpiryUpdate::Keep)?;
     context.emit_event(EventClasses::STRING, "incrbyfloat", key);

@@ -5,21 +5,29 @@ use tercet_data::ValueType;
 
 use super::{Group, define_container, define_help};
 use crate::handlers::expiry::TimeFormat::*;
+use crate::handlers::geo::search::{self, Syntax};
 use crate::handlers::hash::Projection;
 use crate::handlers::set::SetOperation::*;
 use crate::handlers::sorted_set::range::RangeKind::*;
 use crate::handlers::sorted_set::{algebra, range};
-use crate::handlers::geo::search::{self, Syntax};
 use crate::handlers::stream::{group, info, pending, read};
-use crate::handlers::{bitfield, bitmap, dump, expiry, geo, hash, hash_expiry, hyperloglog, key, lcs, list, scan, set, sort, sorted_set, stream, string};
+use crate::handlers::{
+    bitfield, bitmap, dump, expiry, geo, hash, hash_expiry, hyperloglog, key, lcs, list, scan, set,
+    sort, sorted_set, stream, string,
+};
 use crate::keys::KeyLocator::*;
 use crate::residency::Residency::*;
 use crate::{CommandSpec, DataHandler, Handler};
 
 const LATER_COMMAND: &str = "Not in Redis 7.2. Behaves as in Valkey 9.";
-const SAMPLE_LIMIT: &str = "A negative count is limited to 16,777,216 members and a reply of 512 MiB.";
-const NO_ACCESS_STATISTICS: &str = "Access times and frequencies are not reported: the idle time is always 0.";
-const SORT_ORDER: &str = "`ALPHA` compares bytes in any locale. A set with `BY nosort` is in `ALPHA` order.";
+const FIELD_DEADLINES: &str =
+    "Not in Redis 7.2. Behaves as in Valkey 9, with deadlines below 2^53 milliseconds.";
+const SAMPLE_LIMIT: &str =
+    "A negative count is limited to 16,777,216 members and a reply of 512 MiB.";
+const NO_ACCESS_STATISTICS: &str =
+    "Access times and frequencies are not reported: the idle time is always 0.";
+const SORT_ORDER: &str =
+    "`ALPHA` compares bytes in any locale. A set with `BY nosort` is in `ALPHA` order.";
 
 /// Makes a [`DataHandler`] from a handler whose third parameter selects a variant of the command.
 macro_rules! bind {
@@ -28,16 +36,34 @@ macro_rules! bind {
     };
 }
 
-fn define_data(name: &'static str, arity: i32, attributes: &str, handler: DataHandler) -> CommandSpec {
+fn define_data(
+    name: &'static str,
+    arity: i32,
+    attributes: &str,
+    handler: DataHandler,
+) -> CommandSpec {
     CommandSpec::new(name, arity, attributes, Handler::Data(handler))
 }
 
 pub(super) fn define_groups() -> Vec<Group> {
-    vec![("generic", define_key_commands()),("string", define_string_commands()),("hash", define_hash_commands()),("list", define_list_commands()),("set", define_set_commands()),("sorted-set", define_sorted_set_commands()),("bitmap", define_bitmap_commands()),("hyperloglog", define_hyperloglog_commands()),("geo", define_geo_commands()),("stream", define_stream_commands()),]
+    vec![
+        ("generic", define_key_commands()),
+        ("string", define_string_commands()),
+        ("hash", define_hash_commands()),
+        ("list", define_list_commands()),
+        ("set", define_set_commands()),
+        ("sorted-set", define_sorted_set_commands()),
+        ("bitmap", define_bitmap_commands()),
+        ("hyperloglog", define_hyperloglog_commands()),
+        ("geo", define_geo_commands()),
+        ("stream", define_stream_commands()),
+    ]
 }
 
 pub(super) fn define_memory_usage() -> CommandSpec {
-    define_data("memory|usage", -3, "readonly", key::execute_memory_usage).with_keys(Index(2), "RO").with_difference("Reports the size of Tercet's own encoding. `SAMPLES` has no effect.")
+    define_data("memory|usage", -3, "readonly", key::execute_memory_usage)
+        .with_keys(Index(2), "RO")
+        .with_difference("Reports the size of Tercet's own encoding. `SAMPLES` has no effect.")
 }
 
 #[rustfmt::skip]
@@ -159,9 +185,9 @@ fn define_hash_commands() -> Vec<CommandSpec> {
         define_data("hexists", 3, "readonly fast @hash", hash::execute_hexists)
             .with_key("RO").with_residency(Members { first: 2, step: 1 }),
         define_data("hexpire", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, Seconds))
-            .with_key("RW update").with_difference(LATER_COMMAND),
+            .with_key("RW update").with_difference(FIELD_DEADLINES),
         define_data("hexpireat", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, UnixSeconds))
-            .with_key("RW update").with_difference(LATER_COMMAND),
+            .with_key("RW update").with_difference(FIELD_DEADLINES),
         define_data("hexpiretime", -5, "readonly fast @hash", bind!(hash_expiry::execute_httl, UnixSeconds))
             .with_key("RO access").with_difference(LATER_COMMAND),
         define_data("hget", 3, "readonly fast @hash", hash::execute_hget)
@@ -171,7 +197,7 @@ fn define_hash_commands() -> Vec<CommandSpec> {
         define_data("hgetdel", -5, "write fast @hash", hash_expiry::execute_hgetdel)
             .with_key("RW access delete").with_difference(LATER_COMMAND),
         define_data("hgetex", -5, "write fast @hash", hash_expiry::execute_hgetex)
-            .with_key("RW access").with_difference(LATER_COMMAND),
+            .with_key("RW access").with_difference(FIELD_DEADLINES),
         define_data("hincrby", 4, "write denyoom fast @hash", hash::execute_hincrby)
             .with_key("RW access update").with_residency(Members { first: 2, step: 2 }),
         define_data("hincrbyfloat", 4, "write denyoom fast @hash", hash::execute_hincrbyfloat)
@@ -186,9 +212,9 @@ fn define_hash_commands() -> Vec<CommandSpec> {
         define_data("hpersist", -5, "write fast @hash", hash_expiry::execute_hpersist)
             .with_key("RW update").with_difference(LATER_COMMAND),
         define_data("hpexpire", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, Milliseconds))
-            .with_key("RW update").with_difference(LATER_COMMAND),
+            .with_key("RW update").with_difference(FIELD_DEADLINES),
         define_data("hpexpireat", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, UnixMilliseconds))
-            .with_key("RW update").with_difference(LATER_COMMAND),
+            .with_key("RW update").with_difference(FIELD_DEADLINES),
         define_data("hpexpiretime", -5, "readonly fast @hash", bind!(hash_expiry::execute_httl, UnixMilliseconds))
             .with_key("RO access").with_difference(LATER_COMMAND),
         define_data("hpttl", -5, "readonly fast @hash", bind!(hash_expiry::execute_httl, Milliseconds))
@@ -201,7 +227,7 @@ fn define_hash_commands() -> Vec<CommandSpec> {
         define_data("hset", -4, "write denyoom fast @hash", hash::execute_hset)
             .with_key("RW update").with_residency(Members { first: 2, step: 2 }),
         define_data("hsetex", -6, "write denyoom fast @hash", hash_expiry::execute_hsetex)
-            .with_key("RW insert").with_difference(LATER_COMMAND),
+            .with_key("RW insert").with_difference(FIELD_DEADLINES),
         define_data("hsetnx", 4, "write denyoom fast @hash", hash::execute_hsetnx)
             .with_key("RW insert").with_residency(Members { first: 2, step: 2 }),
         define_data("hstrlen", 3, "readonly fast @hash", hash::execute_hstrlen)
@@ -382,11 +408,8 @@ fn define_hyperloglog_commands() -> Vec<CommandSpec> {
         define_data("pfadd", -2, "write denyoom fast @hyperloglog", hyperloglog::execute_pfadd).with_key("RW insert"),
         define_data("pfcount", -2, "readonly @hyperloglog", hyperloglog::execute_pfcount)
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RW access"),
-        define_data("pfdebug", 3, "write denyoom admin @hyperloglog", hyperloglog::execute_pfdebug)
-            .with_keys(Index(2), "RW access"),
         define_data("pfmerge", -2, "write denyoom @hyperloglog", hyperloglog::execute_pfmerge)
             .with_key("RW access insert").with_keys(Range { first: 2, last: -1, step: 1 }, "RO access"),
-        define_data("pfselftest", 1, "admin @hyperloglog", hyperloglog::execute_pfselftest),
     ]
 }
 

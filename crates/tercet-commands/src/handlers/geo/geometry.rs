@@ -37,18 +37,28 @@ const INTERLEAVE_MASKS: [u64; 6] = [
 
 /// Moves bit `i` of `value` to bit `2 * i`.
 fn spread_bits(value: u32) -> u64 {
-    (0..5).rfold(value.into(), |bits: u64, level| (bits | bits << (1 << level)) & INTERLEAVE_MASKS[level])
+    (0..5).rfold(value.into(), |bits: u64, level| {
+        (bits | bits << (1 << level)) & INTERLEAVE_MASKS[level]
+    })
 }
 
 /// The inverse of [`spread_bits`]. Ignores the odd bits of `value`.
 fn compact_bits(value: u64) -> u32 {
-    (0..5).fold(value & INTERLEAVE_MASKS[0], |bits, level| (bits | bits >> (1 << level)) & INTERLEAVE_MASKS[level + 1]) as u32
+    (0..5).fold(value & INTERLEAVE_MASKS[0], |bits, level| {
+        (bits | bits >> (1 << level)) & INTERLEAVE_MASKS[level + 1]
+    }) as u32
 }
 
 impl Cell {
     fn from_point(point: Point, precision: u32, max_latitude: f64) -> Self {
-        let quantize = |degrees: f64, limit: f64| ((degrees + limit) / (2.0 * limit) * f64::from(1 << precision)) as u32;
-        Self { column: quantize(point.longitude, MAX_LONGITUDE), row: quantize(point.latitude, max_latitude), precision }
+        let quantize = |degrees: f64, limit: f64| {
+            ((degrees + limit) / (2.0 * limit) * f64::from(1 << precision)) as u32
+        };
+        Self {
+            column: quantize(point.longitude, MAX_LONGITUDE),
+            row: quantize(point.latitude, max_latitude),
+            precision,
+        }
     }
 
     fn to_hash(self) -> u64 {
@@ -57,7 +67,9 @@ impl Cell {
 
     /// Returns the southwest and northeast corners.
     fn get_corners(self) -> [Point; 2] {
-        let to_degrees = |index: f64, limit: f64| -limit + index / f64::from(1 << self.precision) * (2.0 * limit);
+        let to_degrees = |index: f64, limit: f64| {
+            -limit + index / f64::from(1 << self.precision) * (2.0 * limit)
+        };
         [0.0, 1.0].map(|offset| Point {
             longitude: to_degrees(f64::from(self.column) + offset, MAX_LONGITUDE),
             latitude: to_degrees(f64::from(self.row) + offset, MAX_LATITUDE),
@@ -65,8 +77,18 @@ impl Cell {
     }
 
     fn get_neighbor(self, east_offset: i32, north_offset: i32) -> Self {
-        let shift_index = |index: u32, offset| if offset == 0 { index } else { index.wrapping_add_signed(offset) % (1 << self.precision) };
-        Self { column: shift_index(self.column, east_offset), row: shift_index(self.row, north_offset), ..self }
+        let shift_index = |index: u32, offset| {
+            if offset == 0 {
+                index
+            } else {
+                index.wrapping_add_signed(offset) % (1 << self.precision)
+            }
+        };
+        Self {
+            column: shift_index(self.column, east_offset),
+            row: shift_index(self.row, north_offset),
+            ..self
+        }
     }
 }
 
@@ -82,10 +104,17 @@ impl Point {
     /// Returns the center of the cell that `score` identifies.
     pub(super) fn from_score(score: f64) -> Self {
         let hash = score as i64 as u64;
-        let [minimum, maximum] = Cell { column: compact_bits(hash >> 1), row: compact_bits(hash), precision: SCORE_PRECISION }.get_corners();
+        let [minimum, maximum] = Cell {
+            column: compact_bits(hash >> 1),
+            row: compact_bits(hash),
+            precision: SCORE_PRECISION,
+        }
+        .get_corners();
         Self {
-            longitude: ((minimum.longitude + maximum.longitude) / 2.0).clamp(-MAX_LONGITUDE, MAX_LONGITUDE),
-            latitude: ((minimum.latitude + maximum.latitude) / 2.0).clamp(-MAX_LATITUDE, MAX_LATITUDE),
+            longitude: ((minimum.longitude + maximum.longitude) / 2.0)
+                .clamp(-MAX_LONGITUDE, MAX_LONGITUDE),
+            latitude: ((minimum.latitude + maximum.latitude) / 2.0)
+                .clamp(-MAX_LATITUDE, MAX_LATITUDE),
         }
     }
 
@@ -97,18 +126,22 @@ impl Point {
     }
 
     fn compute_meridian_distance(self, other: Self) -> f64 {
-        EARTH_RADIUS_METERS * (other.latitude * RADIANS_PER_DEGREE - self.latitude * RADIANS_PER_DEGREE).abs()
+        EARTH_RADIUS_METERS
+            * (other.latitude * RADIANS_PER_DEGREE - self.latitude * RADIANS_PER_DEGREE).abs()
     }
 
     /// Returns the haversine distance in meters.
     pub(super) fn compute_distance(self, other: Self) -> f64 {
-        let compute_half_sine = |from: f64, to: f64| ((to * RADIANS_PER_DEGREE - from * RADIANS_PER_DEGREE) / 2.0).sin();
+        let compute_half_sine = |from: f64, to: f64| {
+            ((to * RADIANS_PER_DEGREE - from * RADIANS_PER_DEGREE) / 2.0).sin()
+        };
         let longitude_sine = compute_half_sine(self.longitude, other.longitude);
         if longitude_sine == 0.0 {
             return self.compute_meridian_distance(other);
         }
         let latitude_sine = compute_half_sine(self.latitude, other.latitude);
-        let cosines = (self.latitude * RADIANS_PER_DEGREE).cos() * (other.latitude * RADIANS_PER_DEGREE).cos();
+        let cosines = (self.latitude * RADIANS_PER_DEGREE).cos()
+            * (other.latitude * RADIANS_PER_DEGREE).cos();
         let haversine = latitude_sine * latitude_sine + cosines * longitude_sine * longitude_sine;
         2.0 * EARTH_RADIUS_METERS * haversine.sqrt().asin()
     }
@@ -125,10 +158,13 @@ impl Shape {
     /// Returns the distance from `center` to `point` if the shape contains `point`.
     pub(super) fn compute_distance_within(self, center: Point, point: Point) -> Option<f64> {
         match self {
-            Self::Circle { radius } => Some(center.compute_distance(point)).filter(|&distance| distance <= radius),
+            Self::Circle { radius } => {
+                Some(center.compute_distance(point)).filter(|&distance| distance <= radius)
+            }
             Self::Box { half_width, half_height } => {
                 let is_inside = point.compute_meridian_distance(center) <= half_height
-                    && point.compute_distance(Point { longitude: center.longitude, ..point }) <= half_width;
+                    && point.compute_distance(Point { longitude: center.longitude, ..point })
+                        <= half_width;
                 is_inside.then(|| center.compute_distance(point))
             }
         }
@@ -138,11 +174,14 @@ impl Shape {
     pub(super) fn find_score_ranges(self, center: Point) -> Vec<Range<f64>> {
         let (half_width, half_height, radius) = match self {
             Self::Circle { radius } => (radius, radius, radius),
-            Self::Box { half_width, half_height } => (half_width, half_height, half_width.hypot(half_height)),
+            Self::Box { half_width, half_height } => {
+                (half_width, half_height, half_width.hypot(half_height))
+            }
         };
         let latitude_delta = half_height / EARTH_RADIUS_METERS / RADIANS_PER_DEGREE;
         let polar_edge = (center.latitude.abs() + latitude_delta) * RADIANS_PER_DEGREE;
-        let longitude_delta = half_width / EARTH_RADIUS_METERS / polar_edge.cos() / RADIANS_PER_DEGREE;
+        let longitude_delta =
+            half_width / EARTH_RADIUS_METERS / polar_edge.cos() / RADIANS_PER_DEGREE;
         // How far the cells from `southwest` to `northeast` extend past the shape on each side.
         let compute_margins = |southwest: Cell, northeast: Cell| {
             let (minimum, maximum) = (southwest.get_corners()[0], northeast.get_corners()[1]);
@@ -154,17 +193,25 @@ impl Shape {
             ]
         };
 
-        let mut cell = Cell::from_point(center, estimate_precision(radius, center.latitude), MAX_LATITUDE);
+        let mut cell =
+            Cell::from_point(center, estimate_precision(radius, center.latitude), MAX_LATITUDE);
         let outer_margins = compute_margins(cell.get_neighbor(-1, -1), cell.get_neighbor(1, 1));
         if cell.precision > 1 && outer_margins.iter().any(|&margin| margin < 0.0) {
             cell = Cell::from_point(center, cell.precision - 1, MAX_LATITUDE);
         }
-        let [skips_west, skips_east, skips_south, skips_north] = compute_margins(cell, cell).map(|margin| cell.precision > 1 && margin > 0.0);
+        let [skips_west, skips_east, skips_south, skips_north] =
+            compute_margins(cell, cell).map(|margin| cell.precision > 1 && margin > 0.0);
 
         let mut ranges = Vec::with_capacity(9);
-        for (east, north) in [(0, 0), (0, 1), (0, -1), (1, 0), (-1, 0), (1, 1), (-1, 1), (1, -1), (-1, -1)] {
-            let is_skipped = (east < 0 && skips_west) || (east > 0 && skips_east) || (north < 0 && skips_south) || (north > 0 && skips_north);
-            let (hash, shift) = (cell.get_neighbor(east, north).to_hash(), 2 * (SCORE_PRECISION - cell.precision));
+        for (east, north) in
+            [(0, 0), (0, 1), (0, -1), (1, 0), (-1, 0), (1, 1), (-1, 1), (1, -1), (-1, -1)]
+        {
+            let is_skipped = (east < 0 && skips_west)
+                || (east > 0 && skips_east)
+                || (north < 0 && skips_south)
+                || (north > 0 && skips_north);
+            let (hash, shift) =
+                (cell.get_neighbor(east, north).to_hash(), 2 * (SCORE_PRECISION - cell.precision));
             let range = (hash << shift) as f64..((hash + 1) << shift) as f64;
             if !is_skipped && !ranges.contains(&range) {
                 ranges.push(range);
@@ -177,7 +224,8 @@ impl Shape {
 /// Returns the precision whose cells are about as large as `radius`. Cells narrow near the poles.
 fn estimate_precision(radius: f64, latitude: f64) -> u32 {
     let extents = std::iter::successors(Some(radius), |extent| Some(extent * 2.0)).take(32);
-    let doubling_count = extents.take_while(|&extent| extent < MERCATOR_EXTENT_METERS).count() as u32;
+    let doubling_count =
+        extents.take_while(|&extent| extent < MERCATOR_EXTENT_METERS).count() as u32;
     let reduction = 1 + u32::from(latitude.abs() > 66.0) + u32::from(latitude.abs() > 80.0);
     doubling_count.saturating_sub(reduction).clamp(1, SCORE_PRECISION)
 }

@@ -59,7 +59,8 @@ pub(crate) fn execute_geoadd(context: &mut Context, arguments: &[&[u8]]) -> Comm
         }
     }
     let has_conflict = add_options.conditions.if_absent && add_options.conditions.if_present;
-    let ((triples @ [_, ..], []), false) = (options.remaining.as_chunks::<3>(), has_conflict) else {
+    let ((triples @ [_, ..], []), false) = (options.remaining.as_chunks::<3>(), has_conflict)
+    else {
         return Err(CommandError::Syntax);
     };
     let entries = triples.iter().map(|triple| Ok((triple[2], parse_point(triple)?.to_score())));
@@ -67,13 +68,19 @@ pub(crate) fn execute_geoadd(context: &mut Context, arguments: &[&[u8]]) -> Comm
 }
 
 /// Writes the position of each member in `arguments` with `write_position`, or null.
-fn write_positions(context: &mut Context, arguments: &[&[u8]], write_position: fn(&mut ReplyWriter, Point)) -> CommandResult {
+fn write_positions(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    write_position: fn(&mut ReplyWriter, Point),
+) -> CommandResult {
     let set = context.transaction.get_sorted_set(arguments[1])?;
     context.reply.write_array_header(arguments.len() - 2);
     for member in &arguments[2..] {
         match set.and_then(|set| set.get_score(member)) {
             Some(score) => write_position(&mut context.reply, Point::from_score(score)),
-            None if arguments[0].eq_ignore_ascii_case(b"GEOPOS") => context.reply.write_null_array(),
+            None if arguments[0].eq_ignore_ascii_case(b"GEOPOS") => {
+                context.reply.write_null_array()
+            }
             None => context.reply.write_null(),
         }
     }
@@ -97,7 +104,9 @@ pub(crate) fn execute_geodist(context: &mut Context, arguments: &[&[u8]]) -> Com
     let set = context.transaction.get_sorted_set(arguments[1])?;
     let find_point = |member| set?.get_score(member).map(Point::from_score);
     match find_point(arguments[2]).zip(find_point(arguments[3])) {
-        Some((from, to)) => write_distance(&mut context.reply, from.compute_distance(to) / unit_meters),
+        Some((from, to)) => {
+            write_distance(&mut context.reply, from.compute_distance(to) / unit_meters)
+        }
         None => context.reply.write_null(),
     }
     Ok(())

@@ -41,7 +41,11 @@ struct Match<'a> {
 }
 
 impl<'a> Query<'a> {
-    fn parse(arguments: &'a [&'a [u8]], syntax: Syntax, set: Option<SortedSetView>) -> CommandResult<Self> {
+    fn parse(
+        arguments: &'a [&'a [u8]],
+        syntax: Syntax,
+        set: Option<SortedSetView>,
+    ) -> CommandResult<Self> {
         let mut query = Self::default();
         let mut options = Options::new(&arguments[2..]);
         match syntax {
@@ -57,16 +61,25 @@ impl<'a> Query<'a> {
                 }
             }
             Syntax::Search => {}
-            Syntax::SearchStore => (query.destination, options.remaining) = (Some(arguments[1]), &arguments[3..]),
+            Syntax::SearchStore => {
+                (query.destination, options.remaining) = (Some(arguments[1]), &arguments[3..])
+            }
         }
         query.parse_options(options, syntax, set)?;
         query.check_options(syntax, &String::from_utf8_lossy(arguments[0]))?;
         Ok(query)
     }
 
-    fn parse_options(&mut self, mut options: Options<'a>, syntax: Syntax, set: Option<SortedSetView>) -> CommandResult {
+    fn parse_options(
+        &mut self,
+        mut options: Options<'a>,
+        syntax: Syntax,
+        set: Option<SortedSetView>,
+    ) -> CommandResult {
         let (is_search, allows_store) = match syntax {
-            Syntax::Radius { allows_store } | Syntax::RadiusByMember { allows_store } => (false, allows_store),
+            Syntax::Radius { allows_store } | Syntax::RadiusByMember { allows_store } => {
+                (false, allows_store)
+            }
             Syntax::Search | Syntax::SearchStore => (true, false),
         };
         while let Some(keyword) = options.take_keyword() {
@@ -87,10 +100,18 @@ impl<'a> Query<'a> {
                 }
                 b"STOREDIST" if syntax == Syntax::SearchStore => self.stores_distance = true,
                 _ if !is_search => return Err(CommandError::Syntax),
-                b"FROMMEMBER" if self.center.is_none() || self.is_centered_on_member => self.center_on_member(set, options.take_operand()?)?,
-                b"FROMLONLAT" if !self.is_centered_on_member => self.center = Some(parse_point(options.take_operands(2)?)?),
-                b"BYRADIUS" if !matches!(self.shape, Some(Shape::Box { .. })) => self.parse_circle(options.take_operands(2)?)?,
-                b"BYBOX" if !matches!(self.shape, Some(Shape::Circle { .. })) => self.parse_box(options.take_operands(3)?)?,
+                b"FROMMEMBER" if self.center.is_none() || self.is_centered_on_member => {
+                    self.center_on_member(set, options.take_operand()?)?
+                }
+                b"FROMLONLAT" if !self.is_centered_on_member => {
+                    self.center = Some(parse_point(options.take_operands(2)?)?)
+                }
+                b"BYRADIUS" if !matches!(self.shape, Some(Shape::Box { .. })) => {
+                    self.parse_circle(options.take_operands(2)?)?
+                }
+                b"BYBOX" if !matches!(self.shape, Some(Shape::Circle { .. })) => {
+                    self.parse_box(options.take_operands(3)?)?
+                }
                 _ => return Err(CommandError::Syntax),
             }
         }
@@ -115,7 +136,9 @@ impl<'a> Query<'a> {
     }
 
     fn center_on_member(&mut self, set: Option<SortedSetView>, member: &[u8]) -> CommandResult {
-        let score = set.map_or(Some(0.0), |set| set.get_score(member)).ok_or("could not decode requested zset member")?;
+        let score = set
+            .map_or(Some(0.0), |set| set.get_score(member))
+            .ok_or("could not decode requested zset member")?;
         (self.center, self.is_centered_on_member) = (Some(Point::from_score(score)), true);
         Ok(())
     }
@@ -137,13 +160,16 @@ impl<'a> Query<'a> {
             return Err("height or width cannot be negative".into());
         }
         self.unit_meters = parse_unit(operands[2])?;
-        let [half_width, half_height] = [width, height].map(|length| length * self.unit_meters / 2.0);
+        let [half_width, half_height] =
+            [width, height].map(|length| length * self.unit_meters / 2.0);
         self.shape = Some(Shape::Box { half_width, half_height });
         Ok(())
     }
 
     fn count_attributes(&self) -> usize {
-        usize::from(self.includes_distance) + usize::from(self.includes_hash) + usize::from(self.includes_point)
+        usize::from(self.includes_distance)
+            + usize::from(self.includes_hash)
+            + usize::from(self.includes_point)
     }
 
     fn find_matches<'s>(&self, set: Option<SortedSetView<'s>>) -> Vec<Match<'s>> {
@@ -157,15 +183,18 @@ impl<'a> Query<'a> {
             .into_iter()
             .flat_map(|scores| set.range(find_rank(scores.start)..find_rank(scores.end)))
             .filter_map(|(member, score)| {
-                let distance_meters = shape.compute_distance_within(center, Point::from_score(score))?;
+                let distance_meters =
+                    shape.compute_distance_within(center, Point::from_score(score))?;
                 Some(Match { member, score, distance_meters })
             })
             .take(if self.accepts_any { count } else { usize::MAX })
             .collect();
         // COUNT without ANY selects the nearest matches.
         match self.is_descending.or((self.count.is_some() && !self.accepts_any).then_some(false)) {
-            Some(false) => matches.sort_by(|left, right| left.distance_meters.total_cmp(&right.distance_meters)),
-            Some(true) => matches.sort_by(|left, right| right.distance_meters.total_cmp(&left.distance_meters)),
+            Some(false) => matches
+                .sort_by(|left, right| left.distance_meters.total_cmp(&right.distance_meters)),
+            Some(true) => matches
+                .sort_by(|left, right| right.distance_meters.total_cmp(&left.distance_meters)),
             None => {}
         }
         matches.truncate(count);
@@ -189,7 +218,11 @@ impl<'a> Query<'a> {
     }
 }
 
-pub(crate) fn execute_search(context: &mut Context, arguments: &[&[u8]], syntax: Syntax) -> CommandResult {
+pub(crate) fn execute_search(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    syntax: Syntax,
+) -> CommandResult {
     let (source, event) = match syntax {
         Syntax::SearchStore => (arguments[2], "geosearchstore"),
         _ => (arguments[1], "georadiusstore"),
@@ -203,7 +236,14 @@ pub(crate) fn execute_search(context: &mut Context, arguments: &[&[u8]], syntax:
         return Ok(());
     };
     let entries = copy_entries(matches.iter().map(|entry| {
-        (entry.member, if query.stores_distance { entry.distance_meters / query.unit_meters } else { entry.score })
+        (
+            entry.member,
+            if query.stores_distance {
+                entry.distance_meters / query.unit_meters
+            } else {
+                entry.score
+            },
+        )
     }));
     store_entries(context, destination, event, entries)
 }

@@ -20,7 +20,9 @@ pub(super) fn estimate_cardinality(registers: &Registers) -> i64 {
     let histogram = histogram.map(f64::from);
     let count = REGISTER_COUNT as f64;
     let saturated_term = count * compute_tau((count - histogram[RANK_BITS + 1]) / count);
-    let denominator = histogram[1..=RANK_BITS].iter().rfold(saturated_term, |sum, frequency| (sum + frequency) * 0.5)
+    let denominator = histogram[1..=RANK_BITS]
+        .iter()
+        .rfold(saturated_term, |sum, frequency| (sum + frequency) * 0.5)
         + count * compute_sigma(histogram[0] / count);
     (0.5 / std::f64::consts::LN_2 * count * count / denominator).round() as i64
 }

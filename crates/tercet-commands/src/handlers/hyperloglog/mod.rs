@@ -12,17 +12,28 @@ use crate::{CommandResult, Context, EventClasses};
 /// Up to this many elements are added to a dense sketch as individual 2-byte effects.
 const MAX_INCREMENTAL_ELEMENT_COUNT: usize = 128;
 
-fn get_sketch<'a>(transaction: &'a mut Transaction, key: &[u8]) -> CommandResult<Option<Sketch<&'a [u8]>>> {
+fn get_sketch<'a>(
+    transaction: &'a mut Transaction,
+    key: &[u8],
+) -> CommandResult<Option<Sketch<&'a [u8]>>> {
     transaction.get_string(key)?.map(Sketch::parse).transpose()
 }
 
-fn store_sketch(transaction: &mut Transaction, key: &[u8], Sketch(mut bytes): Sketch<Vec<u8>>) -> CommandResult {
+fn store_sketch(
+    transaction: &mut Transaction,
+    key: &[u8],
+    Sketch(mut bytes): Sketch<Vec<u8>>,
+) -> CommandResult {
     bytes[STALE_FLAG_OFFSET] |= STALE_FLAG;
     Ok(transaction.set_string(key, &bytes, ExpiryUpdate::Keep)?)
 }
 
 /// Returns whether the key changed.
-fn add_elements(transaction: &mut Transaction, key: &[u8], elements: &[&[u8]]) -> CommandResult<bool> {
+fn add_elements(
+    transaction: &mut Transaction,
+    key: &[u8],
+    elements: &[&[u8]],
+) -> CommandResult<bool> {
     let observations = elements.iter().map(|element| hash_element(element));
     let sketch = get_sketch(transaction, key)?;
     let mut is_changed = sketch.is_none();
@@ -55,11 +66,20 @@ fn add_elements(transaction: &mut Transaction, key: &[u8], elements: &[&[u8]]) -
 
 pub(crate) fn execute_pfadd(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let is_changed = add_elements(context.transaction, arguments[1], &arguments[2..])?;
-    super::finish_counted_change(context, arguments[1], (EventClasses::STRING, "pfadd"), is_changed.into())
+    super::finish_counted_change(
+        context,
+        arguments[1],
+        (EventClasses::STRING, "pfadd"),
+        is_changed.into(),
+    )
 }
 
 /// Merges the sketches of `keys` into `registers`. Returns whether any of them is dense.
-fn merge_sketches(transaction: &mut Transaction, keys: &[&[u8]], registers: &mut Registers) -> CommandResult<bool> {
+fn merge_sketches(
+    transaction: &mut Transaction,
+    keys: &[&[u8]],
+    registers: &mut Registers,
+) -> CommandResult<bool> {
     let mut is_any_dense = false;
     for key in keys {
         if let Some(sketch) = get_sketch(transaction, key)? {
@@ -73,7 +93,9 @@ fn merge_sketches(transaction: &mut Transaction, keys: &[&[u8]], registers: &mut
 /// With a single key this stores the result in the sketch's header, as Redis does.
 pub(crate) fn execute_pfcount(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let keys = &arguments[1..];
-    let cache = get_sketch(context.transaction, keys[0])?.filter(|_| keys.len() == 1).map(|sketch| sketch.get_cached_cardinality());
+    let cache = get_sketch(context.transaction, keys[0])?
+        .filter(|_| keys.len() == 1)
+        .map(|sketch| sketch.get_cached_cardinality());
     if let Some(Some(cardinality)) = cache {
         context.reply.write_integer(cardinality);
         return Ok(());

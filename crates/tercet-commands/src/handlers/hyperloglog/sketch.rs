@@ -21,7 +21,8 @@ const MAX_SPARSE_BYTES: usize = 3000;
 const MAX_SPARSE_VALUE: u8 = 32;
 const MAX_VALUE_RUN_LENGTH: usize = 4;
 
-const CORRUPT_SKETCH: CommandError = CommandError::Coded(std::borrow::Cow::Borrowed("INVALIDOBJ Corrupted HLL object detected"));
+const CORRUPT_SKETCH: CommandError =
+    CommandError::Coded(std::borrow::Cow::Borrowed("INVALIDOBJ Corrupted HLL object detected"));
 
 /// Consecutive registers with the same value.
 #[derive(Clone, Copy)]
@@ -35,7 +36,7 @@ impl Run {
     #[inline]
     fn decode(bytes: &[u8]) -> Option<(Self, usize)> {
         let (value, length, size) = match *bytes {
-            [code @ 0x80.., ..] => ((code >> 2 & 0x1f) + 1, usize::from(code & 3), 1),
+            [code @ 0x80..=0xff, ..] => ((code >> 2 & 0x1f) + 1, usize::from(code & 3), 1),
             [code @ ..0x40, ..] => (0, usize::from(code), 1),
             [high, low, ..] => (0, usize::from(high & 0x3f) << 8 | usize::from(low), 2),
             _ => return None,
@@ -63,7 +64,9 @@ impl<B: AsRef<[u8]>> Sketch<B> {
     pub(super) fn parse(bytes: B) -> CommandResult<Self> {
         match (bytes.as_ref().first_chunk(), bytes.as_ref().len()) {
             (Some(b"HYLL\0"), DENSE_BYTES) | (Some(b"HYLL\x01"), HEADER_BYTES..) => Ok(Self(bytes)),
-            _ => Err(CommandError::Coded("WRONGTYPE Key is not a valid HyperLogLog string value.".into())),
+            _ => Err(CommandError::Coded(
+                "WRONGTYPE Key is not a valid HyperLogLog string value.".into(),
+            )),
         }
     }
 
@@ -80,9 +83,13 @@ impl<B: AsRef<[u8]>> Sketch<B> {
     pub(super) fn merge_into(&self, registers: &mut Registers) -> CommandResult {
         let mut body = &self.0.as_ref()[HEADER_BYTES..];
         if self.is_dense() {
-            for (&[low, middle, high], targets) in body.as_chunks().0.iter().zip(registers.as_chunks_mut::<4>().0) {
+            for (&[low, middle, high], targets) in
+                body.as_chunks().0.iter().zip(registers.as_chunks_mut::<4>().0)
+            {
                 let word = u32::from_le_bytes([low, middle, high, 0]);
-                *targets = std::array::from_fn(|index| targets[index].max((word >> (6 * index)) as u8 & 0x3f));
+                *targets = std::array::from_fn(|index| {
+                    targets[index].max((word >> (6 * index)) as u8 & 0x3f)
+                });
             }
             return Ok(());
         }
@@ -118,7 +125,12 @@ impl Sketch<Vec<u8>> {
     pub(super) fn store_dense(&mut self, registers: &Registers) {
         self.0[ENCODING_OFFSET] = 0;
         self.0.resize(DENSE_BYTES, 0);
-        for (target, values) in self.0[HEADER_BYTES..].as_chunks_mut::<3>().0.iter_mut().zip(registers.as_chunks::<4>().0) {
+        for (target, values) in self.0[HEADER_BYTES..]
+            .as_chunks_mut::<3>()
+            .0
+            .iter_mut()
+            .zip(registers.as_chunks::<4>().0)
+        {
             let word = values.iter().rfold(0, |word, &value| word << 6 | u32::from(value));
             target.copy_from_slice(&word.to_le_bytes()[..3]);
         }
@@ -135,11 +147,17 @@ impl Sketch<Vec<u8>> {
             self.store_dense(&registers);
         }
         let update = self.plan_dense_update(index, value);
-        Ok(update.inspect(|(offset, bytes)| self.0[*offset..][..2].copy_from_slice(bytes)).is_some())
+        Ok(update
+            .inspect(|(offset, bytes)| self.0[*offset..][..2].copy_from_slice(bytes))
+            .is_some())
     }
 
     /// Returns `None` if the update needs the dense encoding.
-    fn raise_sparse_register(&mut self, mut index: usize, value: u8) -> CommandResult<Option<bool>> {
+    fn raise_sparse_register(
+        &mut self,
+        mut index: usize,
+        value: u8,
+    ) -> CommandResult<Option<bool>> {
         if value > MAX_SPARSE_VALUE {
             return Ok(None);
         }
@@ -156,7 +174,11 @@ impl Sketch<Vec<u8>> {
         if run.value >= value {
             return Ok(Some(false));
         }
-        let runs = [Run { length: index, ..run }, Run { value, length: 1 }, Run { length: run.length - index - 1, ..run }];
+        let runs = [
+            Run { length: index, ..run },
+            Run { value, length: 1 },
+            Run { length: run.length - index - 1, ..run },
+        ];
         let replacement: SmallVec<[u8; 5]> = runs.into_iter().flat_map(Run::encode).collect();
         if replacement.len() > size && self.0.len() + replacement.len() - size > MAX_SPARSE_BYTES {
             return Ok(None);
@@ -171,8 +193,15 @@ impl Sketch<Vec<u8>> {
         for _ in 0..5 {
             let Some((run, size)) = Run::decode(&self.0[offset..]) else { return };
             match Run::decode(&self.0[offset + size..]) {
-                Some((next, _)) if run.value > 0 && run.value == next.value && run.length + next.length <= MAX_VALUE_RUN_LENGTH => {
-                    self.0.splice(offset..offset + 2, Run { length: run.length + next.length, ..run }.encode());
+                Some((next, _))
+                    if run.value > 0
+                        && run.value == next.value
+                        && run.length + next.length <= MAX_VALUE_RUN_LENGTH =>
+                {
+                    self.0.splice(
+                        offset..offset + 2,
+                        Run { length: run.length + next.length, ..run }.encode(),
+                    );
                 }
                 _ => offset += size,
             }

@@ -41,7 +41,9 @@ impl<'a> Input<'a> {
     fn get_score(&self, member: &[u8]) -> Option<f64> {
         match &self.value {
             Some(ValueView::Set(set)) => set.contains(member).then_some(self.weight),
-            Some(ValueView::SortedSet(set)) => set.get_score(member).map(|score| score * self.weight),
+            Some(ValueView::SortedSet(set)) => {
+                set.get_score(member).map(|score| score * self.weight)
+            }
             _ => None,
         }
     }
@@ -52,22 +54,37 @@ impl<'a> Input<'a> {
             Some(ValueView::SortedSet(set)) => (None, Some(set.iter())),
             _ => (None, None),
         };
-        let entries = members.into_iter().flatten().map(|member| (member, 1.0)).chain(entries.into_iter().flatten());
+        let entries = members
+            .into_iter()
+            .flatten()
+            .map(|member| (member, 1.0))
+            .chain(entries.into_iter().flatten());
         entries.map(|(member, score)| (member, score * self.weight))
     }
 }
 
 /// Parses `numkeys key [key ...]` and looks up the keys. `arguments` names the command.
-fn take_inputs<'a>(transaction: &'a mut Transaction, options: &mut Options, arguments: &[&[u8]]) -> CommandResult<Vec<Input<'a>>> {
+fn take_inputs<'a>(
+    transaction: &'a mut Transaction,
+    options: &mut Options,
+    arguments: &[&[u8]],
+) -> CommandResult<Vec<Input<'a>>> {
     let key_count = options.take_integer()?;
     if key_count < 1 {
-        return Err(format!("at least 1 input key is needed for '{}' command", get_command_name(arguments)).into());
+        return Err(format!(
+            "at least 1 input key is needed for '{}' command",
+            get_command_name(arguments)
+        )
+        .into());
     }
     let keys = options.take_operands(key_count as usize)?;
     transaction.get_values(keys.iter().copied())?.into_iter().map(Input::new).collect()
 }
 
-fn intersect_inputs<'a>(inputs: &mut [Input<'a>], aggregate: Aggregate) -> impl Iterator<Item = Entry<'a>> {
+fn intersect_inputs<'a>(
+    inputs: &mut [Input<'a>],
+    aggregate: Aggregate,
+) -> impl Iterator<Item = Entry<'a>> {
     inputs.sort_by_key(|input| input.length);
     let (smallest, others) = inputs.split_first().expect("there is at least one input");
     smallest.iterate_entries().filter_map(move |(member, score)| {
@@ -112,8 +129,10 @@ fn evaluate_operation<'a>(
     while let Some(keyword) = options.take_keyword() {
         match &*keyword {
             b"WEIGHTS" if operation != SetOperation::Difference => {
-                for (weight, input) in options.take_operands(inputs.len())?.iter().zip(&mut inputs) {
-                    input.weight = parse_double(weight).map_err(|_| "weight value is not a float")?;
+                for (weight, input) in options.take_operands(inputs.len())?.iter().zip(&mut inputs)
+                {
+                    input.weight =
+                        parse_double(weight).map_err(|_| "weight value is not a float")?;
                 }
             }
             b"AGGREGATE" if operation != SetOperation::Difference => {
@@ -134,21 +153,37 @@ fn evaluate_operation<'a>(
         SetOperation::Difference => subtract_inputs(&inputs).into_iter().collect(),
     };
     entries.sort_unstable_by(|left, right| {
-        normalize_score(left.1).total_cmp(&normalize_score(right.1)).then_with(|| left.0.cmp(right.0))
+        normalize_score(left.1)
+            .total_cmp(&normalize_score(right.1))
+            .then_with(|| left.0.cmp(right.0))
     });
     Ok((entries, includes_scores))
 }
 
 /// ZUNION, ZINTER and ZDIFF.
-pub(crate) fn execute_combine(context: &mut Context, arguments: &[&[u8]], operation: SetOperation) -> CommandResult {
-    let (entries, includes_scores) = evaluate_operation(context.transaction, arguments, operation, false)?;
-    Layout::select(includes_scores, &context.reply).write_entries(&mut context.reply, entries.len(), entries.into_iter());
+pub(crate) fn execute_combine(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    operation: SetOperation,
+) -> CommandResult {
+    let (entries, includes_scores) =
+        evaluate_operation(context.transaction, arguments, operation, false)?;
+    Layout::select(includes_scores, &context.reply).write_entries(
+        &mut context.reply,
+        entries.len(),
+        entries.into_iter(),
+    );
     Ok(())
 }
 
 /// ZUNIONSTORE, ZINTERSTORE and ZDIFFSTORE.
-pub(crate) fn execute_store(context: &mut Context, arguments: &[&[u8]], operation: SetOperation) -> CommandResult {
-    let entries = copy_entries(evaluate_operation(context.transaction, arguments, operation, true)?.0);
+pub(crate) fn execute_store(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    operation: SetOperation,
+) -> CommandResult {
+    let entries =
+        copy_entries(evaluate_operation(context.transaction, arguments, operation, true)?.0);
     let event = match operation {
         SetOperation::Union => "zunionstore",
         SetOperation::Intersection => "zinterstore",

@@ -36,7 +36,12 @@ impl Layout {
     }
 
     #[inline]
-    fn write_entries<'a>(self, reply: &mut ReplyWriter, count: usize, entries: impl Iterator<Item = (&'a [u8], f64)>) {
+    fn write_entries<'a>(
+        self,
+        reply: &mut ReplyWriter,
+        count: usize,
+        entries: impl Iterator<Item = (&'a [u8], f64)>,
+    ) {
         match self {
             Self::MembersOnly | Self::Pairs => reply.write_array_header(count),
             Self::Flat => reply.write_array_header(count * 2),
@@ -60,11 +65,18 @@ fn normalize_score(score: f64) -> f64 {
 }
 
 /// Copies `entries` out of the table, so that they can be stored in it.
-pub(super) fn copy_entries<'a>(entries: impl IntoIterator<Item = (&'a [u8], f64)>) -> Vec<(Vec<u8>, f64)> {
+pub(super) fn copy_entries<'a>(
+    entries: impl IntoIterator<Item = (&'a [u8], f64)>,
+) -> Vec<(Vec<u8>, f64)> {
     entries.into_iter().map(|(member, score)| (member.to_vec(), score)).collect()
 }
 
-pub(super) fn store_entries(context: &mut Context, key: &[u8], event: &'static str, entries: Vec<(Vec<u8>, f64)>) -> CommandResult {
+pub(super) fn store_entries(
+    context: &mut Context,
+    key: &[u8],
+    event: &'static str,
+    entries: Vec<(Vec<u8>, f64)>,
+) -> CommandResult {
     store_collection(context, key, (EventClasses::SORTED_SET, event), |transaction| {
         let mut set = transaction.write_sorted_set(key)?;
         for (member, score) in entries {
@@ -84,7 +96,11 @@ pub(super) struct AddOptions {
 
 /// ZADD, and ZINCRBY if `is_increment`.
 #[inline]
-pub(crate) fn execute_zadd(context: &mut Context, arguments: &[&[u8]], is_increment: bool) -> CommandResult {
+pub(crate) fn execute_zadd(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    is_increment: bool,
+) -> CommandResult {
     let mut options = AddOptions { is_increment, ..AddOptions::default() };
     let mut operands = &arguments[2..];
     while let [argument, remaining @ ..] = operands {
@@ -116,7 +132,12 @@ pub(crate) fn execute_zadd(context: &mut Context, arguments: &[&[u8]], is_increm
     add_entries(context, arguments[1], &entries, options)
 }
 
-pub(super) fn add_entries(context: &mut Context, key: &[u8], entries: &[(&[u8], f64)], options: AddOptions) -> CommandResult {
+pub(super) fn add_entries(
+    context: &mut Context,
+    key: &[u8],
+    entries: &[(&[u8], f64)],
+    options: AddOptions,
+) -> CommandResult {
     let conditions = options.conditions;
     let (mut added_count, mut updated_count, mut last_score) = (0, 0, None);
     let mut set = context.transaction.write_sorted_set(key)?;
@@ -140,12 +161,20 @@ pub(super) fn add_entries(context: &mut Context, key: &[u8], entries: &[(&[u8], 
     }
     drop(set);
     if added_count + updated_count > 0 {
-        context.emit_event(EventClasses::SORTED_SET, if options.is_increment { "zincr" } else { "zadd" }, key);
+        context.emit_event(
+            EventClasses::SORTED_SET,
+            if options.is_increment { "zincr" } else { "zadd" },
+            key,
+        );
     }
     match (options.is_increment, last_score) {
-        (true, Some(score)) if score.is_nan() => return Err("resulting score is not a number (NaN)".into()),
+        (true, Some(score)) if score.is_nan() => {
+            return Err("resulting score is not a number (NaN)".into());
+        }
         (true, score) => write_optional_score(&mut context.reply, score),
-        (false, _) if options.counts_updates => context.reply.write_count(added_count + updated_count),
+        (false, _) if options.counts_updates => {
+            context.reply.write_count(added_count + updated_count)
+        }
         (false, _) => context.reply.write_count(added_count),
     }
     Ok(())
@@ -166,7 +195,9 @@ pub(crate) fn execute_zrem(context: &mut Context, arguments: &[&[u8]]) -> Comman
 }
 
 pub(crate) fn execute_zcard(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    context.reply.write_count(context.transaction.get_sorted_set(arguments[1])?.map_or(0, |set| set.len()));
+    context
+        .reply
+        .write_count(context.transaction.get_sorted_set(arguments[1])?.map_or(0, |set| set.len()));
     Ok(())
 }
 
@@ -184,9 +215,17 @@ pub(crate) fn execute_zmscore(context: &mut Context, arguments: &[&[u8]]) -> Com
 }
 
 /// ZRANK and ZREVRANK. Rank 0 is the member at `origin`.
-pub(crate) fn execute_zrank(context: &mut Context, arguments: &[&[u8]], origin: End) -> CommandResult {
+pub(crate) fn execute_zrank(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    origin: End,
+) -> CommandResult {
     if arguments.len() > 4 {
-        return Err(CommandError::WrongArity(if origin == End::Front { "zrank" } else { "zrevrank" }));
+        return Err(CommandError::WrongArity(if origin == End::Front {
+            "zrank"
+        } else {
+            "zrevrank"
+        }));
     }
     let mut options = Options::new(&arguments[3..]);
     let includes_score = options.take_flag("WITHSCORE");
@@ -213,14 +252,28 @@ pub(crate) fn execute_zrandmember(context: &mut Context, arguments: &[&[u8]]) ->
     request.write_sample(&mut context.reply, context.transaction.get_sorted_set(arguments[1])?)
 }
 
-fn pop_entries(context: &mut Context, key: &[u8], end: End, count: usize, layout: Layout) -> CommandResult {
+fn pop_entries(
+    context: &mut Context,
+    key: &[u8],
+    end: End,
+    count: usize,
+    layout: Layout,
+) -> CommandResult {
     let mut set = context.transaction.write_sorted_set(key)?;
     let ranks = take_from_end(0..set.len(), end, count);
-    layout.write_entries(&mut context.reply, ranks.len(), iterate_from(set.view().range(ranks.clone()), end));
+    layout.write_entries(
+        &mut context.reply,
+        ranks.len(),
+        iterate_from(set.view().range(ranks.clone()), end),
+    );
     if !ranks.is_empty() {
         set.remove_range(ranks);
         drop(set);
-        context.emit_event(EventClasses::SORTED_SET, if end == End::Front { "zpopmin" } else { "zpopmax" }, key);
+        context.emit_event(
+            EventClasses::SORTED_SET,
+            if end == End::Front { "zpopmin" } else { "zpopmax" },
+            key,
+        );
     }
     Ok(())
 }
@@ -231,7 +284,11 @@ pub(crate) fn execute_pop(context: &mut Context, arguments: &[&[u8]], end: End) 
     pop_entries(context, arguments[1], end, count.unwrap_or(1), layout)
 }
 
-pub(crate) fn execute_blocking_pop(context: &mut Context, arguments: &[&[u8]], end: End) -> CommandResult {
+pub(crate) fn execute_blocking_pop(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    end: End,
+) -> CommandResult {
     let (timeout, keys) = arguments[1..].split_last().expect("arity is at least 3");
     match pop::start_keyed_reply(context, keys, ValueType::SortedSet, Some(timeout), 3)? {
         Some(key) => pop_entries(context, key, end, 1, Layout::Unframed),
@@ -240,8 +297,16 @@ pub(crate) fn execute_blocking_pop(context: &mut Context, arguments: &[&[u8]], e
 }
 
 /// ZMPOP, or BZMPOP if there is a `timeout`.
-pub(crate) fn execute_zmpop(context: &mut Context, operands: &[&[u8]], timeout: Option<&[u8]>) -> CommandResult {
-    pop::execute_multi_pop(context, operands, timeout, ValueType::SortedSet, |context, key, end, count| {
-        pop_entries(context, key, end, count, Layout::Pairs)
-    })
+pub(crate) fn execute_zmpop(
+    context: &mut Context,
+    operands: &[&[u8]],
+    timeout: Option<&[u8]>,
+) -> CommandResult {
+    pop::execute_multi_pop(
+        context,
+        operands,
+        timeout,
+        ValueType::SortedSet,
+        |context, key, end, count| pop_entries(context, key, end, count, Layout::Pairs),
+    )
 }

@@ -33,7 +33,8 @@ impl<'a> Boundary<'a> {
         let exclusive_value = argument.strip_prefix(b"(");
         let is_before = exclusive_value.is_some() == is_maximum;
         if kind == RangeKind::Score {
-            let score = parse_lenient_double(exclusive_value.unwrap_or(argument)).ok_or("min or max is not a float")?;
+            let score = parse_lenient_double(exclusive_value.unwrap_or(argument))
+                .ok_or("min or max is not a float")?;
             return Ok(if is_before { Self::BeforeScore(score) } else { Self::AfterScore(score) });
         }
         match argument {
@@ -68,11 +69,18 @@ impl<'a> Interval<'a> {
     fn parse(start: &'a [u8], stop: &'a [u8], kind: RangeKind, origin: End) -> CommandResult<Self> {
         let (minimum, maximum) = if origin == End::Front { (start, stop) } else { (stop, start) };
         if kind != RangeKind::Rank {
-            return Ok(Self::Between(Boundary::parse(minimum, kind, false)?, Boundary::parse(maximum, kind, true)?));
+            return Ok(Self::Between(
+                Boundary::parse(minimum, kind, false)?,
+                Boundary::parse(maximum, kind, true)?,
+            ));
         }
         let (minimum, maximum) = (parse_integer(minimum)?, parse_integer(maximum)?);
         // Index `i` from the back is index `-1 - i` from the front.
-        Ok(if origin == End::Front { Self::Ranks(minimum, maximum) } else { Self::Ranks(!minimum, !maximum) })
+        Ok(if origin == End::Front {
+            Self::Ranks(minimum, maximum)
+        } else {
+            Self::Ranks(!minimum, !maximum)
+        })
     }
 
     fn find_ranks(self, set: SortedSetView) -> Range<usize> {
@@ -97,14 +105,20 @@ struct RangeQuery<'a> {
 
 impl<'a> RangeQuery<'a> {
     /// `fixed_form` is the kind and origin of a command such as ZREVRANGEBYSCORE.
-    fn parse(operands: &'a [&'a [u8]], fixed_form: Option<(RangeKind, End)>, allows_scores: bool) -> CommandResult<Self> {
+    fn parse(
+        operands: &'a [&'a [u8]],
+        fixed_form: Option<(RangeKind, End)>,
+        allows_scores: bool,
+    ) -> CommandResult<Self> {
         let (mut kind, mut origin) = fixed_form.unzip();
         let (mut offset, mut limit, mut includes_scores) = (0, -1, false);
         let mut options = Options::new(&operands[2..]);
         while let Some(keyword) = options.take_keyword() {
             match &*keyword {
                 b"WITHSCORES" if allows_scores => includes_scores = true,
-                b"LIMIT" if options.remaining.len() >= 2 => (offset, limit) = (options.take_integer()?, options.take_integer()?),
+                b"LIMIT" if options.remaining.len() >= 2 => {
+                    (offset, limit) = (options.take_integer()?, options.take_integer()?)
+                }
                 b"REV" if origin.is_none() => origin = Some(End::Back),
                 b"BYSCORE" if kind.is_none() => kind = Some(RangeKind::Score),
                 b"BYLEX" if kind.is_none() => kind = Some(RangeKind::Lex),
@@ -115,29 +129,46 @@ impl<'a> RangeQuery<'a> {
         match kind {
             RangeKind::Rank if limit != -1 => {
                 return Err("syntax error, LIMIT is only supported in combination with either \
-                            BYSCORE or BYLEX".into());
+                            BYSCORE or BYLEX"
+                    .into());
             }
             RangeKind::Rank => offset = 0,
             RangeKind::Lex if includes_scores => {
-                return Err("syntax error, WITHSCORES not supported in combination with BYLEX".into());
+                return Err(
+                    "syntax error, WITHSCORES not supported in combination with BYLEX".into()
+                );
             }
             _ => {}
         }
         let interval = Interval::parse(operands[0], operands[1], kind, origin)?;
         // A negative offset skips all members, and a negative limit is unlimited.
-        Ok(Self { interval, origin, offset: offset as usize, limit: limit as usize, includes_scores })
+        Ok(Self {
+            interval,
+            origin,
+            offset: offset as usize,
+            limit: limit as usize,
+            includes_scores,
+        })
     }
 
     fn find_ranks(&self, set: SortedSetView) -> Range<usize> {
         let ranks = self.interval.find_ranks(set);
         let skipped = take_from_end(ranks.clone(), self.origin, self.offset);
-        let remaining = if self.origin == End::Front { skipped.end..ranks.end } else { ranks.start..skipped.start };
+        let remaining = if self.origin == End::Front {
+            skipped.end..ranks.end
+        } else {
+            ranks.start..skipped.start
+        };
         take_from_end(remaining, self.origin, self.limit)
     }
 }
 
 /// ZRANGE, or one of its older variants if there is a `fixed_form`.
-pub(crate) fn execute_zrange(context: &mut Context, arguments: &[&[u8]], fixed_form: Option<(RangeKind, End)>) -> CommandResult {
+pub(crate) fn execute_zrange(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    fixed_form: Option<(RangeKind, End)>,
+) -> CommandResult {
     let query = RangeQuery::parse(&arguments[2..], fixed_form, true)?;
     let Some(set) = context.transaction.get_sorted_set(arguments[1])? else {
         context.reply.write_array_header(0);
@@ -145,7 +176,11 @@ pub(crate) fn execute_zrange(context: &mut Context, arguments: &[&[u8]], fixed_f
     };
     let ranks = query.find_ranks(set);
     let layout = Layout::select(query.includes_scores, &context.reply);
-    layout.write_entries(&mut context.reply, ranks.len(), iterate_from(set.range(ranks), query.origin));
+    layout.write_entries(
+        &mut context.reply,
+        ranks.len(),
+        iterate_from(set.range(ranks), query.origin),
+    );
     Ok(())
 }
 
@@ -157,14 +192,22 @@ pub(crate) fn execute_zrangestore(context: &mut Context, arguments: &[&[u8]]) ->
 }
 
 /// ZCOUNT and ZLEXCOUNT.
-pub(crate) fn execute_zcount(context: &mut Context, arguments: &[&[u8]], kind: RangeKind) -> CommandResult {
+pub(crate) fn execute_zcount(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    kind: RangeKind,
+) -> CommandResult {
     let interval = Interval::parse(arguments[2], arguments[3], kind, End::Front)?;
     let set = context.transaction.get_sorted_set(arguments[1])?;
     context.reply.write_count(set.map_or(0, |set| interval.find_ranks(set).len()));
     Ok(())
 }
 
-pub(crate) fn execute_zremrange(context: &mut Context, arguments: &[&[u8]], kind: RangeKind) -> CommandResult {
+pub(crate) fn execute_zremrange(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    kind: RangeKind,
+) -> CommandResult {
     let interval = Interval::parse(arguments[2], arguments[3], kind, End::Front)?;
     let mut set = context.transaction.write_sorted_set(arguments[1])?;
     let ranks = interval.find_ranks(set.view());

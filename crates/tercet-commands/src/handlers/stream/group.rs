@@ -4,7 +4,8 @@ use std::cmp::Ordering;
 
 use tercet_data::Transaction;
 use tercet_data::stream::{
-    ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, MAX_DELTA_ID_COUNT, Stream, StreamDelta, StreamId,
+    ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, MAX_DELTA_ID_COUNT, Stream,
+    StreamDelta, StreamId,
 };
 
 use super::apply_delta;
@@ -19,7 +20,10 @@ const MISSING_KEY_MESSAGE: &str = "The XGROUP subcommand requires the key to exi
 /// Returns how many entries were added up to `id`, if that is known without counting.
 pub(super) fn estimate_read_count(stream: &Stream, id: StreamId) -> Option<u64> {
     let (metadata, first_id) = (stream.get_metadata(), stream.get_first_id());
-    if metadata.added_count == 0 || id == metadata.last_id || (stream.is_empty() && id < metadata.last_id) {
+    if metadata.added_count == 0
+        || id == metadata.last_id
+        || (stream.is_empty() && id < metadata.last_id)
+    {
         return Some(metadata.added_count);
     }
     if id > metadata.last_id || has_deletion_from(stream, StreamId::MIN) {
@@ -36,7 +40,10 @@ pub(super) fn estimate_read_count(stream: &Stream, id: StreamId) -> Option<u64> 
 /// Returns whether XDEL left a gap at or after `start` that has not been trimmed away.
 pub(super) fn has_deletion_from(stream: &Stream, start: StreamId) -> bool {
     let deleted_id = stream.get_metadata().max_deleted_id;
-    !stream.is_empty() && deleted_id != StreamId::MIN && deleted_id >= start && deleted_id >= stream.get_first_id()
+    !stream.is_empty()
+        && deleted_id != StreamId::MIN
+        && deleted_id >= start
+        && deleted_id >= stream.get_first_id()
 }
 
 /// The key of a stream and the name of one of its groups.
@@ -47,34 +54,61 @@ pub(super) struct GroupPath<'a> {
 }
 
 impl GroupPath<'_> {
-    pub(super) fn find_group<'t>(self, transaction: &'t mut Transaction) -> CommandResult<Option<(&'t Stream, &'t ConsumerGroup)>> {
-        Ok(transaction.get_stream(self.key)?.and_then(|stream| Some((stream, stream.get_groups().get(self.group)?))))
+    pub(super) fn find_group<'t>(
+        self,
+        transaction: &'t mut Transaction,
+    ) -> CommandResult<Option<(&'t Stream, &'t ConsumerGroup)>> {
+        Ok(transaction
+            .get_stream(self.key)?
+            .and_then(|stream| Some((stream, stream.get_groups().get(self.group)?))))
     }
 
     /// Fails with the same error, ending in `error_suffix`, whether the key or the group is absent.
-    pub(super) fn require_group<'t>(self, transaction: &'t mut Transaction, error_suffix: &str) -> CommandResult<(&'t Stream, &'t ConsumerGroup)> {
+    pub(super) fn require_group<'t>(
+        self,
+        transaction: &'t mut Transaction,
+        error_suffix: &str,
+    ) -> CommandResult<(&'t Stream, &'t ConsumerGroup)> {
         self.find_group(transaction)?.ok_or_else(|| {
             let [key, group] = [self.key, self.group].map(String::from_utf8_lossy);
-            CommandError::Coded(format!("NOGROUP No such key '{key}' or consumer group '{group}'{error_suffix}").into())
+            CommandError::Coded(
+                format!("NOGROUP No such key '{key}' or consumer group '{group}'{error_suffix}")
+                    .into(),
+            )
         })
     }
 
     pub(super) fn require_group_in(self, stream: &Stream) -> CommandResult<&ConsumerGroup> {
         stream.get_groups().get(self.group).ok_or_else(|| {
             let [key, group] = [self.key, self.group].map(String::from_utf8_lossy);
-            CommandError::Coded(format!("NOGROUP No such consumer group '{group}' for key name '{key}'").into())
+            CommandError::Coded(
+                format!("NOGROUP No such consumer group '{group}' for key name '{key}'").into(),
+            )
         })
     }
 
     /// Records an attempt by `consumer` to read or claim, creating the consumer if it is absent.
-    pub(super) fn touch_consumer(self, context: &mut Context, consumer: &[u8], is_successful: bool) -> CommandResult {
+    pub(super) fn touch_consumer(
+        self,
+        context: &mut Context,
+        consumer: &[u8],
+        is_successful: bool,
+    ) -> CommandResult {
         let seen_ms = context.transaction.now_ms();
         let (_, group) = self.require_group(context.transaction, "")?;
         let old_activity = group.consumers.get(consumer).map(|consumer| consumer.activity);
-        let active_ms = if is_successful { Some(seen_ms) } else { old_activity.and_then(|activity| activity.active_ms) };
+        let active_ms = if is_successful {
+            Some(seen_ms)
+        } else {
+            old_activity.and_then(|activity| activity.active_ms)
+        };
         let activity = ConsumerActivity { seen_ms, active_ms };
         if old_activity != Some(activity) {
-            apply_delta(context, self.key, StreamDelta::SetConsumer { group: self.group, consumer, activity })?;
+            apply_delta(
+                context,
+                self.key,
+                StreamDelta::SetConsumer { group: self.group, consumer, activity },
+            )?;
         }
         if old_activity.is_none() {
             context.emit_event(EventClasses::STREAM, "xgroup-createconsumer", self.key);
@@ -82,29 +116,53 @@ impl GroupPath<'_> {
         Ok(())
     }
 
-    pub(super) fn set_position(self, context: &mut Context, position: GroupPosition) -> CommandResult {
+    pub(super) fn set_position(
+        self,
+        context: &mut Context,
+        position: GroupPosition,
+    ) -> CommandResult {
         apply_delta(context, self.key, StreamDelta::SetGroup { group: self.group, position })
     }
 
     /// Makes each entry pending for `consumer`. Consecutive equal deliveries share a delta.
-    pub(super) fn deliver_entries(self, context: &mut Context, consumer: &[u8], deliveries: &[(StreamId, Delivery)]) -> CommandResult {
+    pub(super) fn deliver_entries(
+        self,
+        context: &mut Context,
+        consumer: &[u8],
+        deliveries: &[(StreamId, Delivery)],
+    ) -> CommandResult {
         let runs = deliveries.chunk_by(|left, right| left.1 == right.1);
         runs.flat_map(|run| run.chunks(MAX_DELTA_ID_COUNT)).try_for_each(|batch| {
             let ids = batch.iter().map(|(id, _)| *id).collect();
-            apply_delta(context, self.key, StreamDelta::Deliver { group: self.group, consumer, ids, delivery: batch[0].1 })
+            apply_delta(
+                context,
+                self.key,
+                StreamDelta::Deliver { group: self.group, consumer, ids, delivery: batch[0].1 },
+            )
         })
     }
 
     /// `ids` must be distinct and pending.
-    pub(super) fn acknowledge_entries(self, context: &mut Context, ids: &[StreamId]) -> CommandResult {
+    pub(super) fn acknowledge_entries(
+        self,
+        context: &mut Context,
+        ids: &[StreamId],
+    ) -> CommandResult {
         ids.chunks(MAX_DELTA_ID_COUNT).try_for_each(|ids| {
-            apply_delta(context, self.key, StreamDelta::Acknowledge { group: self.group, ids: ids.into() })
+            apply_delta(
+                context,
+                self.key,
+                StreamDelta::Acknowledge { group: self.group, ids: ids.into() },
+            )
         })
     }
 }
 
 /// Parses the options of CREATE or SETID. Returns `ENTRIESREAD` and whether `MKSTREAM` is set.
-fn parse_position_options(arguments: &[&[u8]], is_create: bool) -> CommandResult<(Option<u64>, bool)> {
+fn parse_position_options(
+    arguments: &[&[u8]],
+    is_create: bool,
+) -> CommandResult<(Option<u64>, bool)> {
     let (mut read_count, mut creates_stream) = (None, false);
     let mut options = Options::new(&arguments[5..]);
     while let Some(keyword) = options.take_keyword() {
@@ -121,11 +179,19 @@ fn parse_position_options(arguments: &[&[u8]], is_create: bool) -> CommandResult
 }
 
 /// XGROUP CREATE if `is_create`, else XGROUP SETID.
-pub(crate) fn execute_set_position(context: &mut Context, arguments: &[&[u8]], is_create: bool) -> CommandResult {
+pub(crate) fn execute_set_position(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    is_create: bool,
+) -> CommandResult {
     let path = GroupPath { key: arguments[2], group: arguments[3] };
     let (read_count, creates_stream) = parse_position_options(arguments, is_create)?;
     let empty_stream = creates_stream.then(Stream::default);
-    let stream = context.transaction.get_stream(path.key)?.or(empty_stream.as_ref()).ok_or(MISSING_KEY_MESSAGE)?;
+    let stream = context
+        .transaction
+        .get_stream(path.key)?
+        .or(empty_stream.as_ref())
+        .ok_or(MISSING_KEY_MESSAGE)?;
     if !is_create {
         path.require_group_in(stream)?;
     }
@@ -141,14 +207,23 @@ pub(crate) fn execute_set_position(context: &mut Context, arguments: &[&[u8]], i
         return Err(CommandError::Coded("BUSYGROUP Consumer Group name already exists".into()));
     }
     path.set_position(context, GroupPosition { last_delivered_id, read_count })?;
-    context.emit_event(EventClasses::STREAM, if is_create { "xgroup-create" } else { "xgroup-setid" }, path.key);
+    context.emit_event(
+        EventClasses::STREAM,
+        if is_create { "xgroup-create" } else { "xgroup-setid" },
+        path.key,
+    );
     context.reply.write_ok();
     Ok(())
 }
 
 pub(crate) fn execute_destroy(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (key, group) = (arguments[2], arguments[3]);
-    let is_present = context.transaction.get_stream(key)?.ok_or(MISSING_KEY_MESSAGE)?.get_groups().contains_key(group);
+    let is_present = context
+        .transaction
+        .get_stream(key)?
+        .ok_or(MISSING_KEY_MESSAGE)?
+        .get_groups()
+        .contains_key(group);
     if is_present {
         apply_delta(context, key, StreamDelta::DeleteGroup { group })?;
     }
@@ -156,9 +231,17 @@ pub(crate) fn execute_destroy(context: &mut Context, arguments: &[&[u8]]) -> Com
 }
 
 /// Returns the number of entries pending for `consumer`, or `None` if it does not exist.
-fn get_pending_count(context: &mut Context, path: GroupPath, consumer: &[u8]) -> CommandResult<Option<usize>> {
+fn get_pending_count(
+    context: &mut Context,
+    path: GroupPath,
+    consumer: &[u8],
+) -> CommandResult<Option<usize>> {
     let stream = context.transaction.get_stream(path.key)?.ok_or(MISSING_KEY_MESSAGE)?;
-    Ok(path.require_group_in(stream)?.consumers.get(consumer).map(|consumer| consumer.pending_ids.len()))
+    Ok(path
+        .require_group_in(stream)?
+        .consumers
+        .get(consumer)
+        .map(|consumer| consumer.pending_ids.len()))
 }
 
 pub(crate) fn execute_createconsumer(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {

@@ -9,9 +9,11 @@ use crate::arguments::parse_lenient_unsigned;
 const INVALID_ID_MESSAGE: &str = "Invalid stream ID specified as stream command argument";
 
 fn parse_with_default_sequence(argument: &[u8], default_sequence: u64) -> CommandResult<StreamId> {
-    let mut parts = argument.splitn(2, |&byte| byte == b'-').map(|part| match tercet_resp::parse_integer(part) {
-        Some(value) => u64::try_from(value).ok(),
-        None => parse_lenient_unsigned(part),
+    let mut parts = argument.splitn(2, |&byte| byte == b'-').map(|part| {
+        match tercet_resp::parse_integer(part) {
+            Some(value) => u64::try_from(value).ok(),
+            None => parse_lenient_unsigned(part),
+        }
     });
     let milliseconds = parts.next().flatten().ok_or(INVALID_ID_MESSAGE)?;
     let sequence = parts.next().unwrap_or(Some(default_sequence)).ok_or(INVALID_ID_MESSAGE)?;
@@ -24,7 +26,10 @@ pub(super) fn parse_id(argument: &[u8]) -> CommandResult<StreamId> {
 }
 
 /// As [`parse_id`], and also accepts `-` and `+` for the smallest and largest ID.
-pub(super) fn parse_id_or_extreme(argument: &[u8], default_sequence: u64) -> CommandResult<StreamId> {
+pub(super) fn parse_id_or_extreme(
+    argument: &[u8],
+    default_sequence: u64,
+) -> CommandResult<StreamId> {
     match argument {
         b"-" => Ok(StreamId::MIN),
         b"+" => Ok(StreamId::MAX),
@@ -35,7 +40,9 @@ pub(super) fn parse_id_or_extreme(argument: &[u8], default_sequence: u64) -> Com
 /// Parses the start of an interval, which `(` makes exclusive, to the first ID that it includes.
 pub(super) fn parse_interval_start(argument: &[u8]) -> CommandResult<StreamId> {
     match argument {
-        [b'(', id @ ..] => Ok(parse_id(id)?.get_successor().ok_or("invalid start ID for the interval")?),
+        [b'(', id @ ..] => {
+            Ok(parse_id(id)?.get_successor().ok_or("invalid start ID for the interval")?)
+        }
         _ => parse_id_or_extreme(argument, 0),
     }
 }
@@ -45,12 +52,15 @@ pub(super) fn parse_interval_end(argument: &[u8]) -> CommandResult<StreamId> {
     let Some(id) = argument.strip_prefix(b"(") else {
         return parse_id_or_extreme(argument, u64::MAX);
     };
-    Ok(parse_with_default_sequence(id, u64::MAX)?.get_predecessor().ok_or("invalid end ID for the interval")?)
+    Ok(parse_with_default_sequence(id, u64::MAX)?
+        .get_predecessor()
+        .ok_or("invalid end ID for the interval")?)
 }
 
 /// Parses IDs, and returns them sorted and without duplicates.
 pub(super) fn parse_id_set(arguments: &[&[u8]]) -> CommandResult<Vec<StreamId>> {
-    let mut ids = arguments.iter().map(|argument| parse_id(argument)).collect::<CommandResult<Vec<_>>>()?;
+    let mut ids =
+        arguments.iter().map(|argument| parse_id(argument)).collect::<CommandResult<Vec<_>>>()?;
     ids.sort_unstable();
     ids.dedup();
     Ok(ids)

@@ -47,16 +47,22 @@ pub(crate) fn execute_xinfo_groups(context: &mut Context, arguments: &[&[u8]]) -
 }
 
 pub(crate) fn execute_xinfo_consumers(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let (path, now_ms) = (GroupPath { key: arguments[2], group: arguments[3] }, context.transaction.now_ms());
+    let (path, now_ms) =
+        (GroupPath { key: arguments[2], group: arguments[3] }, context.transaction.now_ms());
     let get_elapsed_ms = |time_ms| now_ms.saturating_sub(time_ms) as i64;
     let stream = context.transaction.get_stream(path.key)?.ok_or(CommandError::NoSuchKey)?;
-    write_array(&mut context.reply, &path.require_group_in(stream)?.consumers, |reply, (name, consumer)| {
-        reply.write_map_header(4);
-        start_field(reply, "name").write_bulk(name);
-        start_field(reply, "pending").write_count(consumer.pending_ids.len());
-        start_field(reply, "idle").write_integer(get_elapsed_ms(consumer.activity.seen_ms));
-        start_field(reply, "inactive").write_integer(consumer.activity.active_ms.map_or(-1, get_elapsed_ms));
-    });
+    write_array(
+        &mut context.reply,
+        &path.require_group_in(stream)?.consumers,
+        |reply, (name, consumer)| {
+            reply.write_map_header(4);
+            start_field(reply, "name").write_bulk(name);
+            start_field(reply, "pending").write_count(consumer.pending_ids.len());
+            start_field(reply, "idle").write_integer(get_elapsed_ms(consumer.activity.seen_ms));
+            start_field(reply, "inactive")
+                .write_integer(consumer.activity.active_ms.map_or(-1, get_elapsed_ms));
+        },
+    );
     Ok(())
 }
 
@@ -65,13 +71,16 @@ pub(crate) fn execute_xinfo_stream(context: &mut Context, arguments: &[&[u8]]) -
     let full_count = match arguments[3..] {
         [] => None,
         [full] if is_keyword(full, "FULL") => Some(DEFAULT_FULL_COUNT),
-        [full, keyword, count] if is_keyword(full, "FULL") && is_keyword(keyword, "COUNT") => match parse_integer(count)? {
-            0 => Some(usize::MAX),
-            count => Some(count.try_into().unwrap_or(DEFAULT_FULL_COUNT)),
-        },
+        [full, keyword, count] if is_keyword(full, "FULL") && is_keyword(keyword, "COUNT") => {
+            match parse_integer(count)? {
+                0 => Some(usize::MAX),
+                count => Some(count.try_into().unwrap_or(DEFAULT_FULL_COUNT)),
+            }
+        }
         _ => return Err(CommandError::from_subcommand_syntax(arguments)),
     };
-    let (reply, metadata, chunk_count) = (&mut context.reply, stream.get_metadata(), stream.iter_chunk_bounds().len());
+    let (reply, metadata, chunk_count) =
+        (&mut context.reply, stream.get_metadata(), stream.iter_chunk_bounds().len());
     reply.write_map_header(if full_count.is_some() { 9 } else { 10 });
     start_field(reply, "length").write_count(stream.len());
     start_field(reply, "radix-tree-keys").write_count(chunk_count);
@@ -84,10 +93,15 @@ pub(crate) fn execute_xinfo_stream(context: &mut Context, arguments: &[&[u8]]) -
     let mut entries = stream.iter_from(StreamId::MIN);
     if let Some(count) = full_count {
         write_array(start_field(reply, "entries"), entries.take(count), write_entry);
-        write_array(start_field(reply, "groups"), stream.get_groups(), |reply, (name, group)| write_full_group(reply, stream, name, group, count));
+        write_array(start_field(reply, "groups"), stream.get_groups(), |reply, (name, group)| {
+            write_full_group(reply, stream, name, group, count)
+        });
         return Ok(());
     }
-    for (name, entry) in [("first-entry", entries.next()), ("last-entry", stream.iter_back_from(StreamId::MAX).next())] {
+    for (name, entry) in [
+        ("first-entry", entries.next()),
+        ("last-entry", stream.iter_back_from(StreamId::MAX).next()),
+    ] {
         match entry {
             Some(entry) => write_entry(start_field(reply, name), entry),
             None => start_field(reply, name).write_null(),
@@ -96,7 +110,12 @@ pub(crate) fn execute_xinfo_stream(context: &mut Context, arguments: &[&[u8]]) -
     Ok(())
 }
 
-fn write_pending_entry(reply: &mut ReplyWriter, id: StreamId, consumer_name: Option<&[u8]>, delivery: Delivery) {
+fn write_pending_entry(
+    reply: &mut ReplyWriter,
+    id: StreamId,
+    consumer_name: Option<&[u8]>,
+    delivery: Delivery,
+) {
     reply.write_array_header(3 + usize::from(consumer_name.is_some()));
     write_id(reply, id);
     consumer_name.into_iter().for_each(|name| reply.write_bulk(name));
@@ -104,24 +123,47 @@ fn write_pending_entry(reply: &mut ReplyWriter, id: StreamId, consumer_name: Opt
     reply.write_integer(delivery.count as i64);
 }
 
-fn write_full_group(reply: &mut ReplyWriter, stream: &Stream, name: &[u8], group: &ConsumerGroup, count: usize) {
+fn write_full_group(
+    reply: &mut ReplyWriter,
+    stream: &Stream,
+    name: &[u8],
+    group: &ConsumerGroup,
+    count: usize,
+) {
     reply.write_map_header(7);
     start_field(reply, "name").write_bulk(name);
     write_position_fields(reply, stream, group);
     start_field(reply, "pel-count").write_count(group.pending_entries.len());
-    write_array(start_field(reply, "pending"), group.pending_entries.iter().take(count), |reply, (id, entry)| {
-        write_pending_entry(reply, *id, Some(&entry.consumer_name), entry.delivery);
+    write_array(
+        start_field(reply, "pending"),
+        group.pending_entries.iter().take(count),
+        |reply, (id, entry)| {
+            write_pending_entry(reply, *id, Some(&entry.consumer_name), entry.delivery);
+        },
+    );
+    write_array(start_field(reply, "consumers"), &group.consumers, |reply, (name, consumer)| {
+        write_full_consumer(reply, group, name, consumer, count)
     });
-    write_array(start_field(reply, "consumers"), &group.consumers, |reply, (name, consumer)| write_full_consumer(reply, group, name, consumer, count));
 }
 
-fn write_full_consumer(reply: &mut ReplyWriter, group: &ConsumerGroup, name: &[u8], consumer: &Consumer, count: usize) {
+fn write_full_consumer(
+    reply: &mut ReplyWriter,
+    group: &ConsumerGroup,
+    name: &[u8],
+    consumer: &Consumer,
+    count: usize,
+) {
     reply.write_map_header(5);
     start_field(reply, "name").write_bulk(name);
     start_field(reply, "seen-time").write_integer(consumer.activity.seen_ms as i64);
-    start_field(reply, "active-time").write_integer(consumer.activity.active_ms.map_or(-1, |time_ms| time_ms as i64));
+    start_field(reply, "active-time")
+        .write_integer(consumer.activity.active_ms.map_or(-1, |time_ms| time_ms as i64));
     start_field(reply, "pel-count").write_count(consumer.pending_ids.len());
-    write_array(start_field(reply, "pending"), consumer.pending_ids.iter().take(count), |reply, id| {
-        write_pending_entry(reply, *id, None, group.pending_entries[id].delivery);
-    });
+    write_array(
+        start_field(reply, "pending"),
+        consumer.pending_ids.iter().take(count),
+        |reply, id| {
+            write_pending_entry(reply, *id, None, group.pending_entries[id].delivery);
+        },
+    );
 }

@@ -33,7 +33,11 @@ fn write_entry(reply: &mut ReplyWriter, entry: StreamEntry) {
 }
 
 /// Writes an array whose length is not known in advance.
-fn write_array<T>(reply: &mut ReplyWriter, elements: impl IntoIterator<Item = T>, mut write_element: impl FnMut(&mut ReplyWriter, T)) {
+fn write_array<T>(
+    reply: &mut ReplyWriter,
+    elements: impl IntoIterator<Item = T>,
+    mut write_element: impl FnMut(&mut ReplyWriter, T),
+) {
     let (offset, mut element_count) = (reply.get_offset(), 0);
     for element in elements {
         write_element(reply, element);
@@ -54,19 +58,28 @@ impl RequestedId {
     fn parse(argument: &[u8]) -> CommandResult<Self> {
         match argument {
             b"*" => Ok(Self::Automatic),
-            [time @ .., b'-', b'*'] if !time.contains(&b'-') => Ok(Self::AutomaticSequence(parse_id(time)?.milliseconds)),
+            [time @ .., b'-', b'*'] if !time.contains(&b'-') => {
+                Ok(Self::AutomaticSequence(parse_id(time)?.milliseconds))
+            }
             _ => parse_id(argument).map(Self::Explicit),
         }
     }
 
     fn resolve_id(self, last_id: StreamId, now_ms: u64) -> CommandResult<StreamId> {
-        let next_id = last_id.get_successor().ok_or("The stream has exhausted the last possible ID, unable to add more items")?;
+        let next_id = last_id
+            .get_successor()
+            .ok_or("The stream has exhausted the last possible ID, unable to add more items")?;
         let get_first_id_from = |milliseconds| next_id.max(StreamId { milliseconds, sequence: 0 });
         match self {
             Self::Automatic => Ok(get_first_id_from(now_ms)),
-            Self::AutomaticSequence(time) if time >= next_id.milliseconds => Ok(get_first_id_from(time)),
+            Self::AutomaticSequence(time) if time >= next_id.milliseconds => {
+                Ok(get_first_id_from(time))
+            }
             Self::Explicit(id) if id >= next_id => Ok(id),
-            _ => Err("The ID specified in XADD is equal or smaller than the target stream top item".into()),
+            _ => {
+                Err("The ID specified in XADD is equal or smaller than the target stream top item"
+                    .into())
+            }
         }
     }
 }
@@ -85,7 +98,9 @@ pub(crate) fn execute_xadd(context: &mut Context, arguments: &[&[u8]]) -> Comman
     let requested_id = options.take_operand().ok().map(RequestedId::parse).transpose()?;
     trim_options.check_limit()?;
     let items = options.remaining;
-    let requested_id = requested_id.filter(|_| !items.is_empty() && items.len().is_multiple_of(2)).ok_or(CommandError::WrongArity("xadd"))?;
+    let requested_id = requested_id
+        .filter(|_| !items.is_empty() && items.len().is_multiple_of(2))
+        .ok_or(CommandError::WrongArity("xadd"))?;
     if requested_id == RequestedId::Explicit(StreamId::MIN) {
         return Err("The ID specified in XADD must be greater than 0-0".into());
     }
@@ -103,19 +118,30 @@ pub(crate) fn execute_xadd(context: &mut Context, arguments: &[&[u8]]) -> Comman
 }
 
 pub(crate) fn execute_xtrim(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let removed_count = TrimOptions::parse(Options::new(&arguments[2..]))?.trim_stream(context, arguments[1])?;
+    let removed_count =
+        TrimOptions::parse(Options::new(&arguments[2..]))?.trim_stream(context, arguments[1])?;
     context.reply.write_count(removed_count);
     Ok(())
 }
 
 pub(crate) fn execute_xlen(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    context.reply.write_count(context.transaction.get_stream(arguments[1])?.map_or(0, |stream| stream.len()));
+    context.reply.write_count(
+        context.transaction.get_stream(arguments[1])?.map_or(0, |stream| stream.len()),
+    );
     Ok(())
 }
 
 /// XRANGE, or XREVRANGE if `origin` is the back.
-pub(crate) fn execute_xrange(context: &mut Context, arguments: &[&[u8]], origin: End) -> CommandResult {
-    let (start, end) = if origin == End::Front { (arguments[2], arguments[3]) } else { (arguments[3], arguments[2]) };
+pub(crate) fn execute_xrange(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    origin: End,
+) -> CommandResult {
+    let (start, end) = if origin == End::Front {
+        (arguments[2], arguments[3])
+    } else {
+        (arguments[3], arguments[2])
+    };
     let (start, end) = (parse_interval_start(start)?, parse_interval_end(end)?);
     let mut count = usize::MAX;
     let mut options = Options::new(&arguments[4..]);
@@ -128,8 +154,16 @@ pub(crate) fn execute_xrange(context: &mut Context, arguments: &[&[u8]], origin:
     match (context.transaction.get_stream(arguments[1])?, origin) {
         (None, _) => reply.write_array_header(0),
         _ if count == 0 => reply.write_null_array(),
-        (Some(stream), End::Front) => write_array(reply, stream.iter_from(start).take_while(is_in_range).take(count), write_entry),
-        (Some(stream), End::Back) => write_array(reply, stream.iter_back_from(end).take_while(is_in_range).take(count), write_entry),
+        (Some(stream), End::Front) => write_array(
+            reply,
+            stream.iter_from(start).take_while(is_in_range).take(count),
+            write_entry,
+        ),
+        (Some(stream), End::Back) => write_array(
+            reply,
+            stream.iter_back_from(end).take_while(is_in_range).take(count),
+            write_entry,
+        ),
     }
     Ok(())
 }
@@ -147,29 +181,52 @@ pub(crate) fn execute_xdel(context: &mut Context, arguments: &[&[u8]]) -> Comman
 pub(crate) fn execute_xsetid(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (key, last_id) = (arguments[1], parse_id(arguments[2])?);
     let check_lower_bound = |bound: StreamId, description: &str| -> CommandResult<StreamId> {
-        if last_id < bound { Err(format!("The ID specified in XSETID is smaller than {description}").into()) } else { Ok(bound) }
+        if last_id < bound {
+            Err(format!("The ID specified in XSETID is smaller than {description}").into())
+        } else {
+            Ok(bound)
+        }
     };
     let (mut added_count, mut max_deleted_id) = (None, StreamId::MIN);
     let mut options = Options::new(&arguments[3..]);
     while let Some(keyword) = options.take_keyword() {
         match &*keyword {
-            b"ENTRIESADDED" => added_count = Some(u64::try_from(options.take_integer()?).map_err(|_| "entries_added must be positive")?),
-            b"MAXDELETEDID" => max_deleted_id = check_lower_bound(parse_id(options.take_operand()?)?, "the provided max_deleted_entry_id")?,
+            b"ENTRIESADDED" => {
+                added_count = Some(
+                    u64::try_from(options.take_integer()?)
+                        .map_err(|_| "entries_added must be positive")?,
+                )
+            }
+            b"MAXDELETEDID" => {
+                max_deleted_id = check_lower_bound(
+                    parse_id(options.take_operand()?)?,
+                    "the provided max_deleted_entry_id",
+                )?
+            }
             _ => return Err(CommandError::Syntax),
         }
     }
     let stream = context.transaction.get_stream(key)?.ok_or(CommandError::NoSuchKey)?;
     let old_metadata = stream.get_metadata();
     check_lower_bound(old_metadata.max_deleted_id, "current max_deleted_entry_id")?;
-    check_lower_bound(stream.get_last_entry_id().unwrap_or_default(), "the target stream top item")?;
+    check_lower_bound(
+        stream.get_last_entry_id().unwrap_or_default(),
+        "the target stream top item",
+    )?;
     if added_count.is_some_and(|count| count < stream.len() as u64) {
-        return Err("The entries_added specified in XSETID is smaller than the target stream length".into());
+        return Err(
+            "The entries_added specified in XSETID is smaller than the target stream length".into(),
+        );
     }
     if max_deleted_id == StreamId::MIN {
         max_deleted_id = old_metadata.max_deleted_id;
     }
     let added_count = added_count.unwrap_or(old_metadata.added_count);
-    apply_delta(context, key, StreamDelta::SetMetadata(StreamMetadata { last_id, max_deleted_id, added_count }))?;
+    apply_delta(
+        context,
+        key,
+        StreamDelta::SetMetadata(StreamMetadata { last_id, max_deleted_id, added_count }),
+    )?;
     context.emit_event(EventClasses::STREAM, "xsetid", key);
     context.reply.write_ok();
     Ok(())

@@ -51,7 +51,10 @@ pub(crate) fn execute_xpending(context: &mut Context, arguments: &[&[u8]]) -> Co
     let path = GroupPath { key: arguments[1], group: arguments[2] };
     match arguments.len() {
         3 => {
-            write_pending_summary(&mut context.reply, path.require_group(context.transaction, "")?.1);
+            write_pending_summary(
+                &mut context.reply,
+                path.require_group(context.transaction, "")?.1,
+            );
             return Ok(());
         }
         6..=9 => {}
@@ -68,11 +71,17 @@ pub(crate) fn execute_xpending(context: &mut Context, arguments: &[&[u8]]) -> Co
     let entries: Box<dyn Iterator<Item = _>> = match options.remaining.first() {
         None => Box::new(group.pending_entries.range(start..)),
         Some(&name) => {
-            let ids = group.consumers.get(name).into_iter().flat_map(|consumer| consumer.pending_ids.range(start..));
+            let ids = group
+                .consumers
+                .get(name)
+                .into_iter()
+                .flat_map(|consumer| consumer.pending_ids.range(start..));
             Box::new(ids.map(|id| (id, &group.pending_entries[id])))
         }
     };
-    let entries = entries.take_while(|(id, _)| **id <= end).filter(|(_, entry)| get_idle_ms(entry.delivery, now_ms) >= min_idle_ms);
+    let entries = entries
+        .take_while(|(id, _)| **id <= end)
+        .filter(|(_, entry)| get_idle_ms(entry.delivery, now_ms) >= min_idle_ms);
     write_array(&mut context.reply, entries.take(count), |reply, (id, entry)| {
         reply.write_array_header(4);
         write_id(reply, *id);
@@ -95,22 +104,45 @@ struct ClaimOptions {
 
 impl ClaimOptions {
     fn new(min_idle_time: &[u8], command_name: &str, now_ms: u64) -> CommandResult<Self> {
-        let min_idle_ms = parse_integer(min_idle_time).map_err(|_| format!("Invalid min-idle-time argument for {command_name}"))?;
-        Ok(Self { now_ms, min_idle_ms, delivery_time_ms: now_ms, delivery_count: None, is_forced: false, returns_ids: false, last_id: StreamId::MIN })
+        let min_idle_ms = parse_integer(min_idle_time)
+            .map_err(|_| format!("Invalid min-idle-time argument for {command_name}"))?;
+        Ok(Self {
+            now_ms,
+            min_idle_ms,
+            delivery_time_ms: now_ms,
+            delivery_count: None,
+            is_forced: false,
+            returns_ids: false,
+            last_id: StreamId::MIN,
+        })
     }
 
     fn parse_xclaim_options(&mut self, mut options: Options) -> CommandResult {
         while let Ok(argument) = options.take_operand() {
             let has_operand = !options.remaining.is_empty();
-            let mut take_integer = |name| options.take_integer().map_err(|_| format!("Invalid {name} option argument for XCLAIM"));
+            let mut take_integer = |name| {
+                options
+                    .take_integer()
+                    .map_err(|_| format!("Invalid {name} option argument for XCLAIM"))
+            };
             match (&*Keyword::new(argument), has_operand) {
                 (b"FORCE", _) => self.is_forced = true,
                 (b"JUSTID", _) => self.returns_ids = true,
-                (b"IDLE", true) => self.delivery_time_ms = self.now_ms.wrapping_sub(take_integer("IDLE")? as u64),
+                (b"IDLE", true) => {
+                    self.delivery_time_ms = self.now_ms.wrapping_sub(take_integer("IDLE")? as u64)
+                }
                 (b"TIME", true) => self.delivery_time_ms = take_integer("TIME")? as u64,
-                (b"RETRYCOUNT", true) => self.delivery_count = take_integer("RETRYCOUNT")?.try_into().ok(),
+                (b"RETRYCOUNT", true) => {
+                    self.delivery_count = take_integer("RETRYCOUNT")?.try_into().ok()
+                }
                 (b"LASTID", true) => self.last_id = parse_id(options.take_operand()?)?,
-                _ => return Err(format!("Unrecognized XCLAIM option '{}'", String::from_utf8_lossy(argument)).into()),
+                _ => {
+                    return Err(format!(
+                        "Unrecognized XCLAIM option '{}'",
+                        String::from_utf8_lossy(argument)
+                    )
+                    .into());
+                }
             }
         }
         // A negative time has wrapped around, so this replaces both negative and future times.
@@ -119,13 +151,32 @@ impl ClaimOptions {
     }
 
     /// If `entry` may be claimed, writes it and returns its new delivery state.
-    fn claim_entry(&self, reply: &mut ReplyWriter, entry: StreamEntry, old_delivery: Option<Delivery>) -> Option<(StreamId, Delivery)> {
-        if !old_delivery.map_or(self.is_forced, |delivery| get_idle_ms(delivery, self.now_ms) >= self.min_idle_ms) {
+    fn claim_entry(
+        &self,
+        reply: &mut ReplyWriter,
+        entry: StreamEntry,
+        old_delivery: Option<Delivery>,
+    ) -> Option<(StreamId, Delivery)> {
+        if !old_delivery.map_or(self.is_forced, |delivery| {
+            get_idle_ms(delivery, self.now_ms) >= self.min_idle_ms
+        }) {
             return None;
         }
-        if self.returns_ids { write_id(reply, entry.id) } else { write_entry(reply, entry) }
-        let count = old_delivery.map_or(1, |delivery| delivery.count).wrapping_add(u64::from(!self.returns_ids));
-        Some((entry.id, Delivery { time_ms: self.delivery_time_ms, count: self.delivery_count.unwrap_or(count) }))
+        if self.returns_ids {
+            write_id(reply, entry.id)
+        } else {
+            write_entry(reply, entry)
+        }
+        let count = old_delivery
+            .map_or(1, |delivery| delivery.count)
+            .wrapping_add(u64::from(!self.returns_ids));
+        Some((
+            entry.id,
+            Delivery {
+                time_ms: self.delivery_time_ms,
+                count: self.delivery_count.unwrap_or(count),
+            },
+        ))
     }
 }
 
@@ -137,7 +188,10 @@ pub(crate) fn execute_xclaim(context: &mut Context, arguments: &[&[u8]]) -> Comm
     options.parse_xclaim_options(Options::new(&arguments[5 + ids.len()..]))?;
 
     if options.last_id > position.last_delivered_id {
-        path.set_position(context, GroupPosition { last_delivered_id: options.last_id, ..position })?;
+        path.set_position(
+            context,
+            GroupPosition { last_delivered_id: options.last_id, ..position },
+        )?;
     }
     path.touch_consumer(context, consumer, false)?;
     let (offset, mut claimed_count) = (context.reply.get_offset(), 0);
@@ -148,7 +202,9 @@ pub(crate) fn execute_xclaim(context: &mut Context, arguments: &[&[u8]]) -> Comm
         let entry = stream.get_entry(id);
         if entry.is_none() && old_delivery.is_some() {
             path.acknowledge_entries(context, &[id])?;
-        } else if let Some(delivery) = entry.and_then(|entry| options.claim_entry(&mut context.reply, entry, old_delivery)) {
+        } else if let Some(delivery) =
+            entry.and_then(|entry| options.claim_entry(&mut context.reply, entry, old_delivery))
+        {
             path.deliver_entries(context, consumer, &[delivery])?;
             claimed_count += 1;
         }
@@ -162,7 +218,8 @@ pub(crate) fn execute_xautoclaim(context: &mut Context, arguments: &[&[u8]]) -> 
     const MAX_COUNT: usize = i64::MAX as usize / 16;
 
     let (path, consumer) = (GroupPath { key: arguments[1], group: arguments[2] }, arguments[3]);
-    let mut claim_options = ClaimOptions::new(arguments[4], "XAUTOCLAIM", context.transaction.now_ms())?;
+    let mut claim_options =
+        ClaimOptions::new(arguments[4], "XAUTOCLAIM", context.transaction.now_ms())?;
     let (start, mut count) = (parse_interval_start(arguments[5])?, 100);
     let mut options = Options::new(&arguments[6..]);
     while let Some(keyword) = options.take_keyword() {
@@ -177,11 +234,16 @@ pub(crate) fn execute_xautoclaim(context: &mut Context, arguments: &[&[u8]]) -> 
     }
 
     let (stream, group) = path.require_group(context.transaction, "")?;
-    let (offset, mut deliveries, mut deleted_ids) = (context.reply.get_offset(), Vec::new(), Vec::new());
+    let (offset, mut deliveries, mut deleted_ids) =
+        (context.reply.get_offset(), Vec::new(), Vec::new());
     let mut candidates = group.pending_entries.range(start..);
     for (&id, pending_entry) in candidates.by_ref().take(count * ATTEMPTS_PER_CLAIM) {
         match stream.get_entry(id) {
-            Some(entry) => deliveries.extend(claim_options.claim_entry(&mut context.reply, entry, Some(pending_entry.delivery))),
+            Some(entry) => deliveries.extend(claim_options.claim_entry(
+                &mut context.reply,
+                entry,
+                Some(pending_entry.delivery),
+            )),
             None => deleted_ids.push(id),
         }
         if deliveries.len() + deleted_ids.len() == count {

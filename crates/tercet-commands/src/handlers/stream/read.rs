@@ -29,15 +29,20 @@ impl<'a> ReadRequest<'a> {
             if is_group_read {
                 return Ok(());
             }
-            Err(format!("The {option} option is only supported by XREADGROUP. You called XREAD instead.").into())
+            Err(format!(
+                "The {option} option is only supported by XREADGROUP. You called XREAD instead."
+            )
+            .into())
         };
         let mut request = Self::default();
         let mut options = Options::new(&arguments[1..]);
         loop {
             match &*options.take_keyword().ok_or(CommandError::Syntax)? {
                 b"BLOCK" => {
-                    let timeout_ms = parse_integer(options.take_operand()?).map_err(|_| "timeout is not an integer or out of range")?;
-                    (request.is_blocking, request.timeout_ms) = (true, check_timeout(timeout_ms, now_ms)?);
+                    let timeout_ms = parse_integer(options.take_operand()?)
+                        .map_err(|_| "timeout is not an integer or out of range")?;
+                    (request.is_blocking, request.timeout_ms) =
+                        (true, check_timeout(timeout_ms, now_ms)?);
                 }
                 b"COUNT" => request.count = options.take_integer()?.max(0) as usize,
                 b"GROUP" => {
@@ -54,9 +59,13 @@ impl<'a> ReadRequest<'a> {
         }
         (request.keys, request.ids) = options.remaining.split_at(options.remaining.len() / 2);
         if request.keys.len() != request.ids.len() {
-            let (name, symbol) = (get_command_name(arguments), if is_group_read { '>' } else { '$' });
-            return Err(format!("Unbalanced '{name}' list of streams: for each stream key an ID or '{symbol}' must \
-                 be specified.").into());
+            let (name, symbol) =
+                (get_command_name(arguments), if is_group_read { '>' } else { '$' });
+            return Err(format!(
+                "Unbalanced '{name}' list of streams: for each stream key an ID or '{symbol}' must \
+                 be specified."
+            )
+            .into());
         }
         if is_group_read && request.reader.is_none() {
             return Err("Missing GROUP option for XREADGROUP".into());
@@ -68,32 +77,62 @@ impl<'a> ReadRequest<'a> {
     }
 
     /// Returns the ID after which to read `key`. For a group, the largest ID stands for `>`.
-    fn resolve_cursor(&self, context: &mut Context, key: &[u8], id: &[u8]) -> CommandResult<StreamId> {
+    fn resolve_cursor(
+        &self,
+        context: &mut Context,
+        key: &[u8],
+        id: &[u8],
+    ) -> CommandResult<StreamId> {
         let stream = match self.reader {
-            Some((group, _)) => Some(GroupPath { key, group }.require_group(context.transaction, " in XREADGROUP with GROUP option")?.0),
+            Some((group, _)) => Some(
+                GroupPath { key, group }
+                    .require_group(context.transaction, " in XREADGROUP with GROUP option")?
+                    .0,
+            ),
             None => match context.transaction.get_stream(key) {
                 Err(AccessError::WrongType) if context.is_retry => None,
                 result => result?,
             },
         };
         match (id, self.reader) {
-            (b"$", None) => Ok(stream.map_or(StreamId::MIN, |stream| stream.get_metadata().last_id)),
+            (b"$", None) => {
+                Ok(stream.map_or(StreamId::MIN, |stream| stream.get_metadata().last_id))
+            }
             (b">", Some(_)) => Ok(StreamId::MAX),
-            (b"$", Some(_)) => Err("The $ ID is meaningless in the context of XREADGROUP: you want \
+            (b"$", Some(_)) => {
+                Err("The $ ID is meaningless in the context of XREADGROUP: you want \
                 to read the history of this consumer by specifying a proper ID, or use the > ID to \
-                get new messages. The $ ID would just return an empty result set.".into()),
-            (b">", None) => Err("The > ID can be specified only when calling XREADGROUP using the \
-                GROUP <group> <consumer> option.".into()),
+                get new messages. The $ ID would just return an empty result set."
+                    .into())
+            }
+            (b">", None) => {
+                Err("The > ID can be specified only when calling XREADGROUP using the \
+                GROUP <group> <consumer> option."
+                    .into())
+            }
             _ => parse_id(id),
         }
     }
 
-    fn iterate_entries<'s>(&self, stream: &'s Stream, cursor: StreamId) -> impl Iterator<Item = StreamEntry<'s>> {
-        cursor.get_successor().into_iter().flat_map(|start| stream.iter_from(start)).take(self.count)
+    fn iterate_entries<'s>(
+        &self,
+        stream: &'s Stream,
+        cursor: StreamId,
+    ) -> impl Iterator<Item = StreamEntry<'s>> {
+        cursor
+            .get_successor()
+            .into_iter()
+            .flat_map(|start| stream.iter_from(start))
+            .take(self.count)
     }
 
     /// Writes the array of entries of `key`. Returns whether the reply should include it.
-    fn read_stream(&self, context: &mut Context, key: &[u8], cursor: StreamId) -> CommandResult<bool> {
+    fn read_stream(
+        &self,
+        context: &mut Context,
+        key: &[u8],
+        cursor: StreamId,
+    ) -> CommandResult<bool> {
         let Some((group, consumer)) = self.reader else {
             let Ok(Some(stream)) = context.transaction.get_stream(key) else {
                 return Ok(false);
@@ -109,19 +148,30 @@ impl<'a> ReadRequest<'a> {
         }
     }
 
-    fn read_new_entries(&self, context: &mut Context, path: GroupPath, consumer: &[u8]) -> CommandResult<bool> {
+    fn read_new_entries(
+        &self,
+        context: &mut Context,
+        path: GroupPath,
+        consumer: &[u8],
+    ) -> CommandResult<bool> {
         let delivery = Delivery { time_ms: context.transaction.now_ms(), count: 1 };
         let (stream, group) = path.require_group(context.transaction, "")?;
         let (mut position, mut deliveries) = (group.position, Vec::new());
-        write_array(&mut context.reply, self.iterate_entries(stream, position.last_delivered_id), |reply, entry| {
-            position.last_delivered_id = entry.id;
-            position.read_count = match position.read_count {
-                Some(count) if !has_deletion_from(stream, entry.id) => Some(count.wrapping_add(1)),
-                _ => estimate_read_count(stream, entry.id),
-            };
-            deliveries.extend((!self.skips_acknowledgement).then_some((entry.id, delivery)));
-            write_entry(reply, entry);
-        });
+        write_array(
+            &mut context.reply,
+            self.iterate_entries(stream, position.last_delivered_id),
+            |reply, entry| {
+                position.last_delivered_id = entry.id;
+                position.read_count = match position.read_count {
+                    Some(count) if !has_deletion_from(stream, entry.id) => {
+                        Some(count.wrapping_add(1))
+                    }
+                    _ => estimate_read_count(stream, entry.id),
+                };
+                deliveries.extend((!self.skips_acknowledgement).then_some((entry.id, delivery)));
+                write_entry(reply, entry);
+            },
+        );
         let has_entries = position != group.position;
         // A retry that finds nothing must not write, or blocked readers would wake each other forever.
         if has_entries || !context.is_retry {
@@ -134,11 +184,19 @@ impl<'a> ReadRequest<'a> {
         Ok(has_entries)
     }
 
-    fn read_pending_entries(&self, context: &mut Context, path: GroupPath, consumer: &[u8], cursor: StreamId) -> CommandResult {
+    fn read_pending_entries(
+        &self,
+        context: &mut Context,
+        path: GroupPath,
+        consumer: &[u8],
+        cursor: StreamId,
+    ) -> CommandResult {
         path.touch_consumer(context, consumer, false)?;
         let time_ms = context.transaction.now_ms();
         let (stream, group) = path.require_group(context.transaction, "")?;
-        let ids = group.consumers[consumer].pending_ids.range((Bound::Excluded(cursor), Bound::Unbounded));
+        let ids = group.consumers[consumer]
+            .pending_ids
+            .range((Bound::Excluded(cursor), Bound::Unbounded));
         let mut deliveries = Vec::new();
         write_array(&mut context.reply, ids.take(self.count), |reply, id| {
             if let Some(entry) = stream.get_entry(*id) {
@@ -155,9 +213,17 @@ impl<'a> ReadRequest<'a> {
     }
 }
 
-pub(crate) fn execute_xread(context: &mut Context, arguments: &[&[u8]], is_group_read: bool) -> CommandResult {
+pub(crate) fn execute_xread(
+    context: &mut Context,
+    arguments: &[&[u8]],
+    is_group_read: bool,
+) -> CommandResult {
     let request = ReadRequest::parse(arguments, is_group_read, context.get_now_ms())?;
-    let cursors = request.keys.iter().zip(request.ids).map(|(key, id)| request.resolve_cursor(context, key, id));
+    let cursors = request
+        .keys
+        .iter()
+        .zip(request.ids)
+        .map(|(key, id)| request.resolve_cursor(context, key, id));
     let cursors = cursors.collect::<CommandResult<Vec<_>>>()?;
 
     let (reply_offset, mut stream_count) = (context.reply.get_offset(), 0);
@@ -180,10 +246,19 @@ pub(crate) fn execute_xread(context: &mut Context, arguments: &[&[u8]], is_group
     });
 
     if stream_count == 0 && request.is_blocking {
-        context.request_block(request.keys, request.timeout_ms).rewritten_arguments = request.ids.contains(&&b"$"[..]).then(|| {
-            let prefix = arguments[..arguments.len() - cursors.len()].iter().map(|argument| argument.to_vec());
-            prefix.chain(cursors.iter().map(|id| format!("{}-{}", id.milliseconds, id.sequence).into_bytes())).collect()
-        });
+        context.request_block(request.keys, request.timeout_ms).rewritten_arguments =
+            request.ids.contains(&&b"$"[..]).then(|| {
+                let prefix = arguments[..arguments.len() - cursors.len()]
+                    .iter()
+                    .map(|argument| argument.to_vec());
+                prefix
+                    .chain(
+                        cursors
+                            .iter()
+                            .map(|id| format!("{}-{}", id.milliseconds, id.sequence).into_bytes()),
+                    )
+                    .collect()
+            });
     }
     Ok(())
 }

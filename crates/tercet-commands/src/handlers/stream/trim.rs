@@ -37,7 +37,8 @@ impl TrimOptions {
     /// Consumes the next option and returns true if it concerns trimming.
     pub(super) fn parse_option(&mut self, options: &mut Options) -> CommandResult<bool> {
         let parse_size = |argument, name| -> CommandResult<usize> {
-            usize::try_from(parse_integer(argument)?).map_err(|_| format!("The {name} argument must be >= 0.").into())
+            usize::try_from(parse_integer(argument)?)
+                .map_err(|_| format!("The {name} argument must be >= 0.").into())
         };
         let [keyword, first_operand, ..] = *options.remaining else {
             return Ok(false);
@@ -46,10 +47,12 @@ impl TrimOptions {
             b"LIMIT" => self.limit = Some(parse_size(options.take_operands(2)?[1], "LIMIT")?),
             b"MAXLEN" | b"MINID" if self.threshold.is_some() => {
                 return Err("syntax error, MAXLEN and MINID options at the same time are not \
-                            compatible".into());
+                            compatible"
+                    .into());
             }
             keyword @ (b"MAXLEN" | b"MINID") => {
-                let has_operator = matches!(first_operand, b"~" | b"=") && options.remaining.len() > 2;
+                let has_operator =
+                    matches!(first_operand, b"~" | b"=") && options.remaining.len() > 2;
                 self.is_approximate = has_operator && first_operand == b"~";
                 options.take_operands(1 + usize::from(has_operator))?;
                 self.threshold = Some(match (keyword, options.take_operand()?) {
@@ -74,7 +77,9 @@ impl TrimOptions {
     fn count_removable_entries(&self, stream: &Stream, threshold: Threshold) -> usize {
         let limit = match (self.is_approximate, threshold) {
             (false, Threshold::MaxLength(length)) => return stream.len().saturating_sub(length),
-            (false, Threshold::MinId(id)) => return stream.iter_from(StreamId::MIN).take_while(|entry| entry.id < id).count(),
+            (false, Threshold::MinId(id)) => {
+                return stream.iter_from(StreamId::MIN).take_while(|entry| entry.id < id).count();
+            }
             (true, _) => self.limit.unwrap_or(DEFAULT_LIMIT),
         };
         let mut removable_count = 0;
@@ -97,7 +102,10 @@ impl TrimOptions {
         let Some(threshold) = self.threshold else {
             return Ok(0);
         };
-        let count = context.transaction.get_stream(key)?.map_or(0, |stream| self.count_removable_entries(stream, threshold));
+        let count = context
+            .transaction
+            .get_stream(key)?
+            .map_or(0, |stream| self.count_removable_entries(stream, threshold));
         if count > 0 {
             apply_delta(context, key, StreamDelta::Trim(count))?;
             context.emit_event(EventClasses::STREAM, "xtrim", key);
