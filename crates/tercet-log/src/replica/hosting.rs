@@ -71,6 +71,11 @@ impl Replica {
         if !removed_slots.is_empty() {
             self.queue.writes.push(DiskWrite::DropSlots(removed_slots));
         }
+        let new_slots = (hostings.iter().flat_map(|hosting| hosting.range.iter()))
+            .filter(|&slot| self.slots.get(slot).is_none())
+            .map(|slot| SlotReplica::new(slot, LogState::default()))
+            .collect();
+        self.slots.insert_slots(new_slots);
         for hosting in hostings {
             for slot in hosting.range.iter() {
                 self.host_slot(slot, hosting, now);
@@ -80,9 +85,6 @@ impl Replica {
     }
 
     fn host_slot(&mut self, slot: Slot, hosting: &Hosting, now: Time) {
-        if self.slots.get(slot).is_none() {
-            self.slots.insert(SlotReplica::new(slot, LogState::default()));
-        }
         let state = self.slots.get_mut(slot).expect("the slot was inserted");
         state.peers.clone_from(&hosting.peers);
         if state.role.replace(hosting.role) == Some(hosting.role) {

@@ -136,9 +136,9 @@ impl Replica {
         now: Time,
     ) -> Self {
         let mut slots = SlotMap::default();
-        for (slot, log) in recovered {
-            slots.insert(SlotReplica::new(slot, log));
-        }
+        slots.insert_slots(
+            recovered.into_iter().map(|(slot, log)| SlotReplica::new(slot, log)).collect(),
+        );
         Self {
             node,
             limits,

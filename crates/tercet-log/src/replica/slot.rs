@@ -176,29 +176,37 @@ impl SlotReplica {
     }
 }
 
-/// Indexed by slot. It grows on demand, so that simulations of a few slots stay small.
+/// The slots that the node has ever hosted. They are contiguous, so that a pass over thousands is
+/// a sequential read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct SlotMap(Vec<Option<Box<SlotReplica>>>);
+pub(super) struct SlotMap {
+    states: Vec<SlotReplica>,
+    /// By slot, the index in `states`, or `u16::MAX`.
+    indexes: Vec<u16>,
+}
 
 impl SlotMap {
     pub fn get(&self, slot: Slot) -> Option<&SlotReplica> {
-        self.0.get(usize::from(slot))?.as_deref()
+        self.states.get(usize::from(*self.indexes.get(usize::from(slot))?))
     }
 
     pub fn get_mut(&mut self, slot: Slot) -> Option<&mut SlotReplica> {
-        self.0.get_mut(usize::from(slot))?.as_deref_mut()
+        self.states.get_mut(usize::from(*self.indexes.get(usize::from(slot))?))
     }
 
     pub fn get_member(&mut self, slot: Slot) -> Option<&mut SlotReplica> {
         self.get_mut(slot).filter(|state| state.is_member())
     }
 
-    pub fn insert(&mut self, state: SlotReplica) {
-        let index = usize::from(state.slot);
-        if index >= self.0.len() {
-            self.0.resize_with(index + 1, || None);
+    /// Adds slots that are not present.
+    pub fn insert_slots(&mut self, mut states: Vec<SlotReplica>) {
+        let Some(max_slot) = states.iter().map(|state| state.slot).max() else { return };
+        self.indexes.resize(self.indexes.len().max(usize::from(max_slot) + 1), u16::MAX);
+        self.states.append(&mut states);
+        self.states.sort_by_key(|state| state.slot);
+        for (index, state) in (0..).zip(&self.states) {
+            self.indexes[usize::from(state.slot)] = index;
         }
-        self.0[index] = Some(Box::new(state));
     }
 
     /// Stops hosting the slot, and keeps only its promise.
@@ -209,11 +217,12 @@ impl SlotMap {
         *state = SlotReplica { is_changed: state.is_changed, ..SlotReplica::new(slot, log) };
     }
 
+    /// In slot order.
     pub fn iter(&self) -> impl Iterator<Item = &SlotReplica> {
-        self.0.iter().filter_map(Option::as_deref)
+        self.states.iter()
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut SlotReplica> {
-        self.0.iter_mut().filter_map(Option::as_deref_mut)
+        self.states.iter_mut()
     }
 }
