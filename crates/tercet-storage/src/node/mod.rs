@@ -1,6 +1,6 @@
 //! The replica state machine joined to the storage engine.
 
-mod copy;
+mod copy;mod digest;
 mod maintenance;
 mod read;
 mod recovery;
@@ -8,7 +8,7 @@ mod recovery;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-pub use copy::CopyReceiver;
+pub use copy::CopyReceiver;pub use digest::SlotDigest;
 use parking_lot::{Mutex, MutexGuard};
 pub use recovery::RecoveredDisk;
 use tercet_cluster::{HEALTH_TIMEOUT, StorageReport, Topology};
@@ -168,7 +168,9 @@ impl<F: FileSystem> StorageNode<F> {
         self.status.lock().clone()
     }
 
-    pub fn apply_topology(&self, topology: &Topology, now: Time) {
+    pub fn set_digest_mismatch_count(&self, slot_count: u64) { self.status.lock().digest_mismatch_count = slot_count; }
+
+pub fn apply_topology(&self, topology: &Topology, now: Time) {
         let hostings: Vec<Hosting> = (self.options.slot_ranges.iter())
             .flat_map(|&range| topology.slots.iter_range(range))
             .filter(|(_, placement)| placement.is_hosted_by(self.id))

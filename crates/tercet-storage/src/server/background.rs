@@ -12,7 +12,7 @@ use tercet_engine::fs::LocalFileSystem;
 use tercet_engine::{Engine, Result};
 
 use super::rate_limiter::RateLimiter;
-use super::{Server, read_clock};
+use super::{Server, read_clock, scrub};
 use crate::StorageConfig;
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -101,11 +101,10 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
     })?;
 
     let mut delay = server.config.scrub_interval.min(MAX_FIRST_SCRUB_DELAY);
-    let limiter = RateLimiter::new(server.config.scrub_rate.as_u64());
+    
     spawn_task(server, "scrub", STORAGE_REPORT_INTERVAL, move |server| {
         thread::sleep(std::mem::replace(&mut delay, server.config.scrub_interval));
-        while server.node.engine().run_scrub_step(&mut |bytes| limiter.wait_for_budget(bytes))? {}
-        server.metrics.scrub_passes.inc();
+        scrub::run_pass(server)?;
         Ok(false)
     })?;
     Ok(())

@@ -19,7 +19,7 @@ pub(super) struct Metrics {
     pub wal_write_seconds: Histogram,
     pub copied_bytes: Counter,
     pub io_errors: Counter,
-    pub scrub_passes: Counter,
+    pub scrub_passes: Counter,pub compared_digests: Counter,
     fetches: Counter,
     scans: Counter,
     log_reads: Counter,
@@ -59,7 +59,7 @@ pub(super) async fn spawn_endpoints(
         copied_bytes: register_counter("copied_bytes", "Bytes received from peers"),
         io_errors: register_counter("io_errors", "Failed background operations"),
         scrub_passes: register_counter("scrub_passes", "Completed passes of the scrubber"),
-        fetches: register_counter("fetches", "Fetch requests"),
+        compared_digests: register_counter("compared_digests", "Slots compared with a peer"),fetches: register_counter("fetches", "Fetch requests"),
         scans: register_counter("scans", "Scan requests"),
         log_reads: register_counter("log_reads", "ReadLog requests"),
     });

@@ -13,7 +13,7 @@ mod copy;
 mod lease;
 mod metrics;
 mod rate_limiter;
-mod read;
+mod read;mod scrub;
 
 use std::sync::{Arc, OnceLock};
 use std::{future, io, thread};
@@ -47,7 +47,7 @@ struct Server {
     read_runtime: Handle,
     append: AppendState,
     background: BackgroundState,
-    copy_limiter: RateLimiter,
+    copy_limiter: RateLimiter,scrub_limiter: RateLimiter,
     report_requested: Notify,
     fatal_errors: mpsc::Sender<EngineError>,
 }
@@ -106,14 +106,14 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         append: AppendState::default(),
         background: BackgroundState::new(&config),
         copy_limiter: RateLimiter::new(config.catch_up_rate.as_u64()),
-        report_requested: Notify::new(),
+        scrub_limiter: RateLimiter::new(config.scrub_rate.as_u64()),report_requested: Notify::new(),
         fatal_errors,
         config,
     });
     started_server.get_or_init(|| server.clone());
     listener.set_runtime(Service::Append, server.append_runtime.clone());
     listener.set_runtime(Service::Read, server.read_runtime.clone());
-    background::spawn_threads(&server)?;
+    listener.set_runtime(Service::StorageControl, server.read_runtime.clone());background::spawn_threads(&server)?;
     server.append_runtime.spawn(append::write_batches(server.clone(), writer));
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
@@ -159,7 +159,7 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
         let (preamble, connection) = listener.accept().await;
         let runtime = match preamble.service {
             Service::Append => server.append_runtime.clone(),
-            Service::Read => server.read_runtime.clone(),
+            Service::Read | Service::StorageControl => server.read_runtime.clone(),
             _ => Handle::current(),
         };
         let server = server.clone();
@@ -168,7 +168,8 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
                 Service::Append => append::serve_connection(&server, id, connection).await,
                 Service::Lease => lease::serve_connection(&server, id, connection).await,
                 Service::Read => read::serve_connection(&server, connection).await,
-                _ => Err(anyhow::anyhow!("a storage node does not provide this service")),
+                Service::StorageControl => scrub::serve_connection(&server, connection).await,
+_ => Err(anyhow::anyhow!("a storage node does not provide this service")),
             };
             match result {
                 Err(error) if !error.is::<io::Error>() => {

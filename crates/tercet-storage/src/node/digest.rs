@@ -1,0 +1,214 @@
+//! Digests of a slot's contents, which reveal differences that checksums cannot.
+//!
+//! Replicas fold effects at different times, so a digest covers values, not their encoding. A busy
+//! slot is never at one LSN on two replicas, so a digest has buckets by key hash, and a comparison
+//! skips the buckets written between the two LSNs.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+use tercet_data::effect::{Effect, EffectClass, EffectEncoder, Opcode, decode_effects};
+use tercet_data::stream::StreamId;
+use tercet_data::{EffectError, KeyHasher, SlotTable, ValueView};
+use tercet_engine::fs::FileSystem;
+use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadTarget};
+use tercet_log::{HashRange, Lsn, Slot};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::StorageNode;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotDigest {
+    lsn: Lsn,
+    /// Sums of hashes. An empty bucket is omitted.
+    buckets: BTreeMap<u8, u64>,
+}
+
+fn select_bucket(key_hash: u64) -> u8 {
+    (key_hash >> 56) as u8
+}
+
+/// Consumes the effects of a scan. Member updates are hashed as they pass, so a large sorted set
+/// needs no memory.
+struct DigestBuilder {
+    buckets: BTreeMap<u8, u64>,
+    key: Option<(u64, Vec<u8>)>,
+    /// Holds the result of the current key's replacement and deltas.
+    table: SlotTable,
+    /// The hashes of that value's members, which member updates can supersede.
+    base_members: BTreeMap<Vec<u8>, u64>,
+}
+
+impl DigestBuilder {
+    fn new(hasher: KeyHasher) -> Self {
+        let (buckets, key, base_members) = Default::default();
+        Self { buckets, key, table: SlotTable::new(hasher), base_members }
+    }
+
+    fn add_hash(&mut self, key_hash: u64, hash: u64) {
+        let sum = self.buckets.entry(select_bucket(key_hash)).or_default();
+        *sum = sum.wrapping_add(hash);
+    }
+
+    fn add_effects(&mut self, effects: &[u8]) -> Result<(), EffectError> {
+        decode_effects(effects).try_for_each(|effect| self.add_effect(effect?))
+    }
+
+    fn add_effect(&mut self, effect: Effect<'_>) -> Result<(), EffectError> {
+        if self.key.as_ref().is_none_or(|(_, key)| key != effect.key) {
+            self.finish_key();
+            self.key = Some((effect.key_hash, effect.key.to_vec()));
+        }
+        let Some(member) = effect.member else { return self.table.apply_effect(effect) };
+        self.hash_base_value();
+        self.base_members.remove(member);
+        if effect.opcode != Opcode::RemoveMember {
+            self.add_hash(effect.key_hash, xxh3_64(effect.encoded));
+        }
+        Ok(())
+    }
+
+    /// Moves the value out of `table`. Each member is hashed as the update that would add it.
+    fn hash_base_value(&mut self) {
+        let Some((key_hash, ref key)) = self.key else { return };
+        let mut unused_effects = Vec::new();
+        let mut transaction = self.table.begin(0, &mut unused_effects);
+        let Ok(Some(metadata)) = transaction.get_metadata(key) else { return };
+        let mut hash = key_hash ^ metadata.deadline_ms.unwrap_or(0);
+        let mut add_bytes = |bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash);
+        add_bytes(metadata.value_type.name().as_bytes());
+        let mut encoded = Vec::new();
+        let mut add_member = |member: &[u8], encode: &dyn Fn(&mut EffectEncoder<'_>)| {
+            encoded.clear();
+            encode(&mut EffectEncoder::new(&mut encoded, key_hash, key));
+            self.base_members.insert(member.to_vec(), xxh3_64(&encoded));
+        };
+        match transaction.get_value(key).ok().flatten().expect("the key has metadata") {
+            ValueView::String(value) => add_bytes(value),
+            ValueView::List(list) => list.iter().for_each(add_bytes),
+            ValueView::Hash(map) => map.iter().for_each(|(field, value)| {
+                add_member(field, &|encoder| encoder.set_field(field, value, map.get_deadline(field)));
+            }),
+            ValueView::Set(set) => set.iter().for_each(|member| add_member(member, &|encoder| encoder.add_member(member))),
+            ValueView::SortedSet(set) => set.iter().for_each(|(member, score)| {
+                add_member(member, &|encoder| encoder.set_score(member, score));
+            }),
+            ValueView::Stream(stream) => {
+                for entry in stream.iter_from(StreamId::default()) {
+                    add_bytes(entry.id.to_string().as_bytes());
+                    entry.iter_fields().flat_map(|(field, value)| [field, value]).for_each(&mut add_bytes);
+                }
+                stream.get_groups().keys().for_each(|name| add_bytes(name));
+            }
+        }
+        transaction.delete(key).expect("the key is resident");
+        drop(transaction);
+        self.table.take_garbage();
+        self.add_hash(key_hash, hash);
+    }
+
+    fn finish_key(&mut self) {
+        self.hash_base_value();
+        if let Some((key_hash, _)) = self.key.take() {
+            let hashes = std::mem::take(&mut self.base_members).into_values();
+            self.add_hash(key_hash, hashes.fold(0, u64::wrapping_add));
+        }
+    }
+}
+
+impl<F: FileSystem> StorageNode<F> {
+    /// Answers `operation` locally. `visit_item` returns `None` to end the read.
+    fn visit_items(&self, operation: ReadOperation, mut visit_item: impl FnMut(ReadItem) -> Option<()>) {
+        let request = ReadRequest { request_id: 0, storage_node: self.id, operation };
+        self.serve_read(&request, &mut |response| {
+            let result = response.items.into_iter().try_for_each(&mut visit_item);
+            result.map_or(ControlFlow::Break(()), ControlFlow::Continue)
+        });
+    }
+
+    /// Returns `None` if the replica cannot serve the slot. `pace` is called with the bytes read.
+    pub fn compute_digest(&self, slot: Slot, pace: &mut dyn FnMut(usize)) -> Option<SlotDigest> {
+        let (mut builder, mut snapshot_lsn) = (DigestBuilder::new(self.hasher), None);
+        let targets = vec![ReadTarget { slot, owner_epoch: None, min_lsn: 0 }];
+        let scan = ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None };
+        self.visit_items(scan, |item| match item {
+            ReadItem::Effects { effects, .. } => {
+                pace(effects.len());
+                let result = builder.add_effects(&effects);
+                result.inspect_err(|error| tracing::error!(slot, %error, "cannot compute a digest")).ok()
+            }
+            ReadItem::SnapshotEnd { lsn, .. } => {
+                snapshot_lsn = Some(lsn);
+                Some(())
+            }
+            _ => None,
+        });
+        builder.finish_key();
+        Some(SlotDigest { lsn: snapshot_lsn?, buckets: builder.buckets })
+    }
+
+    /// Returns whether two digests of `slot` agree, or `None` if this replica's log lacks records
+    /// between their LSNs.
+    pub fn compare_digests(&self, slot: Slot, mut digests: [SlotDigest; 2]) -> Option<bool> {
+        digests.sort_by_key(|digest| digest.lsn);
+        let [mut older, mut newer] = digests;
+        if older.lsn < newer.lsn {
+            let starts = vec![(slot, older.lsn + 1)];
+            self.visit_items(ReadOperation::ReadLog { starts, committed_only: true }, |item| {
+                let ReadItem::Records(batch) = item else { return None };
+                for record in batch.decode() {
+                    let record = record.ok().filter(|record| record.header().lsn <= newer.lsn)?;
+                    for effect in decode_effects(record.payload()) {
+                        let effect = effect.ok()?;
+                        for buckets in [&mut older.buckets, &mut newer.buckets] {
+                            buckets.remove(&select_bucket(effect.key_hash));
+                            if effect.class() == EffectClass::Clear {
+                                buckets.clear();
+                            }
+                        }
+                    }
+                    older.lsn = record.header().lsn;
+                }
+                Some(())
+            });
+        }
+        (older.lsn == newer.lsn).then(|| older == newer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_buckets(effects: &[u8]) -> BTreeMap<u8, u64> {
+        let mut builder = DigestBuilder::new(KeyHasher::new(1));
+        builder.add_effects(effects).unwrap();
+        builder.finish_key();
+        builder.buckets
+    }
+
+    #[test]
+    fn digest_depends_on_value_and_not_on_encoding() {
+        let hasher = KeyHasher::new(1);
+        let encode_updates = |score| {
+            let mut effects = Vec::new();
+            let mut encoder = EffectEncoder::new(&mut effects, hasher.hash_key(b"key"), b"key");
+            encoder.put_empty_value(Opcode::PutSortedSet, None);
+            encoder.set_score(b"kept", 1.0);
+            encoder.set_score(b"changed", score);
+            effects
+        };
+        let (mut table, mut source_effects, mut packed) = (SlotTable::new(hasher), Vec::new(), Vec::new());
+        for member in [b"kept".as_slice(), b"changed", b"removed"] {
+            table.begin(0, &mut source_effects).write_sorted_set(b"source").unwrap().insert(member, 1.0);
+        }
+        table.begin(0, &mut packed).copy(b"source", b"key").unwrap();
+        let mut encoder = EffectEncoder::new(&mut packed, hasher.hash_key(b"key"), b"key");
+        encoder.set_score(b"changed", 2.0);
+        encoder.remove_member(b"removed");
+
+        assert_eq!(compute_buckets(&packed), compute_buckets(&encode_updates(2.0)));
+        assert_ne!(compute_buckets(&packed), compute_buckets(&encode_updates(3.0)));
+    }
+}

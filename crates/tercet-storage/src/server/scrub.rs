@@ -1,0 +1,84 @@
+//! The scrubber: verifies every block, then compares each slot with the replica in the next zone.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tercet_log::{NodeId, REPLICA_COUNT, Slot};
+use tercet_net::{Connection, Service};
+use tokio::time::{sleep, timeout};
+
+use super::Server;
+use crate::node::SlotDigest;
+
+/// The peer computes at the scrub rate too, and may be verifying its blocks meanwhile.
+const DIGEST_TIMEOUT: Duration = Duration::from_secs(600);
+/// Long enough to learn the commit LSN that the peer already knew.
+const COMMIT_DELAY: Duration = Duration::from_millis(120);
+
+/// A request on a `StorageControl` connection. Add new variants at the end.
+#[derive(Serialize, Deserialize)]
+enum ControlRequest {
+    /// Answered by an `Option<SlotDigest>`.
+    ComputeDigest(Slot),
+}
+
+pub(super) async fn serve_connection(server: &Arc<Server>, mut connection: Connection) -> anyhow::Result<()> {
+    loop {
+        let ControlRequest::ComputeDigest(slot) = connection.receive().await?;
+        let server = server.clone();
+        let digest = tokio::task::spawn_blocking(move || compute_digest(&server, slot)).await?;
+        connection.send(&digest).await?;
+    }
+}
+
+fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {
+    server.node.compute_digest(slot, &mut |bytes| server.scrub_limiter.wait_for_budget(bytes))
+}
+
+/// Corrupt blocks are repaired through maintenance. Differing digests are only reported, because
+/// two replicas cannot tell which of them is wrong.
+pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
+    while server.node.engine().run_scrub_step(&mut |bytes| server.scrub_limiter.wait_for_budget(bytes))? {}
+
+    let mut slots_by_peer = BTreeMap::<NodeId, Vec<Slot>>::new();
+    for (range, placement) in server.controller.get_topology().slots.ranges() {
+        if let Some(index) = placement.replicas.iter().position(|&node| node == server.node.id()) {
+            let peer = placement.replicas[(index + 1) % REPLICA_COUNT];
+            slots_by_peer.entry(peer).or_default().extend(range.iter());
+        }
+    }
+    let mut mismatch_count = 0;
+    for (peer, slots) in slots_by_peer {
+        let comparison = compare_slots(server, peer, slots, &mut mismatch_count);
+        if let Err(error) = server.read_runtime.block_on(comparison) {
+            tracing::warn!(%peer, %error, "cannot compare digests");
+        }
+    }
+    server.node.set_digest_mismatch_count(mismatch_count);
+    server.metrics.scrub_passes.inc();
+    Ok(())
+}
+
+async fn compare_slots(server: &Server, peer: NodeId, slots: Vec<Slot>, mismatch_count: &mut u64) -> io::Result<()> {
+    let mut connection = server.connect_to_peer(peer, Service::StorageControl).await?;
+    for slot in slots {
+        connection.send(&ControlRequest::ComputeDigest(slot)).await?;
+        let local = compute_digest(server, slot);
+        let remote: Option<SlotDigest> = timeout(DIGEST_TIMEOUT, connection.receive()).await??;
+        let Some(digests) = local.zip(remote).map(<[_; 2]>::from) else { continue };
+        let mut is_equal = server.node.compare_digests(slot, digests.clone());
+        if is_equal.is_none() {
+            sleep(COMMIT_DELAY).await;
+            is_equal = server.node.compare_digests(slot, digests);
+        }
+        server.metrics.compared_digests.inc_by(is_equal.is_some().into());
+        if is_equal == Some(false) {
+            tracing::error!(slot, %peer, "the slot's contents differ from the peer's");
+            *mismatch_count += 1;
+        }
+    }
+    Ok(())
+}
