@@ -88,16 +88,24 @@ impl DigestBuilder {
             ValueView::String(value) => add_bytes(value),
             ValueView::List(list) => list.iter().for_each(add_bytes),
             ValueView::Hash(map) => map.iter().for_each(|(field, value)| {
-                add_member(field, &|encoder| encoder.set_field(field, value, map.get_deadline(field)));
+                add_member(field, &|encoder| {
+                    encoder.set_field(field, value, map.get_deadline(field))
+                });
             }),
-            ValueView::Set(set) => set.iter().for_each(|member| add_member(member, &|encoder| encoder.add_member(member))),
+            ValueView::Set(set) => set
+                .iter()
+                .for_each(|member| add_member(member, &|encoder| encoder.add_member(member))),
             ValueView::SortedSet(set) => set.iter().for_each(|(member, score)| {
                 add_member(member, &|encoder| encoder.set_score(member, score));
             }),
             ValueView::Stream(stream) => {
                 for entry in stream.iter_from(StreamId::default()) {
-                    add_bytes(entry.id.to_string().as_bytes());
-                    entry.iter_fields().flat_map(|(field, value)| [field, value]).for_each(&mut add_bytes);
+                    add_bytes(&entry.id.milliseconds.to_le_bytes());
+                    add_bytes(&entry.id.sequence.to_le_bytes());
+                    entry
+                        .iter_fields()
+                        .flat_map(|(field, value)| [field, value])
+                        .for_each(&mut add_bytes);
                 }
                 stream.get_groups().keys().for_each(|name| add_bytes(name));
             }
@@ -119,7 +127,11 @@ impl DigestBuilder {
 
 impl<F: FileSystem> StorageNode<F> {
     /// Answers `operation` locally. `visit_item` returns `None` to end the read.
-    fn visit_items(&self, operation: ReadOperation, mut visit_item: impl FnMut(ReadItem) -> Option<()>) {
+    fn visit_items(
+        &self,
+        operation: ReadOperation,
+        mut visit_item: impl FnMut(ReadItem) -> Option<()>,
+    ) {
         let request = ReadRequest { request_id: 0, storage_node: self.id, operation };
         self.serve_read(&request, &mut |response| {
             let result = response.items.into_iter().try_for_each(&mut visit_item);
@@ -136,7 +148,9 @@ impl<F: FileSystem> StorageNode<F> {
             ReadItem::Effects { effects, .. } => {
                 pace(effects.len());
                 let result = builder.add_effects(&effects);
-                result.inspect_err(|error| tracing::error!(slot, %error, "cannot compute a digest")).ok()
+                result
+                    .inspect_err(|error| tracing::error!(slot, %error, "cannot compute a digest"))
+                    .ok()
             }
             ReadItem::SnapshotEnd { lsn, .. } => {
                 snapshot_lsn = Some(lsn);
@@ -199,9 +213,14 @@ mod tests {
             encoder.set_score(b"changed", score);
             effects
         };
-        let (mut table, mut source_effects, mut packed) = (SlotTable::new(hasher), Vec::new(), Vec::new());
+        let (mut table, mut source_effects, mut packed) =
+            (SlotTable::new(hasher), Vec::new(), Vec::new());
         for member in [b"kept".as_slice(), b"changed", b"removed"] {
-            table.begin(0, &mut source_effects).write_sorted_set(b"source").unwrap().insert(member, 1.0);
+            table
+                .begin(0, &mut source_effects)
+                .write_sorted_set(b"source")
+                .unwrap()
+                .insert(member, 1.0);
         }
         table.begin(0, &mut packed).copy(b"source", b"key").unwrap();
         let mut encoder = EffectEncoder::new(&mut packed, hasher.hash_key(b"key"), b"key");

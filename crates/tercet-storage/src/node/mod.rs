@@ -1,6 +1,8 @@
 //! The replica state machine joined to the storage engine.
 
-mod copy;mod digest;
+mod batch;
+mod copy;
+mod digest;
 mod maintenance;
 mod read;
 mod recovery;
@@ -8,18 +10,20 @@ mod recovery;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-pub use copy::CopyReceiver;pub use digest::SlotDigest;
+pub use batch::{BatchOutcome, BatchWriter};
+pub use copy::CopyReceiver;
+pub use digest::SlotDigest;
 use parking_lot::{Mutex, MutexGuard};
 pub use recovery::RecoveredDisk;
 use tercet_cluster::{HEALTH_TIMEOUT, StorageReport, Topology};
 use tercet_data::KeyHasher;
 use tercet_engine::fs::FileSystem;
-use tercet_engine::{Engine, EngineConfig, LogWriter, Result, StagedSnapshot};
-use tercet_log::durable::{LogState, LogWrite};
+use tercet_engine::{Engine, EngineConfig, StagedSnapshot};
+use tercet_log::durable::LogState;
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
 use tercet_log::replica::{
-    ConnectionId, CopyId, DiskWrite, FailureDetector, Hosting, ProtocolError, Replica,
-    ReplicaLimits, ReplicaRole, ReplicaStatus,
+    ConnectionId, CopyId, FailureDetector, Hosting, ProtocolError, Replica, ReplicaLimits,
+    ReplicaRole, ReplicaStatus,
 };
 use tercet_log::{NodeId, SlotRange, Time};
 
@@ -72,54 +76,6 @@ pub struct StorageNode<F: FileSystem> {
     status: Mutex<NodeStatus>,
 }
 
-/// The state of the one thread that writes the WAL.
-pub struct BatchWriter<F: FileSystem> {
-    writer: LogWriter<F>,
-    batch: Vec<DiskWrite>,
-    log_writes: Vec<LogWrite>,
-}
-
-impl<F: FileSystem> BatchWriter<F> {
-    /// Starts a batch, and returns whether it needs a sync.
-    pub fn take_batch(&mut self, node: &StorageNode<F>) -> bool {
-        node.lock_replica().take_writes(&mut self.batch);
-        self.batch.iter().any(|write| {
-            !matches!(
-                write,
-                DiskWrite::Log(LogWrite::Commit { .. } | LogWrite::PruneHistory { .. })
-            )
-        })
-    }
-
-    /// Makes the batch durable, and returns the position for [`Replica::handle_writes_durable`].
-    /// After an error the process must stop.
-    pub fn write_batch(&mut self, node: &StorageNode<F>) -> Result<u64> {
-        let Self { writer, batch, log_writes } = self;
-        let flush_log = |writer: &mut LogWriter<F>, log_writes: &mut Vec<LogWrite>| {
-            let result = if log_writes.is_empty() { Ok(()) } else { writer.write(log_writes) };
-            log_writes.clear();
-            result
-        };
-        for write in batch.drain(..) {
-            match write {
-                DiskWrite::Log(write) => log_writes.push(write),
-                DiskWrite::InstallSnapshots { copy, snapshots } => {
-                    flush_log(writer, log_writes)?;
-                    let staged = node.staged_snapshots.lock().remove(&copy);
-                    let slots: Vec<_> = snapshots.iter().map(|snapshot| snapshot.slot).collect();
-                    writer.install_snapshot(staged.expect("the snapshot was staged"), &slots)?;
-                }
-                DiskWrite::DropSlots(slots) => {
-                    flush_log(writer, log_writes)?;
-                    writer.remove_slots(&slots)?;
-                }
-            }
-        }
-        flush_log(writer, log_writes)?;
-        Ok(writer.wal_position())
-    }
-}
-
 impl<F: FileSystem> StorageNode<F> {
     /// See [`RecoveredDisk`] for the steps before this.
     pub fn start(
@@ -149,7 +105,7 @@ impl<F: FileSystem> StorageNode<F> {
         };
         node.apply_topology(topology, now);
         node.status.lock().replica = node.lock_replica().get_status();
-        (node, BatchWriter { writer, batch: Vec::new(), log_writes: Vec::new() })
+        (node, BatchWriter::new(writer))
     }
 
     pub fn id(&self) -> NodeId {
@@ -168,9 +124,11 @@ impl<F: FileSystem> StorageNode<F> {
         self.status.lock().clone()
     }
 
-    pub fn set_digest_mismatch_count(&self, slot_count: u64) { self.status.lock().digest_mismatch_count = slot_count; }
+    pub fn set_digest_mismatch_count(&self, slot_count: u64) {
+        self.status.lock().digest_mismatch_count = slot_count;
+    }
 
-pub fn apply_topology(&self, topology: &Topology, now: Time) {
+    pub fn apply_topology(&self, topology: &Topology, now: Time) {
         let hostings: Vec<Hosting> = (self.options.slot_ranges.iter())
             .flat_map(|&range| topology.slots.iter_range(range))
             .filter(|(_, placement)| placement.is_hosted_by(self.id))

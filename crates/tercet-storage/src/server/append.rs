@@ -19,10 +19,11 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::timeout;
 
 use super::{Server, copy, read_clock};
-use crate::node::BatchWriter;
+use crate::node::{BatchOutcome, BatchWriter};
 
 /// A connection whose peer leaves this many replies unread is closed.
 const MAX_QUEUED_REPLIES: usize = 4096;
+const BLOCKED_RETRY_DELAY: Duration = Duration::from_millis(500);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
@@ -105,9 +106,13 @@ pub(super) async fn write_batches(server: Arc<Server>, mut writer: BatchWriter<L
             std::thread::sleep(FLUSH_POLL_INTERVAL);
         }
         let start_time = read_clock();
-        let wal_position = match writer.write_batch(node) {
-            Ok(wal_position) => wal_position,
-            Err(error) => return server.stop_process(error),
+        let wal_position = loop {
+            match writer.write_batch(node) {
+                Ok(BatchOutcome::Durable { wal_position }) => break wal_position,
+                Ok(BatchOutcome::Blocked(error)) => server.handle_engine_error("append", error),
+                Err(error) => return server.stop_process(error),
+            }
+            std::thread::sleep(BLOCKED_RETRY_DELAY);
         };
         let now = read_clock();
 

@@ -101,7 +101,7 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
     })?;
 
     let mut delay = server.config.scrub_interval.min(MAX_FIRST_SCRUB_DELAY);
-    
+
     spawn_task(server, "scrub", STORAGE_REPORT_INTERVAL, move |server| {
         thread::sleep(std::mem::replace(&mut delay, server.config.scrub_interval));
         scrub::run_pass(server)?;

@@ -13,7 +13,8 @@ mod copy;
 mod lease;
 mod metrics;
 mod rate_limiter;
-mod read;mod scrub;
+mod read;
+mod scrub;
 
 use std::sync::{Arc, OnceLock};
 use std::{future, io, thread};
@@ -47,7 +48,8 @@ struct Server {
     read_runtime: Handle,
     append: AppendState,
     background: BackgroundState,
-    copy_limiter: RateLimiter,scrub_limiter: RateLimiter,
+    copy_limiter: RateLimiter,
+    scrub_limiter: RateLimiter,
     report_requested: Notify,
     fatal_errors: mpsc::Sender<EngineError>,
 }
@@ -106,14 +108,16 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         append: AppendState::default(),
         background: BackgroundState::new(&config),
         copy_limiter: RateLimiter::new(config.catch_up_rate.as_u64()),
-        scrub_limiter: RateLimiter::new(config.scrub_rate.as_u64()),report_requested: Notify::new(),
+        scrub_limiter: RateLimiter::new(config.scrub_rate.as_u64()),
+        report_requested: Notify::new(),
         fatal_errors,
         config,
     });
     started_server.get_or_init(|| server.clone());
     listener.set_runtime(Service::Append, server.append_runtime.clone());
     listener.set_runtime(Service::Read, server.read_runtime.clone());
-    listener.set_runtime(Service::StorageControl, server.read_runtime.clone());background::spawn_threads(&server)?;
+    listener.set_runtime(Service::StorageControl, server.read_runtime.clone());
+    background::spawn_threads(&server)?;
     server.append_runtime.spawn(append::write_batches(server.clone(), writer));
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
@@ -169,7 +173,7 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
                 Service::Lease => lease::serve_connection(&server, id, connection).await,
                 Service::Read => read::serve_connection(&server, connection).await,
                 Service::StorageControl => scrub::serve_connection(&server, connection).await,
-_ => Err(anyhow::anyhow!("a storage node does not provide this service")),
+                _ => Err(anyhow::anyhow!("a storage node does not provide this service")),
             };
             match result {
                 Err(error) if !error.is::<io::Error>() => {

@@ -25,7 +25,10 @@ enum ControlRequest {
     ComputeDigest(Slot),
 }
 
-pub(super) async fn serve_connection(server: &Arc<Server>, mut connection: Connection) -> anyhow::Result<()> {
+pub(super) async fn serve_connection(
+    server: &Arc<Server>,
+    mut connection: Connection,
+) -> anyhow::Result<()> {
     loop {
         let ControlRequest::ComputeDigest(slot) = connection.receive().await?;
         let server = server.clone();
@@ -41,7 +44,11 @@ fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {
 /// Corrupt blocks are repaired through maintenance. Differing digests are only reported, because
 /// two replicas cannot tell which of them is wrong.
 pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
-    while server.node.engine().run_scrub_step(&mut |bytes| server.scrub_limiter.wait_for_budget(bytes))? {}
+    while server
+        .node
+        .engine()
+        .run_scrub_step(&mut |bytes| server.scrub_limiter.wait_for_budget(bytes))?
+    {}
 
     let mut slots_by_peer = BTreeMap::<NodeId, Vec<Slot>>::new();
     for (range, placement) in server.controller.get_topology().slots.ranges() {
@@ -62,7 +69,12 @@ pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
     Ok(())
 }
 
-async fn compare_slots(server: &Server, peer: NodeId, slots: Vec<Slot>, mismatch_count: &mut u64) -> io::Result<()> {
+async fn compare_slots(
+    server: &Server,
+    peer: NodeId,
+    slots: Vec<Slot>,
+    mismatch_count: &mut u64,
+) -> io::Result<()> {
     let mut connection = server.connect_to_peer(peer, Service::StorageControl).await?;
     for slot in slots {
         connection.send(&ControlRequest::ComputeDigest(slot)).await?;

@@ -1,0 +1,73 @@
+//! Moves the replica's writes to the engine.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use tercet_engine::fs::FileSystem;
+use tercet_engine::{EngineError, LogWriter, Result};
+use tercet_log::durable::LogWrite;
+use tercet_log::replica::DiskWrite;
+
+use super::StorageNode;
+
+pub enum BatchOutcome {
+    Durable {
+        wal_position: u64,
+    },
+    /// The WAL cannot grow now. The driver calls [`BatchWriter::write_batch`] again later, and
+    /// meanwhile the node serves reads and leases.
+    Blocked(EngineError),
+}
+
+/// The state of the one thread that writes the WAL.
+pub struct BatchWriter<F: FileSystem> {
+    writer: LogWriter<F>,
+    /// Precede `remaining_writes`.
+    log_writes: Vec<LogWrite>,
+    remaining_writes: VecDeque<DiskWrite>,
+}
+
+impl<F: FileSystem> BatchWriter<F> {
+    pub(super) fn new(writer: LogWriter<F>) -> Self {
+        Self { writer, log_writes: Vec::new(), remaining_writes: VecDeque::new() }
+    }
+
+    /// Starts a batch, and returns whether it needs a sync.
+    pub fn take_batch(&mut self, node: &StorageNode<F>) -> bool {
+        let mut batch = mem::take(&mut self.remaining_writes).into();
+        node.lock_replica().take_writes(&mut batch);
+        self.remaining_writes = batch.into();
+        self.remaining_writes.iter().any(|write| {
+            !matches!(
+                write,
+                DiskWrite::Log(LogWrite::Commit { .. } | LogWrite::PruneHistory { .. })
+            )
+        })
+    }
+
+    /// After an error the process must stop.
+    pub fn write_batch(&mut self, node: &StorageNode<F>) -> Result<BatchOutcome> {
+        loop {
+            while let Some(DiskWrite::Log(write)) =
+                self.remaining_writes.pop_front_if(|write| matches!(write, DiskWrite::Log(_)))
+            {
+                self.log_writes.push(write);
+            }
+            match self.writer.write(&self.log_writes) {
+                Err(error) if !error.is_fatal() => return Ok(BatchOutcome::Blocked(error)),
+                result => result?,
+            }
+            self.log_writes.clear();
+            match self.remaining_writes.pop_front() {
+                Some(DiskWrite::InstallSnapshots { copy, snapshots }) => {
+                    let staged = node.staged_snapshots.lock().remove(&copy);
+                    let slots: Vec<_> = snapshots.iter().map(|snapshot| snapshot.slot).collect();
+                    self.writer
+                        .install_snapshot(staged.expect("the snapshot was staged"), &slots)?;
+                }
+                Some(DiskWrite::DropSlots(slots)) => self.writer.remove_slots(&slots)?,
+                _ => return Ok(BatchOutcome::Durable { wal_position: self.writer.wal_position() }),
+            }
+        }
+    }
+}
