@@ -97,13 +97,15 @@ pub enum LeaderCommand {
         epoch: Epoch,
         node: NodeId,
     },
+    SetPreferredNode {
+        range: SlotRange,
+        node: NodeId,
+    },
     StartHandoff {
         range: SlotRange,
         epoch: Epoch,
         target: NodeId,
         preload: Preload,
-        /// Whether `target` also becomes the preferred node.
-        is_permanent: bool,
     },
     /// Has an effect only while the target preloads.
     CancelHandoff {

@@ -5,11 +5,16 @@
 mod command;
 pub mod message;
 pub mod ownership;
+pub mod planner;
 mod report;
 mod slot_map;
+mod state;
+pub mod status;
 mod topology;
 
 pub use command::*;
 pub use report::*;
 pub use slot_map::*;
+pub use state::ClusterState;
+pub use status::ClusterStatus;
 pub use topology::*;

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tercet_log::{Incarnation, NodeId};
 
 use crate::{
-    ClientCommand, ClusterId, CommandResult, ComputeReport, StorageReport, Topology, TopologyDelta,
+    ClientCommand, ClusterId, ClusterStatus, CommandResult, ComputeReport, StorageReport, Topology,
+    TopologyDelta,
 };
 
 /// The longest time for which the leader sends nothing on a session.
@@ -63,6 +64,7 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {
     Executed(CommandResult),
+    Status(Box<ClusterStatus>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tercet_log::{DiskMark, Incarnation, NodeId, Slot, SlotRange};
+use tercet_log::{DiskMark, Incarnation, NodeId, QUORUM_SIZE, Slot, SlotRange};
 
 /// A storage node also reports at once when `healthy`, `closed` or `learner_ready` changes.
 pub const STORAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -57,4 +57,13 @@ pub struct ComputeReport {
     pub commit_latency: Option<Duration>,
     /// The wall clock is seconds away from that of the storage quorum. The node is evacuated.
     pub is_clock_skewed: bool,
+}
+
+impl ComputeReport {
+    /// The round trip to the second nearest zone, which is a lower bound of the commit latency.
+    pub fn get_quorum_round_trip(&self) -> Option<Duration> {
+        let mut round_trips: Vec<_> = self.zone_round_trips.iter().map(|&(_, time)| time).collect();
+        round_trips.sort_unstable();
+        round_trips.get(QUORUM_SIZE - 1).copied()
+    }
 }

@@ -91,6 +91,13 @@ impl Placement {
         self.replicas.contains(&storage_node) || self.get_learner() == Some(storage_node)
     }
 
+    /// Every node that holds or is about to hold the slot, possibly with repetitions.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let owners = [self.assigned_owner.node, self.get_next_owner()];
+        let advertised_node = self.advertised_owner.map(|owner| owner.node);
+        self.replicas.into_iter().chain(self.get_learner()).chain(owners).chain(advertised_node)
+    }
+
     /// The node that owns the slot once any handoff has completed.
     pub fn get_next_owner(&self) -> NodeId {
         self.handoff.map_or(self.assigned_owner.node, |handoff| handoff.target)
@@ -181,7 +188,12 @@ impl SlotMap {
     }
 }
 
-fn push_range<T: PartialEq>(ranges: &mut Vec<(SlotRange, T)>, range: SlotRange, value: T) {
+/// Appends `range`, or extends the last range if that is adjacent and has the same value.
+pub(crate) fn push_range<T: PartialEq>(
+    ranges: &mut Vec<(SlotRange, T)>,
+    range: SlotRange,
+    value: T,
+) {
     match ranges.last_mut() {
         Some((last, last_value)) if last.last + 1 == range.first && *last_value == value => {
             last.last = range.last;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tercet_log::{Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange};
+use tercet_log::{Incarnation, NodeId, REPLICA_COUNT, SLOT_COUNT, Slot, SlotRange};
 
 use crate::{Owner, Placement, SlotMap};
 
@@ -46,6 +46,20 @@ pub struct StorageNode {
     pub is_draining: bool,
     /// Another disk has registered at `address`. Implies `is_down`.
     pub is_superseded: bool,
+}
+
+impl ComputeNode {
+    /// Whether the node should have a share of the slots.
+    pub fn is_active(&self) -> bool {
+        !self.is_down && !self.is_draining && !self.is_degraded
+    }
+}
+
+impl StorageNode {
+    /// Whether the node should have a share of its zone's replicas.
+    pub fn is_active(&self) -> bool {
+        !self.is_down && !self.is_draining
+    }
 }
 
 /// A value of the replicated key-value map.
@@ -101,6 +115,11 @@ impl Topology {
             grantors.extend(self.slots.get(slot).iter().flat_map(|placement| placement.replicas));
         }
         grantors
+    }
+
+    /// The zone of each index of a replica set. Bootstrap fixes them.
+    pub fn get_storage_zones(&self) -> Option<[&str; REPLICA_COUNT]> {
+        Some(self.slots.get(0)?.replicas.map(|node| self.storage_nodes[&node].zone.as_str()))
     }
 
     /// Whether `owner` is the current incarnation of a node that is not recorded as down.

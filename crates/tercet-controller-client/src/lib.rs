@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tercet_cluster::message::{Request, Response};
 use tercet_cluster::{
-    ClientCommand, CommandOutput, CommandResult, ComputeRegistration, ComputeReport,
+    ClientCommand, ClusterStatus, CommandOutput, CommandResult, ComputeRegistration, ComputeReport,
     ControllerError, StorageRegistration, StorageReport, Topology,
 };
 use tercet_log::{DiskMark, NodeId};
@@ -117,6 +117,28 @@ impl ControllerClient {
         self.execute_command(command).await.map(drop)
     }
 
+    pub async fn get_status(&self) -> ClusterStatus {
+        match self.send_request(Request::GetStatus).await {
+            Response::Status(status) => *status,
+            response => panic!("unexpected response {response:?} to GetStatus"),
+        }
+    }
+
+    /// Returns once the moves are planned. [`ClusterStatus::is_stable`] shows their completion.
+    pub async fn start_rebalance(&self) {
+        self.send_request(Request::Rebalance).await;
+    }
+
+    pub async fn replace_controller(
+        &self,
+        old_address: String,
+        new_address: String,
+    ) -> Result<(), ControllerError> {
+        self.execute_request(Request::ReplaceController { old_address, new_address })
+            .await
+            .map(drop)
+    }
+
     async fn register_node(
         &self,
         command: ClientCommand,
@@ -130,6 +152,7 @@ impl ControllerClient {
     async fn execute_request(&self, request: Request) -> CommandResult {
         match self.send_request(request).await {
             Response::Executed(result) => result,
+            response => panic!("unexpected response {response:?} to a command"),
         }
     }
 

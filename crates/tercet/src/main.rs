@@ -10,6 +10,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{CommandFactory, FromArgMatches};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tercet_controller::admin;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -35,6 +36,16 @@ enum Command {
     Dev(dev::DevConfig),
     /// Run a storage node, which keeps slots durable on disk
     Storage(tercet_storage::StorageConfig),
+    /// Run a controller, which assigns slots to nodes
+    Controller(tercet_controller::ControllerConfig),
+    /// Show the state of a cluster and what is wrong with it
+    Status(admin::StatusArgs),
+    /// Move all slots off a compute or storage node
+    Drain(admin::DrainArgs),
+    /// Spread the slots evenly over the nodes
+    Rebalance(admin::RebalanceArgs),
+    /// Replace a controller by one at another address
+    ReplaceController(admin::ReplaceControllerArgs),
     /// Create the certificates and password that a cluster needs beyond loopback
     CreateCredentials(tercet_net::CreateCredentialsArgs),
 }
@@ -63,6 +74,11 @@ fn run_command() -> anyhow::Result<()> {
     match cli.command {
         Command::Dev(config) => dev::run(config, cli.config, &cli.logging),
         Command::Storage(config) => tercet_storage::run(config),
+        Command::Controller(config) => tercet_controller::run(config),
+        Command::Status(arguments) => admin::run_status(arguments),
+        Command::Drain(arguments) => admin::run_drain(arguments),
+        Command::Rebalance(arguments) => admin::run_rebalance(arguments),
+        Command::ReplaceController(arguments) => admin::run_replace_controller(arguments),
         Command::CreateCredentials(arguments) => Ok(tercet_net::run_create_credentials(arguments)?),
     }
 }

@@ -1,0 +1,44 @@
+//! The first placement of a new cluster.
+
+use std::collections::BTreeMap;
+
+use tercet_log::{NodeId, REPLICA_COUNT, SLOT_COUNT, SlotRange};
+
+use super::PlannerConfig;
+use crate::{LeaderCommand, Topology};
+
+/// Gives each compute node, and each storage node of each zone, one contiguous range. The error
+/// says what the cluster still lacks.
+pub fn plan_bootstrap(
+    config: &PlannerConfig,
+    topology: &Topology,
+) -> Result<LeaderCommand, String> {
+    let mut zones: BTreeMap<&str, Vec<(&str, NodeId)>> = BTreeMap::new();
+    for (&id, node) in topology.storage_nodes.iter().filter(|(_, node)| node.is_active()) {
+        zones.entry(&node.zone).or_default().push((&node.address, id));
+    }
+    let compute_nodes = topology.compute_nodes.iter().filter(|(_, node)| node.is_active());
+    let mut owners: Vec<_> = compute_nodes.map(|(&id, node)| (node.address.as_str(), id)).collect();
+
+    for (role, node_count, expected_count) in [
+        ("storage", zones.values().map(Vec::len).sum(), config.initial_storage_node_count),
+        ("compute", owners.len(), config.initial_compute_node_count.max(1)),
+    ] {
+        if node_count < expected_count {
+            return Err(format!("{node_count} of {expected_count} {role} nodes have registered"));
+        }
+    }
+    let mut zones: [_; REPLICA_COUNT] =
+        Vec::from_iter(zones.into_values()).try_into().map_err(|zones: Vec<_>| {
+            format!("storage nodes are in {} zones, expected exactly {REPLICA_COUNT}", zones.len())
+        })?;
+
+    // Address order makes the layout independent of the order of registration.
+    zones.iter_mut().chain([&mut owners]).for_each(|nodes| nodes.sort_unstable());
+    let placements = SlotRange::ALL.iter().map(|slot| {
+        let select_node =
+            |nodes: &Vec<(&str, NodeId)>| nodes[usize::from(slot) * nodes.len() / SLOT_COUNT].1;
+        (slot, (zones.each_ref().map(select_node), select_node(&owners)))
+    });
+    Ok(LeaderCommand::Bootstrap(SlotRange::coalesce(placements)))
+}

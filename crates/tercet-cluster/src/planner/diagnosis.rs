@@ -1,0 +1,126 @@
+//! Describes a [`ClusterStatus`] in sentences for an operator.
+
+use std::collections::BTreeMap;
+
+use crate::status::{ClusterStatus, ComputeStatus, NodeState, StorageStatus};
+
+const MAX_LISTED_ADDRESSES: usize = 5;
+
+pub fn add_diagnosis(status: &mut ClusterStatus) {
+    status.problems.extend(find_problems(status));
+    status.activities = find_activities(status);
+}
+
+fn find_problems(status: &ClusterStatus) -> Vec<String> {
+    let counts = status.slot_counts;
+    let down_controllers = status.controllers.iter().filter(|node| node.state == NodeState::Down);
+    let slot_problems = [
+        describe_slots(
+            counts.without_quorum,
+            "unavailable, with fewer than two reachable replicas",
+        ),
+        describe_slots(counts.without_owner, "unavailable until a compute node takes over"),
+        describe_slots(
+            counts.under_replicated - counts.without_quorum,
+            "under-replicated, with two reachable replicas of three",
+        ),
+    ];
+    let node_problems = [
+        list_storage_nodes(
+            status,
+            "Replicas whose data differs from that of their peers",
+            |node| node.digest_mismatch_count > 0,
+        ),
+        list_storage_nodes(status, "Storage nodes with a full disk", |node| node.is_disk_full),
+        list_addresses("Controllers down", down_controllers.map(|node| &node.address)),
+        list_storage_nodes(status, "Storage nodes down", |node| node.state == NodeState::Down),
+        list_compute_nodes(status, "Compute nodes down", |node| node.state == NodeState::Down),
+        list_storage_nodes(
+            status,
+            "Storage nodes that cannot vote until verified or rebuilt",
+            |node| node.stale_slot_count > 0,
+        ),
+        list_compute_nodes(status, "Compute nodes with a wrong wall clock", |node| {
+            node.is_clock_skewed
+        }),
+        list_compute_nodes(
+            status,
+            "Compute nodes evacuated for slow round trips to storage",
+            |node| node.state == NodeState::Degraded && !node.is_clock_skewed,
+        ),
+    ];
+    let zone_problems = find_down_zones(status).map(|zone| format!("Zone {zone} is down."));
+    slot_problems
+        .into_iter()
+        .flatten()
+        .chain(zone_problems)
+        .chain(node_problems.into_iter().flatten())
+        .collect()
+}
+
+fn find_activities(status: &ClusterStatus) -> Vec<String> {
+    let counts = status.slot_counts;
+    let partly_resident_count =
+        status.compute_nodes.iter().map(|node| node.partly_resident_slot_count as usize).sum();
+    let activities = [
+        describe_slots(counts.claiming, "being claimed in a new epoch"),
+        describe_slots(counts.in_handoff, "being handed off to another compute node"),
+        describe_slots(counts.in_replica_change, "being copied to another storage node"),
+        describe_slots(partly_resident_count, "partly in memory; other keys are fetched on demand"),
+        list_storage_nodes(status, "Storage nodes catching up", |node| node.lagging_slot_count > 0),
+        list_compute_nodes(status, "Compute nodes draining", |node| {
+            node.state == NodeState::Draining
+        }),
+        list_storage_nodes(status, "Storage nodes draining", |node| {
+            node.state == NodeState::Draining
+        }),
+    ];
+    activities.into_iter().flatten().collect()
+}
+
+fn find_down_zones(status: &ClusterStatus) -> impl Iterator<Item = &String> {
+    let compute_states = status.compute_nodes.iter().map(|node| (&node.zone, node.state));
+    let storage_states = status.storage_nodes.iter().map(|node| (&node.zone, node.state));
+    let mut zones = BTreeMap::new();
+    for (zone, state) in compute_states.chain(storage_states) {
+        *zones.entry(zone).or_insert(true) &= state == NodeState::Down;
+    }
+    zones.into_iter().filter_map(|(zone, is_down)| is_down.then_some(zone))
+}
+
+fn describe_slots(slot_count: usize, description: &str) -> Option<String> {
+    match slot_count {
+        0 => None,
+        1 => Some(format!("1 slot is {description}.")),
+        _ => Some(format!("{slot_count} slots are {description}.")),
+    }
+}
+
+fn list_compute_nodes(
+    status: &ClusterStatus,
+    label: &str,
+    filter: fn(&&ComputeStatus) -> bool,
+) -> Option<String> {
+    list_addresses(label, status.compute_nodes.iter().filter(filter).map(|node| &node.address))
+}
+
+fn list_storage_nodes(
+    status: &ClusterStatus,
+    label: &str,
+    filter: fn(&&StorageStatus) -> bool,
+) -> Option<String> {
+    list_addresses(label, status.storage_nodes.iter().filter(filter).map(|node| &node.address))
+}
+
+fn list_addresses<'a>(
+    label: &str,
+    mut addresses: impl Iterator<Item = &'a String>,
+) -> Option<String> {
+    let listed: Vec<_> =
+        addresses.by_ref().take(MAX_LISTED_ADDRESSES).map(String::as_str).collect();
+    let suffix = match addresses.count() {
+        0 => String::new(),
+        omitted_count => format!(" and {omitted_count} more"),
+    };
+    (!listed.is_empty()).then(|| format!("{label}: {}{suffix}.", listed.join(", ")))
+}

@@ -1,0 +1,249 @@
+//! Divides slots among nodes by weight, in few contiguous ranges. Used for owners and replicas.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tercet_log::{NodeId, Slot, SlotRange};
+
+use super::weights::SlotWeights;
+use crate::push_range;
+
+/// How many nodes share the slots of one failed node. More would load them faster, but each adds
+/// a range to CLUSTER SLOTS and connections to the recipient.
+const MAX_RECIPIENTS_PER_SOURCE: usize = 8;
+/// A transfer of the whole difference between two nodes would only exchange their loads.
+const MAX_TRANSFER_FRACTION: f64 = 0.75;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tolerance {
+    Automatic,
+    Strict,
+}
+
+impl Tolerance {
+    /// The accepted deviation of a node's load, as a fraction of the mean.
+    fn get_fraction(self) -> f64 {
+        match self {
+            Self::Automatic => 0.2,
+            Self::Strict => 0.02,
+        }
+    }
+}
+
+/// Assigns `ranges`, each tagged with the node that it leaves, to the least loaded `candidates`
+/// so that those end with equal loads. The result is empty if `candidates` is.
+pub fn scatter_ranges(
+    ranges: &[(SlotRange, NodeId)],
+    candidates: impl IntoIterator<Item = (NodeId, f64)>,
+    weights: &SlotWeights,
+) -> Vec<(SlotRange, NodeId)> {
+    let source_count = ranges.iter().map(|(_, source)| source).collect::<BTreeSet<_>>().len();
+    let mut candidates: Vec<_> = candidates.into_iter().collect();
+    candidates.sort_by(|left, right| left.1.total_cmp(&right.1));
+    candidates.truncate(source_count * MAX_RECIPIENTS_PER_SOURCE);
+
+    let mut total: f64 = ranges.iter().map(|&(range, _)| weights.get_weight(range)).sum();
+    total += candidates.iter().map(|(_, load)| load).sum::<f64>();
+    while let Some(&(_, load)) = candidates.last()
+        && candidates.len() > 1
+        && load >= total / candidates.len() as f64
+    {
+        total -= load;
+        candidates.pop();
+    }
+
+    let mut assignments = Vec::new();
+    let mut unassigned: Vec<_> = ranges.iter().rev().map(|&(range, _)| range).collect();
+    // The rounding error of each recipient carries over to the next.
+    let mut quota = 0.0;
+    for (index, &(node, load)) in candidates.iter().enumerate() {
+        let is_last = index + 1 == candidates.len();
+        quota += if is_last { f64::INFINITY } else { total / candidates.len() as f64 - load };
+        while let Some(&range) = unassigned.last()
+            && let Some((part, remainder)) = split_range(range, End::First, quota, weights)
+        {
+            unassigned.pop();
+            unassigned.extend(remainder);
+            quota -= weights.get_weight(part);
+            push_range(&mut assignments, part, node);
+        }
+    }
+    assignments
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum End {
+    Last,
+    First,
+}
+
+/// Splits off the part at `end` whose weight is nearest to `weight`, and returns it with the
+/// remainder. Returns `None` if the empty part is nearest.
+fn split_range(
+    range: SlotRange,
+    end: End,
+    weight: f64,
+    weights: &SlotWeights,
+) -> Option<(SlotRange, Option<SlotRange>)> {
+    let get_part = |end, slot_count: usize| {
+        let offset = slot_count.checked_sub(1)? as Slot;
+        Some(match end {
+            End::First => SlotRange::new(range.first, range.first + offset),
+            End::Last => SlotRange::new(range.last - offset, range.last),
+        })
+    };
+    let get_weight =
+        |slot_count| get_part(end, slot_count).map_or(0.0, |part| weights.get_weight(part));
+    let (mut low, mut high) = (0, range.slot_count());
+    while low < high {
+        let middle = (low + high) / 2;
+        if get_weight(middle).midpoint(get_weight(middle + 1)) < weight {
+            low = middle + 1;
+        } else {
+            high = middle;
+        }
+    }
+    let other_end = if end == End::First { End::Last } else { End::First };
+    Some((get_part(end, low)?, get_part(other_end, range.slot_count() - low)))
+}
+
+/// Who holds a range, for [`balance_ranges`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Holder {
+    pub node: NodeId,
+    /// The node holds the range in place of another one. Such ranges are transferred first.
+    pub is_temporary: bool,
+}
+
+/// Returns the transfers, to be applied in order, that bring each of `nodes` whose load is outside
+/// `tolerance` to the mean. Ranges that other nodes hold are ignored.
+pub fn balance_ranges(
+    ranges: &[(SlotRange, Holder)],
+    nodes: impl IntoIterator<Item = NodeId>,
+    weights: &SlotWeights,
+    tolerance: Tolerance,
+) -> Vec<(SlotRange, NodeId)> {
+    let mut shares: BTreeMap<_, _> =
+        nodes.into_iter().map(|node| (node, Share::default())).collect();
+    for &(range, holder) in ranges {
+        if let Some(share) = shares.get_mut(&holder.node) {
+            share.load += weights.get_weight(range);
+            share.ranges.push((range, holder.is_temporary));
+        }
+    }
+    let mean = shares.values().map(|share| share.load).sum::<f64>() / shares.len() as f64;
+    let by_load = shares.iter().map(|(&node, share)| (share.get_sort_key(), node)).collect();
+    let max_deviation = mean * tolerance.get_fraction();
+    let mut balancer =
+        Balancer { weights, shares, by_load, mean, max_deviation, transfers: Vec::new() };
+    for (_, node) in balancer.by_load.clone() {
+        balancer.correct_node(node);
+    }
+    balancer.transfers
+}
+
+#[derive(Default)]
+struct Share {
+    load: f64,
+    /// Each range with its `is_temporary`.
+    ranges: Vec<(SlotRange, bool)>,
+}
+
+impl Share {
+    /// The bit patterns of non-negative floats sort like their values.
+    fn get_sort_key(&self) -> u64 {
+        self.load.abs().to_bits()
+    }
+}
+
+struct Balancer<'a> {
+    weights: &'a SlotWeights,
+    shares: BTreeMap<NodeId, Share>,
+    by_load: BTreeSet<(u64, NodeId)>,
+    mean: f64,
+    max_deviation: f64,
+    transfers: Vec<(SlotRange, NodeId)>,
+}
+
+impl Balancer<'_> {
+    fn get_deviation(&self, node: NodeId) -> f64 {
+        self.shares[&node].load - self.mean
+    }
+
+    fn correct_node(&mut self, node: NodeId) {
+        if self.get_deviation(node).abs() <= self.max_deviation {
+            return;
+        }
+        let sign = self.get_deviation(node).signum();
+        let is_donor = sign > 0.0;
+        while sign * self.get_deviation(node) > self.max_deviation / 4.0 {
+            let partner = if is_donor { self.by_load.first() } else { self.by_load.last() };
+            let Some(&(_, partner)) = partner else { return };
+            let partner_margin = -sign * self.get_deviation(partner);
+            if partner_margin < -self.max_deviation / 4.0 && is_donor {
+                return;
+            }
+            // The partner may cross the mean, within the tolerance. Otherwise a node that joins a
+            // large cluster would get a tiny range from every other node.
+            let limit = partner_margin.max(self.max_deviation * 0.625);
+            let weight = limit.min(sign * self.get_deviation(node));
+            let (donor, recipient) = if is_donor { (node, partner) } else { (partner, node) };
+            if self.transfer_range(donor, recipient, weight) {
+                continue;
+            }
+            if is_donor || partner_margin <= self.max_deviation {
+                return;
+            }
+            // The heaviest node cannot be divided, as with one hot slot. The next one may be.
+            self.by_load.pop_last();
+        }
+    }
+
+    /// Moves one range of about `weight` or less. Returns `false` if none improves the balance.
+    fn transfer_range(&mut self, donor: NodeId, recipient: NodeId, weight: f64) -> bool {
+        let difference = self.shares[&donor].load - self.shares[&recipient].load;
+        if difference <= self.max_deviation / 2.0 {
+            return false;
+        }
+        let weight = weight.min(difference / 2.0);
+        let mut options = Vec::new();
+        for (index, &(range, is_temporary)) in self.shares[&donor].ranges.iter().enumerate() {
+            // Moving slightly too much is better than leaving a small remainder.
+            let is_whole = self.weights.get_weight(range) <= weight + self.max_deviation / 8.0;
+            let weight = if is_whole { f64::INFINITY } else { weight };
+            for end in [End::Last, End::First] {
+                if let Some((part, remainder)) = split_range(range, end, weight, self.weights)
+                    && self.weights.get_weight(part) <= difference * MAX_TRANSFER_FRACTION
+                {
+                    let is_adjacent = |(other, _): &&(SlotRange, bool)| {
+                        other.last + 1 == part.first || part.last + 1 == other.first
+                    };
+                    let merge_count =
+                        self.shares[&recipient].ranges.iter().filter(is_adjacent).count();
+                    let added_range_count = isize::from(remainder.is_some()) - merge_count as isize;
+                    let cost = (!is_temporary, added_range_count, range.slot_count(), end);
+                    options.push((cost, index, part, remainder));
+                }
+            }
+        }
+        let Some((_, index, part, remainder)) = options.into_iter().min() else { return false };
+        let part_weight = self.weights.get_weight(part);
+        self.update_share(donor, |share| {
+            let (_, is_temporary) = share.ranges.swap_remove(index);
+            share.ranges.extend(remainder.map(|remainder| (remainder, is_temporary)));
+            share.load -= part_weight;
+        });
+        self.update_share(recipient, |share| {
+            share.ranges.push((part, false));
+            share.load += part_weight;
+        });
+        self.transfers.push((part, recipient));
+        true
+    }
+
+    fn update_share(&mut self, node: NodeId, update: impl FnOnce(&mut Share)) {
+        let share = self.shares.get_mut(&node).expect("every node has a share");
+        self.by_load.remove(&(share.get_sort_key(), node));
+        update(share);
+        self.by_load.insert((share.get_sort_key(), node));
+    }
+}

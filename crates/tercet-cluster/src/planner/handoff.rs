@@ -1,0 +1,219 @@
+//! Planned changes of owner: drain, evacuation, return to the preferred node, and balancing.
+//!
+//! Balancing only changes preferred nodes. The handoffs that follow are the same as those that
+//! return slots to a restarted node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tercet_log::{Epoch, NodeId, SLOT_COUNT, Slot, SlotRange, Time};
+
+use super::Round;
+use super::distribution::{Holder, Tolerance, balance_ranges};
+use super::takeover::scatter_over_compute_nodes;
+use super::timers::ConditionTimers;
+use super::weights::SlotWeights;
+use crate::{ClientCommand, Command, ComputeNode, HandoffPhase, LeaderCommand, Preload, Topology};
+
+/// After this the target fences the old owner and waits for its lease, as in a takeover.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+const PRELOAD_TIMEOUT: Duration = Duration::from_secs(600);
+const TARGET_DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node gets its slots back in this many steps, one at a time.
+const RETURN_STEP_COUNT: usize = 4;
+const MIN_RETURN_STEP_SLOT_COUNT: usize = 16;
+/// The pause between those steps for a node that was degraded within `RECOVERY_PERIOD`. It is long
+/// enough to detect a recurrence before the next step.
+const RECOVERY_STEP_INTERVAL: Duration = Duration::from_secs(2);
+const RECOVERY_PERIOD: Duration = Duration::from_secs(60);
+const BALANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// Nodes that join together are balanced together, which gives fewer ranges.
+const BALANCE_DEBOUNCE_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct HandoffPlanner {
+    /// By assigned epoch, which changes when preloading ends, and target.
+    phases: ConditionTimers<(Epoch, NodeId)>,
+    disconnected_targets: ConditionTimers<NodeId>,
+    /// Nodes that have slots to get back and no step in progress.
+    idle_targets: ConditionTimers<NodeId>,
+    last_degraded_times: BTreeMap<NodeId, Time>,
+    active_nodes: Vec<NodeId>,
+    /// When `active_nodes` last changed, unless they have been balanced since.
+    membership_change_time: Option<Time>,
+    last_balance_time: Time,
+}
+
+impl HandoffPlanner {
+    pub fn is_balance_pending(&self, topology: &Topology) -> bool {
+        self.membership_change_time.is_some() || self.active_nodes != find_active_nodes(topology)
+    }
+
+    pub fn plan_commands(&mut self, round: &mut Round, weights: &SlotWeights) {
+        self.supervise_handoffs(round);
+        evacuate_nodes(round, weights);
+        if !self.balance_nodes(round, weights) {
+            self.return_slots(round);
+        }
+    }
+
+    fn supervise_handoffs(&mut self, round: &mut Round) {
+        let Round { now, topology, liveness, .. } = *round;
+        for &(range, ref placement) in topology.slots.ranges() {
+            let (Some(handoff), Some(source)) = (placement.handoff, placement.advertised_owner)
+            else {
+                continue;
+            };
+            let epoch = placement.assigned_owner.epoch;
+            let age = self.phases.observe_key((epoch, handoff.target), now);
+            if handoff.phase == HandoffPhase::Preloading {
+                let source = &topology.compute_nodes[&source.node];
+                let target = &topology.compute_nodes[&handoff.target];
+                let is_suitable =
+                    target.is_active() || (source.is_draining && accepts_drained_slots(target));
+                let is_disconnected = !liveness.get_compute_health(handoff.target).is_connected
+                    && self.disconnected_targets.observe_key(handoff.target, now)
+                        >= TARGET_DISCONNECT_TIMEOUT;
+                if !is_suitable
+                    || is_disconnected
+                    || handoff.preload != select_preload(source)
+                    || age >= PRELOAD_TIMEOUT
+                {
+                    round.push_command(LeaderCommand::CancelHandoff { range, epoch });
+                }
+            } else if handoff.phase == HandoffPhase::Releasing
+                && (age >= RELEASE_TIMEOUT || !topology.is_owner_up(source))
+            {
+                round
+                    .commands
+                    .push(Command::Client(ClientCommand::Released(vec![(range, source.epoch)])));
+            }
+        }
+        self.phases.finish_round(now);
+        self.disconnected_targets.finish_round(now);
+    }
+
+    /// Returns whether any preferred node changes.
+    fn balance_nodes(&mut self, round: &mut Round, weights: &SlotWeights) -> bool {
+        let Round { now, topology, tolerance, .. } = *round;
+        let active_nodes = find_active_nodes(topology);
+        if active_nodes != self.active_nodes {
+            if self.membership_change_time.replace(now).is_none() && !self.active_nodes.is_empty() {
+                self.last_balance_time = now;
+            }
+            self.active_nodes = active_nodes;
+        }
+        let is_due = tolerance == Tolerance::Strict
+            || now >= self.last_balance_time + BALANCE_INTERVAL
+            || self.membership_change_time.is_some_and(|time| now >= time + BALANCE_DEBOUNCE_DELAY);
+        if !is_due {
+            return false;
+        }
+        (self.last_balance_time, self.membership_change_time) = (now, None);
+        let ranges = topology.slots.project(|placement| {
+            let is_temporary = !topology.compute_nodes[&placement.preferred_node].is_active();
+            let node =
+                if is_temporary { placement.get_next_owner() } else { placement.preferred_node };
+            Some(Holder { node, is_temporary })
+        });
+        // Slots that are about to be taken over or evacuated would change the result.
+        if ranges.iter().any(|(_, holder)| self.active_nodes.binary_search(&holder.node).is_err()) {
+            return false;
+        }
+        let transfers =
+            balance_ranges(&ranges, self.active_nodes.iter().copied(), weights, tolerance);
+        for &(range, node) in &transfers {
+            round.push_command(LeaderCommand::SetPreferredNode { range, node });
+        }
+        !transfers.is_empty()
+    }
+
+    fn return_slots(&mut self, round: &mut Round) {
+        let Round { now, topology, liveness, .. } = *round;
+        let degraded_nodes = topology.compute_nodes.iter().filter(|(_, node)| node.is_degraded);
+        self.last_degraded_times.extend(degraded_nodes.map(|(&node, _)| (node, now)));
+        self.last_degraded_times.retain(|_, time| now < *time + RECOVERY_PERIOD);
+
+        let ranges = topology.slots.ranges();
+        let busy_targets: BTreeSet<_> =
+            ranges.iter().filter_map(|(_, placement)| Some(placement.handoff?.target)).collect();
+        let step_slot_count = (SLOT_COUNT / (self.active_nodes.len().max(1) * RETURN_STEP_COUNT)
+            + 1)
+        .max(MIN_RETURN_STEP_SLOT_COUNT);
+        let mut quotas = BTreeMap::new();
+        for (range, placement) in ranges {
+            let (owner, target) = (placement.assigned_owner.node, placement.preferred_node);
+            let is_returnable = owner != target
+                && placement.is_claimed()
+                && placement.handoff.is_none()
+                && !busy_targets.contains(&target)
+                && topology.compute_nodes[&target].is_active()
+                && liveness.get_compute_health(target).is_available();
+            if !is_returnable
+                || (self.last_degraded_times.contains_key(&target)
+                    && self.idle_targets.observe_key(target, now) < RECOVERY_STEP_INTERVAL)
+            {
+                continue;
+            }
+            let quota = quotas.entry(target).or_insert(step_slot_count);
+            let slot_count = range.slot_count().min(*quota);
+            if slot_count > 0 {
+                *quota -= slot_count;
+                start_handoff(
+                    round,
+                    SlotRange::new(range.first, range.first + slot_count as Slot - 1),
+                    target,
+                );
+            }
+        }
+        self.idle_targets.finish_round(now);
+    }
+}
+
+fn find_active_nodes(topology: &Topology) -> Vec<NodeId> {
+    topology.compute_nodes.iter().filter(|(_, node)| node.is_active()).map(|(&id, _)| id).collect()
+}
+
+/// A degraded node is a better owner than one that is about to stop.
+fn accepts_drained_slots(node: &ComputeNode) -> bool {
+    !node.is_down && !node.is_draining
+}
+
+fn select_preload(source: &ComputeNode) -> Preload {
+    if source.is_degraded { Preload::LargeKeys } else { Preload::AllKeys }
+}
+
+/// Hands off all slots of draining and degraded nodes at once.
+fn evacuate_nodes(round: &mut Round, weights: &SlotWeights) {
+    let nodes = &round.topology.compute_nodes;
+    if nodes.values().all(|node| node.is_down || node.is_active()) {
+        return;
+    }
+    let mut ranges = round.topology.slots.project(|placement| {
+        let owner = placement.assigned_owner.node;
+        let is_leaving = !nodes[&owner].is_down && !nodes[&owner].is_active();
+        (is_leaving && placement.is_claimed() && placement.handoff.is_none()).then_some(owner)
+    });
+    let mut assignments =
+        scatter_over_compute_nodes(round, &ranges, weights, ComputeNode::is_active);
+    if assignments.is_empty() {
+        ranges.retain(|(_, owner)| nodes[owner].is_draining);
+        assignments = scatter_over_compute_nodes(round, &ranges, weights, accepts_drained_slots);
+    }
+    for (range, target) in assignments {
+        start_handoff(round, range, target);
+    }
+}
+
+fn start_handoff(round: &mut Round, range: SlotRange, target: NodeId) {
+    for (range, placement) in round.topology.slots.iter_range(range) {
+        let owner = placement.assigned_owner;
+        let preload = select_preload(&round.topology.compute_nodes[&owner.node]);
+        round.push_command(LeaderCommand::StartHandoff {
+            range,
+            epoch: owner.epoch,
+            target,
+            preload,
+        });
+    }
+}

@@ -1,0 +1,184 @@
+//! The current reports, and what they say about each node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tercet_log::{Incarnation, NodeId, QUORUM_SIZE, Time};
+
+use crate::{ComputeReport, Placement, StorageReport, Topology};
+
+/// Three report intervals each.
+const STORAGE_REPORT_TIMEOUT: Duration = Duration::from_millis(750);
+const COMPUTE_REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub type Process = (NodeId, Incarnation);
+
+#[derive(Default)]
+pub struct Reports {
+    storage: BTreeMap<NodeId, (Time, Arc<StorageReport>)>,
+    compute: BTreeMap<Process, (Time, Option<Arc<ComputeReport>>)>,
+}
+
+impl Reports {
+    /// Returns whether `report.closed` has changed and is not empty.
+    pub fn record_storage_report(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        mut report: Arc<StorageReport>,
+    ) -> bool {
+        if !report.healthy.is_sorted() {
+            Arc::make_mut(&mut report).healthy.sort_unstable();
+        }
+        let previous = self.storage.insert(node, (now, report.clone()));
+        !report.closed.is_empty() && previous.is_none_or(|(_, old)| old.closed != report.closed)
+    }
+
+    pub fn record_compute_report(
+        &mut self,
+        now: Time,
+        process: Process,
+        report: Option<Arc<ComputeReport>>,
+    ) {
+        let entry = self.compute.entry(process).or_default();
+        *entry = (now, report.or(entry.1.take()));
+    }
+
+    pub fn remove_compute_report(&mut self, process: Process) {
+        self.compute.remove(&process);
+    }
+
+    pub fn remove_expired(&mut self, now: Time) {
+        self.storage.retain(|_, (time, _)| now < *time + STORAGE_REPORT_TIMEOUT);
+        self.compute.retain(|_, (time, _)| now < *time + COMPUTE_REPORT_TIMEOUT);
+    }
+}
+
+/// A set of storage zones, by their index in a replica set.
+#[derive(Clone, Copy, Default)]
+struct ZoneSet(u8);
+
+impl ZoneSet {
+    fn insert(&mut self, zone_index: usize) {
+        self.0 |= 1 << zone_index;
+    }
+
+    fn is_quorum(self) -> bool {
+        self.0.count_ones() as usize >= QUORUM_SIZE
+    }
+}
+
+/// The evidence about the current incarnation of a compute node.
+#[derive(Clone, Copy, Default)]
+pub struct ComputeHealth<'a> {
+    incarnation: Incarnation,
+    healthy_zones: ZoneSet,
+    closed_zones: ZoneSet,
+    /// The node has a session with the leader, so it receives assignments.
+    pub is_connected: bool,
+    pub report: Option<&'a ComputeReport>,
+}
+
+impl ComputeHealth<'_> {
+    pub fn is_renewing(&self) -> bool {
+        self.healthy_zones.is_quorum()
+    }
+
+    /// Whether the node can claim slots.
+    pub fn is_available(&self) -> bool {
+        self.is_connected && self.is_renewing()
+    }
+
+    /// Closed lease connections alone are not evidence: a node closes those it no longer needs.
+    pub fn has_exited(&self) -> bool {
+        self.closed_zones.is_quorum() && !self.is_connected && !self.is_renewing()
+    }
+}
+
+pub struct Liveness<'a> {
+    reports: &'a Reports,
+    compute: BTreeMap<NodeId, ComputeHealth<'a>>,
+    witness_zones: ZoneSet,
+}
+
+impl<'a> Liveness<'a> {
+    pub fn new(reports: &'a Reports, topology: &Topology) -> Self {
+        let compute = topology.compute_nodes.iter().map(|(&id, node)| {
+            let session = reports.compute.get(&(id, node.incarnation));
+            let health = ComputeHealth {
+                incarnation: node.incarnation,
+                is_connected: session.is_some(),
+                report: session.and_then(|(_, report)| report.as_deref()),
+                ..Default::default()
+            };
+            (id, health)
+        });
+        let mut liveness =
+            Self { reports, compute: compute.collect(), witness_zones: ZoneSet::default() };
+        let Some(zones) = topology.get_storage_zones() else { return liveness };
+        for (id, (_, report)) in &reports.storage {
+            if let Some(node) = topology.storage_nodes.get(id)
+                && let Some(zone_index) = zones.iter().position(|&zone| zone == node.zone)
+            {
+                liveness.add_evidence(zone_index, report);
+            }
+        }
+        liveness
+    }
+
+    fn add_evidence(&mut self, zone_index: usize, report: &StorageReport) {
+        if !report.is_abstaining {
+            self.witness_zones.insert(zone_index);
+        }
+        for &process in &report.healthy {
+            if let Some(health) = self.get_process_mut(process) {
+                health.healthy_zones.insert(zone_index);
+            }
+        }
+        for &process in &report.closed {
+            if let Some(health) = self.get_process_mut(process) {
+                health.closed_zones.insert(zone_index);
+            }
+        }
+    }
+
+    fn get_process_mut(&mut self, (node, incarnation): Process) -> Option<&mut ComputeHealth<'a>> {
+        self.compute.get_mut(&node).filter(|health| health.incarnation == incarnation)
+    }
+
+    /// `node` must be in the topology.
+    pub fn get_compute_health(&self, node: NodeId) -> &ComputeHealth<'a> {
+        &self.compute[&node]
+    }
+
+    pub fn iter_compute_reports(&self) -> impl Iterator<Item = (NodeId, &'a ComputeReport)> {
+        self.compute.iter().filter_map(|(&node, health)| Some((node, health.report?)))
+    }
+
+    /// `None` if the node is unreachable.
+    pub fn get_storage_report(&self, node: NodeId) -> Option<&'a StorageReport> {
+        self.reports.storage.get(&node).map(|(_, report)| &**report)
+    }
+
+    /// Without it, missing renewals say nothing about a compute node.
+    pub fn has_witness_quorum(&self) -> bool {
+        self.witness_zones.is_quorum()
+    }
+
+    /// Whether the reports of a quorum of the replicas satisfy `predicate`.
+    pub fn has_replica_quorum(
+        &self,
+        placement: &Placement,
+        predicate: impl Fn(&StorageReport) -> bool,
+    ) -> bool {
+        let reports = placement.replicas.iter().filter_map(|&node| self.get_storage_report(node));
+        reports.filter(|report| predicate(report)).nth(QUORUM_SIZE - 1).is_some()
+    }
+
+    /// Whether the assigned owner renews its leases with a quorum of the replicas.
+    pub fn is_owner_renewing(&self, placement: &Placement) -> bool {
+        let process = (placement.assigned_owner.node, placement.assigned_owner.incarnation);
+        self.has_replica_quorum(placement, |report| report.healthy.binary_search(&process).is_ok())
+    }
+}

@@ -1,0 +1,120 @@
+//! Records which nodes are down, removes those that stay down, and persists disk marks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tercet_log::{DiskMark, NodeId, Time};
+
+use super::Round;
+use super::liveness::Process;
+use super::takeover::SUSPICION_TIMEOUT;
+use super::timers::ConditionTimers;
+use crate::LeaderCommand;
+
+/// Counted from the expiry of the node's last report.
+const STORAGE_DOWN_TIMEOUT: Duration = Duration::from_millis(1250);
+/// A compute node that returns sooner gets its own slots back.
+const REMOVAL_DELAY: Duration = Duration::from_secs(600);
+/// Each removal scans the slot map, so this bounds the time to apply a batch.
+const MAX_REMOVALS_PER_ROUND: usize = 16;
+const MARK_RECORD_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct MembershipPlanner {
+    silent_compute_nodes: ConditionTimers<Process>,
+    silent_storage_nodes: ConditionTimers<NodeId>,
+    down_nodes: ConditionTimers<NodeId>,
+    recorded_marks: BTreeMap<NodeId, DiskMark>,
+    next_mark_time: Time,
+}
+
+impl MembershipPlanner {
+    pub fn reset_failure_timers(&mut self) {
+        self.silent_compute_nodes = ConditionTimers::default();
+        self.silent_storage_nodes = ConditionTimers::default();
+    }
+
+    pub fn plan_commands(&mut self, round: &mut Round) {
+        self.update_compute_nodes(round);
+        self.update_storage_nodes(round);
+        self.remove_nodes(round);
+        self.record_marks(round);
+    }
+
+    fn update_compute_nodes(&mut self, round: &mut Round) {
+        let Round { now, topology, liveness, .. } = *round;
+        for (&node, entry) in &topology.compute_nodes {
+            let health = liveness.get_compute_health(node);
+            let is_silent =
+                !health.is_renewing() && (liveness.has_witness_quorum() || !health.is_connected);
+            let is_down = if is_silent {
+                let silence = self.silent_compute_nodes.observe_key((node, entry.incarnation), now);
+                entry.is_down || health.has_exited() || silence >= SUSPICION_TIMEOUT
+            } else {
+                // There are no leases to renew before bootstrap.
+                entry.is_down && !health.is_renewing() && !topology.slots.is_empty()
+            };
+            if is_down != entry.is_down {
+                round.push_command(LeaderCommand::SetDown { node, is_down });
+            }
+        }
+        self.silent_compute_nodes.finish_round(now);
+    }
+
+    fn update_storage_nodes(&mut self, round: &mut Round) {
+        let Round { now, topology, liveness, .. } = *round;
+        for (&node, entry) in topology.storage_nodes.iter().filter(|(_, node)| !node.is_superseded)
+        {
+            let is_down = liveness.get_storage_report(node).is_none()
+                && (entry.is_down
+                    || self.silent_storage_nodes.observe_key(node, now) >= STORAGE_DOWN_TIMEOUT);
+            if is_down != entry.is_down {
+                round.push_command(LeaderCommand::SetDown { node, is_down });
+            }
+        }
+        self.silent_storage_nodes.finish_round(now);
+    }
+
+    fn remove_nodes(&mut self, round: &mut Round) {
+        let Round { now, topology, .. } = *round;
+        let mut is_expired = |node| self.down_nodes.observe_key(node, now) >= REMOVAL_DELAY;
+        let mut removable = BTreeSet::new();
+        for (&node, entry) in &topology.compute_nodes {
+            if entry.is_down && is_expired(node) {
+                removable.insert(node);
+            }
+        }
+        for (&node, entry) in &topology.storage_nodes {
+            if entry.is_superseded || (entry.is_down && is_expired(node)) {
+                removable.insert(node);
+            }
+        }
+        self.down_nodes.finish_round(now);
+        if removable.is_empty() {
+            return;
+        }
+        for node in topology.slots.ranges().iter().flat_map(|(_, placement)| placement.iter_nodes())
+        {
+            removable.remove(&node);
+        }
+        for node in removable.into_iter().take(MAX_REMOVALS_PER_ROUND) {
+            self.recorded_marks.remove(&node);
+            round.push_command(LeaderCommand::RemoveNode(node));
+        }
+    }
+
+    fn record_marks(&mut self, round: &mut Round) {
+        if round.now < self.next_mark_time {
+            return;
+        }
+        self.next_mark_time = round.now + MARK_RECORD_INTERVAL;
+        let nodes = round.topology.storage_nodes.keys();
+        let marks: Vec<_> = nodes
+            .filter_map(|&node| Some((node, round.liveness.get_storage_report(node)?.mark)))
+            .filter(|&(node, mark)| self.recorded_marks.insert(node, mark) != Some(mark))
+            .collect();
+        if !marks.is_empty() {
+            round.push_command(LeaderCommand::RecordMarks(marks));
+        }
+    }
+}

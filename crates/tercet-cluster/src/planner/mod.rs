@@ -1,0 +1,166 @@
+//! The controller leader's decisions: failure detection and placement.
+//!
+//! A planner holds only soft state, which a new leader rebuilds from reports. Safety never depends
+//! on it: the state machine validates every command, and storage nodes enforce epochs.
+
+mod bootstrap;
+mod degradation;
+mod diagnosis;
+mod distribution;
+mod handoff;
+mod liveness;
+mod membership;
+mod replicas;
+mod status;
+mod takeover;
+mod timers;
+mod weights;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tercet_log::{Incarnation, NodeId, Time};
+
+use self::degradation::DegradationDetector;
+use self::distribution::Tolerance;
+use self::handoff::HandoffPlanner;
+use self::liveness::{Liveness, Reports};
+use self::membership::MembershipPlanner;
+use self::replicas::ReplicaPlanner;
+use self::takeover::TakeoverPlanner;
+use self::weights::LoadTracker;
+use crate::{Command, ComputeReport, LeaderCommand, StorageReport, Topology};
+
+/// The longest time between calls of [`Planner::plan_commands`].
+pub const PLAN_INTERVAL: Duration = Duration::from_millis(100);
+/// A longer gap between calls means that the leader itself was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(750);
+
+#[derive(Clone, Debug)]
+pub struct PlannerConfig {
+    /// Bootstrap waits for this many nodes, and for storage nodes in three zones.
+    pub initial_compute_node_count: usize,
+    pub initial_storage_node_count: usize,
+    /// How long a storage node is down before its replicas are replaced.
+    pub storage_replacement_delay: Duration,
+    /// The least quorum round trip at which a compute node can count as degraded.
+    pub degraded_round_trip: Duration,
+}
+
+impl Default for PlannerConfig {
+    fn default() -> Self {
+        Self {
+            initial_compute_node_count: 1,
+            initial_storage_node_count: 3,
+            storage_replacement_delay: Duration::from_secs(120),
+            degraded_round_trip: Duration::from_millis(15),
+        }
+    }
+}
+
+/// Create one for each term of leadership. Pass it reports as they arrive. Call
+/// [`Self::plan_commands`] every [`PLAN_INTERVAL`], and sooner when a `handle_*` method returns
+/// `true` or the topology changes. Apply its commands before the next call.
+pub struct Planner {
+    config: PlannerConfig,
+    last_plan_time: Time,
+    tolerance: Tolerance,
+    reports: Reports,
+    load: LoadTracker,
+    membership: MembershipPlanner,
+    degradation: DegradationDetector,
+    takeovers: TakeoverPlanner,
+    handoffs: HandoffPlanner,
+    replicas: ReplicaPlanner,
+}
+
+/// The inputs and the output of one call of [`Planner::plan_commands`].
+struct Round<'a> {
+    now: Time,
+    config: &'a PlannerConfig,
+    topology: &'a Topology,
+    liveness: &'a Liveness<'a>,
+    tolerance: Tolerance,
+    commands: Vec<Command>,
+}
+
+impl Round<'_> {
+    fn push_command(&mut self, command: LeaderCommand) {
+        self.commands.push(Command::Leader(command));
+    }
+}
+
+impl Planner {
+    pub fn new(config: PlannerConfig, now: Time) -> Self {
+        Self {
+            config,
+            last_plan_time: now,
+            tolerance: Tolerance::Automatic,
+            reports: Reports::default(),
+            load: LoadTracker::default(),
+            membership: MembershipPlanner::default(),
+            degradation: DegradationDetector::default(),
+            takeovers: TakeoverPlanner::default(),
+            handoffs: HandoffPlanner::default(),
+            replicas: ReplicaPlanner::default(),
+        }
+    }
+
+    /// Returns whether the report has new evidence that a compute process has ended.
+    pub fn handle_storage_report(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        report: Arc<StorageReport>,
+    ) -> bool {
+        self.reports.record_storage_report(now, node, report)
+    }
+
+    /// `report` is `None` for a plain heartbeat. A compute node gets slots only while it calls.
+    pub fn handle_compute_report(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        incarnation: Incarnation,
+        report: Option<Arc<ComputeReport>>,
+    ) {
+        self.reports.record_compute_report(now, (node, incarnation), report);
+    }
+
+    /// The process's connection to the leader has closed.
+    pub fn handle_compute_disconnect(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.reports.remove_compute_report((node, incarnation));
+    }
+
+    /// Makes the next round balance with a low tolerance.
+    pub fn request_rebalance(&mut self) {
+        self.tolerance = Tolerance::Strict;
+    }
+
+    pub fn plan_commands(&mut self, now: Time, topology: &Topology) -> Vec<Command> {
+        if now.duration_since(self.last_plan_time) > PAUSE_THRESHOLD {
+            self.membership.reset_failure_timers();
+            self.takeovers.reset_failure_timers();
+        }
+        self.last_plan_time = now;
+        self.reports.remove_expired(now);
+        let liveness = &Liveness::new(&self.reports, topology);
+        let tolerance = std::mem::replace(&mut self.tolerance, Tolerance::Automatic);
+        let config = &self.config;
+        let mut round = Round { now, config, topology, liveness, tolerance, commands: Vec::new() };
+
+        self.membership.plan_commands(&mut round);
+        if topology.slots.is_empty() {
+            if let Ok(command) = bootstrap::plan_bootstrap(config, topology) {
+                round.push_command(command);
+            }
+            return round.commands;
+        }
+        self.load.update_weights(&round);
+        self.degradation.plan_commands(&mut round);
+        self.takeovers.plan_commands(&mut round, self.load.weights());
+        self.handoffs.plan_commands(&mut round, self.load.weights());
+        self.replicas.plan_commands(&mut round, &self.takeovers);
+        round.commands
+    }
+}

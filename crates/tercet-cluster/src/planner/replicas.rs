@@ -1,0 +1,219 @@
+//! Replica changes: replacing lost and draining storage nodes, and using added ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tercet_log::{NodeId, REPLICA_COUNT, Slot, SlotRange, Time};
+
+use super::Round;
+use super::distribution::{Holder, Tolerance, balance_ranges, scatter_ranges};
+use super::takeover::TakeoverPlanner;
+use super::timers::ConditionTimers;
+use super::weights::SlotWeights;
+use crate::{LeaderCommand, Placement, Topology};
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// A switch pauses its slots for one fence and one commit, so only this many switch at once.
+const MAX_SWITCHING_SLOT_COUNT: usize = 2048;
+/// A learner that restarts sooner keeps what it has copied.
+const LEARNER_DOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct ReplicaPlanner {
+    next_round_time: Time,
+    down_nodes: ConditionTimers<NodeId>,
+    /// The active nodes when balancing last found nothing to move.
+    balanced_nodes: Vec<NodeId>,
+    is_strict_balance_requested: bool,
+}
+
+impl ReplicaPlanner {
+    /// Balancing waits while any replica is down, because a switch needs both retained replicas.
+    pub fn is_balance_pending(&self, topology: &Topology) -> bool {
+        let mut replicas =
+            topology.slots.ranges().iter().flat_map(|(_, placement)| placement.replicas);
+        (self.is_strict_balance_requested || self.balanced_nodes != find_active_nodes(topology))
+            && replicas.all(|node| topology.storage_nodes[&node].is_active())
+    }
+
+    pub fn plan_commands(&mut self, round: &mut Round, takeovers: &TakeoverPlanner) {
+        let Round { now, topology, config, .. } = *round;
+        self.is_strict_balance_requested |= round.tolerance == Tolerance::Strict;
+        if now < self.next_round_time {
+            return;
+        }
+        self.next_round_time = now + ROUND_INTERVAL;
+
+        let (mut leaving_nodes, mut failed_learners) = (BTreeSet::new(), BTreeSet::new());
+        for (&id, node) in &topology.storage_nodes {
+            let downtime = node.is_down.then(|| self.down_nodes.observe_key(id, now));
+            let is_leaving = node.is_superseded
+                || node.is_draining
+                || downtime >= Some(config.storage_replacement_delay);
+            if is_leaving {
+                leaving_nodes.insert(id);
+            }
+            let is_full =
+                round.liveness.get_storage_report(id).is_some_and(|report| report.is_disk_full);
+            if is_leaving || is_full || downtime >= Some(LEARNER_DOWN_TIMEOUT) {
+                failed_learners.insert(id);
+            }
+        }
+        self.down_nodes.finish_round(now);
+
+        if !leaving_nodes.is_empty() {
+            replace_nodes(round, &leaving_nodes);
+        }
+        if topology.slots.ranges().iter().any(|(_, placement)| placement.replica_change.is_some()) {
+            self.balanced_nodes.clear();
+            cancel_changes(round, &leaving_nodes, &failed_learners);
+            switch_replicas(round, takeovers);
+        } else if self.is_balance_pending(topology) {
+            self.balance_zones(round);
+        }
+    }
+
+    /// Balances one zone at a time, because a slot has at most one replica change.
+    fn balance_zones(&mut self, round: &mut Round) {
+        let active_nodes = find_active_nodes(round.topology);
+        if active_nodes.iter().any(|&node| round.liveness.get_storage_report(node).is_none()) {
+            return;
+        }
+        let tolerance =
+            if self.is_strict_balance_requested { Tolerance::Strict } else { Tolerance::Automatic };
+        for zone_index in 0..REPLICA_COUNT {
+            let ranges = round.topology.slots.project(|placement| {
+                Some(Holder { node: placement.replicas[zone_index], is_temporary: false })
+            });
+            let nodes = compute_candidate_loads(round, zone_index).into_keys();
+            let transfers = balance_ranges(&ranges, nodes, &SlotWeights::default(), tolerance);
+            if !transfers.is_empty() {
+                // A slot's last transfer is the one that counts, and its first command wins.
+                return start_changes(round, zone_index, transfers.into_iter().rev());
+            }
+        }
+        (self.balanced_nodes, self.is_strict_balance_requested) = (active_nodes, false);
+    }
+}
+
+fn find_active_nodes(topology: &Topology) -> Vec<NodeId> {
+    topology.storage_nodes.iter().filter(|(_, node)| node.is_active()).map(|(&id, _)| id).collect()
+}
+
+/// The nodes of a zone that can be learners, with their slot counts after the pending changes.
+fn compute_candidate_loads(round: &Round, zone_index: usize) -> BTreeMap<NodeId, f64> {
+    let zone = round.topology.get_storage_zones().expect("the cluster is bootstrapped")[zone_index];
+    let mut loads = BTreeMap::new();
+    for (&id, node) in &round.topology.storage_nodes {
+        let has_space =
+            round.liveness.get_storage_report(id).is_some_and(|report| !report.is_disk_full);
+        if node.zone == zone && node.is_active() && has_space {
+            loads.insert(id, 0.0);
+        }
+    }
+    for (range, placement) in round.topology.slots.ranges() {
+        let replica = placement.replicas[zone_index];
+        let change = placement.replica_change.filter(|change| change.removed == replica);
+        if let Some(load) = loads.get_mut(&change.map_or(replica, |change| change.learner)) {
+            *load += range.slot_count() as f64;
+        }
+    }
+    loads
+}
+
+/// The replica to replace first. One that is down comes before one that drains, since no other
+/// change of the slot can complete while it is a retained replica.
+fn select_leaving_replica(
+    topology: &Topology,
+    placement: &Placement,
+    leaving_nodes: &BTreeSet<NodeId>,
+) -> Option<NodeId> {
+    let replicas = placement.replicas.into_iter().filter(|node| leaving_nodes.contains(node));
+    replicas.min_by_key(|node| {
+        let node = &topology.storage_nodes[node];
+        (!node.is_superseded, !node.is_down)
+    })
+}
+
+fn replace_nodes(round: &mut Round, leaving_nodes: &BTreeSet<NodeId>) {
+    for zone_index in 0..REPLICA_COUNT {
+        let ranges = round.topology.slots.project(|placement| {
+            select_leaving_replica(round.topology, placement, leaving_nodes).filter(|&node| {
+                node == placement.replicas[zone_index] && placement.replica_change.is_none()
+            })
+        });
+        if !ranges.is_empty() {
+            let candidates = compute_candidate_loads(round, zone_index);
+            start_changes(
+                round,
+                zone_index,
+                scatter_ranges(&ranges, candidates, &SlotWeights::default()),
+            );
+        }
+    }
+}
+
+fn start_changes(
+    round: &mut Round,
+    zone_index: usize,
+    assignments: impl IntoIterator<Item = (SlotRange, NodeId)>,
+) {
+    for (range, learner) in assignments {
+        for (range, placement) in round.topology.slots.iter_range(range) {
+            let removed = placement.replicas[zone_index];
+            round.push_command(LeaderCommand::StartReplicaChange { range, removed, learner });
+        }
+    }
+}
+
+fn cancel_changes(
+    round: &mut Round,
+    leaving_nodes: &BTreeSet<NodeId>,
+    failed_learners: &BTreeSet<NodeId>,
+) {
+    let topology = round.topology;
+    let ranges = topology.slots.project(|placement| {
+        let change = placement.replica_change.filter(|change| !change.is_switching)?;
+        let blocks_repair = select_leaving_replica(topology, placement, leaving_nodes)
+            .is_some_and(|node| node != change.removed && topology.storage_nodes[&node].is_down);
+        (blocks_repair || failed_learners.contains(&change.learner)).then_some(change.learner)
+    });
+    for (range, learner) in ranges {
+        round.push_command(LeaderCommand::CancelReplicaChange { range, learner });
+    }
+}
+
+fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner) {
+    let Round { now, topology, liveness, .. } = *round;
+    let mut quota = MAX_SWITCHING_SLOT_COUNT;
+    for (range, placement) in topology.slots.ranges() {
+        if placement.replica_change.is_some_and(|change| change.is_switching) {
+            quota = quota.saturating_sub(range.slot_count());
+        }
+    }
+    let can_vote =
+        |node| liveness.get_storage_report(node).is_some_and(|report| report.stale_slot_count == 0);
+    for &learner in topology.storage_nodes.keys() {
+        let Some(report) = liveness.get_storage_report(learner) else { continue };
+        for (range, placement) in
+            report.learner_ready.iter().flat_map(|&range| topology.slots.iter_range(range))
+        {
+            if let Some(change) = placement.replica_change
+                && quota > 0
+                && change.learner == learner
+                && placement.is_claimed()
+                && placement.handoff.is_none()
+                && placement.replicas.iter().all(|&node| node == change.removed || can_vote(node))
+                && liveness.is_owner_renewing(placement)
+                && liveness.get_compute_health(placement.assigned_owner.node).is_connected
+                && !takeovers.is_in_backoff(range, now)
+            {
+                let slot_count = range.slot_count().min(quota);
+                quota -= slot_count;
+                let range = SlotRange::new(range.first, range.first + slot_count as Slot - 1);
+                let epoch = placement.assigned_owner.epoch;
+                round.push_command(LeaderCommand::SwitchReplica { range, epoch, learner });
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Builds a [`ClusterStatus`] from the topology and the current reports.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tercet_log::{NodeId, QUORUM_SIZE, REPLICA_COUNT, SLOT_COUNT};
+
+use super::liveness::Liveness;
+use super::{Planner, bootstrap, diagnosis};
+use crate::status::{
+    ClusterStatus, ComputeStatus, ControllerStatus, NodeState, RangeState, RangeStatus,
+    StorageStatus,
+};
+use crate::{ComputeReport, Placement, StorageReport, Topology};
+
+const HOT_SLOT_COUNT: usize = 5;
+
+impl Planner {
+    pub fn get_status(
+        &self,
+        topology: &Topology,
+        leader_address: String,
+        controllers: Vec<ControllerStatus>,
+    ) -> ClusterStatus {
+        let liveness = Liveness::new(&self.reports, topology);
+        let mut status = ClusterStatus {
+            cluster_id: topology.cluster_id.to_string(),
+            topology_version: topology.version,
+            leader_address,
+            controllers,
+            ..Default::default()
+        };
+        add_ranges(&mut status, topology, &liveness);
+        add_nodes(&mut status, topology, &liveness);
+
+        let loads = liveness.iter_compute_reports().flat_map(|(_, report)| &report.slots);
+        status.hot_slots = loads.filter(|load| load.operations_per_second > 0).copied().collect();
+        status.hot_slots.sort_by_key(|load| Reverse(load.operations_per_second));
+        status.hot_slots.truncate(HOT_SLOT_COUNT);
+
+        status.is_serving = status.slot_counts.serving == SLOT_COUNT;
+        status.is_stable = status.is_serving
+            && topology.slots.ranges().iter().all(|(_, placement)| is_final(topology, placement))
+            && !self.handoffs.is_balance_pending(topology)
+            && !self.replicas.is_balance_pending(topology);
+        if topology.slots.is_empty()
+            && let Err(reason) = bootstrap::plan_bootstrap(&self.config, topology)
+        {
+            status.problems.push(format!("The cluster has not assigned its slots yet: {reason}."));
+        }
+        diagnosis::add_diagnosis(&mut status);
+        status
+    }
+}
+
+/// Whether no handoff or replica change is in progress or due.
+fn is_final(topology: &Topology, placement: &Placement) -> bool {
+    let is_active = |node| topology.compute_nodes[&node].is_active();
+    let owner = placement.assigned_owner.node;
+    let mut replicas = placement.replicas.iter().map(|node| &topology.storage_nodes[node]);
+    placement.handoff.is_none()
+        && placement.replica_change.is_none()
+        && is_active(owner)
+        && (owner == placement.preferred_node || !is_active(placement.preferred_node))
+        && replicas.all(|node| !node.is_draining && !node.is_superseded)
+}
+
+fn add_ranges(status: &mut ClusterStatus, topology: &Topology, liveness: &Liveness) {
+    let counts = &mut status.slot_counts;
+    for (range, placement) in topology.slots.ranges() {
+        let reports =
+            placement.replicas.iter().filter_map(|&node| liveness.get_storage_report(node));
+        let reachable_replica_count = reports.count();
+        let (state, state_count) = if reachable_replica_count < QUORUM_SIZE {
+            (RangeState::WithoutQuorum, &mut counts.without_quorum)
+        } else if !liveness.is_owner_renewing(placement) {
+            (RangeState::WithoutOwner, &mut counts.without_owner)
+        } else if !placement.is_claimed() {
+            (RangeState::Claiming, &mut counts.claiming)
+        } else {
+            (RangeState::Serving, &mut counts.serving)
+        };
+        for (count, applies) in [
+            (state_count, true),
+            (&mut counts.under_replicated, reachable_replica_count < REPLICA_COUNT),
+            (&mut counts.in_handoff, placement.handoff.is_some()),
+            (&mut counts.in_replica_change, placement.replica_change.is_some()),
+        ] {
+            *count += usize::from(applies) * range.slot_count();
+        }
+        status.ranges.push(RangeStatus {
+            first_slot: range.first,
+            last_slot: range.last,
+            state,
+            owner: placement.assigned_owner.node,
+            epoch: placement.assigned_owner.epoch,
+            handoff_target: placement.handoff.map(|handoff| handoff.target),
+            replicas: placement.replicas,
+            reachable_replica_count,
+            learner: placement.get_learner(),
+        });
+    }
+}
+
+fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Liveness) {
+    let mut slot_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
+    let mut referenced_nodes = BTreeSet::new();
+    for (range, placement) in topology.slots.ranges() {
+        referenced_nodes.extend(placement.iter_nodes());
+        for node in
+            placement.replicas.into_iter().chain(placement.advertised_owner.map(|owner| owner.node))
+        {
+            *slot_counts.entry(node).or_default() += range.slot_count();
+        }
+    }
+    let get_state =
+        |id, is_down, is_draining, is_degraded| match (is_down, is_draining, is_degraded) {
+            (true, _, _) => NodeState::Down,
+            (_, true, _) if referenced_nodes.contains(&id) => NodeState::Draining,
+            (_, true, _) => NodeState::Drained,
+            (_, _, true) => NodeState::Degraded,
+            _ => NodeState::Up,
+        };
+    let to_milliseconds = |duration: Duration| duration.as_micros() as f64 / 1000.0;
+
+    let empty_report = ComputeReport::default();
+    for (&id, node) in &topology.compute_nodes {
+        let report = liveness.get_compute_health(id).report.unwrap_or(&empty_report);
+        status.compute_nodes.push(ComputeStatus {
+            id,
+            address: node.address.clone(),
+            zone: node.zone.clone(),
+            state: get_state(id, node.is_down, node.is_draining, node.is_degraded),
+            slot_count: slot_counts.get(&id).copied().unwrap_or(0),
+            partly_resident_slot_count: report.partly_resident_slot_count,
+            operations_per_second: report
+                .slots
+                .iter()
+                .map(|load| u64::from(load.operations_per_second))
+                .sum(),
+            used_memory_bytes: report.used_memory_bytes,
+            max_memory_bytes: report.max_memory_bytes,
+            quorum_round_trip_ms: report.get_quorum_round_trip().map(to_milliseconds),
+            commit_latency_ms: report.commit_latency.map(to_milliseconds),
+            is_clock_skewed: report.is_clock_skewed,
+        });
+    }
+    let empty_report = StorageReport::default();
+    for (&id, node) in &topology.storage_nodes {
+        let report = liveness.get_storage_report(id).unwrap_or(&empty_report);
+        status.storage_nodes.push(StorageStatus {
+            id,
+            address: node.address.clone(),
+            zone: node.zone.clone(),
+            state: get_state(id, node.is_down, node.is_draining, false),
+            slot_count: slot_counts.get(&id).copied().unwrap_or(0),
+            stale_slot_count: report.stale_slot_count,
+            lagging_slot_count: report.lagging_slot_count,
+            digest_mismatch_count: report.digest_mismatch_count,
+            disk_used_bytes: report.disk_used_bytes,
+            disk_total_bytes: report.disk_total_bytes,
+            is_disk_full: report.is_disk_full,
+        });
+    }
+    status.compute_nodes.sort_by_cached_key(|node| (node.zone.clone(), node.address.clone()));
+    status.storage_nodes.sort_by_cached_key(|node| (node.zone.clone(), node.address.clone()));
+}

@@ -1,0 +1,218 @@
+//! Moves slots away from owners that have failed or do not complete their claim.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tercet_log::{Epoch, NodeId, SLOT_COUNT, SlotRange, Time};
+
+use super::Round;
+use super::distribution::scatter_ranges;
+use super::liveness::Process;
+use super::timers::ConditionTimers;
+use super::weights::SlotWeights;
+use crate::{ComputeNode, LeaderCommand, Placement, ReplicaSet};
+
+/// How long an owner is missing from the reports before it loses its slots. With
+/// `HEALTH_TIMEOUT` this makes 1.5 s of silence.
+pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A slot's backoff is reset after this long without a takeover.
+const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Default)]
+struct Backoff {
+    takeover_count: u32,
+    last_takeover_time: Time,
+}
+
+impl Backoff {
+    /// The maximum of 4 s keeps a takeover within the 10 s of P5.
+    fn get_suspicion_timeout(self) -> Duration {
+        SUSPICION_TIMEOUT * (1 << self.takeover_count.saturating_sub(2).min(2))
+    }
+
+    fn get_claim_timeout(self) -> Duration {
+        CLAIM_TIMEOUT * (1 << self.takeover_count.saturating_sub(1).min(4))
+    }
+}
+
+enum Verdict {
+    Keep,
+    /// A claim that started less than `CLAIM_TIMEOUT` ago.
+    Claiming,
+    OwnerExited,
+    OwnerSilent,
+    ClaimTimedOut,
+    SwitchFailed,
+}
+
+#[derive(Default)]
+pub struct TakeoverPlanner {
+    suspicions: ConditionTimers<(Process, ReplicaSet)>,
+    claims: ConditionTimers<(Epoch, ReplicaSet)>,
+    /// By slot. Empty until the first takeover.
+    backoffs: Vec<Backoff>,
+}
+
+impl TakeoverPlanner {
+    pub fn reset_failure_timers(&mut self) {
+        self.suspicions = ConditionTimers::default();
+        self.claims = ConditionTimers::default();
+    }
+
+    /// Whether `range` was taken over too recently for an optional new epoch.
+    pub fn is_in_backoff(&self, range: SlotRange, now: Time) -> bool {
+        let backoff = self.get_backoff(range, now);
+        backoff.takeover_count > 0 && now < backoff.last_takeover_time + backoff.get_claim_timeout()
+    }
+
+    fn get_backoff(&self, range: SlotRange, now: Time) -> Backoff {
+        let backoff = self.backoffs.get(usize::from(range.first)).copied().unwrap_or_default();
+        let reset_time =
+            backoff.last_takeover_time + backoff.get_claim_timeout() + BACKOFF_RESET_DELAY;
+        if now < reset_time { backoff } else { Backoff::default() }
+    }
+
+    pub fn plan_commands(&mut self, round: &mut Round, weights: &SlotWeights) {
+        let (mut failed, mut silent, mut timed_out) = (Vec::new(), Vec::new(), Vec::new());
+        let mut claiming_slot_count = 0;
+        for &(range, ref placement) in round.topology.slots.ranges() {
+            let source = (range, placement.assigned_owner.node);
+            match self.evaluate_range(round, range, placement) {
+                Verdict::Keep => {}
+                Verdict::Claiming => claiming_slot_count += range.slot_count(),
+                Verdict::OwnerExited => failed.push(source),
+                Verdict::OwnerSilent => silent.push(source),
+                Verdict::ClaimTimedOut => timed_out.push(source),
+                // A new epoch for the same owner makes all three replicas voters again.
+                Verdict::SwitchFailed => self.assign_range(round, range, source.1),
+            }
+        }
+        self.suspicions.finish_round(round.now);
+        self.claims.finish_round(round.now);
+
+        // Silence can be caused by overload, which takeovers would spread to the other nodes.
+        if !silent.is_empty() {
+            let limit = count_largest_zone_slots(round);
+            failed.extend(silent.into_iter().take_while(|(range, _)| {
+                let is_within_limit = claiming_slot_count < limit;
+                claiming_slot_count += range.slot_count();
+                is_within_limit
+            }));
+        }
+        self.reassign_ranges(
+            round,
+            &failed,
+            weights,
+            &[ComputeNode::is_active, |node| !node.is_draining, |_| true],
+        );
+        self.reassign_ranges(round, &timed_out, weights, &[ComputeNode::is_active]);
+    }
+
+    fn evaluate_range(
+        &mut self,
+        round: &Round,
+        range: SlotRange,
+        placement: &Placement,
+    ) -> Verdict {
+        let Round { now, liveness, .. } = *round;
+        let owner = placement.assigned_owner;
+        if !liveness.is_owner_renewing(placement) {
+            if liveness.get_compute_health(owner.node).has_exited() {
+                return Verdict::OwnerExited;
+            }
+            let key = ((owner.node, owner.incarnation), placement.replicas);
+            if liveness.has_replica_quorum(placement, |report| !report.is_abstaining)
+                && self.suspicions.observe_key(key, now)
+                    >= self.get_backoff(range, now).get_suspicion_timeout()
+            {
+                return Verdict::OwnerSilent;
+            }
+        }
+        if placement.is_claimed() {
+            return Verdict::Keep;
+        }
+        let claim_key = (owner.epoch, placement.replicas);
+        if placement.replica_change.is_some_and(|change| change.is_switching) {
+            let has_failed = self.claims.observe_key(claim_key, now) >= CLAIM_TIMEOUT
+                || placement.iter_voters().any(|node| round.topology.storage_nodes[&node].is_down);
+            return if has_failed { Verdict::SwitchFailed } else { Verdict::Keep };
+        }
+        // No other claimant would do better while the replicas cannot vote.
+        if !liveness.has_replica_quorum(placement, |report| report.stale_slot_count == 0) {
+            return Verdict::Keep;
+        }
+        match self.claims.observe_key(claim_key, now) {
+            age if age >= self.get_backoff(range, now).get_claim_timeout() => {
+                Verdict::ClaimTimedOut
+            }
+            age if age < CLAIM_TIMEOUT && placement.handoff.is_none() => Verdict::Claiming,
+            _ => Verdict::Keep,
+        }
+    }
+
+    /// Scatters `ranges` over the available nodes of the first of `filters` that matches any.
+    fn reassign_ranges(
+        &mut self,
+        round: &mut Round,
+        ranges: &[(SlotRange, NodeId)],
+        weights: &SlotWeights,
+        filters: &[fn(&ComputeNode) -> bool],
+    ) {
+        let assignments = filters
+            .iter()
+            .map(|&filter| scatter_over_compute_nodes(round, ranges, weights, filter))
+            .find(|assignments| !assignments.is_empty());
+        for (range, node) in assignments.unwrap_or_default() {
+            self.assign_range(round, range, node);
+        }
+    }
+
+    fn assign_range(&mut self, round: &mut Round, range: SlotRange, node: NodeId) {
+        self.backoffs.resize(SLOT_COUNT, Backoff::default());
+        for (range, placement) in round.topology.slots.iter_range(range) {
+            let takeover_count = self.get_backoff(range, round.now).takeover_count + 1;
+            self.backoffs[usize::from(range.first)..=usize::from(range.last)]
+                .fill(Backoff { takeover_count, last_takeover_time: round.now });
+            let epoch = placement.assigned_owner.epoch;
+            round.push_command(LeaderCommand::Assign { range, epoch, node });
+        }
+    }
+}
+
+/// Scatters `ranges` over the available nodes that match `filter` and are not their sources.
+pub fn scatter_over_compute_nodes(
+    round: &Round,
+    ranges: &[(SlotRange, NodeId)],
+    weights: &SlotWeights,
+    filter: fn(&ComputeNode) -> bool,
+) -> Vec<(SlotRange, NodeId)> {
+    if ranges.is_empty() {
+        return Vec::new();
+    }
+    let sources: BTreeSet<_> = ranges.iter().map(|&(_, node)| node).collect();
+    let mut loads = BTreeMap::new();
+    for (&id, node) in &round.topology.compute_nodes {
+        if filter(node)
+            && !sources.contains(&id)
+            && round.liveness.get_compute_health(id).is_available()
+        {
+            loads.insert(id, 0.0);
+        }
+    }
+    for (range, placement) in round.topology.slots.ranges() {
+        if let Some(load) = loads.get_mut(&placement.get_next_owner()) {
+            *load += weights.get_weight(*range);
+        }
+    }
+    scatter_ranges(ranges, loads, weights)
+}
+
+fn count_largest_zone_slots(round: &Round) -> usize {
+    let mut slot_counts: BTreeMap<&str, usize> = BTreeMap::new();
+    for (range, placement) in round.topology.slots.ranges() {
+        let zone = &round.topology.compute_nodes[&placement.preferred_node].zone;
+        *slot_counts.entry(zone).or_default() += range.slot_count();
+    }
+    slot_counts.into_values().max().unwrap_or(0)
+}

@@ -1,0 +1,92 @@
+//! Changes to placements within one batch of commands.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tercet_log::{Epoch, Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange};
+
+use crate::{Owner, Placement, SlotMap, push_range};
+
+/// A mutable copy of a [`SlotMap`], made on first use, so that a batch rebuilds the map once.
+pub struct SlotEditor {
+    original: Arc<SlotMap>,
+    /// Each placement extends from its key to the next key.
+    placements: BTreeMap<Slot, Placement>,
+}
+
+impl SlotEditor {
+    pub fn new(original: Arc<SlotMap>) -> Self {
+        Self { original, placements: BTreeMap::new() }
+    }
+
+    pub fn iter_mut(&mut self, range: SlotRange) -> impl Iterator<Item = &mut Placement> {
+        if self.placements.is_empty() {
+            let ranges = self.original.ranges().iter();
+            self.placements = ranges.map(|(range, placement)| (range.first, *placement)).collect();
+        }
+        for boundary in [range.first, (range.last + 1) % SLOT_COUNT as Slot] {
+            if let Some((_, &placement)) = self.placements.range(..=boundary).next_back() {
+                self.placements.insert(boundary, placement);
+            }
+        }
+        self.placements.range_mut(range.iter()).map(|(_, placement)| placement)
+    }
+
+    /// The compare-and-swap of every command that names an epoch.
+    pub fn iter_epoch_mut(
+        &mut self,
+        range: SlotRange,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = &mut Placement> {
+        self.iter_mut(range).filter(move |placement| placement.assigned_owner.epoch == epoch)
+    }
+
+    pub fn into_slot_map(self) -> Arc<SlotMap> {
+        let mut ranges = Vec::with_capacity(self.placements.len());
+        let ends = self.placements.keys().copied().skip(1).chain([SLOT_COUNT as Slot]);
+        for ((&first, &placement), end) in self.placements.iter().zip(ends) {
+            push_range(&mut ranges, SlotRange::new(first, end - 1), placement);
+        }
+        if ranges.is_empty() || ranges == self.original.ranges() {
+            return self.original;
+        }
+        Arc::new(ranges.try_into().expect("the placements cover every slot"))
+    }
+}
+
+/// Gives all slots of one command the same new epoch, and consumes none if no slot matches.
+pub struct EpochAllocator<'a> {
+    last_epoch: &'a mut Epoch,
+    new_epoch: Epoch,
+}
+
+impl<'a> EpochAllocator<'a> {
+    pub fn new(last_epoch: &'a mut Epoch) -> Self {
+        let new_epoch = Epoch(last_epoch.0.checked_add(1).expect("the epoch counter overflowed"));
+        Self { last_epoch, new_epoch }
+    }
+
+    pub fn create_owner(&mut self, node: NodeId, incarnation: Incarnation) -> Owner {
+        *self.last_epoch = self.new_epoch;
+        Owner { node, incarnation, epoch: self.new_epoch }
+    }
+
+    /// Cancels the previous epoch's handoff and replica switch.
+    pub fn assign_owner(
+        &mut self,
+        placement: &mut Placement,
+        node: NodeId,
+        incarnation: Incarnation,
+    ) {
+        placement.assigned_owner = self.create_owner(node, incarnation);
+        placement.handoff = None;
+        if let Some(change) = &mut placement.replica_change {
+            change.is_switching = false;
+        }
+    }
+
+    pub fn renew_epoch(&mut self, placement: &mut Placement) {
+        let Owner { node, incarnation, .. } = placement.assigned_owner;
+        self.assign_owner(placement, node, incarnation);
+    }
+}

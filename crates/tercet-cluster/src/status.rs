@@ -1,0 +1,143 @@
+//! The state of a cluster as the controller leader sees it. `tercet status --json` prints it.
+
+use serde::{Deserialize, Serialize};
+use tercet_log::{Epoch, NodeId, Slot};
+
+use crate::{ReplicaSet, SlotLoad};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub cluster_id: String,
+    pub topology_version: u64,
+    pub leader_address: String,
+    /// Every slot is claimed by an owner that renews its leases with a quorum.
+    pub is_serving: bool,
+    /// `is_serving`, and no handoff or replica change is in progress or due.
+    pub is_stable: bool,
+    /// What is wrong, most severe first.
+    pub problems: Vec<String>,
+    /// What the cluster is doing by itself.
+    pub activities: Vec<String>,
+    pub slot_counts: SlotCounts,
+    pub controllers: Vec<ControllerStatus>,
+    pub compute_nodes: Vec<ComputeStatus>,
+    pub storage_nodes: Vec<StorageStatus>,
+    pub ranges: Vec<RangeStatus>,
+    /// The slots with the most operations per second, in descending order.
+    pub hot_slots: Vec<SlotLoad>,
+}
+
+impl ClusterStatus {
+    pub fn get_condition(&self) -> &'static str {
+        match (self.is_serving, self.problems.is_empty()) {
+            (true, true) => "healthy",
+            (true, false) => "degraded",
+            (false, _) if self.slot_counts.serving > 0 => "partly unavailable",
+            (false, _) => "unavailable",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotCounts {
+    pub serving: usize,
+    pub claiming: usize,
+    pub without_owner: usize,
+    pub without_quorum: usize,
+    /// Slots with fewer than three reachable replicas.
+    pub under_replicated: usize,
+    pub in_handoff: usize,
+    pub in_replica_change: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    Degraded,
+    Draining,
+    /// Draining and without slots: the node can be stopped.
+    Drained,
+    Down,
+}
+
+impl NodeState {
+    pub const ALL: [Self; 5] =
+        [Self::Up, Self::Degraded, Self::Draining, Self::Drained, Self::Down];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Up => "up",
+            Self::Degraded => "degraded",
+            Self::Draining => "draining",
+            Self::Drained => "drained",
+            Self::Down => "down",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerStatus {
+    pub address: String,
+    /// Empty if the leader has never reached the controller.
+    pub zone: String,
+    pub state: NodeState,
+    /// Raft log entries that the controller lacks.
+    pub lag_entry_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ComputeStatus {
+    pub id: NodeId,
+    pub address: String,
+    pub zone: String,
+    pub state: NodeState,
+    /// Slots for which clients are directed to the node.
+    pub slot_count: usize,
+    pub partly_resident_slot_count: u32,
+    pub operations_per_second: u64,
+    pub used_memory_bytes: u64,
+    pub max_memory_bytes: u64,
+    pub quorum_round_trip_ms: Option<f64>,
+    pub commit_latency_ms: Option<f64>,
+    pub is_clock_skewed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageStatus {
+    pub id: NodeId,
+    pub address: String,
+    pub zone: String,
+    pub state: NodeState,
+    /// Slots of which the node is a replica.
+    pub slot_count: usize,
+    pub stale_slot_count: u32,
+    pub lagging_slot_count: u32,
+    pub digest_mismatch_count: u64,
+    pub disk_used_bytes: u64,
+    pub disk_total_bytes: u64,
+    pub is_disk_full: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RangeState {
+    Serving,
+    Claiming,
+    WithoutOwner,
+    WithoutQuorum,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeStatus {
+    pub first_slot: Slot,
+    pub last_slot: Slot,
+    pub state: RangeState,
+    /// The assigned owner.
+    pub owner: NodeId,
+    pub epoch: Epoch,
+    pub handoff_target: Option<NodeId>,
+    pub replicas: ReplicaSet,
+    pub reachable_replica_count: usize,
+    pub learner: Option<NodeId>,
+}

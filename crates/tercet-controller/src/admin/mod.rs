@@ -1,0 +1,234 @@
+//! The administrative commands that call the controller.
+
+mod status_text;
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use tercet_cluster::status::NodeState;
+use tercet_cluster::{ClientCommand, ClusterStatus};
+use tercet_controller_client::ControllerClient;
+use tercet_log::NodeId;
+use tercet_net::{Network, NetworkConfig, parse_address};
+use tokio::time::{sleep, timeout};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ConnectionArgs {
+    #[command(flatten)]
+    pub network: NetworkConfig,
+
+    /// How long to wait for each answer from the controller leader
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
+    pub controller_timeout: Duration,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct StatusArgs {
+    #[command(flatten)]
+    pub connection: ConnectionArgs,
+
+    /// Print JSON, which also lists every slot range
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct DrainArgs {
+    /// Address or ID of a compute or storage node, as `tercet status` shows it
+    pub node: String,
+
+    /// Stop draining, so that the node gets slots again
+    #[arg(long)]
+    pub cancel: bool,
+
+    /// Return without waiting for the slots to move
+    #[arg(long)]
+    pub no_wait: bool,
+
+    #[command(flatten)]
+    pub connection: ConnectionArgs,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct RebalanceArgs {
+    /// Return without waiting for the slots to move
+    #[arg(long)]
+    pub no_wait: bool,
+
+    #[command(flatten)]
+    pub connection: ConnectionArgs,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReplaceControllerArgs {
+    /// Address of the controller to remove
+    #[arg(value_parser = parse_address)]
+    pub old_address: String,
+
+    /// Address of the new controller, which must be running
+    #[arg(value_parser = parse_address)]
+    pub new_address: String,
+
+    #[command(flatten)]
+    pub connection: ConnectionArgs,
+}
+
+pub fn run_status(args: StatusArgs) -> anyhow::Result<()> {
+    run_command(args.connection, async |admin| {
+        let status = admin.get_status().await?;
+        Ok(if args.json {
+            serde_json::to_string_pretty(&status)?
+        } else {
+            status_text::format_status(&status)
+        })
+    })
+}
+
+pub fn run_drain(args: DrainArgs) -> anyhow::Result<()> {
+    run_command(args.connection, async |admin| {
+        let status = admin.get_status().await?;
+        let NodeSummary { id: node, address, .. } = find_node(&status, &args.node)?;
+        let is_compute = status.compute_nodes.iter().any(|other| other.id == node);
+        let has_successor = status.compute_nodes.iter().any(|other| {
+            other.id != node && matches!(other.state, NodeState::Up | NodeState::Degraded)
+        });
+        if is_compute && !has_successor && !args.cancel {
+            bail!("{address} cannot be drained: no other compute node can own its slots");
+        }
+        let command =
+            ClientCommand::SetDraining { node, incarnation: None, is_draining: !args.cancel };
+        admin.wait_for_answer(admin.client.execute_command(command)).await??;
+        if args.cancel {
+            return Ok(format!("{address} is no longer draining."));
+        }
+        if args.no_wait {
+            return Ok(format!("{address} is draining."));
+        }
+        admin
+            .poll_progress(|status| {
+                let NodeSummary { state, slot_count, .. } =
+                    find_node(status, &node.to_string()).ok()?;
+                (state == NodeState::Draining || slot_count > 0)
+                    .then(|| format!("{address} has {slot_count} slots left."))
+            })
+            .await?;
+        Ok(format!("{address} is drained and can be stopped."))
+    })
+}
+
+pub fn run_rebalance(args: RebalanceArgs) -> anyhow::Result<()> {
+    run_command(args.connection, async |admin| {
+        admin.wait_for_answer(admin.client.start_rebalance()).await?;
+        if args.no_wait {
+            return Ok("Rebalancing has started.".to_owned());
+        }
+        admin
+            .poll_progress(|status| {
+                (!status.is_stable)
+                    .then(|| [&status.problems[..], &status.activities].concat().join(" "))
+            })
+            .await?;
+        Ok("The slots are balanced.".to_owned())
+    })
+}
+
+pub fn run_replace_controller(args: ReplaceControllerArgs) -> anyhow::Result<()> {
+    run_command(args.connection, async |admin| {
+        admin.get_status().await?;
+        let replacement =
+            admin.client.replace_controller(args.old_address.clone(), args.new_address);
+        timeout(REPLACEMENT_TIMEOUT, replacement)
+            .await
+            .context("the replacement did not complete")??;
+        let controllers = admin.get_status().await?.controllers;
+        let addresses: Vec<_> = controllers.into_iter().map(|node| node.address).collect();
+        Ok(format!(
+            "{} is removed and can be stopped. Use --controllers {} from now on.",
+            args.old_address,
+            addresses.join(",")
+        ))
+    })
+}
+
+/// Prints the text that `command` returns.
+fn run_command(
+    args: ConnectionArgs,
+    command: impl AsyncFnOnce(&AdminClient) -> anyhow::Result<String>,
+) -> anyhow::Result<()> {
+    let network = Network::for_admin(&args.network)?;
+    let output = crate::build_runtime()?.block_on(async {
+        let client = ControllerClient::spawn(network, args.network.controllers.clone());
+        command(&AdminClient { client, args }).await
+    })?;
+    Ok(writeln!(std::io::stdout(), "{output}")?)
+}
+
+struct AdminClient {
+    client: ControllerClient,
+    args: ConnectionArgs,
+}
+
+impl AdminClient {
+    async fn wait_for_answer<T>(&self, request: impl Future<Output = T>) -> anyhow::Result<T> {
+        timeout(self.args.controller_timeout, request).await.ok().with_context(|| {
+            format!(
+                "no controller leader answered within {:?}; a majority of {} must be running and reachable",
+                self.args.controller_timeout,
+                self.args.network.controllers.join(", ")
+            )
+        })
+    }
+
+    async fn get_status(&self) -> anyhow::Result<ClusterStatus> {
+        self.wait_for_answer(self.client.get_status()).await
+    }
+
+    /// Prints each new result of `describe_progress` to standard error, until it returns `None`.
+    async fn poll_progress(
+        &self,
+        describe_progress: impl Fn(&ClusterStatus) -> Option<String>,
+    ) -> anyhow::Result<()> {
+        let mut last_progress = String::new();
+        while let Some(progress) = describe_progress(&self.get_status().await?) {
+            if progress != last_progress && !progress.is_empty() {
+                eprintln!("{progress}");
+                last_progress = progress;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+struct NodeSummary<'a> {
+    id: NodeId,
+    address: &'a str,
+    state: NodeState,
+    slot_count: usize,
+}
+
+/// `name` is an ID or an address. Of several disks at one address, the running one is selected.
+fn find_node<'a>(status: &'a ClusterStatus, name: &str) -> anyhow::Result<NodeSummary<'a>> {
+    let compute_nodes = status
+        .compute_nodes
+        .iter()
+        .map(|node| (node.id, &node.address, node.state, node.slot_count));
+    let storage_nodes = status
+        .storage_nodes
+        .iter()
+        .map(|node| (node.id, &node.address, node.state, node.slot_count));
+    compute_nodes
+        .chain(storage_nodes)
+        .map(|(id, address, state, slot_count)| NodeSummary { id, address, state, slot_count })
+        .filter(|node| node.address == name || name.parse() == Ok(node.id.0))
+        .min_by_key(|node| node.state == NodeState::Down)
+        .with_context(|| {
+            format!(
+                "no compute or storage node has the address or ID {name:?}; see `tercet status`"
+            )
+        })
+}

@@ -1,0 +1,111 @@
+//! The text form of `tercet status`.
+
+use bytesize::ByteSize;
+use tercet_cluster::ClusterStatus;
+use tercet_log::SLOT_COUNT;
+
+pub fn format_status(status: &ClusterStatus) -> String {
+    let summary = format!(
+        "Cluster {} is {}: {} of {SLOT_COUNT} slots are served.",
+        status.cluster_id,
+        status.get_condition(),
+        status.slot_counts.serving
+    );
+    let controllers = status.controllers.iter().map(|node| {
+        let is_leader = node.address == status.leader_address;
+        let state = if is_leader { "leader" } else { node.state.as_str() };
+        [
+            node.address.clone(),
+            node.zone.clone(),
+            state.to_owned(),
+            node.lag_entry_count.to_string(),
+        ]
+    });
+    let compute_nodes = status.compute_nodes.iter().map(|node| {
+        [
+            node.address.clone(),
+            node.zone.clone(),
+            node.state.as_str().to_owned(),
+            node.id.to_string(),
+            node.slot_count.to_string(),
+            node.operations_per_second.to_string(),
+            format_usage(node.used_memory_bytes, node.max_memory_bytes),
+            format_milliseconds(node.quorum_round_trip_ms),
+            format_milliseconds(node.commit_latency_ms),
+        ]
+    });
+    let storage_nodes = status.storage_nodes.iter().map(|node| {
+        [
+            node.address.clone(),
+            node.zone.clone(),
+            node.state.as_str().to_owned(),
+            node.id.to_string(),
+            node.slot_count.to_string(),
+            node.lagging_slot_count.to_string(),
+            format_usage(node.disk_used_bytes, node.disk_total_bytes),
+        ]
+    });
+    let hot_slots = status.hot_slots.iter().map(|load| {
+        [
+            load.slot.to_string(),
+            load.operations_per_second.to_string(),
+            ByteSize(load.memory_bytes).to_string(),
+        ]
+    });
+    let sections = [
+        Some(summary),
+        format_list("Problems:", &status.problems),
+        format_list("In progress:", &status.activities),
+        format_table(["CONTROLLER", "ZONE", "STATE", "LOG LAG"], controllers),
+        format_table(
+            [
+                "COMPUTE NODE",
+                "ZONE",
+                "STATE",
+                "ID",
+                "SLOTS",
+                "OPS/S",
+                "MEMORY",
+                "ROUND TRIP",
+                "COMMIT",
+            ],
+            compute_nodes,
+        ),
+        format_table(
+            ["STORAGE NODE", "ZONE", "STATE", "ID", "SLOTS", "LAGGING", "DISK"],
+            storage_nodes,
+        ),
+        format_table(["HOT SLOT", "OPS/S", "MEMORY"], hot_slots),
+    ];
+    Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
+}
+
+fn format_usage(used_bytes: u64, total_bytes: u64) -> String {
+    match (used_bytes, total_bytes) {
+        (0, 0) => "-".to_owned(),
+        (_, 0) => ByteSize(used_bytes).to_string(),
+        _ => format!("{} of {}", ByteSize(used_bytes), ByteSize(total_bytes)),
+    }
+}
+
+fn format_milliseconds(milliseconds: Option<f64>) -> String {
+    milliseconds.map_or("-".to_owned(), |milliseconds| format!("{milliseconds:.2} ms"))
+}
+
+fn format_list(heading: &str, items: &[String]) -> Option<String> {
+    (!items.is_empty()).then(|| format!("{heading}\n  {}", items.join("\n  ")))
+}
+
+fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> Option<String> {
+    let rows: Vec<_> = [header.map(str::to_owned)].into_iter().chain(rows).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let lines = rows.iter().map(|row| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        Vec::from_iter(cells).join("  ").trim_end().to_owned()
+    });
+    (rows.len() > 1).then(|| Vec::from_iter(lines).join("\n"))
+}

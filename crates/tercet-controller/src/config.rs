@@ -1,0 +1,55 @@
+//! The flags of `tercet controller`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use tercet_cluster::planner::PlannerConfig;
+use tercet_net::NodeConfig;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ControllerConfig {
+    #[command(flatten)]
+    pub node: NodeConfig,
+
+    /// Directory for the Raft log
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+
+    /// Compute nodes that a new cluster waits for before it assigns slots
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    pub initial_compute_nodes: usize,
+
+    /// Storage nodes that a new cluster waits for before it assigns slots
+    #[arg(long, value_name = "COUNT", default_value_t = 3)]
+    pub initial_storage_nodes: usize,
+
+    /// How long a storage node is down before other nodes of its zone replace it
+    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
+    pub storage_replacement_delay: Duration,
+
+    /// Evacuate a compute node whose round trip to a storage quorum exceeds this, and four times
+    /// that of the fastest zone
+    #[arg(long, value_name = "DURATION", default_value = "15ms", value_parser = humantime::parse_duration)]
+    pub degraded_round_trip: Duration,
+}
+
+impl ControllerConfig {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        let address = self.node.advertised_address();
+        ensure!(
+            self.node.network.controllers.iter().any(|member| member == address),
+            "--controllers must include {address}, the advertised address of this controller"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn to_planner_config(&self) -> PlannerConfig {
+        PlannerConfig {
+            initial_compute_node_count: self.initial_compute_nodes,
+            initial_storage_node_count: self.initial_storage_nodes,
+            storage_replacement_delay: self.storage_replacement_delay,
+            degraded_round_trip: self.degraded_round_trip,
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! The work of the leader: runs the planner, and commits its commands with those of the clients.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{BasicNode, ChangeMembers, Instant as _, ServerState};
+use parking_lot::Mutex;
+use tercet_cluster::message::{Request, Response};
+use tercet_cluster::planner::{PLAN_INTERVAL, Planner};
+use tercet_cluster::{
+    ClusterId, ClusterStatus, Command, CommandOutput, CommandResult, ControllerError, LeaderCommand,
+};
+use tercet_log::Time;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::Controller;
+use crate::raft::{CommandBatch, Raft, RaftNode, compute_member_id};
+
+/// A leader that no quorum has acknowledged for this long closes its sessions.
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(900);
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const PROPOSAL_QUEUE_CAPACITY: usize = 16_384;
+const MAX_BATCH_LENGTH: usize = 4096;
+/// Each entry causes one write per session. Spacing entries by this much per session makes batches
+/// grow with the cluster: 0.2 ms for 10 nodes, 100 ms for 5,000.
+const COMMIT_SPACING_PER_SESSION: Duration = Duration::from_micros(20);
+/// Rounds that events trigger are this many round durations apart, which bounds their CPU share.
+const PLAN_SPACING_FACTOR: u32 = 4;
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub fn read_time() -> Time {
+    Time(tercet_net::clock::read_monotonic_ns())
+}
+
+struct Proposal {
+    /// `None` only waits for a round of the planner and a commit.
+    command: Option<Command>,
+    reply: oneshot::Sender<CommandResult>,
+}
+
+/// One period of leadership.
+pub struct Leader {
+    pub term: u64,
+    pub planner: Mutex<Planner>,
+    /// Requests a round of the planner before the next periodic one.
+    pub plan_request: Notify,
+    proposals: mpsc::Sender<Proposal>,
+    node: Arc<RaftNode>,
+    raft: Raft,
+}
+
+/// Acts as the leader whenever this controller is elected. Returns only if Raft stops.
+pub async fn run_leader_terms(controller: &Controller, raft: &Raft) -> anyhow::Result<()> {
+    let mut metrics = raft.metrics();
+    loop {
+        let Some(term) = get_leader_term(raft) else {
+            metrics.borrow_watched().running_state.clone().context("Raft has stopped")?;
+            metrics.changed().await.ok().context("Raft has stopped")?;
+            continue;
+        };
+        let Err(error) = tokio::select! {
+            result = lead_cluster(controller, raft, term) => result,
+            result = monitor_quorum(raft, term) => result,
+        };
+        if controller.leader.send_replace(None).is_some() {
+            tracing::warn!(term, %error, "no longer the leader");
+        }
+        sleep(QUORUM_CHECK_INTERVAL).await;
+    }
+}
+
+fn get_leader_term(raft: &Raft) -> Option<u64> {
+    let receiver = raft.metrics();
+    let metrics = receiver.borrow_watched();
+    let has_quorum = metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT);
+    (metrics.state == ServerState::Leader && has_quorum).then_some(metrics.current_term)
+}
+
+async fn monitor_quorum(raft: &Raft, term: u64) -> anyhow::Result<Infallible> {
+    while get_leader_term(raft) == Some(term) {
+        sleep(QUORUM_CHECK_INTERVAL).await;
+    }
+    bail!("no quorum acknowledges this term")
+}
+
+async fn lead_cluster(
+    controller: &Controller,
+    raft: &Raft,
+    term: u64,
+) -> anyhow::Result<Infallible> {
+    // Once this entry is applied, so are those of all earlier leaders.
+    let cluster_id = ClusterId(rand::random_range(1..=u64::MAX));
+    let command = LeaderCommand::CreateCluster { cluster_id, hash_seed: rand::random() };
+    raft.client_write(CommandBatch(vec![Command::Leader(command)])).await?;
+
+    let (proposals, receiver) = mpsc::channel(PROPOSAL_QUEUE_CAPACITY);
+    let leader = Arc::new(Leader {
+        term,
+        planner: Mutex::new(Planner::new(controller.config.to_planner_config(), read_time())),
+        plan_request: Notify::new(),
+        proposals,
+        node: controller.node.clone(),
+        raft: raft.clone(),
+    });
+    controller.leader.send_replace(Some(leader.clone()));
+    tracing::info!(term, "elected leader");
+    leader.commit_batches(receiver).await
+}
+
+impl Leader {
+    /// One entry is in flight at a time. So the planner always sees the effect of its previous
+    /// commands, and the proposals that arrive meanwhile share the next entry.
+    async fn commit_batches(
+        &self,
+        mut receiver: mpsc::Receiver<Proposal>,
+    ) -> anyhow::Result<Infallible> {
+        let mut earliest_plan_time = Instant::now();
+        let mut next_plan_time = earliest_plan_time;
+        let mut proposals = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                () = self.plan_request.notified() => next_plan_time = earliest_plan_time,
+                _ = receiver.recv_many(&mut proposals, MAX_BATCH_LENGTH) => {}
+                () = sleep_until(next_plan_time) => {}
+            }
+            let start_time = Instant::now();
+            let mut commands = Vec::new();
+            let mut replies = Vec::new();
+            for Proposal { command, reply } in proposals.drain(..) {
+                replies.push((reply, command.is_some().then_some(commands.len())));
+                commands.extend(command);
+            }
+            if start_time >= next_plan_time || replies.len() > commands.len() {
+                commands.extend(self.plan_commands());
+                next_plan_time = start_time + PLAN_INTERVAL;
+                earliest_plan_time =
+                    next_plan_time.min(start_time + start_time.elapsed() * PLAN_SPACING_FACTOR);
+            }
+            if commands.is_empty() && replies.is_empty() {
+                continue;
+            }
+
+            let old_version = self.node.history.borrow().topology.version;
+            let results = self.raft.client_write(CommandBatch(commands)).await?.data;
+            for (reply, index) in replies {
+                _ = reply
+                    .send(index.map_or(Ok(CommandOutput::Applied), |index| results[index].clone()));
+            }
+            if self.node.history.borrow().topology.version != old_version {
+                next_plan_time = earliest_plan_time;
+                let spacing = COMMIT_SPACING_PER_SESSION * self.get_session_count() as u32;
+                if start_time.elapsed() < spacing {
+                    sleep_until(start_time + spacing).await;
+                }
+            }
+        }
+    }
+
+    fn plan_commands(&self) -> Vec<Command> {
+        let topology = self.node.history.borrow().topology.clone();
+        let mut commands = self.planner.lock().plan_commands(read_time(), &topology);
+        let addresses = self.node.get_members();
+        if addresses != topology.controller_addresses {
+            commands.push(Command::Leader(LeaderCommand::SetControllerAddresses(addresses)));
+        }
+        log_decisions(&commands);
+        commands
+    }
+
+    pub fn get_session_count(&self) -> usize {
+        self.node.history.receiver_count()
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        let topology = self.node.history.borrow().topology.clone();
+        let controllers = self.node.get_member_statuses(&self.raft);
+        self.planner.lock().get_status(&topology, self.node.address.clone(), controllers)
+    }
+
+    /// Fails if the leadership ends first. The client then repeats `request`.
+    pub async fn handle_request(&self, request: Request) -> anyhow::Result<Response> {
+        let result = match request {
+            Request::GetStatus => return Ok(Response::Status(Box::new(self.get_status()))),
+            Request::Execute(command) => {
+                self.commit_command(Some(Command::Client(command))).await?
+            }
+            Request::Synchronize => self.commit_command(None).await?,
+            Request::Rebalance => {
+                self.planner.lock().request_rebalance();
+                self.commit_command(None).await?
+            }
+            Request::ReplaceController { old_address, new_address } => self
+                .replace_controller(old_address, new_address)
+                .await
+                .map(|()| CommandOutput::Applied)
+                .map_err(|error| ControllerError::Membership(error.to_string())),
+        };
+        Ok(Response::Executed(result))
+    }
+
+    async fn commit_command(&self, command: Option<Command>) -> anyhow::Result<CommandResult> {
+        let (reply, result) = oneshot::channel();
+        // A failed send drops `reply`, which fails the wait.
+        _ = self.proposals.send(Proposal { command, reply }).await;
+        result.await.context("the leadership has ended")
+    }
+
+    async fn replace_controller(
+        &self,
+        old_address: String,
+        new_address: String,
+    ) -> anyhow::Result<()> {
+        let mut voters = BTreeSet::from_iter(self.node.get_members());
+        let (had_old, had_new) = (voters.remove(&old_address), !voters.insert(new_address.clone()));
+        ensure!(had_old || had_new, "{old_address} is not a controller");
+        ensure!(!had_old || !had_new, "{new_address} is already a controller");
+        ensure!(old_address != new_address, "the old and the new address are both {old_address}");
+        if !had_new {
+            let id = compute_member_id(&new_address);
+            let catch_up = self.raft.add_learner(id, BasicNode::new(&new_address), true);
+            let Ok(result) = timeout(LEARNER_TIMEOUT, catch_up).await else {
+                let removal = ChangeMembers::RemoveNodes([id].into());
+                self.raft.change_membership(removal, false).await?;
+                let members = Vec::from_iter(voters).join(",");
+                bail!("{new_address} did not copy the log; start it with --controllers {members}");
+            };
+            result?;
+        }
+        let voter_ids: BTreeSet<_> =
+            voters.iter().map(|address| compute_member_id(address)).collect();
+        self.raft.change_membership(voter_ids, false).await?;
+        Ok(())
+    }
+}
+
+fn log_decisions(commands: &[Command]) {
+    const MAX_LOGGED_COUNT: usize = 32;
+    let mut decisions = commands
+        .iter()
+        .filter(|command| !matches!(command, Command::Leader(LeaderCommand::RecordMarks(_))));
+    for command in decisions.by_ref().take(MAX_LOGGED_COUNT) {
+        tracing::info!(?command, "proposing");
+    }
+    if let omitted_count @ 1.. = decisions.count() {
+        tracing::info!(omitted_count, "proposing further commands");
+    }
+}

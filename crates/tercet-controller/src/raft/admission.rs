@@ -1,0 +1,101 @@
+//! Makes a restart safe when the disk may be empty, rolled back or corrupt (I9).
+//!
+//! Raft assumes that a member remembers its votes and the entries that it acknowledged. Every vote
+//! and every commit that this member contributed to also involved one of its peers. So before it
+//! joins, the member adopts the highest vote of its peers, and until its next restart it supports
+//! no candidate, itself included, whose log is older than the newest of theirs. It then behaves as
+//! if it had lost nothing, and need not find out whether it has.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use openraft::entry::RaftEntry;
+use openraft::{BasicNode, EntryPayload, Membership};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::rpc::PeerRequest;
+use super::{Entry, LogId, RaftNode, Vote, compute_member_id};
+
+/// After this a member that has a log proceeds with a quorum, so that a restart during a zone
+/// outage does not block service.
+const ALL_PEERS_TIMEOUT: Duration = Duration::from_millis(1500);
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogSummary {
+    /// `None` until the member's first admission on its current disk.
+    pub vote: Option<Vote>,
+    /// The newest log ID that the member holds or may have acknowledged.
+    pub last_log_id: Option<LogId>,
+}
+
+/// Returns the least log ID of a candidate that this member may support.
+pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
+    let local = node.store.get_summary();
+    let addresses = node.get_peer_addresses();
+    let start_time = Instant::now();
+    let mut warning_time = start_time + WARNING_INTERVAL;
+    let peers = loop {
+        let peers = join_all(addresses.iter().map(async |address| {
+            let mut client = node.create_peer_client(address);
+            client.call_peer(PeerRequest::GetLogSummary, ALL_PEERS_TIMEOUT).await.ok()
+        }))
+        .await;
+        if is_admissible(&local, &peers, start_time.elapsed()) {
+            break peers;
+        }
+        if Instant::now() >= warning_time {
+            warning_time += WARNING_INTERVAL;
+            let states = peers.iter().map(|peer| match peer {
+                None => "unreachable",
+                Some(LogSummary { vote: None, .. }) => "empty",
+                Some(_) => "ready",
+            });
+            let peers: Vec<_> = addresses.iter().zip(states).collect();
+            let is_empty = local.vote.is_none();
+            tracing::warn!(is_empty, ?peers, "waiting for the logs of the other controllers");
+        }
+        sleep(RETRY_DELAY).await;
+    };
+
+    let summaries = || peers.iter().flatten().chain([&local]);
+    let last_log_id = summaries().filter_map(|summary| summary.last_log_id).max();
+    let votes = summaries().filter_map(|summary| summary.vote);
+    let initial_leader_id = Vote::new(0, 0).leader_id;
+    let leader_id = votes.map(|vote| vote.leader_id).max().unwrap_or(initial_leader_id);
+    if local.last_log_id.is_none() && is_initial(&last_log_id) {
+        // Every member of a new cluster writes this same first entry.
+        let members = node
+            .configured_members
+            .iter()
+            .map(|address| (compute_member_id(address), BasicNode::new(address)));
+        let membership = Membership::from(BTreeMap::from_iter(members));
+        let entry =
+            Entry::new(LogId::new(initial_leader_id, 0), EntryPayload::Membership(membership));
+        node.store.append_entries(vec![entry], || {});
+    }
+    // A disk that is known to have lost entries must not count as intact after another restart.
+    let lost_log_id = last_log_id.filter(|_| local.vote.is_none());
+    node.store.record_admission(Vote { leader_id, committed: false }, lost_log_id).await;
+    last_log_id
+}
+
+/// Whether no leader has written to the log.
+fn is_initial(last_log_id: &Option<LogId>) -> bool {
+    last_log_id.as_ref().is_none_or(|log_id| log_id.index == 0)
+}
+
+/// An element of `peers` is `None` if that peer did not answer.
+pub fn is_admissible(local: &LogSummary, peers: &[Option<LogSummary>], elapsed: Duration) -> bool {
+    let has_all_answers = peers.iter().all(Option::is_some);
+    let witness_count = peers.iter().flatten().filter(|peer| peer.vote.is_some()).count();
+    if local.vote.is_some() {
+        let has_quorum = 2 * (witness_count + 1) > peers.len() + 1;
+        return has_all_answers || (has_quorum && elapsed >= ALL_PEERS_TIMEOUT);
+    }
+    let is_new_cluster = peers.iter().flatten().all(|peer| is_initial(&peer.last_log_id));
+    has_all_answers && (is_new_cluster || witness_count == peers.len())
+}

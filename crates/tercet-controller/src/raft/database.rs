@@ -1,0 +1,173 @@
+//! The controller's redb file, and the thread that writes it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use parking_lot::Mutex;
+use redb::{Database, DatabaseError, ReadableTable, StorageError, TableDefinition};
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote};
+
+pub const FILE_NAME: &str = "controller.redb";
+/// The magic string and version of the tables' contents.
+const FORMAT: &str = "tercet-controller/1";
+const CACHE_SIZE_BYTES: usize = 4 << 20;
+const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+pub const STATE_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct HardState {
+    pub vote: Option<Vote>,
+    pub last_purged_log_id: Option<LogId>,
+    /// The newest entry that this member may have acknowledged on an earlier disk.
+    pub lost_log_id: Option<LogId>,
+}
+
+/// Everything in the file. It is small, so all reads use a copy in memory.
+#[derive(Default)]
+pub struct Contents {
+    pub hard_state: HardState,
+    pub entries: BTreeMap<u64, Entry>,
+    pub snapshot: Option<(SnapshotMeta, SnapshotData)>,
+}
+
+pub enum Write {
+    HardState(HardState),
+    Append(Vec<Entry>),
+    RemoveEntries(std::ops::RangeInclusive<u64>),
+    Snapshot(SnapshotMeta, SnapshotData),
+}
+
+type Job = (Vec<Write>, Box<dyn FnOnce() + Send>);
+
+/// Writes become durable in order. Those queued during a sync share the next one.
+pub struct DatabaseWriter {
+    jobs: mpsc::Sender<Job>,
+    sync_start_time: Arc<Mutex<Option<Instant>>>,
+}
+
+impl DatabaseWriter {
+    pub fn open(directory: &Path) -> anyhow::Result<(Self, Contents)> {
+        // The state includes the key hash seed and password hashes.
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        let database = open_database(&directory.join(FILE_NAME))?;
+        let contents = load_contents(&database)?;
+        File::open(directory)?.sync_all()?;
+        File::open(directory.join(".."))?.sync_all()?;
+
+        let (jobs, receiver) = mpsc::channel::<Job>();
+        let writer = Self { jobs, sync_start_time: Arc::default() };
+        let sync_start_time = writer.sync_start_time.clone();
+        std::thread::Builder::new().name("raft-log".to_owned()).spawn(move || {
+            while let Ok(job) = receiver.recv() {
+                let (writes, callbacks): (Vec<_>, Vec<_>) =
+                    [job].into_iter().chain(receiver.try_iter()).unzip();
+                *sync_start_time.lock() = Some(Instant::now());
+                if let Err(error) = commit_writes(&database, writes.into_iter().flatten()) {
+                    // After a failed sync the file's contents are unknown.
+                    eprintln!("error: cannot write {FILE_NAME}: {error:#}");
+                    std::process::exit(1);
+                }
+                *sync_start_time.lock() = None;
+                callbacks.into_iter().for_each(|callback| callback());
+            }
+        })?;
+        Ok((writer, contents))
+    }
+
+    /// Applies `writes` atomically and calls `on_durable` on the writer thread.
+    pub fn submit_writes(&self, writes: Vec<Write>, on_durable: impl FnOnce() + Send + 'static) {
+        self.jobs.send((writes, Box::new(on_durable))).expect("the writer thread is running");
+    }
+
+    /// How long the current sync has taken so far.
+    pub fn get_sync_delay(&self) -> Duration {
+        self.sync_start_time.lock().map_or(Duration::ZERO, |time| time.elapsed())
+    }
+}
+
+/// Replaces a corrupt file by an empty one, which admission then treats as a lost disk.
+fn open_database(path: &Path) -> anyhow::Result<Database> {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_SIZE_BYTES).set_check_integrity_on_open(true);
+    match builder.create(path) {
+        Err(DatabaseError::Storage(error)) if is_corruption(&error) => {
+            let suffix = format!("corrupt-{}", tercet_net::clock::read_wall_clock_ms());
+            let renamed_path = path.with_extension(suffix);
+            tracing::error!(%error, ?renamed_path, "the Raft log is corrupt and will be copied from the peers");
+            fs::rename(path, renamed_path)?;
+            Ok(builder.create(path)?)
+        }
+        result => Ok(result?),
+    }
+}
+
+fn is_corruption(error: &StorageError) -> bool {
+    match error {
+        StorageError::Corrupted(_) => true,
+        StorageError::Io(error) => {
+            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        _ => false,
+    }
+}
+
+/// Uses a write transaction, whose commit syncs data that a crashed process left in the page cache.
+fn load_contents(database: &Database) -> anyhow::Result<Contents> {
+    let transaction = database.begin_write()?;
+    let mut contents = Contents::default();
+    {
+        let mut state = transaction.open_table(STATE_TABLE)?;
+        if let Some(format) = state.insert("format", FORMAT.as_bytes())? {
+            let format = String::from_utf8_lossy(format.value());
+            ensure!(
+                format == FORMAT,
+                "{FILE_NAME} has format {format:?}, but this program reads {FORMAT:?}"
+            );
+        }
+        if let Some(bytes) = state.get("hard_state")? {
+            contents.hard_state = postcard::from_bytes(bytes.value())?;
+        }
+        if let Some(bytes) = state.get("snapshot")? {
+            contents.snapshot = Some(postcard::from_bytes(bytes.value())?);
+        }
+        for row in transaction.open_table(LOG_TABLE)?.iter()? {
+            let (index, bytes) = row?;
+            contents.entries.insert(index.value(), postcard::from_bytes(bytes.value())?);
+        }
+    }
+    transaction.commit()?;
+    Ok(contents)
+}
+
+fn commit_writes(database: &Database, writes: impl Iterator<Item = Write>) -> anyhow::Result<()> {
+    let transaction = database.begin_write()?;
+    {
+        let mut log = transaction.open_table(LOG_TABLE)?;
+        let mut state = transaction.open_table(STATE_TABLE)?;
+        for write in writes {
+            match write {
+                Write::HardState(hard_state) => {
+                    state.insert("hard_state", &*postcard::to_stdvec(&hard_state)?)?;
+                }
+                Write::Append(entries) => {
+                    for entry in entries {
+                        log.insert(entry.log_id.index, &*postcard::to_stdvec(&entry)?)?;
+                    }
+                }
+                Write::RemoveEntries(indexes) => log.retain_in(indexes, |_, _| false)?,
+                Write::Snapshot(meta, data) => {
+                    state.insert("snapshot", &*postcard::to_stdvec(&(meta, data))?)?;
+                }
+            }
+        }
+    }
+    Ok(transaction.commit()?)
+}

@@ -1,0 +1,197 @@
+//! Runs `ClusterState` on openraft.
+
+mod admission;
+mod database;
+mod log_store;
+mod peers;
+mod rpc;
+mod state_machine;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, ensure};
+use openraft::raft::StreamAppendError;
+use openraft::{SnapshotPolicy, alias};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tercet_cluster::{Command, CommandResult};
+use tercet_net::{Connection, Network};
+use tokio::sync::watch;
+
+use self::log_store::LogStore;
+use self::peers::{PeerHealth, PeerSample};
+use self::rpc::{PeerClient, PeerClientFactory, PeerRequest};
+use self::state_machine::StateMachine;
+pub use self::state_machine::TopologyHistory;
+use crate::ControllerConfig;
+
+openraft::declare_raft_types!(
+    pub TypeConfig:
+        D = CommandBatch,
+        R = Vec<CommandResult>,
+);
+
+pub type Raft = openraft::Raft<TypeConfig, StateMachine>;
+type Entry = alias::EntryOf<TypeConfig>;
+type LogId = alias::LogIdOf<TypeConfig>;
+type Vote = alias::VoteOf<TypeConfig>;
+type SnapshotMeta = alias::SnapshotMetaOf<TypeConfig>;
+type SnapshotData = Arc<tercet_cluster::ClusterState>;
+type Snapshot = alias::SnapshotOf<TypeConfig, SnapshotData>;
+
+/// A member is identified by its advertised address, so a new disk needs no membership change.
+pub fn compute_member_id(address: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(address.as_bytes())
+}
+
+/// The payload of one log entry.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CommandBatch(pub Vec<Command>);
+
+impl fmt::Display for CommandBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} commands", self.0.len())
+    }
+}
+
+pub struct RaftNode {
+    pub address: String,
+    zone: String,
+    configured_members: BTreeSet<String>,
+    network: Network,
+    store: LogStore,
+    pub history: watch::Sender<TopologyHistory>,
+    /// Set after admission.
+    member: OnceLock<Member>,
+    peers: Mutex<BTreeMap<String, PeerSample>>,
+}
+
+struct Member {
+    raft: Raft,
+    /// See [`admission`].
+    min_candidate_log_id: Option<LogId>,
+}
+
+impl RaftNode {
+    pub fn open(config: &ControllerConfig, network: Network) -> anyhow::Result<Self> {
+        let store = LogStore::open(&config.data_dir)
+            .with_context(|| format!("cannot open --data-dir {}", config.data_dir.display()))?;
+        Ok(Self {
+            address: config.node.advertised_address().to_owned(),
+            zone: config.node.zone.clone(),
+            configured_members: config.node.network.controllers.iter().cloned().collect(),
+            network,
+            store,
+            history: watch::Sender::default(),
+            member: OnceLock::new(),
+            peers: Mutex::default(),
+        })
+    }
+
+    /// The voters according to the log, or to `--controllers` while the log is empty.
+    pub fn get_members(&self) -> Vec<String> {
+        self.store.get_voters().unwrap_or_else(|| self.configured_members.iter().cloned().collect())
+    }
+
+    fn get_peer_addresses(&self) -> Vec<String> {
+        self.get_members().into_iter().filter(|address| *address != self.address).collect()
+    }
+
+    fn create_peer_client(&self, address: &str) -> PeerClient {
+        PeerClient::new(self.network.clone(), address.to_owned(), None)
+    }
+
+    /// Waits for admission, then joins the Raft group.
+    pub async fn start_raft(self: &Arc<Self>) -> anyhow::Result<Raft> {
+        let min_candidate_log_id = admission::wait_for_admission(self).await;
+        // A follower campaigns 800 to 1,000 ms after the last heartbeat, because openraft adds
+        // `election_timeout_max` as the leader's lease.
+        let config = openraft::Config {
+            heartbeat_interval: 100,
+            election_timeout_min: 300,
+            election_timeout_max: 500,
+            install_snapshot_timeout: rpc::SNAPSHOT_TIMEOUT.as_millis() as u64,
+            snapshot_policy: SnapshotPolicy::LogsSinceLast(500),
+            max_in_snapshot_log_to_keep: 100,
+            max_payload_entries: 32,
+            enable_pre_vote: Some(true),
+            backoff: Some("50ms 100ms ...200ms".to_owned()),
+            // Safe because of admission.
+            allow_log_reversion: Some(true),
+            ..Default::default()
+        };
+        let clients = PeerClientFactory { network: self.network.clone(), min_candidate_log_id };
+        let state_machine = StateMachine::new(self.store.clone(), self.history.clone());
+        let config = Arc::new(config.validate()?);
+        let raft = Raft::new(
+            compute_member_id(&self.address),
+            config,
+            clients,
+            self.store.clone(),
+            state_machine,
+        )
+        .await?;
+        self.member.get_or_init(|| Member { raft: raft.clone(), min_candidate_log_id });
+        tokio::spawn(peers::monitor_peers(self.clone(), raft.clone()));
+        let members = self.get_members();
+        if !members.contains(&self.address) {
+            tracing::warn!(?members, "the members recorded in --data-dir exclude this controller");
+        }
+        Ok(raft)
+    }
+
+    /// Answers another controller. An error closes the connection, which the caller retries.
+    pub async fn serve_peer(&self, mut connection: Connection) -> anyhow::Result<()> {
+        loop {
+            match connection.receive().await? {
+                PeerRequest::GetLogSummary => {
+                    let summary = self.store.get_summary();
+                    // The caller waits for this log ID, so it must not be lost in a crash.
+                    self.store.flush_writes().await;
+                    connection.send(&summary).await?;
+                }
+                PeerRequest::GetHealth => connection.send::<PeerHealth>(&self.get_health()).await?,
+                PeerRequest::AppendEntries(request) => {
+                    let result = self.get_raft()?.append_entries(request).await?;
+                    connection.send(&result.map_err(StreamAppendError::from)).await?;
+                }
+                PeerRequest::Vote { request, is_pre_vote } => {
+                    let Member { raft, min_candidate_log_id } = self.get_member()?;
+                    ensure!(
+                        request.last_log_id >= *min_candidate_log_id,
+                        "the candidate's log is too old"
+                    );
+                    let response = if is_pre_vote {
+                        raft.pre_vote(request).await
+                    } else {
+                        raft.vote(request).await
+                    };
+                    connection.send(&response?).await?;
+                }
+                PeerRequest::InstallSnapshot { vote, meta, snapshot } => {
+                    let raft = self.get_raft()?;
+                    connection
+                        .send(&raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?)
+                        .await?;
+                }
+                PeerRequest::TransferLeader(request) => {
+                    connection
+                        .send(&self.get_raft()?.handle_transfer_leader(request).await?)
+                        .await?;
+                }
+            }
+        }
+    }
+
+    fn get_member(&self) -> anyhow::Result<&Member> {
+        self.member.get().context("the controller has not yet compared its log with its peers")
+    }
+
+    pub fn get_raft(&self) -> anyhow::Result<&Raft> {
+        Ok(&self.get_member()?.raft)
+    }
+}

@@ -1,0 +1,139 @@
+//! Measures the other controllers, and transfers leadership away from a slow leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use tercet_cluster::status::{ControllerStatus, NodeState};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::rpc::PeerRequest;
+use super::{Raft, RaftNode, compute_member_id};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+const SLOWDOWN_FACTOR: u32 = 4;
+/// Pairs of a commit delay and the number of consecutive samples above it that ends a leadership.
+/// A moderately slow leader stays long enough to evacuate its zone, which an election would delay.
+const TRANSFER_THRESHOLDS: [(Duration, u32); 2] =
+    [(Duration::from_millis(15), 20), (Duration::from_millis(500), 3)];
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PeerHealth {
+    zone: String,
+    is_admitted: bool,
+    /// An estimate of the commit latency that the controller would have as the leader.
+    commit_delay: Duration,
+}
+
+pub struct PeerSample {
+    health: PeerHealth,
+    round_trip: Duration,
+    time: Instant,
+}
+
+impl PeerSample {
+    fn is_up(&self) -> bool {
+        self.health.is_admitted && self.time.elapsed() < SAMPLE_TIMEOUT + SAMPLE_INTERVAL
+    }
+}
+
+impl RaftNode {
+    pub(super) fn get_health(&self) -> PeerHealth {
+        let peers = self.peers.lock();
+        let round_trips = peers.values().filter(|peer| peer.is_up()).map(|peer| peer.round_trip);
+        PeerHealth {
+            zone: self.zone.clone(),
+            is_admitted: self.member.get().is_some(),
+            commit_delay: round_trips.min().unwrap_or_default() + self.store.get_sync_delay(),
+        }
+    }
+
+    /// The lag is known only on the leader.
+    pub fn get_member_statuses(&self, raft: &Raft) -> Vec<ControllerStatus> {
+        let metrics = raft.metrics().borrow_watched().clone();
+        let entry_count = metrics.last_log_index.map_or(0, |index| index + 1);
+        let matched_log_ids = metrics.replication.unwrap_or_default();
+        let peers = self.peers.lock();
+        let get_status = |address: String| {
+            let (zone, is_up) = match peers.get(&address) {
+                _ if address == self.address => (self.zone.clone(), true),
+                Some(peer) => (peer.health.zone.clone(), peer.is_up()),
+                None => (String::new(), false),
+            };
+            let matched_count = matched_log_ids
+                .get(&compute_member_id(&address))
+                .map_or(0, LogIdOptionExt::next_index);
+            let state = if is_up { NodeState::Up } else { NodeState::Down };
+            ControllerStatus {
+                address,
+                zone,
+                state,
+                lag_entry_count: entry_count.saturating_sub(matched_count),
+            }
+        };
+        self.get_members().into_iter().map(get_status).collect()
+    }
+
+    /// A voter whose commit delay is much lower than `commit_delay`.
+    fn find_faster_peer(&self, commit_delay: Duration) -> Option<String> {
+        let peers = self.peers.lock();
+        let (address, fastest) = peers
+            .iter()
+            .filter(|(_, peer)| peer.is_up())
+            .min_by_key(|(_, peer)| peer.health.commit_delay)?;
+        (fastest.health.commit_delay < commit_delay / SLOWDOWN_FACTOR).then(|| address.clone())
+    }
+}
+
+pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
+    let mut samplers = BTreeMap::new();
+    let mut slow_sample_counts = [0; TRANSFER_THRESHOLDS.len()];
+    loop {
+        let addresses = node.get_peer_addresses();
+        samplers.retain(|address, _| addresses.contains(address));
+        node.peers.lock().retain(|address, _| addresses.contains(address));
+        for address in addresses {
+            // Dropping a `JoinSet` aborts its task.
+            samplers
+                .entry(address.clone())
+                .or_insert_with(|| JoinSet::from_iter([sample_peer(node.clone(), address)]));
+        }
+        sleep(SAMPLE_INTERVAL).await;
+
+        let commit_delay = node.get_health().commit_delay;
+        let successor = node.find_faster_peer(commit_delay).filter(|_| raft.is_leader());
+        for (count, (min_delay, max_count)) in
+            slow_sample_counts.iter_mut().zip(TRANSFER_THRESHOLDS)
+        {
+            *count = if successor.is_some() && commit_delay > min_delay { *count + 1 } else { 0 };
+            if let Some(successor) = successor.clone().filter(|_| *count >= max_count) {
+                tracing::warn!(
+                    ?commit_delay,
+                    successor,
+                    "commits are slow: transferring leadership"
+                );
+                *count = 0;
+                // This fails only if Raft has stopped, which ends the process.
+                _ = raft.trigger().transfer_leader(compute_member_id(&successor)).await;
+            }
+        }
+    }
+}
+
+async fn sample_peer(node: Arc<RaftNode>, address: String) {
+    let mut client = node.create_peer_client(&address);
+    loop {
+        let start_time = Instant::now();
+        if let Ok(health) = client.call_peer(PeerRequest::GetHealth, SAMPLE_TIMEOUT).await {
+            let sample =
+                PeerSample { health, round_trip: start_time.elapsed(), time: Instant::now() };
+            node.peers.lock().insert(address.clone(), sample);
+        }
+        sleep(SAMPLE_INTERVAL).await;
+    }
+}

@@ -1,0 +1,136 @@
+//! Applies committed entries and publishes the topology. A restart rebuilds the state from the
+//! snapshot and the log.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use futures_util::{Stream, TryStreamExt};
+use openraft::alias::StoredMembershipOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use tercet_cluster::{ClusterState, Topology, TopologyDelta};
+use tokio::sync::watch;
+
+use super::log_store::LogStore;
+use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, TypeConfig};
+
+const MAX_DELTA_COUNT: usize = 64;
+
+/// The current topology and the consecutive deltas that led to it.
+#[derive(Default)]
+pub struct TopologyHistory {
+    pub topology: Arc<Topology>,
+    deltas: VecDeque<Arc<TopologyDelta>>,
+}
+
+impl TopologyHistory {
+    /// `None` if `version` is not the base of a retained delta.
+    pub fn iter_deltas_since(
+        &self,
+        version: u64,
+    ) -> Option<impl Iterator<Item = &Arc<TopologyDelta>>> {
+        let index = self.deltas.iter().rposition(|delta| delta.base_version == version)?;
+        Some(self.deltas.range(index..))
+    }
+
+    /// Returns whether `topology` is a new version.
+    fn record_topology(&mut self, topology: &Arc<Topology>) -> bool {
+        if topology.version == self.topology.version {
+            return false;
+        }
+        if self.deltas.len() == MAX_DELTA_COUNT {
+            self.deltas.pop_front();
+        }
+        self.deltas.push_back(Arc::new(topology.compute_delta(&self.topology)));
+        self.topology = topology.clone();
+        true
+    }
+}
+
+/// A clone serves as the snapshot builder.
+#[derive(Clone)]
+pub struct StateMachine {
+    meta: SnapshotMeta,
+    state: Arc<ClusterState>,
+    store: LogStore,
+    history: watch::Sender<TopologyHistory>,
+}
+
+impl StateMachine {
+    pub fn new(store: LogStore, history: watch::Sender<TopologyHistory>) -> Self {
+        let snapshot = store.get_snapshot().map(|snapshot| (snapshot.meta, snapshot.snapshot));
+        let (meta, state) = snapshot.unwrap_or_default();
+        let state_machine = Self { meta, state, store, history };
+        state_machine.publish_topology();
+        state_machine
+    }
+
+    fn publish_topology(&self) {
+        self.history.send_if_modified(|history| history.record_topology(self.state.topology()));
+    }
+}
+
+impl RaftStateMachine<TypeConfig> for StateMachine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(
+        &mut self,
+    ) -> io::Result<(Option<LogId>, StoredMembershipOf<TypeConfig>)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.meta.last_log_id = Some(entry.log_id);
+            let mut results = Vec::new();
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(batch) => {
+                    results = Arc::make_mut(&mut self.state).apply_commands(batch.0);
+                    self.publish_topology();
+                }
+                EntryPayload::Membership(membership) => {
+                    self.meta.last_membership =
+                        StoredMembership::new(Some(entry.log_id), membership);
+                }
+            }
+            if let Some(responder) = responder {
+                responder.send(results);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        snapshot: SnapshotData,
+    ) -> io::Result<()> {
+        (self.meta, self.state) = (meta.clone(), snapshot);
+        self.publish_topology();
+        self.build_snapshot().await.map(drop)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.store.get_snapshot())
+    }
+}
+
+impl RaftSnapshotBuilder<TypeConfig> for StateMachine {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let snapshot = Snapshot { meta: self.meta.clone(), snapshot: self.state.clone() };
+        self.store.save_snapshot(snapshot.clone()).await;
+        Ok(snapshot)
+    }
+}

@@ -1,0 +1,140 @@
+//! One client connection: its requests, its reports and its topology subscription.
+
+use std::sync::Arc;
+
+use anyhow::{bail, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tercet_cluster::ClusterId;
+use tercet_cluster::message::{ClientMessage, Hello, LEADER_HEARTBEAT_INTERVAL, ServerMessage};
+use tercet_log::{Incarnation, NodeId};
+use tercet_net::Connection;
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::Controller;
+use crate::leader::{Leader, read_time};
+use crate::raft::TopologyHistory;
+
+/// At this limit the session stops reading, which applies backpressure to the client.
+const MAX_PENDING_REQUEST_COUNT: usize = 1024;
+
+pub async fn serve_client(
+    controller: &Controller,
+    mut connection: Connection,
+) -> anyhow::Result<()> {
+    let hello: Hello = connection.receive().await?;
+    let mut leadership = controller.leader.subscribe();
+    if leadership.borrow().is_none() {
+        connection.send(&ServerMessage::Members(controller.node.get_members())).await?;
+    }
+    let leader = tokio::select! {
+        leader = leadership.wait_for(Option::is_some) => leader?.clone().expect("checked by wait_for"),
+        _ = connection.receive::<ClientMessage>() => return Ok(()),
+    };
+    let cluster_id = controller.node.history.borrow().topology.cluster_id;
+    if ![cluster_id, ClusterId::default()].contains(&hello.cluster_id) {
+        return Ok(connection.send(&ServerMessage::WrongCluster(cluster_id)).await?);
+    }
+
+    let history = controller.node.history.subscribe();
+    let mut session =
+        Session { connection, leader, history, sent_version: 0, compute_process: None };
+    let result = tokio::select! {
+        result = session.run() => result,
+        _ = leadership.changed() => Ok(()),
+    };
+    if let Some((node, incarnation)) = session.compute_process {
+        session.leader.planner.lock().handle_compute_disconnect(node, incarnation);
+        session.leader.plan_request.notify_one();
+    }
+    result
+}
+
+struct Session {
+    connection: Connection,
+    leader: Arc<Leader>,
+    history: watch::Receiver<TopologyHistory>,
+    sent_version: u64,
+    compute_process: Option<(NodeId, Incarnation)>,
+}
+
+impl Session {
+    async fn run(&mut self) -> anyhow::Result<()> {
+        let leader = self.leader.clone();
+        self.connection.send(&ServerMessage::Welcome { term: leader.term }).await?;
+        let ClientMessage::Subscribe { topology_version } = self.connection.receive().await? else {
+            bail!("the first message is not Subscribe");
+        };
+        self.sent_version = topology_version;
+        self.history.mark_changed();
+
+        let mut requests = FuturesUnordered::new();
+        let mut heartbeat = interval(LEADER_HEARTBEAT_INTERVAL);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let message = tokio::select! {
+                message = self.connection.receive(), if requests.len() < MAX_PENDING_REQUEST_COUNT => {
+                    match message? {
+                        ClientMessage::Request { request_id, request } => {
+                            let response = leader.handle_request(request);
+                            requests.push(async move { (request_id, response.await) });
+                        }
+                        report => self.handle_report(report)?,
+                    }
+                    continue;
+                }
+                Some((request_id, response)) = requests.next() => {
+                    Some(ServerMessage::Response { request_id, response: response? })
+                }
+                _ = self.history.changed() => None,
+                _ = heartbeat.tick() => Some(ServerMessage::Heartbeat),
+            };
+            self.enqueue_topology()?;
+            if let Some(message) = message {
+                self.connection.sender.enqueue(&message)?;
+            }
+            // Nothing is queued for a client that does not read: it later gets what it lacks.
+            self.connection.sender.flush().await?;
+            heartbeat.reset();
+        }
+    }
+
+    fn handle_report(&mut self, message: ClientMessage) -> anyhow::Result<()> {
+        let mut planner = self.leader.planner.lock();
+        match message {
+            ClientMessage::StorageReport { node, report } => {
+                if planner.handle_storage_report(read_time(), node, report) {
+                    self.leader.plan_request.notify_one();
+                }
+            }
+            ClientMessage::ComputeReport { node, incarnation, report } => {
+                self.compute_process = Some((node, incarnation));
+                planner.handle_compute_report(read_time(), node, incarnation, report);
+            }
+            _ => bail!("expected a request or a report"),
+        }
+        Ok(())
+    }
+
+    fn enqueue_topology(&mut self) -> anyhow::Result<()> {
+        let history = self.history.borrow_and_update();
+        let (sent_version, version) = (self.sent_version, history.topology.version);
+        ensure!(
+            sent_version <= version,
+            "the client has topology version {sent_version}, the leader only {version}"
+        );
+        if sent_version == version {
+            return Ok(());
+        }
+        let sender = &mut self.connection.sender;
+        match history.iter_deltas_since(sent_version).filter(|_| sent_version > 0) {
+            Some(mut deltas) => {
+                deltas.try_for_each(|delta| sender.enqueue(&ServerMessage::Delta(delta.clone())))?
+            }
+            None => sender.enqueue(&ServerMessage::Snapshot(history.topology.clone()))?,
+        }
+        self.sent_version = version;
+        Ok(())
+    }
+}
