@@ -1,3 +1,111 @@
-//! Build and test automation.
+//! Build and test automation, run as `cargo xtask`.
 
-fn main() {}
+mod tools;
+
+use std::path::Path;
+
+use clap::Parser;
+use xshell::{Shell, cmd};
+
+use tools::{NODE_DIRECTORY, PYTHON_DIRECTORY};
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Install the programs that tests need into target/tools, and print a PATH that finds them
+    Setup,
+    /// Install what is missing and run the tests
+    Test {
+        /// Arguments for `cargo test`, such as `-p tercet-scripting` [default: --workspace]
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
+    /// Run redis-py's and Redis's own test suites, and redis_exporter; needs Debian 12 and tclsh
+    Conformance {
+        /// Run only the tests whose names contain one of these
+        filters: Vec<String>,
+    },
+    /// Check the formatting, lints and types of the Rust, Python and JavaScript code
+    Lint,
+    /// Build a release archive and its checksum in target/dist
+    Dist,
+}
+
+fn main() -> anyhow::Result<()> {
+    let shell = &Shell::new()?;
+    shell.change_dir(
+        Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is in the workspace"),
+    );
+    match Task::parse() {
+        Task::Setup => {
+            tools::install_test_tools(shell)?;
+            println!("{}", shell.var("PATH")?);
+        }
+        Task::Test { arguments } => {
+            let has_package = arguments
+                .iter()
+                .any(|argument| argument.starts_with("-p") || argument.starts_with("--package"));
+            let scope = (!has_package).then_some("--workspace");
+            prepare_tests(shell)?;
+            cmd!(shell, "cargo test --locked --no-fail-fast {scope...} {arguments...}").run()?;
+        }
+        Task::Conformance { filters } => {
+            prepare_tests(shell)?;
+            tools::install_conformance_suites(shell)?;
+            let runner = "target.'cfg(unix)'.runner = 'unshare --map-root-user --net'";
+            cmd!(shell, "cargo test --locked --config {runner} -p tercet-compatibility")
+                .args(["--", "--ignored", "--show-output"])
+                .args(filters)
+                .run()?;
+        }
+        Task::Lint => run_linters(shell)?,
+        Task::Dist => build_archive(shell)?,
+    }
+    Ok(())
+}
+
+fn prepare_tests(shell: &Shell) -> anyhow::Result<()> {
+    tools::install_test_tools(shell)?;
+    // Cargo builds a binary only for its own package's tests, and other packages run it too.
+    Ok(cmd!(shell, "cargo build --locked -p tercet").run()?)
+}
+
+fn run_linters(shell: &Shell) -> anyhow::Result<()> {
+    tools::install_python_packages(shell)?;
+    tools::install_node_packages(shell)?;
+    let python =
+        ["--config", &format!("{PYTHON_DIRECTORY}/pyproject.toml"), PYTHON_DIRECTORY, "examples"];
+    let commands = [
+        cmd!(shell, "cargo fmt --all --check"),
+        cmd!(shell, "cargo clippy --locked --workspace --all-targets -- -D warnings"),
+        cmd!(shell, "ruff format --check {python...}"),
+        cmd!(shell, "ruff check {python...}"),
+        cmd!(shell, "mypy {python...}"),
+        cmd!(shell, "prettier --check --print-width 100 {NODE_DIRECTORY}/*.js examples/*/*.js"),
+        cmd!(shell, "eslint --config {NODE_DIRECTORY}/eslint.config.js {NODE_DIRECTORY} examples"),
+        cmd!(shell, "tsc --project {NODE_DIRECTORY}"),
+    ];
+    let failures: Vec<_> =
+        commands.iter().filter_map(|command| Some(command.run().err()?.to_string())).collect();
+    anyhow::ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+fn build_archive(shell: &Shell) -> anyhow::Result<()> {
+    let name = format!("tercet-{}-{}-linux", env!("CARGO_PKG_VERSION"), std::env::consts::ARCH);
+    cmd!(shell, "cargo build --locked --release --target-dir target -p tercet").run()?;
+    let directory = format!("target/dist/{name}");
+    shell.remove_path(&directory)?;
+    cmd!(shell, "install -D target/release/tercet {directory}/bin/tercet").run()?;
+    // Symbols stay, for backtraces.
+    cmd!(shell, "strip --strip-debug {directory}/bin/tercet").run()?;
+    let files = cmd!(shell, "git ls-files README.md LICENSE docs deploy examples").read()?;
+    cmd!(shell, "cp --parents --target-directory {directory}").args(files.lines()).quiet().run()?;
+    shell.change_dir("target/dist");
+    cmd!(shell, "tar --create --gzip --sort=name --owner=0 --group=0 --file {name}.tar.gz {name}")
+        .run()?;
+    let checksum = cmd!(shell, "sha256sum {name}.tar.gz").read()?;
+    shell.write_file(format!("{name}.tar.gz.sha256"), checksum + "\n")?;
+    println!("target/dist/{name}.tar.gz");
+    Ok(())
+}

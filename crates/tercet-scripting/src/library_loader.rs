@@ -166,7 +166,9 @@ fn parse_named_arguments<'a>(
             }
             b"callback" if lua.get_type(-1) == Type::Function => {}
             b"callback" => {
-                return Err("callback argument given to redis.register_function must be a function");
+                return Err(
+                    "callback argument given to redis.register_function must be a function",
+                );
             }
             b"flags" => function.flags = parse_flags(lua)?,
             _ => return Err("unknown argument given to redis.register_function"),

@@ -1,0 +1,146 @@
+//! Installs the third-party software that tests use. Nothing outside the checkout is changed, apart
+//! from the package managers' caches.
+
+use std::env;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use xshell::{Shell, cmd};
+
+pub const PYTHON_DIRECTORY: &str = "crates/tercet-compatibility/python";
+pub const NODE_DIRECTORY: &str = "crates/tercet-compatibility/nodejs";
+
+const REDIS_PY_VERSION: &str = "8.2.1";
+const TCL_SUITE_VERSION: &str = "7.0.15";
+
+pub fn install_test_tools(shell: &Shell) -> anyhow::Result<()> {
+    install_python_packages(shell)?;
+    install_node_packages(shell)?;
+    // Valkey also installs a `redis-server`, so Redis is added last and precedes it on PATH.
+    for (name, package) in [("valkey", "valkey-server=9.1"), ("redis", "redis-server=7.2")] {
+        let directory = install_once(
+            shell,
+            &format!("target/tools/{name}"),
+            package,
+            |directory| {
+                require_program(shell, "micromamba", "see https://mamba.readthedocs.io")?;
+                Ok(cmd!(shell, "micromamba create --yes --quiet --prefix {directory} --channel conda-forge {package}").ignore_stdout().run()?)
+            },
+        )?;
+        prepend_to_path(shell, directory.join("bin"))?;
+    }
+    Ok(())
+}
+
+pub fn install_python_packages(shell: &Shell) -> anyhow::Result<()> {
+    let requirements = format!("{PYTHON_DIRECTORY}/requirements.txt");
+    let directory = install_once(
+        shell,
+        "target/tools/python",
+        &shell.read_file(&requirements)?,
+        |directory| {
+            require_program(shell, "python3", "install Python 3.11 or later, with venv")?;
+            cmd!(shell, "python3 -m venv {directory}").run()?;
+            Ok(cmd!(shell, "{directory}/bin/pip install --quiet --disable-pip-version-check --requirement {requirements}").run()?)
+        },
+    )?;
+    prepend_to_path(shell, directory.join("bin"))
+}
+
+pub fn install_node_packages(shell: &Shell) -> anyhow::Result<()> {
+    require_program(shell, "npm", "install Node.js 20 or later")?;
+    for project in [NODE_DIRECTORY, "examples/purchase"] {
+        let lock_file = shell.read_file(format!("{project}/package-lock.json"))?;
+        let directory =
+            install_once(shell, &format!("{project}/node_modules"), &lock_file, |_| {
+                Ok(cmd!(
+                    shell,
+                    "npm ci --ignore-scripts --no-audit --loglevel error --prefix {project}"
+                )
+                .ignore_stdout()
+                .run()?)
+            })?;
+        prepend_to_path(shell, directory.join(".bin"))?;
+    }
+    Ok(())
+}
+
+/// Downloads the suites, and names their directories in `REDIS_PY_SOURCE` and `REDIS_SOURCE`.
+pub fn install_conformance_suites(shell: &Shell) -> anyhow::Result<()> {
+    require_program(shell, "tclsh", "install Tcl 8.6")?;
+    let directory = install_once(shell, "target/tools/redis-py", REDIS_PY_VERSION, |directory| {
+        cmd!(shell, "pip download --quiet --disable-pip-version-check --no-deps --no-binary redis --dest {directory} redis=={REDIS_PY_VERSION}").run()?;
+        Ok(cmd!(shell, "tar -xf {directory}/redis-{REDIS_PY_VERSION}.tar.gz -C {directory} --strip-components 1").run()?)
+    })?;
+    shell.set_var("REDIS_PY_SOURCE", directory);
+
+    let directory = install_once(shell, "target/tools/debian", TCL_SUITE_VERSION, |directory| {
+        download_debian_packages(shell, directory)
+            .context("the Tcl suite and redis_exporter need Debian 12's repositories")
+    })?;
+    shell.set_var("REDIS_SOURCE", directory.join(format!("redis-{TCL_SUITE_VERSION}")));
+    prepend_to_path(shell, directory.join("usr/bin"))
+}
+
+/// Uses the system's mirror with private APT state, so that it needs neither root nor `deb-src`.
+fn download_debian_packages(shell: &Shell, directory: &Path) -> anyhow::Result<()> {
+    let mirrors = cmd!(shell, "apt-get indextargets --no-release-info --format '$(REPO_URI)' 'Release: bookworm' 'Component: main'").read()?;
+    let mirror = mirrors.lines().next().context("APT has no source for release bookworm")?;
+    shell.create_dir(directory.join("lists/partial"))?;
+    let _directory_guard = shell.push_dir(directory);
+    shell.write_file(
+        "sources.list",
+        format!("deb {mirror} bookworm main\ndeb-src {mirror} bookworm main\n"),
+    )?;
+    let options = &[
+        ("Etc::SourceList", "sources.list"),
+        ("Etc::SourceParts", "none"),
+        ("State::Lists", "lists"),
+        ("Cache", ""),
+    ]
+    .map(|(name, path)| format!("-oDir::{name}={}", directory.join(path).display()));
+    cmd!(shell, "apt-get -qq {options...} update").run()?;
+    cmd!(shell, "apt-get -qq {options...} source --download-only redis").run()?;
+    cmd!(shell, "tar -xf redis_{TCL_SUITE_VERSION}.orig.tar.gz").run()?;
+    cmd!(shell, "apt-get -qq {options...} download prometheus-redis-exporter").run()?;
+    for package in shell
+        .read_dir(".")?
+        .iter()
+        .filter(|path| path.extension().is_some_and(|extension| extension == "deb"))
+    {
+        cmd!(shell, "dpkg-deb --extract {package} .").run()?;
+    }
+    Ok(())
+}
+
+/// Calls `install` on an absent `directory`, unless an installation of `version` finished there.
+fn install_once(
+    shell: &Shell,
+    directory: &str,
+    version: &str,
+    install: impl FnOnce(&Path) -> anyhow::Result<()>,
+) -> anyhow::Result<PathBuf> {
+    let directory = shell.current_dir().join(directory);
+    // Environments contain their own absolute path, so a moved checkout needs new ones.
+    let (stamp_path, stamp) = (directory.join(".installed"), format!("{directory:?}\n{version}"));
+    if shell.read_file(&stamp_path).ok().as_ref() != Some(&stamp) {
+        shell.remove_path(&directory)?;
+        install(&directory).with_context(|| format!("cannot install {}", directory.display()))?;
+        shell.write_file(stamp_path, stamp)?;
+    }
+    Ok(directory)
+}
+
+fn require_program(shell: &Shell, name: &str, advice: &str) -> anyhow::Result<()> {
+    let is_found =
+        env::split_paths(&shell.var("PATH")?).any(|directory| directory.join(name).is_file());
+    ensure!(is_found, "`{name}` is not on PATH: {advice}");
+    Ok(())
+}
+
+fn prepend_to_path(shell: &Shell, directory: PathBuf) -> anyhow::Result<()> {
+    let path =
+        env::join_paths([directory].into_iter().chain(env::split_paths(&shell.var("PATH")?)))?;
+    shell.set_var("PATH", path);
+    Ok(())
+}
