@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 pub use tercet_log::lease_holder::ClockReading;
 use tercet_log::message::Hello;
 use tercet_log::writer::Claim;
@@ -70,7 +71,7 @@ pub struct Replicator {
     shared: Arc<Shared>,
     event_loops: Vec<Handle>,
     /// `None` keeps the link closed.
-    link_addresses: BTreeMap<NodeId, watch::Sender<Option<String>>>,
+    link_addresses: Mutex<BTreeMap<NodeId, watch::Sender<Option<String>>>>,
 }
 
 impl Replicator {
@@ -79,20 +80,21 @@ impl Replicator {
         (node_id, incarnation): (NodeId, Incarnation),
         read_mode: ReadMode,
         event_loops: Vec<Handle>,
-    ) -> (Self, mpsc::UnboundedReceiver<ClaimEvent>) {
+    ) -> (Arc<Self>, mpsc::UnboundedReceiver<ClaimEvent>) {
         let (event_sender, event_receiver) = mpsc::unbounded_channel();
         let appender = Arc::new(Appender::new(event_sender));
         tokio::spawn(appender.clone().run_timer());
         let leases = Leases::new(read_mode, appender.clone());
         let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
-        (Self { shared, event_loops, link_addresses: BTreeMap::new() }, event_receiver)
+        (Arc::new(Self { shared, event_loops, link_addresses: Mutex::default() }), event_receiver)
     }
 
     /// Keeps links open to exactly these storage nodes.
-    pub fn set_storage_nodes(&mut self, addresses: &BTreeMap<NodeId, String>) {
+    pub fn set_storage_nodes(&self, addresses: &BTreeMap<NodeId, String>) {
+        let mut link_addresses = self.link_addresses.lock();
         for &node in addresses.keys() {
-            let event_loop = &self.event_loops[self.link_addresses.len() % self.event_loops.len()];
-            self.link_addresses.entry(node).or_insert_with(|| {
+            let event_loop = &self.event_loops[link_addresses.len() % self.event_loops.len()];
+            link_addresses.entry(node).or_insert_with(|| {
                 let (sender, address) = watch::channel(None);
                 let shared = &self.shared;
                 event_loop.spawn(shared.clone().run_link(node, Service::Append, address.clone()));
@@ -100,7 +102,7 @@ impl Replicator {
                 sender
             });
         }
-        for (node, sender) in &self.link_addresses {
+        for (node, sender) in &*link_addresses {
             if sender.borrow().as_ref() != addresses.get(node) {
                 sender.send_replace(addresses.get(node).cloned());
             }

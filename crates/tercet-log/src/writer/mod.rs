@@ -370,6 +370,8 @@ impl Writer {
             return;
         }
         if old_commit_lsn == 0 {
+            // Loading waits for the replicas to learn this commit LSN, so it is sent at once.
+            self.next_tick = now;
             self.events.push_back(Event::Recovered { slot, epoch, adopted: writer.adopted });
         }
         self.events.push_back(Event::Committed(SlotProgress { slot, epoch, lsn }));
