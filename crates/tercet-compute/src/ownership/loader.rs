@@ -72,7 +72,8 @@ impl Loader {
     /// pause of a handoff.
     pub async fn preload_batch(&self, batch: &mut LoadBatch) {
         self.load_batch(batch).await;
-        if let Some(&slot) = batch.keys().next() {
+        let first_slot = batch.keys().next().copied();
+        if let Some(slot) = first_slot {
             _ = self.follow_logs(self.reader.rank_replicas(slot)[0], batch, IDLE_TIMEOUT).await;
         }
     }

@@ -136,7 +136,9 @@ impl Manager {
                     .entry(slot)
                     .and_modify(|claim| claim.is_ready |= claim.log.epoch() == epoch);
             }
-            ClaimEvent::Fenced { slot, epoch } => self.ownership.handle_fenced(slot, epoch),
+            ClaimEvent::Fenced { slot, epoch } | ClaimEvent::Abandoned { slot, epoch } => {
+                self.ownership.handle_fenced(slot, epoch)
+            }
         }
     }
 

@@ -96,6 +96,10 @@ impl Appender {
         self.update(|state, _| state.writer.promote_learner(slots, epoch, read_time()));
     }
 
+    pub fn send_event(&self, event: ClaimEvent) {
+        _ = self.state.lock().claim_events.send(event);
+    }
+
     pub fn witnessed_mark(&self, node: NodeId) -> DiskMark {
         self.state.lock().writer.witnessed_mark(node)
     }

@@ -50,6 +50,11 @@ pub enum ClaimEvent {
         slot: Slot,
         epoch: Epoch,
     },
+    /// See [`SlotLog::abandon`].
+    Abandoned {
+        slot: Slot,
+        epoch: Epoch,
+    },
     Fenced {
         slot: Slot,
         epoch: Epoch,

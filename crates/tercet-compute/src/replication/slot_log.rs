@@ -13,6 +13,7 @@ use tercet_log::lease_holder::ClockReading;
 use tercet_log::writer::SlotStatus;
 use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot};
 
+use super::ClaimEvent;
 use super::appender::Appender;
 use super::leases::SharedLease;
 
@@ -108,6 +109,12 @@ impl SlotLog {
         });
         self.appender.append(record);
         lsn
+    }
+
+    /// Reports that the front end has dropped the slot's table, because it held changes that were
+    /// not logged. The slot is served again from its log.
+    pub fn abandon(&self) {
+        self.appender.send_event(ClaimEvent::Abandoned { slot: self.slot, epoch: self.epoch });
     }
 
     pub fn poll_commit(&self, lsn: Lsn, waker: &Waker) -> Poll<Result<(), CommitError>> {
