@@ -93,10 +93,6 @@ pub struct FaultTargets {
 }
 
 impl Fault {
-    pub fn get_end(&self) -> Duration {
-        self.start + self.duration.unwrap_or_default()
-    }
-
     pub fn resolve_targets(&self, testbed: &dyn Testbed) -> anyhow::Result<FaultTargets> {
         let get_complement = |excluded: &[NodeIndex]| {
             (0..testbed.get_nodes().len()).filter(|index| !excluded.contains(index)).collect()

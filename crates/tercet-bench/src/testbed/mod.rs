@@ -6,6 +6,7 @@ mod peer;
 mod proxy;
 mod tercet;
 
+use std::ops::Range;
 use std::time::Instant;
 
 use tercet_testkit::{Node, NodeIndex};
@@ -35,29 +36,43 @@ pub trait Testbed: Send {
     }
 }
 
+/// The result of [`run_schedule`].
+pub struct ScheduleResult {
+    /// From the completion of the last injection to the first end of a fault after it.
+    pub fully_injected: Range<Instant>,
+    /// The faults that have no duration, and so are still active.
+    pub active_faults: Vec<(FaultKind, FaultTargets)>,
+}
+
 /// Injects and ends each fault of `schedule` at its offset from `start_time`.
 pub fn run_schedule(
     testbed: &mut dyn Testbed,
     schedule: &[Fault],
     start_time: Instant,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ScheduleResult> {
     let mut events = Vec::new();
     for (index, fault) in schedule.iter().enumerate() {
         events.push((fault.start, index));
         events.extend(fault.duration.map(|duration| (fault.start + duration, index)));
     }
     events.sort();
-    let mut active_targets = vec![None; schedule.len()];
+    let mut active_faults = vec![None; schedule.len()];
+    let (mut injected_time, mut end_time) = (start_time, None);
     for (offset, index) in events {
         std::thread::sleep((start_time + offset).saturating_duration_since(Instant::now()));
-        let fault = &schedule[index];
-        match active_targets[index].take() {
-            Some(targets) => testbed.end_fault(fault.kind, &targets)?,
-            None => {
-                let targets = active_targets[index].insert(fault.resolve_targets(testbed)?);
-                testbed.inject_fault(fault.kind, targets)?;
-            }
+        if let Some((kind, targets)) = active_faults[index].take() {
+            end_time.get_or_insert_with(Instant::now);
+            testbed.end_fault(kind, &targets)?;
+        } else {
+            let fault = &schedule[index];
+            let targets = fault.resolve_targets(testbed)?;
+            testbed.inject_fault(fault.kind, &targets)?;
+            active_faults[index] = Some((fault.kind, targets));
+            (injected_time, end_time) = (Instant::now(), None);
         }
     }
-    Ok(())
+    Ok(ScheduleResult {
+        fully_injected: injected_time..end_time.unwrap_or_else(Instant::now),
+        active_faults: active_faults.into_iter().flatten().collect(),
+    })
 }

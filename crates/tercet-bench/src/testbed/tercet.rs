@@ -1,7 +1,7 @@
 //! A `tercet dev` cluster, optionally behind the proxy and on loop disks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,8 @@ use super::proxy::{Proxy, ProxyConfig};
 use super::{Fault, FaultKind, FaultTargets, PRIVATE_HOST, PUBLIC_HOST, Testbed};
 use crate::generator::Endpoint;
 use crate::resources::ProcessMonitor;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct TercetConfig<'a> {
     pub builder: ClusterBuilder,
@@ -126,7 +128,26 @@ impl TercetCluster {
                     String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
                 bail!("the cluster is not stable after {timeout:?}:\n{status}");
             }
-            std::thread::sleep(Duration::from_millis(100));
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Waits until every node reports that it has caught up.
+    pub fn wait_until_ready(&self, timeout: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + timeout;
+        for (index, node) in self.get_nodes().iter().enumerate() {
+            while !request_http(node, "/ready")
+                .is_ok_and(|response| response.split(' ').nth(1) == Some("200"))
+            {
+                self.check_for_crashes()?;
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} is not ready after {timeout:?}",
+                    self.cluster.get_node_name(index)
+                );
+                std::thread::sleep(POLL_INTERVAL);
+            }
         }
         Ok(())
     }
@@ -135,13 +156,7 @@ impl TercetCluster {
     pub fn sum_metric(&self, role: Role, prefix: &str) -> anyhow::Result<f64> {
         let mut sum = 0.0;
         for node in self.get_nodes().iter().filter(|node| node.role == role && node.is_running()) {
-            let address =
-                node.get_flag("--metrics-listen").context("the node has no --metrics-listen")?;
-            let mut stream = std::net::TcpStream::connect(address)?;
-            stream.set_read_timeout(Some(DEFAULT_TIMEOUT))?;
-            stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
-            let mut response = String::new();
-            stream.read_to_string(&mut response)?;
+            let response = request_http(node, "/metrics")?;
             let samples = response.lines().filter(|line| line.starts_with(prefix));
             sum += samples
                 .filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok())
@@ -262,6 +277,15 @@ impl TercetCluster {
             .open(self.cluster.directory().join("logs/faults.log"))?;
         writeln!(log, "{time} {event} {kind} {}{peers}", get_names(&targets.nodes))
     }
+}
+
+/// Returns the whole response of the node's monitoring endpoint.
+fn request_http(node: &Node, path: &str) -> anyhow::Result<String> {
+    let address = node.get_flag("--metrics-listen").context("the node has no --metrics-listen")?;
+    let mut stream = std::net::TcpStream::connect(address)?;
+    stream.set_read_timeout(Some(DEFAULT_TIMEOUT))?;
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+    Ok(std::io::read_to_string(stream)?)
 }
 
 impl Testbed for TercetCluster {

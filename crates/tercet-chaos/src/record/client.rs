@@ -1,0 +1,120 @@
+//! The load of one connection.
+//!
+//! A client stays with one node and trusts that node's slot map. So a deposed owner keeps
+//! receiving reads and writes for as long as it believes that it owns the slots, while other
+//! clients use the new owner.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use smallvec::smallvec;
+
+use super::session::Session;
+use super::workload::{SlotGroups, generate_number, generate_operation, generate_read_operation};
+use super::{RETRY_DELAY, Recorder};
+use crate::history::{Method, Outcome};
+use crate::model::Command;
+
+const SLOT_MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_PIPELINE_LENGTH: u32 = 24;
+
+pub(super) fn send_load(recorder: &Recorder, mut session: Session) -> std::io::Result<()> {
+    let rng: &mut SmallRng = &mut rand::make_rng();
+    let (mut owned_slots, mut next_refresh_time) = (Vec::new(), Instant::now());
+    let mut is_idle = true;
+    while !recorder.is_stopping.load(Relaxed) {
+        let start_time = Instant::now();
+        if is_idle && start_time >= next_refresh_time {
+            owned_slots = session.read_owned_slots()?;
+            next_refresh_time = start_time + SLOT_MAP_REFRESH_INTERVAL;
+        }
+        let mut groups = choose_slot(recorder, &owned_slots, rng);
+        if is_idle && rng.random_ratio(1, 10) {
+            purchase_with_watch(&mut session, groups, rng)?;
+        }
+        let pipeline_length =
+            if rng.random_ratio(1, 4) { 1 } else { rng.random_range(2..=MAX_PIPELINE_LENGTH) };
+        for _ in 0..pipeline_length {
+            enqueue_operation(&mut session, groups, rng);
+            if rng.random_ratio(1, 3) {
+                groups = choose_slot(recorder, &owned_slots, rng);
+            }
+        }
+        // A silent node is sent further pipelines. If it is paused, it finds on waking requests
+        // that were made after its successor's writes.
+        is_idle = session.exchange()?;
+        if !session
+            .completed
+            .iter()
+            .rev()
+            .take(MAX_PIPELINE_LENGTH as usize)
+            .any(|operation| operation.is_success())
+        {
+            std::thread::sleep(RETRY_DELAY);
+        }
+        std::thread::sleep(
+            (recorder.operation_interval * pipeline_length).saturating_sub(start_time.elapsed()),
+        );
+    }
+    Ok(())
+}
+
+/// Returns a hot slot, an owned slot, or occasionally any slot.
+fn choose_slot<'a>(
+    recorder: &'a Recorder,
+    owned_slots: &[u16],
+    rng: &mut SmallRng,
+) -> &'a SlotGroups {
+    let slot = match rng.random_range(0..100) {
+        0 => None,
+        1..25 => owned_slots.first(),
+        _ => owned_slots.choose(rng),
+    };
+    match slot {
+        Some(&slot) => &recorder.slots[recorder.get_slot_index(slot)],
+        None => recorder.slots.choose(rng).expect("there is at least one slot"),
+    }
+}
+
+fn enqueue_operation(session: &mut Session, groups: &SlotGroups, rng: &mut SmallRng) {
+    let mut group = groups.get_current_group();
+    if rng.random_ratio(1, 25) {
+        // Older groups have been flushed, and are not resident just after a takeover.
+        group.generation = rng.random_range(0..=group.generation);
+    } else {
+        let (method, commands) = generate_operation(rng);
+        let is_write = commands.iter().any(Command::is_write);
+        if let Some(group) = if is_write { groups.reserve_write() } else { Some(group) } {
+            return session.enqueue(group, method, commands);
+        }
+    }
+    let (method, commands) = generate_read_operation(rng);
+    session.enqueue(group, method, commands);
+}
+
+/// Computes the new balance on the client, so a missed conflict breaks conservation of currency.
+fn purchase_with_watch(
+    session: &mut Session,
+    groups: &SlotGroups,
+    rng: &mut SmallRng,
+) -> std::io::Result<()> {
+    use Command::*;
+    let group = groups.get_current_group();
+    session.enqueue(group, Method::Watch, smallvec![GetBalance]);
+    session.exchange_all()?;
+    if let Some(Outcome::Success(replies)) =
+        session.completed.last().map(|operation| &operation.outcome)
+        && let [balance] = replies[0][..]
+        && groups.reserve_write() == Some(group)
+    {
+        let price = generate_number(rng);
+        let commands =
+            smallvec![SetBalance(balance.unwrap_or(0) - price), GrantGems(price), PushList(price)];
+        session.enqueue(group, Method::WatchedMulti, commands);
+        return session.exchange_all();
+    }
+    session.borrow_connection().try_call(["UNWATCH"]).map(drop)
+}

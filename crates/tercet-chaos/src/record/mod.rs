@@ -1,0 +1,232 @@
+//! Puts a cluster under load and records every request and reply.
+
+mod client;
+mod session;
+mod wire;
+mod workload;
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32};
+use std::time::{Duration, Instant, SystemTime};
+
+use tercet_bench::generator::Endpoint;
+use tercet_resp::SLOT_COUNT;
+
+use self::session::Session;
+use self::workload::SlotGroups;
+use crate::history::{Commands, GroupId, History, Method, Operation, Timestamp};
+use crate::model::SNAPSHOT;
+
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Half of the clients abandon a silent connection soon. The others outlast a pause of the node.
+const CLIENT_TIMEOUTS: [Duration; 2] = [Duration::from_secs(25), Duration::from_secs(1)];
+const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(2);
+const FINAL_READ_PIPELINE_LENGTH: usize = 64;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct RecordConfig {
+    /// Connections to each compute node
+    #[arg(long, default_value_t = Self::default().clients_per_node, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub clients_per_node: u16,
+
+    /// Slots under load, evenly spaced
+    #[arg(long, default_value_t = Self::default().slots, value_parser = clap::value_parser!(u16).range(1..=16384))]
+    pub slots: u16,
+
+    /// Upper limit of operations per second
+    #[arg(long, default_value_t = Self::default().max_rate, value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_rate: u32,
+
+    /// How long the final reads wait for the cluster to serve
+    #[arg(long, default_value_t = Self::default().final_read_timeout)]
+    pub final_read_timeout: humantime::Duration,
+}
+
+impl Default for RecordConfig {
+    fn default() -> Self {
+        Self {
+            clients_per_node: 6,
+            slots: 128,
+            max_rate: 50_000,
+            final_read_timeout: Duration::from_secs(60).into(),
+        }
+    }
+}
+
+pub struct Recorder {
+    endpoint: Endpoint,
+    /// Part of every key, so that recorders do not interfere with each other or with other data.
+    run_id: u32,
+    start_time: Instant,
+    /// The minimum time that one client spends on each operation.
+    operation_interval: Duration,
+    slots: Vec<SlotGroups>,
+    /// For each entry of `slots`, the latest call time of an acknowledged write.
+    last_write_times: Vec<AtomicI64>,
+    next_connection_id: AtomicU32,
+    is_stopping: AtomicBool,
+    /// The operations of each closed connection.
+    operations: Mutex<Vec<Vec<Operation>>>,
+}
+
+/// Stops the clients even if the caller's closure panics.
+struct StopGuard<'a>(&'a Recorder);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.is_stopping.store(true, Relaxed);
+    }
+}
+
+/// Sends load while `during_load` runs, then reads every key that was used.
+///
+/// The load goes to the nodes of `endpoint`, and to every other node that owns a slot at the start.
+pub fn record_history<T>(
+    endpoint: &Endpoint,
+    config: &RecordConfig,
+    during_load: impl FnOnce(&Recorder) -> T,
+) -> anyhow::Result<(History, T)> {
+    let owners = endpoint.read_slot_map()?.into_iter().map(|owner| owner.address);
+    let addresses: BTreeSet<String> = owners.chain(endpoint.addresses.iter().cloned()).collect();
+    let client_count = addresses.len() * usize::from(config.clients_per_node);
+    let offset = rand::random_range(0..SLOT_COUNT / config.slots);
+    let get_slot = |index: u16| {
+        (u32::from(index) * u32::from(SLOT_COUNT) / u32::from(config.slots)) as u16 + offset
+    };
+    let mut history = History {
+        start_unix_micros: SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64,
+        addresses: addresses.into_iter().collect(),
+        slots: (0..config.slots).map(get_slot).collect(),
+        ..History::default()
+    };
+    let recorder = &Recorder {
+        endpoint: Endpoint { addresses: history.addresses.clone(), ..endpoint.clone() },
+        run_id: rand::random(),
+        start_time: Instant::now(),
+        operation_interval: Duration::from_secs(client_count as u64) / config.max_rate,
+        slots: history.slots.iter().copied().map(SlotGroups::new).collect(),
+        last_write_times: history.slots.iter().map(|_| AtomicI64::new(-1)).collect(),
+        next_connection_id: 0.into(),
+        is_stopping: false.into(),
+        operations: Mutex::default(),
+    };
+    let node_count = history.addresses.len();
+    let result = std::thread::scope(|scope| {
+        let _guard = StopGuard(recorder);
+        for index in 0..client_count {
+            scope.spawn(move || {
+                recorder.run_client(index % node_count, CLIENT_TIMEOUTS[index / node_count % 2])
+            });
+        }
+        let result = during_load(recorder);
+        history.load_end_time = recorder.get_time();
+        result
+    });
+    recorder.read_all_groups(*config.final_read_timeout);
+    history.operations = recorder.operations.lock().unwrap().drain(..).flatten().collect();
+    Ok((history, result))
+}
+
+impl Recorder {
+    pub fn convert_time(&self, time: Instant) -> Timestamp {
+        (time - self.start_time).as_micros() as Timestamp
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.convert_time(Instant::now())
+    }
+
+    /// Waits until every slot under load has acknowledged a write sent after this call.
+    pub fn wait_for_service(&self, timeout: Duration) -> anyhow::Result<()> {
+        let (start_time, deadline) = (self.get_time(), Instant::now() + timeout);
+        loop {
+            let entries = self.slots.iter().zip(&self.last_write_times);
+            let waiting_slots: Vec<u16> = entries
+                .filter(|entry| entry.1.load(Relaxed) < start_time)
+                .map(|entry| entry.0.slot)
+                .collect();
+            let (Some(first_slot), Some(last_slot)) = (waiting_slots.first(), waiting_slots.last())
+            else {
+                return Ok(());
+            };
+            anyhow::ensure!(
+                Instant::now() < deadline,
+                "{} of {} slots, between {first_slot} and {last_slot}, acknowledged no write for {timeout:?}",
+                waiting_slots.len(),
+                self.slots.len(),
+            );
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+
+    fn get_slot_index(&self, slot: u16) -> usize {
+        self.slots.partition_point(|groups| groups.slot < slot)
+    }
+
+    fn record_outcome(&self, operation: &Operation) {
+        let slot_index = self.get_slot_index(operation.group.slot);
+        self.slots[slot_index].record_outcome(operation);
+        if operation.is_committed_write() {
+            self.last_write_times[slot_index].fetch_max(operation.call_time, Relaxed);
+        }
+    }
+
+    fn run_client(&self, node_index: usize, timeout: Duration) {
+        while !self.is_stopping.load(Relaxed) {
+            // Connection errors are expected. The session records its pending operations as unanswered.
+            let _ = Session::open(self, node_index, timeout)
+                .map(|session| client::send_load(self, session));
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+
+    /// Reads each group until it succeeds. The checker reports the groups that remain unread.
+    fn read_all_groups(&self, timeout: Duration) {
+        let mut unread_groups: BTreeSet<GroupId> =
+            (self.slots.iter().map(SlotGroups::get_current_group))
+                .flat_map(|current| {
+                    (0..=current.generation)
+                        .map(move |generation| GroupId { generation, ..current })
+                })
+                .collect();
+        let deadline = Instant::now() + timeout;
+        while !unread_groups.is_empty() && Instant::now() < deadline {
+            for node_index in 0..self.endpoint.addresses.len() {
+                let _ = self.read_groups_from_node(node_index, &mut unread_groups);
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+
+    fn read_groups_from_node(
+        &self,
+        node_index: usize,
+        unread_groups: &mut BTreeSet<GroupId>,
+    ) -> anyhow::Result<()> {
+        let mut session = Session::open(self, node_index, FINAL_READ_TIMEOUT)?;
+        let owned_slots = session.read_owned_slots()?;
+        let groups: Vec<_> = unread_groups
+            .iter()
+            .copied()
+            .filter(|group| owned_slots.binary_search(&group.slot).is_ok())
+            .collect();
+        for pipeline in groups.chunks(FINAL_READ_PIPELINE_LENGTH) {
+            pipeline.iter().for_each(|&group| {
+                session.enqueue(group, Method::Multi, Commands::from_slice(&SNAPSHOT))
+            });
+            session.exchange_all()?;
+            for operation in session
+                .completed
+                .iter()
+                .rev()
+                .take(pipeline.len())
+                .filter(|operation| operation.is_success())
+            {
+                unread_groups.remove(&operation.group);
+            }
+        }
+        Ok(())
+    }
+}

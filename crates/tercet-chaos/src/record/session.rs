@@ -1,0 +1,138 @@
+//! A connection that records every operation sent on it.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tercet_testkit::Connection;
+
+use super::Recorder;
+use super::wire::{decode_outcome, encode_operation};
+use crate::history::{Commands, GroupId, Method, Operation, Outcome};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long [`Session::receive_replies`] waits for a silent server.
+const READ_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub(super) struct Session<'a> {
+    recorder: &'a Recorder,
+    connection: Connection,
+    node_index: usize,
+    connection_id: u32,
+    timeout: Duration,
+    next_sequence: u32,
+    output: Vec<u8>,
+    /// Each operation without an outcome, with its reply count.
+    pending: VecDeque<(Operation, usize)>,
+    replies: Vec<tercet_resp::Value>,
+    pub completed: Vec<Operation>,
+}
+
+impl<'a> Session<'a> {
+    /// The session fails once an operation has had no reply for `timeout`.
+    pub fn open(
+        recorder: &'a Recorder,
+        node_index: usize,
+        timeout: Duration,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            recorder,
+            connection: recorder
+                .endpoint
+                .connect_to(&recorder.endpoint.addresses[node_index], CONNECT_TIMEOUT)?,
+            node_index,
+            connection_id: recorder.next_connection_id.fetch_add(1, Relaxed),
+            timeout,
+            next_sequence: 0,
+            output: Vec::new(),
+            pending: VecDeque::new(),
+            replies: Vec::new(),
+            completed: Vec::new(),
+        })
+    }
+
+    /// Returns the slots under load that this node advertises as its own. Nothing may be pending.
+    pub fn read_owned_slots(&mut self) -> io::Result<Vec<u16>> {
+        let mut slot_map = self.borrow_connection().read_slot_map()?;
+        slot_map.retain(|owner| owner.address == self.recorder.endpoint.addresses[self.node_index]);
+        let slots = self.recorder.slots.iter().map(|groups| groups.slot);
+        Ok(slots.filter(|slot| slot_map.iter().any(|owner| owner.slots.contains(slot))).collect())
+    }
+
+    /// Returns the connection, for a request that is not recorded. Nothing may be pending.
+    pub fn borrow_connection(&mut self) -> &mut Connection {
+        assert!(self.pending.is_empty(), "{} operations are pending", self.pending.len());
+        self.connection.set_timeout(self.timeout);
+        &mut self.connection
+    }
+
+    pub fn enqueue(&mut self, group: GroupId, method: Method, commands: Commands) {
+        let reply_count =
+            encode_operation(self.recorder.run_id, group, method, &commands, &mut self.output);
+        self.next_sequence += 1;
+        let operation = Operation {
+            group,
+            method,
+            commands,
+            node_index: self.node_index as u16,
+            connection_id: self.connection_id,
+            sequence: self.next_sequence,
+            call_time: self.recorder.get_time(),
+            return_time: 0,
+            outcome: Outcome::Unanswered,
+        };
+        self.pending.push_back((operation, reply_count));
+    }
+
+    /// Sends the queued operations and reads replies. Returns false if the server fell silent with
+    /// operations still pending.
+    pub fn exchange(&mut self) -> io::Result<bool> {
+        self.connection.set_timeout(READ_TIMEOUT);
+        self.connection.send_raw(&self.output)?;
+        self.output.clear();
+        self.receive_replies()
+    }
+
+    /// Like [`Self::exchange`], but waits for every reply.
+    pub fn exchange_all(&mut self) -> io::Result<()> {
+        while !self.exchange()? {}
+        Ok(())
+    }
+
+    fn receive_replies(&mut self) -> io::Result<bool> {
+        while let Some((operation, reply_count)) = self.pending.front_mut() {
+            match self.connection.receive() {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    let has_timed_out = self.recorder.get_time() - operation.call_time
+                        > self.timeout.as_micros() as i64;
+                    return if has_timed_out { Err(error) } else { Ok(false) };
+                }
+                result => self.replies.push(result?),
+            }
+            if self.replies.len() == *reply_count {
+                operation.outcome =
+                    decode_outcome(operation.method, &operation.commands, &self.replies);
+                self.replies.clear();
+                self.complete_oldest();
+            }
+        }
+        Ok(true)
+    }
+
+    fn complete_oldest(&mut self) {
+        let (mut operation, _) = self.pending.pop_front().expect("an operation is pending");
+        operation.return_time = self.recorder.get_time();
+        self.recorder.record_outcome(&operation);
+        self.completed.push(operation);
+    }
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        while !self.pending.is_empty() {
+            self.complete_oldest();
+        }
+        self.recorder.operations.lock().unwrap().push(std::mem::take(&mut self.completed));
+    }
+}

@@ -1,0 +1,288 @@
+//! Named and random fault schedules.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Context;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tercet_bench::testbed::{Fault, FaultKind};
+
+/// What clients are promised while an episode's faults are active.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expectation {
+    /// Every slot serves within 10 s.
+    Available,
+    /// Service may stop until the faults end.
+    MayBeUnavailable,
+    /// No write is acknowledged until the faults end.
+    NoQuorum,
+}
+
+/// Overlapping faults. A fault without a duration lasts until every slot serves again.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Episode {
+    pub faults: Vec<Fault>,
+    pub expectation: Expectation,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    pub name: String,
+    pub compute_node_count: u16,
+    pub storage_node_count: u16,
+    pub episodes: Vec<Episode>,
+    /// Selects the damage done to files.
+    pub seed: u64,
+}
+
+use Expectation::*;
+
+/// Faults are separated by spaces, and episodes by semicolons. Node `i` of a role is in zone `i % 3`.
+pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
+    ("healthy", Available, ""),
+    ("kill-compute", Available, "kill:compute-0@0s"),
+    ("kill-storage", Available, "kill:storage-0@0s; kill:storage-1@0s kill:compute-2@0s"),
+    ("kill-leader", Available, "kill:leader@0s; kill:leader@0s kill:compute-0@0s"),
+    ("kill-zone", Available, "kill:leader-zone@0s"),
+    ("pause-compute", Available, "pause:compute-0@0s+15s"),
+    ("kill-all", NoQuorum, "kill:all@0s+1s"),
+    ("kill-two-zones", NoQuorum, "kill:zone-a@0s kill:zone-b@0s+11s"),
+    ("pause-zone", Available, "pause:leader-zone@0s"),
+    ("repeated-takeover", Available, "pause:compute-0@0s kill:compute-1@1600ms"),
+    ("restart-during-zone-loss", MayBeUnavailable, "kill:zone-a@0s kill:storage-1@4s+200ms"),
+    ("controllers-down", Available, "kill:controller@0s+12s"),
+    (
+        "rolling-restart",
+        Available,
+        "terminate:zone-a@0s+0s; terminate:zone-b@0s+0s; terminate:zone-c@0s+0s",
+    ),
+    ("partition-compute", Available, "partition:compute-0@0s"),
+    ("partition-zone", Available, "partition:leader-zone@0s"),
+    ("partition-zone-pair", Available, "partition:zone-a/zone-b@0s kill:compute-2@2s"),
+    ("partition-all-zones", NoQuorum, "partition:zone-a@0s partition:zone-b@0s+6s"),
+    ("one-way-compute", Available, "one-way:compute-0@0s; one-way:others/compute-1@0s"),
+    ("one-way-zone", Available, "one-way:leader-zone@0s; one-way:others/leader-zone@0s"),
+    ("slow-zone", Available, "delay:zone-a@0s+5s; lossy-delay:zone-b@0s+5s"),
+    ("reset-connections", Available, "reset:all/all@0s reset:all/all@300ms reset:all/all@350ms"),
+    ("wipe-storage", Available, "wipe:storage-0@0s+200ms kill:compute-0@0s; kill:zone-b@0s"),
+    (
+        "rollback-storage",
+        Available,
+        "snapshot:storage-0@0s partition:storage-2@1s+2s rollback:storage-0@3s+0s kill:compute-0@3s; kill:zone-b@0s",
+    ),
+    (
+        "rollback-without-witness",
+        MayBeUnavailable,
+        "snapshot:storage-0@0s kill:storage-2@1s+2200ms pause:storage-1@3s+5s kill:compute@3s+500ms rollback:storage-0@3s+0s",
+    ),
+    (
+        "truncate-storage",
+        Available,
+        "truncate:storage-0@0s+200ms kill:compute-0@0s; kill:compute@0s+200ms",
+    ),
+    (
+        "corrupt-storage",
+        Available,
+        "corrupt:storage-0@0s+200ms kill:compute-0@0s; kill:compute@0s+200ms",
+    ),
+    ("wipe-controller", Available, "wipe:controller-0@0s+200ms; kill:zone-b@0s"),
+    (
+        "rollback-controller",
+        Available,
+        "snapshot:controller-0@0s kill:compute-0@500ms; rollback:controller-0@0s+200ms; kill:zone-b@0s",
+    ),
+    (
+        "corrupt-controller",
+        Available,
+        "corrupt:controller-0@0s+200ms; truncate:controller-1@0s+200ms; kill:zone-c@0s",
+    ),
+    ("stall-disk", Available, "stall-disk:zone-a@0s+11s kill:storage-1@11100ms"),
+    ("stall-two-disks", NoQuorum, "stall-disk:zone-a,zone-b@0s+5s"),
+    ("fill-disk", Available, "fill-disk:zone-a@0s+11s; kill:zone-b@0s"),
+    ("fill-all-disks", MayBeUnavailable, "fill-disk:storage@0s+8s kill:compute-0@4s"),
+    ("fail-disk", Available, "fail-disk:storage-0@0s+2s; kill:zone-b@0s"),
+    ("power-loss", NoQuorum, "power-loss:all@0s+500ms; power-loss:storage@0s+500ms"),
+];
+
+impl Scenario {
+    pub fn find(name: &str) -> anyhow::Result<Self> {
+        let entry = NAMED_SCENARIOS.iter().find(|entry| entry.0 == name);
+        let (_, expectation, schedule) = entry
+            .with_context(|| format!("no scenario is named {name:?}; see `tercet-chaos list`"))?;
+        Self::parse(name, *expectation, schedule)
+    }
+
+    pub fn parse(name: &str, expectation: Expectation, schedule: &str) -> anyhow::Result<Self> {
+        let parse_episode = |text: &str| {
+            Ok(Episode {
+                faults: text.split_whitespace().map(str::parse).collect::<anyhow::Result<_>>()?,
+                expectation,
+            })
+        };
+        Ok(Self {
+            name: name.to_owned(),
+            compute_node_count: 3,
+            storage_node_count: 3,
+            episodes: schedule.split(';').map(parse_episode).collect::<anyhow::Result<_>>()?,
+            seed: 0,
+        })
+    }
+
+    /// Returns a schedule that stays within the promises: at most one zone is damaged at a time.
+    pub fn generate(seed: u64, episode_count: usize, has_loop_disks: bool) -> Self {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut generator = EpisodeGenerator {
+            compute_node_count: rng.random_range(4..=6),
+            storage_node_count: if rng.random_ratio(1, 3) { 6 } else { 3 },
+            corruptible_zone_index: rng.random_range(0..3),
+            has_loop_disks,
+            rng,
+        };
+        Self {
+            name: format!("random-{seed}"),
+            compute_node_count: generator.compute_node_count,
+            storage_node_count: generator.storage_node_count,
+            episodes: (0..episode_count).map(|_| generator.generate_episode()).collect(),
+            seed,
+        }
+    }
+
+    pub fn get_faults(&self) -> Vec<Fault> {
+        self.episodes.iter().flat_map(|episode| episode.faults.clone()).collect()
+    }
+}
+
+const ZONES: [&str; 3] = ["zone-a", "zone-b", "zone-c"];
+
+struct EpisodeGenerator {
+    compute_node_count: u16,
+    storage_node_count: u16,
+    /// Damage inside a file can stay latent until it is scrubbed, so it is confined to one zone.
+    corruptible_zone_index: u16,
+    has_loop_disks: bool,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl EpisodeGenerator {
+    fn generate_episode(&mut self) -> Episode {
+        use FaultKind::*;
+        let zone_index = self.rng.random_range(0..3);
+        let two_zones = [1, 2].map(|offset| ZONES[usize::from(zone_index + offset) % 3]).join(",");
+        let (expectation, kinds, selector): (_, &[_], _) = match self.rng.random_range(0..30) {
+            0 => (NoQuorum, &[Kill, PowerLoss, Pause], "all"),
+            1 => (NoQuorum, &[Kill, PowerLoss, Pause, StallDisk], "storage"),
+            2 => (NoQuorum, &[Kill, PowerLoss, Pause, StallDisk], &two_zones),
+            3 => (NoQuorum, &[Partition], "all/all"),
+            4 => (MayBeUnavailable, &[Kill, Pause], "compute"),
+            5 => (Available, &[Kill, Pause, Partition], "controller"),
+            _ => {
+                return Episode {
+                    faults: self.generate_zone_faults(zone_index),
+                    expectation: Available,
+                };
+            }
+        };
+        Episode { faults: vec![self.generate_fault(kinds, selector.to_owned())], expectation }
+    }
+
+    /// Returns faults in one zone, and possibly the failure of one compute node in any zone.
+    fn generate_zone_faults(&mut self, zone_index: u16) -> Vec<Fault> {
+        use FaultKind::*;
+        let zone = ZONES[usize::from(zone_index)].to_owned();
+        let compute_index = self.rng.random_range(0..self.compute_node_count);
+        let compute = format!("compute-{compute_index}");
+        let storage = format!(
+            "storage-{}",
+            zone_index + 3 * self.rng.random_range(0..self.storage_node_count / 3)
+        );
+        let controller = format!("controller-{zone_index}");
+        let mut durable_kinds = vec![Kill, Pause, Wipe, Rollback];
+        if zone_index == self.corruptible_zone_index {
+            durable_kinds.extend([Truncate, Corrupt, Truncate, Corrupt]);
+        }
+        let storage_kinds =
+            [&durable_kinds[..], &[PowerLoss, StallDisk, SlowDisk, FillDisk, FailDisk]].concat();
+
+        let mut faults = Vec::new();
+        // A set, so that no process gets two faults at once.
+        let mut categories: BTreeSet<u8> =
+            (0..self.rng.random_range(1..=4)).map(|_| self.rng.random_range(0..5)).collect();
+        if self.rng.random_ratio(1, 6) {
+            faults.push(self.generate_fault(&[Kill, Pause, PowerLoss, Wipe], zone.clone()));
+            categories.retain(|&category| {
+                category > 2 || category == 0 && compute_index % 3 != zone_index
+            });
+        }
+        for category in categories {
+            faults.push(match category {
+                0 => self.generate_fault(&[Kill, Kill, Pause, Pause, Terminate], compute.clone()),
+                1 => self.generate_fault(&storage_kinds, storage.clone()),
+                2 => self.generate_fault(&durable_kinds, controller.clone()),
+                _ => {
+                    let other_zone =
+                        ZONES[usize::from(zone_index + self.rng.random_range(1..3)) % 3];
+                    let near_end =
+                        self.choose_one::<&str>(&[&zone, &zone, &compute, &storage, &controller]);
+                    let mut ends = [near_end, self.choose_one(&["others", "others", other_zone])];
+                    ends.rotate_left(self.rng.random_range(0..2));
+                    self.generate_fault(
+                        &[Partition, Partition, OneWay, OneWay, Delay, LossyDelay, Reset],
+                        ends.join("/"),
+                    )
+                }
+            });
+        }
+        for fault in &mut faults {
+            fault.duration.take_if(|_| self.rng.random_ratio(1, 3));
+        }
+        let rollbacks = faults.iter().filter(|fault| fault.kind == Rollback);
+        let snapshots = rollbacks.map(|fault| Fault {
+            kind: Snapshot,
+            start: Duration::ZERO,
+            duration: None,
+            ..fault.clone()
+        });
+        snapshots.chain(faults.iter().cloned()).collect()
+    }
+
+    fn generate_fault(&mut self, kinds: &[FaultKind], selector: String) -> Fault {
+        let kinds: Vec<_> = kinds
+            .iter()
+            .copied()
+            .filter(|kind| self.has_loop_disks || !kind.needs_loop_disks())
+            .collect();
+        Fault {
+            kind: self.choose_one(&kinds),
+            selector,
+            start: Duration::from_millis(self.rng.random_range(200..2000)),
+            duration: Some(Duration::from_millis(self.rng.random_range(0..3000))),
+        }
+    }
+
+    fn choose_one<T: Copy>(&mut self, options: &[T]) -> T {
+        *options.choose(&mut self.rng).expect("options is empty")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+
+    #[test]
+    fn seed_determines_the_schedule_and_every_kind_occurs() {
+        let scenario = Scenario::generate(1, 500, true);
+        assert_eq!(scenario, Scenario::generate(1, 500, true));
+        let kinds: BTreeSet<_> = scenario.get_faults().iter().map(|fault| fault.kind).collect();
+        assert!(kinds.iter().eq(FaultKind::value_variants()));
+        assert!(
+            !Scenario::generate(1, 500, false)
+                .get_faults()
+                .iter()
+                .any(|fault| fault.kind.needs_loop_disks())
+        );
+    }
+}
