@@ -31,14 +31,14 @@ impl EventLoops {
 /// Starts a thread that runs a runtime until the process exits.
 pub(crate) fn spawn_runtime(thread_name: String) -> io::Result<Handle> {
     let (sender, receiver) = std::sync::mpsc::channel();
-    std::thread::Builder::new().name(thread_name).spawn(move || {
-        match Builder::new_current_thread().enable_all().build_local(Default::default()) {
+    std::thread::Builder::new().name(thread_name).spawn(
+        move || match Builder::new_current_thread().enable_all().build_local(Default::default()) {
             Ok(runtime) => {
                 _ = sender.send(Ok(runtime.handle().clone()));
                 runtime.block_on(std::future::pending())
             }
             Err(error) => _ = sender.send(Err(error)),
-        }
-    })?;
+        },
+    )?;
     receiver.recv().expect("the thread sends its result")
 }

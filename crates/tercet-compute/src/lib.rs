@@ -1,14 +1,99 @@
-//! The compute role.
+//! The compute role: serves Redis clients from memory, and logs every change to storage.
+//!
+//! The front end is `server` (sockets), `session` (the protocol state of a connection), `commands`
+//! (those that use the connection or the node) and `execution` (from commands to a record). The
+//! back end is [`replication`] and [`ownership`]. They meet in [`slots`].
 
+mod acl;
+mod clients;
+mod commands;
 mod config;
+mod diagnostics;
 pub mod event_loops;
+mod execution;
+mod maintenance;
+mod metadata;
+mod metrics;
+mod node;
 pub mod ownership;
+mod pubsub;
 pub mod replication;
+mod server;
+mod session;
+mod settings;
 pub mod slots;
+mod statistics;
+mod tracking;
+mod worker;
 
-pub use config::ComputeConfig;
+use std::sync::Arc;
+
+use prometheus_client::registry::Registry;
+use tercet_controller_client::ControllerClient;
+use tercet_net::{Listener, Network, monitoring};
+use tokio::runtime::Handle;
+
+pub use crate::config::ComputeConfig;
+use crate::event_loops::{EventLoops, spawn_runtime};
+use crate::node::Node;
+use crate::ownership::Dependencies;
+use crate::server::ClientListener;
+use crate::slots::Slots;
 
 /// Runs a compute node until the process exits.
-pub fn run(_config: ComputeConfig) -> anyhow::Result<()> {
-    todo!()
+pub fn run(config: ComputeConfig) -> anyhow::Result<()> {
+    // This thread renews leases, so it runs nothing that clients can delay.
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(run_node(config))
+}
+
+async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
+    server::apply_file_limit(&mut config);
+    // The first reading calibrates the cycle counter, which takes milliseconds.
+    quanta::Instant::now();
+    let network = Network::for_node(&config.node)?;
+    // Binding first keeps a duplicate process from displacing the one that has the address.
+    let client_listener = ClientListener::bind(&config)?;
+    let maintenance_thread = spawn_runtime("maintenance".to_owned())?;
+    let (bus_listener, bus_address) = bind_bus(&config, &network, &maintenance_thread).await?;
+
+    let controller =
+        ControllerClient::spawn(network.clone(), config.node.network.controllers.clone());
+    let slots = Arc::new(Slots::start()?);
+    let event_loops = Arc::new(EventLoops::start(config.thread_count())?);
+    let mut registry = Registry::with_prefix("tercet_compute");
+    let dependencies = Dependencies {
+        network: network.clone(),
+        controller: controller.clone(),
+        bus_address,
+        slots: slots.clone(),
+        event_loops: event_loops.clone(),
+    };
+    let ownership = ownership::start(&config, dependencies, &mut registry).await?;
+
+    let node = Node::create(config, network, controller, ownership, slots)?;
+    metrics::register_collector(node, &mut registry);
+    let check_readiness = move || metrics::check_readiness(node);
+    monitoring::spawn_server(&node.config.node, registry, check_readiness, Default::default())
+        .await?;
+    tracing::info!(address = node.config.node.listen, "serving clients");
+    maintenance_thread.spawn(async move {
+        maintenance::spawn_tasks(node, client_listener, bus_listener, event_loops);
+    });
+    std::future::pending().await
+}
+
+/// Returns the Pub/Sub listener, registered with `runtime`, and its advertised address.
+async fn bind_bus(
+    config: &ComputeConfig,
+    network: &Network,
+    runtime: &Handle,
+) -> anyhow::Result<(Listener, String)> {
+    let replace_port = |address: &str, port: u16| {
+        format!("{}:{port}", address.rsplit_once(':').map_or(address, |(host, _)| host))
+    };
+    let address = config.bus_listen.clone().unwrap_or_else(|| replace_port(&config.node.listen, 0));
+    let network = network.clone();
+    let listener = runtime.spawn(async move { network.bind(&address).await }).await??;
+    let port = listener.local_address()?.port();
+    Ok((listener, replace_port(config.node.advertised_address(), port)))
 }

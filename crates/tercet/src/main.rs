@@ -34,6 +34,8 @@ struct Cli {
 enum Command {
     /// Run a three-zone cluster on this machine, one process per node
     Dev(dev::DevConfig),
+    /// Run a compute node, which serves Redis clients
+    Compute(tercet_compute::ComputeConfig),
     /// Run a storage node, which keeps slots durable on disk
     Storage(tercet_storage::StorageConfig),
     /// Run a controller, which assigns slots to nodes
@@ -73,6 +75,7 @@ fn run_command() -> anyhow::Result<()> {
     raise_open_file_limit()?;
     match cli.command {
         Command::Dev(config) => dev::run(config, cli.config, &cli.logging),
+        Command::Compute(config) => tercet_compute::run(config),
         Command::Storage(config) => tercet_storage::run(config),
         Command::Controller(config) => tercet_controller::run(config),
         Command::Status(arguments) => admin::run_status(arguments),

@@ -16,6 +16,7 @@ const SPIN_COUNT: usize = 200;
 /// An unfair asynchronous mutex. Unlocking wakes every waiter and hands the lock to none, because
 /// a lock handed to a task that is not running would stall a hot slot for a scheduling delay.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct TaskLock<T> {
     state: AtomicU8,
     value: UnsafeCell<T>,
@@ -32,10 +33,7 @@ impl<T> TaskLock<T> {
         if self.state.fetch_or(LOCKED, Ordering::Acquire) & LOCKED != 0 {
             return None;
         }
-        Some(TaskLockGuard {
-            lock: self,
-            exclusive_borrow: std::marker::PhantomData,
-        })
+        Some(TaskLockGuard { lock: self, exclusive_borrow: std::marker::PhantomData })
     }
 
     /// Takes the lock, or registers `waker` for the next unlock.

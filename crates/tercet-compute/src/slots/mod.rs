@@ -1,11 +1,240 @@
-//! The slots of this node.
+//! The slots of this node: each one's table, log and observers, under its own lock.
+
+mod admission;
+mod lock;
+mod observers;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, mpsc};
+
+use tercet_data::SlotTable;
+use tercet_log::{SLOT_COUNT, Slot, Time};
+
+pub(crate) use self::admission::{Access, LockedSlot, Obstacle};
+use self::lock::{TaskLock, TaskLockGuard};
+pub(crate) use self::observers::{Observers, WatchFlag};
+use crate::pubsub::Subscriptions;
+use crate::replication::{SlotLog, read_time};
+use crate::statistics::SlotStatistics;
+use crate::tracking::Tracking;
+
+const NO_EXPIRY: u64 = u64::MAX;
+
+pub(crate) struct OwnedSlot {
+    pub table: SlotTable,
+    pub log: Arc<SlotLog>,
+    pub observers: Option<Box<Observers>>,
+}
 
 #[derive(Default)]
-pub struct Slots {}
+struct SlotState {
+    owned: Option<OwnedSlot>,
+    /// When the slot stopped being served.
+    interruption_time: Time,
+}
+
+#[derive(Default)]
+#[repr(C, align(64))]
+struct SlotCell {
+    /// Written under `state`'s lock.
+    is_served: AtomicBool,
+    /// An ownership change waits for the lock, so a long script must abort.
+    is_change_pending: AtomicBool,
+    has_undo_records: AtomicBool,
+    /// Written under `state`'s lock.
+    statistics: SlotStatistics,
+    state: TaskLock<SlotState>,
+}
+
+/// The interface between the front end, which executes commands, and the ownership module, which
+/// decides what is served. Calls wait for the slot's lock, which a long script may hold.
+pub struct Slots {
+    cells: Box<[SlotCell]>,
+    /// Dense, so that the expiry task finds due slots without taking locks.
+    next_expiries_ms: Box<[AtomicU64]>,
+    garbage_sender: mpsc::Sender<Box<dyn Send>>,
+    pub(crate) tracking: Tracking,
+    pub(crate) subscriptions: Subscriptions,
+}
 
 impl Slots {
-    pub async fn hold(&self, _: u16) { todo!() }
-    pub async fn serve(&self, _: u16, _: Option<tercet_data::SlotTable>, _: std::sync::Arc<crate::replication::SlotLog>) { todo!() }
-    pub async fn discard(&self, _: u16) -> Option<tercet_data::SlotTable> { todo!() }
-    pub fn drop_in_background(&self, _: impl Send + 'static) { todo!() }
+    /// Creates the slots, none of them served, and starts the deallocation thread.
+    pub fn start() -> std::io::Result<Self> {
+        let (garbage_sender, garbage) = mpsc::channel::<Box<dyn Send>>();
+        std::thread::Builder::new()
+            .name("deallocator".to_owned())
+            .spawn(move || garbage.into_iter().for_each(drop))?;
+        Ok(Self {
+            cells: (0..SLOT_COUNT).map(|_| SlotCell::default()).collect(),
+            next_expiries_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(NO_EXPIRY)).collect(),
+            garbage_sender,
+            tracking: Tracking::default(),
+            subscriptions: Subscriptions::default(),
+        })
+    }
+
+    /// Stops executing the slot's commands and keeps its table. Commands park briefly, and then get
+    /// TRYAGAIN, or MOVED once another node is advertised.
+    pub async fn hold(&self, slot: Slot) {
+        let mut state = self.lock_for_change(slot).await;
+        self.interrupt_service(slot, &mut state);
+    }
+
+    /// Executes the slot's commands on `table` from now on. `None` keeps the held table; if that
+    /// was abandoned, the slot stays unserved.
+    pub async fn serve(&self, slot: Slot, table: Option<SlotTable>, log: Arc<SlotLog>) {
+        let mut state = self.lock_for_change(slot).await;
+        match (table, &mut state.owned) {
+            (Some(mut table), _) => {
+                table.enable_versions();
+                if let Some(replaced) = self.remove_table(slot, &mut state) {
+                    self.drop_in_background(replaced);
+                }
+                state.owned = Some(OwnedSlot { table, log, observers: None });
+            }
+            (None, Some(owned)) => owned.log = log,
+            (None, None) => return log.abandon(),
+        }
+        let owned = state.owned.as_mut().expect("the slot has a table");
+        self.finish_table_update(slot, &mut owned.table);
+        self.get_cell(slot).is_served.store(true, Relaxed);
+    }
+
+    /// Removes the slot. Its blocked clients are redirected, its watches fail, its cached keys are
+    /// invalidated and its shard channels are unsubscribed.
+    pub async fn discard(&self, slot: Slot) -> Option<SlotTable> {
+        let mut state = self.lock_for_change(slot).await;
+        self.subscriptions.remove_slot(slot);
+        self.remove_table(slot, &mut state)
+    }
+
+    /// Calls `action` under the slot's lock, if the slot has a table.
+    pub async fn with_table<R>(
+        &self,
+        slot: Slot,
+        action: impl FnOnce(&mut SlotTable) -> R,
+    ) -> Option<R> {
+        let mut state = self.get_cell(slot).state.lock().await;
+        let OwnedSlot { table, log, .. } = state.owned.as_mut()?;
+        table.advance_commit(log.commit_lsn());
+        let result = action(table);
+        self.finish_table_update(slot, table);
+        Some(result)
+    }
+
+    /// [`Self::with_table`] for threads that run no asynchronous tasks.
+    pub fn blocking_with_table<R>(
+        &self,
+        slot: Slot,
+        action: impl FnOnce(&mut SlotTable) -> R,
+    ) -> Option<R> {
+        futures_executor::block_on(self.with_table(slot, action))
+    }
+
+    /// Drops `value` on the deallocation thread (I12).
+    pub fn drop_in_background(&self, value: impl Send + 'static) {
+        self.garbage_sender.send(Box::new(value)).expect("the deallocation thread is running");
+    }
+
+    /// The number of commands executed on `slot` since the process started.
+    pub fn get_operation_count(&self, slot: Slot) -> u64 {
+        self.get_statistics(slot).operation_count.get()
+    }
+
+    pub(crate) fn get_statistics(&self, slot: Slot) -> &SlotStatistics {
+        &self.get_cell(slot).statistics
+    }
+
+    /// Frees the undo records that no command has freed, because their slots are idle.
+    pub(crate) fn free_undo_records(&self) {
+        for (slot, cell) in (0..).zip(&self.cells) {
+            if cell.has_undo_records.load(Relaxed)
+                && let Some(mut state) = cell.state.try_lock()
+                && let Some(OwnedSlot { table, log, .. }) = &mut state.owned
+            {
+                table.advance_commit(log.commit_lsn());
+                self.finish_table_update(slot, table);
+            }
+        }
+    }
+
+    /// The keys, the keys with a deadline and the bytes in the tables of all slots.
+    pub(crate) fn sum_table_sizes(&self) -> [u64; 3] {
+        self.cells.iter().fold(
+            [0; 3],
+            |[keys, expiring_keys, bytes], SlotCell { statistics, .. }| {
+                [
+                    keys + statistics.key_count.get(),
+                    expiring_keys + statistics.expiring_key_count.get(),
+                    bytes + statistics.memory_bytes.get(),
+                ]
+            },
+        )
+    }
+
+    pub(crate) fn is_served(&self, slot: Slot) -> bool {
+        self.get_cell(slot).is_served.load(Relaxed)
+    }
+
+    /// Calls `action` under the slot's lock if the slot has observers, whether served or held.
+    pub(crate) async fn update_observers(&self, slot: Slot, action: impl FnOnce(&mut Observers)) {
+        let mut state = self.get_cell(slot).state.lock().await;
+        if let Some(observers) = state.owned.as_mut().and_then(|owned| owned.observers.as_mut()) {
+            action(observers);
+        }
+    }
+
+    /// The slots that may have a key or field whose deadline is at most `now_ms`.
+    pub(crate) fn find_expiring_slots(&self, now_ms: u64) -> Vec<Slot> {
+        let slots = (0..).zip(&self.next_expiries_ms);
+        slots.filter(|(_, expiry)| expiry.load(Relaxed) <= now_ms).map(|(slot, _)| slot).collect()
+    }
+
+    #[inline]
+    fn get_cell(&self, slot: Slot) -> &SlotCell {
+        &self.cells[usize::from(slot)]
+    }
+
+    async fn lock_for_change(&self, slot: Slot) -> TaskLockGuard<'_, SlotState> {
+        let cell = self.get_cell(slot);
+        cell.is_change_pending.store(true, Relaxed);
+        scopeguard::defer!(cell.is_change_pending.store(false, Relaxed));
+        cell.state.lock().await
+    }
+
+    fn interrupt_service(&self, slot: Slot, state: &mut SlotState) {
+        if self.get_cell(slot).is_served.swap(false, Relaxed) {
+            state.interruption_time = read_time();
+        }
+    }
+
+    fn remove_table(&self, slot: Slot, state: &mut SlotState) -> Option<SlotTable> {
+        self.interrupt_service(slot, state);
+        self.next_expiries_ms[usize::from(slot)].store(NO_EXPIRY, Relaxed);
+        self.get_statistics(slot).copy_table_sizes(None);
+        self.get_cell(slot).has_undo_records.store(false, Relaxed);
+        let owned = state.owned.take()?;
+        if let Some(observers) = owned.observers {
+            observers.handle_slot_loss(&self.tracking);
+        }
+        self.tracking.invalidate_broadcast_caches();
+        Some(owned.table)
+    }
+
+    /// Call under the slot's lock after each change to `table`.
+    #[inline]
+    pub(crate) fn finish_table_update(&self, slot: Slot, table: &mut SlotTable) {
+        let next_expiry_ms = table.next_expiry_ms().unwrap_or(NO_EXPIRY);
+        let published = &self.next_expiries_ms[usize::from(slot)];
+        if published.load(Relaxed) != next_expiry_ms {
+            published.store(next_expiry_ms, Relaxed);
+        }
+        let cell = self.get_cell(slot);
+        cell.statistics.copy_table_sizes(Some(table));
+        cell.has_undo_records.store(table.has_uncommitted_writes(), Relaxed);
+        if let Some(garbage) = table.take_garbage() {
+            self.drop_in_background(garbage);
+        }
+    }
 }

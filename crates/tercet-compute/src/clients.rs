@@ -1,0 +1,224 @@
+//! The part of each connection that other threads use, and the registry of connections.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::task::Waker;
+
+use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
+use tercet_log::Time;
+use tercet_resp::{Protocol, ReplyWriter};
+
+use crate::replication::read_time;
+use crate::statistics::Counter;
+
+pub(crate) type ClientId = u64;
+
+/// The endpoints of a client's socket.
+#[derive(Clone, Copy)]
+pub(crate) struct Endpoints {
+    pub remote: SocketAddr,
+    pub local: SocketAddr,
+    pub file_descriptor: i32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum BlockState {
+    #[default]
+    NotBlocked,
+    Blocked,
+    UnblockedWithTimeout,
+    UnblockedWithError,
+}
+
+/// What CLIENT LIST shows and seldom changes.
+#[derive(Default)]
+pub(crate) struct ClientDetails {
+    pub name: String,
+    pub user_name: String,
+    pub has_authenticated: bool,
+    pub library_name: String,
+    pub library_version: String,
+    pub flags: BTreeSet<char>,
+    /// 0 for tracking without redirection.
+    pub tracking_redirect: Option<ClientId>,
+}
+
+/// What CLIENT LIST shows and each batch changes. Only the connection's task writes it.
+#[derive(Default)]
+pub(crate) struct ClientActivity {
+    pub last_input_ns: Counter,
+    /// The command's index plus 1, or 0 before the first command.
+    pub last_command: Counter,
+    /// The number of queued commands plus 1, or 0 outside MULTI.
+    pub transaction_length: Counter,
+    pub transaction_bytes: Counter,
+    pub input_bytes: Counter,
+    pub output_bytes: Counter,
+}
+
+/// Encoded push messages that the connection's task has not taken yet.
+#[derive(Default)]
+struct Mailbox {
+    messages: Vec<u8>,
+    protocol: Protocol,
+}
+
+pub(crate) struct Client {
+    pub id: ClientId,
+    pub endpoints: Endpoints,
+    pub creation_time: Time,
+    /// Wakes the connection's task.
+    pub waker: Waker,
+    pub activity: ClientActivity,
+    pub details: Mutex<ClientDetails>,
+    pub block_state: AtomicCell<BlockState>,
+    /// Indexed by `ChannelKind`. Locked after the subscription registry.
+    pub subscriptions: Mutex<[BTreeSet<Vec<u8>>; 3]>,
+    pub subscription_count: AtomicUsize,
+    mailbox: Mutex<Mailbox>,
+    max_mailbox_bytes: usize,
+    has_messages: AtomicBool,
+    is_input_closed: AtomicBool,
+    is_close_requested: AtomicBool,
+    is_killed: AtomicBool,
+}
+
+impl Client {
+    /// Queues the message that `write` encodes. A client that lags past the limit is killed.
+    pub fn push_message(&self, write: impl FnOnce(&mut ReplyWriter)) {
+        let mailbox = &mut *self.mailbox.lock();
+        if self.is_killed() {
+            return;
+        }
+        if mailbox.messages.len() > self.max_mailbox_bytes {
+            let (client, limit) = (self.endpoints.remote, self.max_mailbox_bytes);
+            tracing::warn!(%client, limit, "closing a connection that exceeds --max-push-buffer");
+            mailbox.messages = Vec::new();
+            return self.kill();
+        }
+        write(&mut ReplyWriter::new(&mut mailbox.messages, mailbox.protocol));
+        if !self.has_messages.load(Relaxed) {
+            self.has_messages.store(true, Release);
+            self.waker.wake_by_ref();
+        }
+    }
+
+    #[inline]
+    pub fn has_messages(&self) -> bool {
+        self.has_messages.load(Acquire)
+    }
+
+    pub fn take_messages(&self) -> Vec<u8> {
+        let mut mailbox = self.mailbox.lock();
+        self.has_messages.store(false, Relaxed);
+        std::mem::take(&mut mailbox.messages)
+    }
+
+    pub fn get_mailbox_bytes(&self) -> usize {
+        self.mailbox.lock().messages.len()
+    }
+
+    pub fn get_protocol(&self) -> Protocol {
+        self.mailbox.lock().protocol
+    }
+
+    pub fn set_protocol(&self, protocol: Protocol) {
+        self.mailbox.lock().protocol = protocol;
+    }
+
+    /// Sets or clears a flag letter of CLIENT LIST.
+    pub fn set_flag(&self, flag: char, is_set: bool) {
+        let flags = &mut self.details.lock().flags;
+        _ = if is_set { flags.insert(flag) } else { flags.remove(&flag) };
+    }
+
+    #[inline]
+    pub fn is_subscribed(&self) -> bool {
+        self.subscription_count.load(Relaxed) > 0
+    }
+
+    pub fn mark_input_closed(&self) {
+        self.is_input_closed.store(true, Release);
+    }
+
+    /// Whether the client may have given up, so that its parked commands must not execute.
+    pub fn is_input_closed(&self) -> bool {
+        self.is_input_closed.load(Acquire)
+    }
+
+    /// Executes no further command, sends the replies of those executed, and closes.
+    pub fn request_close(&self) {
+        self.mark_input_closed();
+        self.is_close_requested.store(true, Release);
+        self.waker.wake_by_ref();
+    }
+
+    #[inline]
+    pub fn is_close_requested(&self) -> bool {
+        self.is_close_requested.load(Acquire)
+    }
+
+    /// Closes without sending anything more.
+    pub fn kill(&self) {
+        self.is_killed.store(true, Release);
+        self.request_close();
+    }
+
+    #[inline]
+    pub fn is_killed(&self) -> bool {
+        self.is_killed.load(Acquire)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    clients: Mutex<BTreeMap<ClientId, Arc<Client>>>,
+    last_id: AtomicU64,
+}
+
+impl Clients {
+    pub fn register(
+        &self,
+        endpoints: Endpoints,
+        waker: Waker,
+        max_mailbox_bytes: usize,
+    ) -> Arc<Client> {
+        let client = Arc::new(Client {
+            id: self.last_id.fetch_add(1, Relaxed) + 1,
+            endpoints,
+            creation_time: read_time(),
+            waker,
+            activity: ClientActivity::default(),
+            details: Mutex::default(),
+            block_state: AtomicCell::default(),
+            subscriptions: Mutex::default(),
+            subscription_count: AtomicUsize::new(0),
+            mailbox: Mutex::default(),
+            max_mailbox_bytes,
+            has_messages: AtomicBool::new(false),
+            is_input_closed: AtomicBool::new(false),
+            is_close_requested: AtomicBool::new(false),
+            is_killed: AtomicBool::new(false),
+        });
+        client.activity.last_input_ns.set(client.creation_time.0);
+        self.clients.lock().insert(client.id, client.clone());
+        client
+    }
+
+    pub fn unregister(&self, id: ClientId) {
+        self.clients.lock().remove(&id);
+    }
+
+    pub fn find(&self, id: ClientId) -> Option<Arc<Client>> {
+        self.clients.lock().get(&id).filter(|client| !client.is_killed()).cloned()
+    }
+
+    /// The open connections, in the order of their IDs.
+    pub fn collect_all(&self) -> Vec<Arc<Client>> {
+        self.clients.lock().values().filter(|client| !client.is_killed()).cloned().collect()
+    }
+}

@@ -1,0 +1,243 @@
+//! The CLIENT subcommands, except those of tracking.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tercet_commands::{CommandError, CommandResult, get_all_commands};
+use tercet_log::Time;
+use tercet_resp::Protocol;
+
+use super::{ServerContext, parse_integer, parse_keyword, parse_timeout_ms, quote_argument};
+use crate::clients::{BlockState, Client};
+use crate::replication::read_time;
+use crate::session::ReplyMode;
+use crate::worker::TimeSlice;
+
+type ClientFilter<'a> = Box<dyn Fn(&Client) -> bool + 'a>;
+
+/// One line of CLIENT LIST, without its newline.
+pub(crate) fn describe_client(client: &Client) -> String {
+    let (now, activity) = (read_time(), &client.activity);
+    let [channel_count, pattern_count, shard_channel_count] =
+        client.subscriptions.lock().each_ref().map(|channels| channels.len());
+    let protocol = if client.get_protocol() == Protocol::Resp3 { 3 } else { 2 };
+    let output_bytes = activity.output_bytes.get() + client.get_mailbox_bytes() as u64;
+    let (input_bytes, queued_bytes) =
+        (activity.input_bytes.get(), activity.transaction_bytes.get());
+    let queued_count = activity.transaction_length.get() as i64 - 1;
+    let command = (activity.last_command.get().checked_sub(1))
+        .map_or("NULL", |index| get_all_commands()[index as usize].name);
+    let details = client.details.lock();
+    let has_flag = |flag: &char| match flag {
+        'P' => client.is_subscribed(),
+        'x' => queued_count >= 0,
+        'b' => client.block_state.load() == BlockState::Blocked,
+        _ => details.flags.contains(flag),
+    };
+    let flags: String = "OPxbtBreT".chars().filter(has_flag).collect();
+    format!(
+        "id={} addr={} laddr={} fd={} name={} age={} idle={} flags={} db=0 sub={channel_count} \
+         psub={pattern_count} ssub={shard_channel_count} multi={queued_count} qbuf={input_bytes} \
+         qbuf-free=0 argv-mem=0 multi-mem={queued_bytes} rbs=0 rbp=0 obl=0 oll=0 \
+         omem={output_bytes} tot-mem={} events=r cmd={command} user={} redir={} resp={protocol} \
+         lib-name={} lib-ver={}",
+        client.id,
+        client.endpoints.remote,
+        client.endpoints.local,
+        client.endpoints.file_descriptor,
+        details.name,
+        now.duration_since(client.creation_time).as_secs(),
+        now.duration_since(Time(activity.last_input_ns.get())).as_secs(),
+        if flags.is_empty() { "N" } else { &flags },
+        size_of::<Client>() as u64 + input_bytes + queued_bytes + output_bytes,
+        details.user_name,
+        details.tracking_redirect.map_or(-1, |id| id as i64),
+        details.library_name,
+        details.library_version,
+    )
+}
+
+/// Refuses whatever would make a line of CLIENT LIST ambiguous.
+fn parse_printable(value: &[u8], description: &str) -> CommandResult<String> {
+    if !value.iter().all(u8::is_ascii_graphic) {
+        let message = "cannot contain spaces, newlines or special characters.";
+        return Err(format!("{description} {message}").into());
+    }
+    Ok(String::from_utf8_lossy(value).into_owned())
+}
+
+pub(super) fn parse_client_name(name: &[u8]) -> CommandResult<String> {
+    parse_printable(name, "Client names")
+}
+
+fn parse_type_filter(name: &[u8]) -> CommandResult<ClientFilter<'static>> {
+    Ok(match &*parse_keyword(name) {
+        "normal" => Box::new(|client| !client.is_subscribed()),
+        "pubsub" => Box::new(Client::is_subscribed),
+        "master" | "replica" | "slave" => Box::new(|_| false),
+        _ => return Err(format!("Unknown client type '{}'", quote_argument(name)).into()),
+    })
+}
+
+fn make_address_filter(address: &[u8]) -> ClientFilter<'_> {
+    Box::new(move |client| client.endpoints.remote.to_string().as_bytes() == address)
+}
+
+impl ServerContext<'_> {
+    pub(super) fn set_client_flag(&mut self, flag: char, is_set: bool) {
+        self.session.client.set_flag(flag, is_set);
+        self.reply.write_ok();
+    }
+
+    pub(super) fn execute_client_getname(&mut self) {
+        let details = self.session.client.details.lock();
+        self.reply.write_optional_bulk(Some(&details.name).filter(|name| !name.is_empty()));
+    }
+
+    pub(super) fn execute_client_setname(&mut self, name: &[u8]) -> CommandResult {
+        self.session.client.details.lock().name = parse_client_name(name)?;
+        self.reply.write_ok();
+        Ok(())
+    }
+
+    pub(super) fn execute_client_setinfo(
+        &mut self,
+        attribute: &[u8],
+        value: &[u8],
+    ) -> CommandResult {
+        let (details, name) = (&mut *self.session.client.details.lock(), quote_argument(attribute));
+        let field = match &*parse_keyword(attribute) {
+            "lib-name" => &mut details.library_name,
+            "lib-ver" => &mut details.library_version,
+            _ => return Err(format!("Unrecognized option '{name}'").into()),
+        };
+        *field = parse_printable(value, &name)?;
+        self.reply.write_ok();
+        Ok(())
+    }
+
+    pub(super) async fn execute_client_list(&mut self, operands: &[&[u8]]) -> CommandResult {
+        let clients = match operands {
+            [] => self.find_clients(&[]),
+            [option, name] if option.eq_ignore_ascii_case(b"type") => {
+                self.find_clients(&[parse_type_filter(name)?])
+            }
+            [option, ids @ ..] if option.eq_ignore_ascii_case(b"id") && !ids.is_empty() => {
+                let mut clients = Vec::new();
+                for id in ids {
+                    let id = parse_integer(id).map_err(|_| "Invalid client ID")?;
+                    clients.extend(self.node.clients.find(id as u64));
+                }
+                clients
+            }
+            _ => return Err(CommandError::Syntax),
+        };
+        let (mut text, mut time_slice) = (String::new(), TimeSlice::start());
+        for client in clients {
+            text += &(describe_client(&client) + "\n");
+            time_slice.yield_if_exhausted().await;
+        }
+        self.write_text(text);
+        Ok(())
+    }
+
+    fn find_clients(&self, filters: &[ClientFilter]) -> Vec<Arc<Client>> {
+        let mut clients = self.node.clients.collect_all();
+        clients.retain(|client| filters.iter().all(|filter| filter(client)));
+        clients
+    }
+
+    pub(super) fn execute_client_kill(&mut self, operands: &[&[u8]]) -> CommandResult {
+        let clients = match operands {
+            [address] => self.find_clients(&[make_address_filter(address)]),
+            _ => self.find_clients(&self.parse_kill_filters(operands)?),
+        };
+        for client in &clients {
+            if client.id == self.session.client.id { client.request_close() } else { client.kill() }
+        }
+        match (operands, clients.len()) {
+            ([_], 0) => return Err("No such client".into()),
+            ([_], _) => self.reply.write_ok(),
+            (_, client_count) => self.reply.write_count(client_count),
+        }
+        Ok(())
+    }
+
+    fn parse_kill_filters<'a>(&self, options: &[&'a [u8]]) -> CommandResult<Vec<ClientFilter<'a>>> {
+        let mut filters = Vec::<ClientFilter>::new();
+        let mut skipped_id = Some(self.session.client.id);
+        for pair in options.chunks(2) {
+            let &[option, value] = pair else { return Err(CommandError::Syntax) };
+            match (&*parse_keyword(option), &*parse_keyword(value)) {
+                ("id", _) => match parse_integer(value) {
+                    Ok(id @ 1..) => filters.push(Box::new(move |client| client.id == id as u64)),
+                    _ => return Err("client-id should be greater than 0".into()),
+                },
+                ("type", _) => filters.push(parse_type_filter(value)?),
+                ("addr", _) => filters.push(make_address_filter(value)),
+                ("laddr", _) => filters.push(Box::new(move |client| {
+                    client.endpoints.local.to_string().as_bytes() == value
+                })),
+                ("user", _) if self.session.metadata.users.find(value).is_none() => {
+                    return Err(format!("No such user '{}'", quote_argument(value)).into());
+                }
+                ("user", _) => filters.push(Box::new(move |client| {
+                    client.details.lock().user_name.as_bytes() == value
+                })),
+                ("skipme", "yes") => skipped_id = Some(self.session.client.id),
+                ("skipme", "no") => skipped_id = None,
+                _ => return Err(CommandError::Syntax),
+            }
+        }
+        filters.push(Box::new(move |client| Some(client.id) != skipped_id));
+        Ok(filters)
+    }
+
+    pub(super) fn execute_client_pause(&mut self, arguments: &[&[u8]]) -> CommandResult {
+        let includes_reads = match &arguments[3..] {
+            [] => true,
+            [mode] if mode.eq_ignore_ascii_case(b"all") => true,
+            [mode] if mode.eq_ignore_ascii_case(b"write") => false,
+            [_] => return Err("CLIENT PAUSE mode must be WRITE or ALL".into()),
+            _ => return Err(CommandError::from_subcommand_syntax(arguments)),
+        };
+        let duration = Duration::from_millis(parse_timeout_ms(arguments[2])?);
+        self.node.pause.extend(read_time() + duration, includes_reads);
+        self.reply.write_ok();
+        Ok(())
+    }
+
+    pub(super) fn execute_client_unpause(&mut self) {
+        self.node.pause.cancel();
+        self.reply.write_ok();
+    }
+
+    pub(super) fn execute_client_reply(&mut self, mode: &[u8]) -> CommandResult {
+        self.session.reply_mode = match (&*parse_keyword(mode), self.session.reply_mode) {
+            ("on", _) => ReplyMode::On,
+            ("off", _) | ("skip", ReplyMode::Off) => ReplyMode::Off,
+            ("skip", _) => ReplyMode::SkipNext,
+            _ => return Err(CommandError::Syntax),
+        };
+        self.reply.write_ok();
+        Ok(())
+    }
+
+    pub(super) fn execute_client_unblock(&mut self, arguments: &[&[u8]]) -> CommandResult {
+        let new_state = match &arguments[3..] {
+            [] => BlockState::UnblockedWithTimeout,
+            [mode] if mode.eq_ignore_ascii_case(b"timeout") => BlockState::UnblockedWithTimeout,
+            [mode] if mode.eq_ignore_ascii_case(b"error") => BlockState::UnblockedWithError,
+            [_] => return Err("CLIENT UNBLOCK reason should be TIMEOUT or ERROR".into()),
+            _ => return Err(CommandError::from_subcommand_syntax(arguments)),
+        };
+        let client = self.node.clients.find(parse_integer(arguments[2])? as u64);
+        let unblocked_client = client
+            .filter(|client| {
+                client.block_state.compare_exchange(BlockState::Blocked, new_state).is_ok()
+            })
+            .inspect(|client| client.waker.wake_by_ref());
+        self.reply.write_count(unblocked_client.is_some().into());
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! CONFIG GET, SET and RESETSTAT.
+
+use std::sync::Arc;
+
+use tercet_commands::{CommandError, CommandResult, matches_glob};
+
+use super::{ServerContext, parse_keyword, quote_argument};
+use crate::acl::DEFAULT_USER_NAME;
+use crate::metadata::{Metadata, MetadataKey, encode_value};
+use crate::settings::{PARAMETERS, Parameter};
+
+impl ServerContext<'_> {
+    pub(super) fn execute_config_get(&mut self, patterns: &[&[u8]]) {
+        let patterns: Vec<_> = patterns.iter().map(|pattern| parse_keyword(pattern)).collect();
+        let mut matches = Vec::new();
+        for parameter in PARAMETERS {
+            for name in parameter.names {
+                if patterns.iter().any(|pattern| matches_glob(pattern.as_bytes(), name.as_bytes()))
+                {
+                    matches.push((name, parameter));
+                }
+            }
+        }
+        self.reply.write_map_header(matches.len());
+        for (name, parameter) in matches {
+            self.reply.write_bulk(name);
+            self.reply.write_bulk(parameter.get_value(self.node, &self.session.metadata.settings));
+        }
+    }
+
+    pub(super) async fn execute_config_set(&mut self, operands: &[&[u8]]) -> CommandResult {
+        let (pairs, []) = operands.as_chunks::<2>() else { return Err(CommandError::Syntax) };
+        if let [[name, password]] = pairs
+            && name.eq_ignore_ascii_case(b"requirepass")
+        {
+            let rule =
+                if password.is_empty() { b"nopass".into() } else { [b">", *password].concat() };
+            let rules = [b"resetpass", &rule[..]];
+            return self.execute_acl_setuser(DEFAULT_USER_NAME.as_bytes(), &rules).await;
+        }
+        let node = self.node;
+        let update = async |metadata: Arc<Metadata>| {
+            let (mut overrides, mut seen_names) = (metadata.settings.overrides.clone(), Vec::new());
+            for [name, value] in pairs {
+                let (name, value) = (quote_argument(name), String::from_utf8_lossy(value));
+                let parameter = Parameter::find(&name.to_ascii_lowercase()).ok_or_else(|| {
+                    format!("Unknown option or number of arguments for CONFIG SET - '{name}'")
+                })?;
+                let describe_failure = |reason: String| {
+                    format!("CONFIG SET failed (possibly related to argument '{name}') - {reason}")
+                };
+                if seen_names.contains(&parameter.names[0]) {
+                    return Err(describe_failure("duplicate parameter".to_owned()).into());
+                }
+                seen_names.push(parameter.names[0]);
+                if value != parameter.get_value(node, &metadata.settings) {
+                    let value = parameter.parse_value(&value).map_err(describe_failure)?;
+                    overrides.insert(parameter.names[0].to_owned(), value);
+                }
+            }
+            Ok(((overrides != metadata.settings.overrides).then(|| encode_value(&overrides)), ()))
+        };
+        self.update_metadata(MetadataKey::Settings, update).await?;
+        self.reply.write_ok();
+        Ok(())
+    }
+
+    pub(super) fn execute_config_resetstat(&mut self) {
+        self.node.statistics.reset();
+        self.reply.write_ok();
+    }
+}

@@ -1,0 +1,160 @@
+//! Execution of a command that may wait, from a client, a transaction or a script.
+
+use std::sync::Arc;
+
+use quanta::Instant;
+use tercet_commands::{BlockRequest, CommandError, CommandResult, CommandSpec, Handler, Outcome};
+use tercet_log::Slot;
+use tercet_resp::ReplyWriter;
+
+use crate::execution::{Execution, Fetches, OwnedCommand};
+use crate::metadata::{Metadata, MetadataKey};
+use crate::node::Node;
+use crate::replication::read_clocks;
+use crate::session::SessionState;
+use crate::slots::{Access, LockedSlot};
+
+/// Rounds of fetching without the slot's lock. If eviction undoes them all, the command fetches
+/// under the lock.
+const MAX_FETCH_ROUNDS: usize = 3;
+
+/// What issued a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Client,
+    Transaction,
+    Script,
+}
+
+/// Futures of rare paths are boxed, to keep them out of the size of every operation.
+pub(crate) struct ServerContext<'a> {
+    pub node: &'static Node,
+    pub session: &'a mut SessionState,
+    pub execution: &'a mut Execution,
+    pub reply: ReplyWriter<'a>,
+    pub origin: Origin,
+}
+
+impl ServerContext<'_> {
+    /// Waits until `slot` is ready and the declared keys of `commands` are resident, and keeps the
+    /// slot's lock in the execution.
+    pub async fn attach_slot(
+        &mut self,
+        slot: Slot,
+        access: Access,
+        commands: &[&[OwnedCommand]],
+    ) -> CommandResult {
+        let mut locked = self.session.acquire_slot(slot, access, false).await?;
+        if !locked.table.is_fully_resident() {
+            locked = Box::pin(self.fetch_declared_keys(locked, access, commands)).await?;
+        }
+        self.execution.attach_slot(locked, read_clocks());
+        Ok(())
+    }
+
+    async fn fetch_declared_keys(
+        &mut self,
+        mut locked: LockedSlot,
+        access: Access,
+        commands: &[&[OwnedCommand]],
+    ) -> CommandResult<LockedSlot> {
+        let slot = locked.slot;
+        for _ in 0..MAX_FETCH_ROUNDS {
+            let mut fetches = Fetches::new(&locked, false);
+            for command in commands.iter().copied().flatten() {
+                if command.slot == Some(slot) {
+                    fetches.add_command(&mut locked, command.spec, &command.get_arguments());
+                }
+            }
+            if fetches.is_empty() {
+                break;
+            }
+            drop(locked);
+            let results = fetches.run(self.node, false).await;
+            locked = self.session.acquire_slot(slot, access, false).await?;
+            let result = results.install(self.node, &mut locked);
+            result.map_err(|error| self.session.refuse_slot(slot, error))?;
+            self.session.check_connected_after_delay()?;
+        }
+        Ok(locked)
+    }
+
+    /// Executes any command but EXEC and writes its reply. Its slot, if any, is attached.
+    pub async fn execute_command(
+        &mut self,
+        spec: &'static CommandSpec,
+        arguments: &[&[u8]],
+    ) -> Option<Box<BlockRequest>> {
+        let (offset, start) = self.start_call(spec, arguments);
+        let result = match spec.handler {
+            Handler::Server(command) => {
+                self.execute_server_command(command, spec, arguments).await.map(|()| None)
+            }
+            _ => self.execute_data_command(spec, arguments).await,
+        };
+        let block_request = result.unwrap_or_else(|error| {
+            self.reply.buffer.truncate(offset);
+            error.write_to(&mut self.reply);
+            None
+        });
+        self.record_call(spec, arguments, offset, start);
+        block_request
+    }
+
+    /// A failed fetch rolls the execution back.
+    async fn execute_data_command(
+        &mut self,
+        spec: &'static CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult<Option<Box<BlockRequest>>> {
+        if self.execution.get_slot().is_none() {
+            _ = spec.execute_without_slot(&mut self.reply, arguments);
+            return Ok(None);
+        }
+        loop {
+            let block_request =
+                match self.execution.execute_command(spec, arguments, &mut self.reply) {
+                    Outcome::Succeeded | Outcome::Failed => None,
+                    Outcome::WouldBlock(request) => Some(request),
+                    Outcome::NotResident => {
+                        let result =
+                            Box::pin(self.execution.fetch_under_lock(spec, arguments)).await;
+                        result.inspect_err(|_: &CommandError| self.execution.roll_back())?;
+                        continue;
+                    }
+                };
+            self.session.track_keys(self.execution, spec, arguments);
+            return Ok(block_request);
+        }
+    }
+
+    /// Returns the offset of the reply and the start time.
+    pub(super) fn start_call(&self, spec: &CommandSpec, arguments: &[&[u8]]) -> (usize, Instant) {
+        if self.node.monitors.is_active() {
+            self.node.monitors.report_command(&self.session.client, self.origin, spec, arguments);
+        }
+        (self.reply.get_offset(), Instant::now())
+    }
+
+    pub(super) fn record_call(
+        &self,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+        offset: usize,
+        start: Instant,
+    ) {
+        let (call, reply) = ((spec, arguments), &self.reply.buffer[offset..]);
+        self.session.record_call(self.execution, call, reply, start.elapsed(), self.origin);
+    }
+
+    /// See [`Node::update_metadata`]. The rest of a transaction sees the change.
+    pub(super) async fn update_metadata<R>(
+        &mut self,
+        key: MetadataKey,
+        update: impl AsyncFnMut(Arc<Metadata>) -> CommandResult<(Option<Vec<u8>>, R)>,
+    ) -> CommandResult<R> {
+        let result = Box::pin(self.node.update_metadata(key, update)).await;
+        self.session.refresh_metadata();
+        result
+    }
+}

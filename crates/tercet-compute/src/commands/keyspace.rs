@@ -1,0 +1,283 @@
+//! Commands on all of this node's slots. They lock one slot at a time, so each slot's part is
+//! atomic and the whole is not.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use tercet_commands::{CommandError, CommandResult, ScanOptions, matches_glob};
+use tercet_log::{SLOT_COUNT, Slot, SlotRange};
+use tercet_resp::{get_hash_tag, hash_slot};
+
+use super::{Origin, ServerContext, parse_integer, parse_keyword};
+use crate::execution::{CommitDependency, Execution};
+use crate::replication::{read_clocks, read_time};
+use crate::slots::Access;
+use crate::worker::TimeSlice;
+
+/// A SCAN cursor is a table cursor, whose low bits are zero, shifted right and combined with the
+/// slot. It has 52 bits, so that JavaScript clients can hold it in a number.
+const CURSOR_SHIFT: u32 = 12;
+/// The most keys examined under one acquisition of a slot's lock.
+const SCAN_BATCH_SIZE: usize = 512;
+/// How long a command waits for the names of a newly claimed slot's keys.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
+const LOAD_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// What follows one step on a slot.
+enum Visit {
+    RepeatSlot,
+    NextSlot,
+    Stop,
+}
+
+/// The slots that can hold keys that match `pattern`.
+fn find_pattern_slots(pattern: &[u8]) -> SlotRange {
+    let prefix = pattern.split(|byte| b"*?[\\".contains(byte)).next().unwrap_or_default();
+    if prefix.len() == pattern.len() || get_hash_tag(prefix).len() < prefix.len() {
+        SlotRange::new(hash_slot(prefix), hash_slot(prefix))
+    } else {
+        SlotRange::ALL
+    }
+}
+
+pub(super) fn parse_slot(argument: &[u8]) -> CommandResult<Option<Slot>> {
+    let slot = Slot::try_from(parse_integer(argument)?).ok();
+    Ok(slot.filter(|&slot| SlotRange::ALL.contains(slot)))
+}
+
+impl ServerContext<'_> {
+    /// Calls `step` on those of `slots` that this node owns, and waits until all that it saw or
+    /// wrote has committed.
+    async fn visit_slots(
+        &mut self,
+        slots: impl Iterator<Item = Slot>,
+        access: Access,
+        mut step: impl FnMut(Slot, &mut Execution) -> CommandResult<Visit>,
+    ) -> CommandResult {
+        let topology = self.node.controller.get_topology();
+        let mut dependencies = Vec::new();
+        let mut time_slice = TimeSlice::start();
+        let mut result = Ok(());
+        for slot in slots {
+            let owner = topology.slots.get(slot).and_then(|placement| placement.advertised_owner);
+            if owner.is_some_and(|owner| owner.node != self.node.ownership.node_id)
+                && !self.node.slots.is_served(slot)
+            {
+                continue;
+            }
+            match self.visit_slot(slot, access, &mut step, &mut dependencies, &mut time_slice).await
+            {
+                Ok(ControlFlow::Continue(())) => continue,
+                Ok(ControlFlow::Break(())) => {}
+                Err(error) => result = Err(error),
+            }
+            break;
+        }
+        for dependency in dependencies {
+            if let Err(error) = dependency.wait_for_commit().await {
+                result = Err(dependency.describe_failure(self.node, error));
+                if dependency.is_write {
+                    return result;
+                }
+            }
+        }
+        result.map_err(|error| match (self.origin, access) {
+            (Origin::Client, Access::Read) if error.to_string().starts_with("MOVED") => {
+                CommandError::Coded("TRYAGAIN A slot moved during the command".into())
+            }
+            (Origin::Client, Access::Read) => error,
+            // Something may have been written, so the client must not retry by itself (I7).
+            _ => format!("the command did not reach every slot: {error}").into(),
+        })
+    }
+
+    async fn visit_slot(
+        &mut self,
+        slot: Slot,
+        access: Access,
+        step: &mut impl FnMut(Slot, &mut Execution) -> CommandResult<Visit>,
+        dependencies: &mut Vec<CommitDependency>,
+        time_slice: &mut TimeSlice,
+    ) -> CommandResult<ControlFlow<()>> {
+        let locked_slot = self.execution.get_slot();
+        let load_deadline = self.session.arrival.monotonic + LOAD_TIMEOUT;
+        loop {
+            time_slice.yield_if_exhausted().await;
+            let visit = if locked_slot == Some(slot) {
+                step(slot, self.execution)
+            } else {
+                let locked = self.session.acquire_slot(slot, access, locked_slot.is_some()).await?;
+                let now = read_clocks();
+                let mut execution = self.session.create_execution(now, false);
+                execution.attach_slot(locked, now);
+                let visit = step(slot, &mut execution);
+                dependencies.extend(execution.finish()?);
+                visit
+            };
+            match visit {
+                Ok(Visit::RepeatSlot) => {}
+                Ok(Visit::NextSlot) => return Ok(ControlFlow::Continue(())),
+                Ok(Visit::Stop) => return Ok(ControlFlow::Break(())),
+                Err(CommandError::NotResident)
+                    if locked_slot.is_none() && read_time() < load_deadline =>
+                {
+                    tokio::time::sleep(LOAD_CHECK_INTERVAL).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn write_key_count(&mut self, slots: SlotRange) -> CommandResult {
+        let mut key_count = 0;
+        let step = |_, execution: &mut Execution| {
+            let table = &execution.get_locked_slot().table;
+            if !table.is_loaded() {
+                return Err(CommandError::NotResident);
+            }
+            key_count += table.key_count();
+            Ok(Visit::NextSlot)
+        };
+        Box::pin(self.visit_slots(slots.iter(), Access::Read, step)).await?;
+        self.reply.write_count(key_count);
+        Ok(())
+    }
+
+    async fn write_keys(
+        &mut self,
+        slots: SlotRange,
+        pattern: &[u8],
+        limit: usize,
+    ) -> CommandResult {
+        let (mut keys, mut cursor) = (Vec::new(), 0);
+        let step = |_, execution: &mut Execution| {
+            cursor = execution.with_transaction(|transaction| {
+                transaction.scan(cursor, SCAN_BATCH_SIZE, |key, _| {
+                    if keys.len() < limit && (pattern == b"*" || matches_glob(pattern, key)) {
+                        keys.push(key.to_vec());
+                    }
+                })
+            })?;
+            Ok(if cursor == 0 || keys.len() == limit { Visit::NextSlot } else { Visit::RepeatSlot })
+        };
+        Box::pin(self.visit_slots(slots.iter(), Access::Read, step)).await?;
+        self.write_key_array(keys).await;
+        Ok(())
+    }
+
+    async fn write_key_array(&mut self, keys: Vec<Vec<u8>>) {
+        let mut time_slice = TimeSlice::start();
+        self.reply.write_array_header(keys.len());
+        for (index, key) in keys.into_iter().enumerate() {
+            self.reply.write_bulk(key);
+            if index % SCAN_BATCH_SIZE == 0 {
+                time_slice.yield_if_exhausted().await;
+            }
+        }
+    }
+
+    pub(super) async fn execute_dbsize(&mut self) -> CommandResult {
+        self.write_key_count(SlotRange::ALL).await
+    }
+
+    pub(super) async fn execute_countkeysinslot(&mut self, slot: &[u8]) -> CommandResult {
+        let slot = parse_slot(slot)?.ok_or("Invalid slot")?;
+        self.write_key_count(SlotRange::new(slot, slot)).await
+    }
+
+    pub(super) async fn execute_keys(&mut self, pattern: &[u8]) -> CommandResult {
+        self.write_keys(find_pattern_slots(pattern), pattern, usize::MAX).await
+    }
+
+    pub(super) async fn execute_getkeysinslot(
+        &mut self,
+        slot: &[u8],
+        count: &[u8],
+    ) -> CommandResult {
+        let operands = parse_slot(slot)?.zip(usize::try_from(parse_integer(count)?).ok());
+        let (slot, count) = operands.ok_or("Invalid slot or number of keys")?;
+        self.write_keys(SlotRange::new(slot, slot), b"*", count).await
+    }
+
+    pub(super) async fn execute_scan(&mut self, cursor: &[u8], options: &[&[u8]]) -> CommandResult {
+        let start_cursor = ScanOptions::parse_cursor(cursor)?;
+        let options = ScanOptions::parse(options, None)?;
+        let start_slot = (start_cursor % SLOT_COUNT as u64) as Slot;
+        let mut position = (start_slot, (start_cursor - u64::from(start_slot)) << CURSOR_SHIFT);
+        let (mut keys, mut remaining_count, mut next_cursor) = (Vec::new(), options.count, 0);
+        let step = |slot, execution: &mut Execution| {
+            let table_cursor = if slot == position.0 { position.1 } else { 0 };
+            if remaining_count == 0 {
+                next_cursor = table_cursor >> CURSOR_SHIFT | u64::from(slot);
+                return Ok(Visit::Stop);
+            }
+            let table_cursor = execution.with_transaction(|transaction| {
+                let count = remaining_count.min(SCAN_BATCH_SIZE);
+                transaction.scan(table_cursor, count, |key, value_type| {
+                    remaining_count = remaining_count.saturating_sub(1);
+                    if options.matches_key(key, value_type) {
+                        keys.push(key.to_vec());
+                    }
+                })
+            })?;
+            debug_assert_eq!((table_cursor >> CURSOR_SHIFT) % SLOT_COUNT as u64, 0);
+            position = (slot, table_cursor);
+            Ok(if table_cursor == 0 { Visit::NextSlot } else { Visit::RepeatSlot })
+        };
+        let slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
+        let slots = slots.first.max(start_slot)..=slots.last;
+        Box::pin(self.visit_slots(slots, Access::Read, step)).await?;
+        self.reply.write_array_header(2);
+        self.reply.write_bulk_integer(next_cursor);
+        self.write_key_array(keys).await;
+        Ok(())
+    }
+
+    pub(super) async fn execute_randomkey(&mut self) -> CommandResult {
+        // An odd stride visits every slot once, and does not favour those after a run of empty ones.
+        let (start, stride) = (rand::random::<Slot>(), rand::random::<Slot>() | 1);
+        let slots = (SlotRange::ALL.iter())
+            .map(|index| index.wrapping_mul(stride).wrapping_add(start) % SLOT_COUNT as Slot);
+        let mut key = None;
+        let step = |_, execution: &mut Execution| {
+            key = execution.with_transaction(|transaction| {
+                transaction.get_random_key(rand::random()).map(|key| key.map(<[u8]>::to_vec))
+            })?;
+            Ok(if key.is_some() { Visit::Stop } else { Visit::NextSlot })
+        };
+        Box::pin(self.visit_slots(slots, Access::Read, step)).await?;
+        self.reply.write_optional_bulk(key);
+        Ok(())
+    }
+
+    pub(super) async fn execute_flushall(&mut self, options: &[&[u8]]) -> CommandResult {
+        match options {
+            [] => {}
+            [mode] if matches!(&*parse_keyword(mode), "sync" | "async") => {}
+            _ => return Err(CommandError::Syntax),
+        }
+        let step = |_, execution: &mut Execution| {
+            execution.clear_slot();
+            Ok(Visit::NextSlot)
+        };
+        let result = Box::pin(self.visit_slots(SlotRange::ALL.iter(), Access::Modify, step)).await;
+        self.node.slots.tracking.invalidate_all_caches();
+        result.map(|()| self.reply.write_ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_literal_key_or_hash_tag_restricts_a_pattern_to_one_slot() {
+        let slot = hash_slot(b"a");
+        for pattern in ["a", "{a}*", "x{a}y?"] {
+            assert_eq!(find_pattern_slots(pattern.as_bytes()), SlotRange::new(slot, slot));
+        }
+        for pattern in ["*", "a*", "*{a}", "{a*}", "{}{a}*", "\\{a}"] {
+            assert_eq!(find_pattern_slots(pattern.as_bytes()), SlotRange::ALL, "{pattern}");
+        }
+    }
+}

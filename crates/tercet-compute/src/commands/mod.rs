@@ -1,0 +1,203 @@
+//! The commands that use the connection, the node or the cluster.
+
+mod acl;
+mod client;
+mod client_tracking;
+mod cluster;
+mod config;
+mod connection;
+mod context;
+mod diagnostics;
+mod info;
+mod keyspace;
+mod pubsub;
+mod script_host;
+mod scripting;
+mod transaction;
+
+use std::borrow::Cow;
+
+use tercet_commands::{CommandError, CommandResult, CommandSpec, ServerCommand};
+use tercet_resp::hash_slot;
+use tercet_scripting::Invocation;
+
+pub(crate) use self::client::describe_client;
+pub(crate) use self::cluster::TopologyReplies;
+pub(crate) use self::context::{Origin, ServerContext};
+pub(crate) use self::scripting::RunningScripts;
+pub(crate) use self::transaction::{QueuedTransaction, Watches, make_abort_error, queue_command};
+use crate::execution::{Audience, OwnedCommand};
+use crate::pubsub::ChannelKind;
+use crate::replication::read_clocks;
+
+impl ServerContext<'_> {
+    async fn execute_server_command(
+        &mut self,
+        command: ServerCommand,
+        spec: &'static CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult {
+        use ChannelKind::{Global, Pattern, Shard};
+        use ServerCommand::*;
+        let is_subcommand = spec.name.as_bytes().contains(&b'|');
+        let operands = &arguments[1 + usize::from(is_subcommand)..];
+        match command {
+            Auth => self.execute_auth(operands)?,
+            Hello => self.execute_hello(operands)?,
+            Ping => self.execute_ping(operands)?,
+            Quit => self.execute_quit(),
+            Reset => self.execute_reset().await,
+            Select => self.execute_select(operands[0])?,
+            Asking => self.reply.write_ok(),
+            ReadOnly | ReadWrite => self.set_client_flag('r', command == ReadOnly),
+            Wait => self.execute_wait(operands)?,
+            WaitAof => self.execute_waitaof(operands)?,
+
+            ClientId => self.reply.write_integer(self.session.client.id as i64),
+            ClientGetName => self.execute_client_getname(),
+            ClientSetName => self.execute_client_setname(operands[0])?,
+            ClientSetInfo => self.execute_client_setinfo(operands[0], operands[1])?,
+            ClientInfo => self.write_text(describe_client(&self.session.client) + "\n"),
+            ClientList => self.execute_client_list(operands).await?,
+            ClientKill => self.execute_client_kill(operands)?,
+            ClientNoEvict => self.set_client_flag('e', parse_switch(operands[0])?),
+            ClientNoTouch => self.set_client_flag('T', parse_switch(operands[0])?),
+            ClientPause => self.execute_client_pause(arguments)?,
+            ClientUnpause => self.execute_client_unpause(),
+            ClientReply => self.execute_client_reply(operands[0])?,
+            ClientUnblock => self.execute_client_unblock(arguments)?,
+            ClientTracking => self.execute_client_tracking(operands)?,
+            ClientCaching => self.execute_client_caching(operands[0])?,
+            ClientGetRedir => self.execute_client_getredir(),
+            ClientTrackingInfo => self.execute_client_trackinginfo(),
+
+            AclCat => self.execute_acl_cat(arguments)?,
+            AclDelUser => self.execute_acl_deluser(operands).await?,
+            AclDryRun => self.execute_acl_dryrun(operands[0], &operands[1..])?,
+            AclGenPass => self.execute_acl_genpass(arguments)?,
+            AclGetUser => self.execute_acl_getuser(operands[0]),
+            AclList => self.execute_acl_list(),
+            AclLog => self.execute_acl_log(arguments)?,
+            AclSetUser => self.execute_acl_setuser(operands[0], &operands[1..]).await?,
+            AclUsers => self.execute_acl_users(),
+            AclWhoAmI => self.reply.write_bulk(&self.session.user.name),
+
+            ConfigGet => self.execute_config_get(operands),
+            ConfigSet => self.execute_config_set(operands).await?,
+            ConfigResetStat => self.execute_config_resetstat(),
+
+            Info => self.execute_info(operands),
+            Debug => self.execute_debug(operands).await?,
+            LastSave => self.reply.write_integer((read_clocks().wall_clock_ms / 1000) as i64),
+            LatencyDoctor => self.execute_latency_doctor(),
+            LatencyGraph => self.execute_latency_graph(operands[0])?,
+            LatencyHistogram => self.execute_latency_histogram(operands),
+            LatencyHistory => self.execute_latency_history(operands[0]),
+            LatencyLatest => self.execute_latency_latest(),
+            LatencyReset => self.reply.write_count(self.node.latency_monitor.reset(operands)),
+            MemoryDoctor => self.execute_memory_doctor(),
+            MemoryStats => self.execute_memory_stats(),
+            ModuleList => self.reply.write_array_header(0),
+            Monitor => self.execute_monitor()?,
+            Role => self.reply.write_raw(b"*3\r\n$6\r\nmaster\r\n:0\r\n*0\r\n"),
+            SlowlogGet => self.execute_slowlog_get(arguments)?,
+            SlowlogLen => self.reply.write_count(self.node.slow_log.get_length()),
+            SlowlogReset => self.execute_slowlog_reset(),
+            Time => self.execute_time(),
+
+            ClusterInfo => self.execute_cluster_info(),
+            ClusterSlots | ClusterShards | ClusterNodes => self.write_topology_reply(command),
+            ClusterMyId | ClusterMyShardId => self.execute_cluster_myid(),
+            ClusterKeySlot => self.reply.write_count(hash_slot(operands[0]).into()),
+            ClusterLinks => self.reply.write_array_header(0),
+            ClusterReplicas | ClusterSlaves => self.write_for_known_node(operands[0], b"*0\r\n")?,
+            ClusterCountFailureReports => self.write_for_known_node(operands[0], b":0\r\n")?,
+            ClusterCountKeysInSlot => self.execute_countkeysinslot(operands[0]).await?,
+            ClusterGetKeysInSlot => self.execute_getkeysinslot(operands[0], operands[1]).await?,
+            ClusterSlotStats => self.execute_cluster_slot_stats(arguments)?,
+
+            DbSize => self.execute_dbsize().await?,
+            FlushAll | FlushDb => self.execute_flushall(operands).await?,
+            Keys => self.execute_keys(operands[0]).await?,
+            RandomKey => self.execute_randomkey().await?,
+            Scan => self.execute_scan(operands[0], &operands[1..]).await?,
+
+            Multi => self.execute_multi()?,
+            Exec => unreachable!("EXEC is not queued, and scripts cannot call it"),
+            Discard => self.execute_discard().await?,
+            Watch => self.execute_watch(spec, arguments)?,
+            Unwatch => self.execute_unwatch().await,
+
+            Eval | EvalRo => self.execute_script(Invocation::Eval, spec, arguments).await?,
+            EvalSha | EvalShaRo => {
+                self.execute_script(Invocation::EvalSha, spec, arguments).await?
+            }
+            Fcall | FcallRo => {
+                self.execute_script(Invocation::FunctionCall, spec, arguments).await?;
+            }
+            ScriptExists | ScriptFlush | ScriptLoad => self.execute_script_subcommand(arguments)?,
+            ScriptKill | FunctionKill => self.execute_script_kill(command == FunctionKill)?,
+            FunctionDump | FunctionList | FunctionStats => {
+                self.execute_function_query(arguments)?
+            }
+            FunctionDelete | FunctionFlush | FunctionLoad | FunctionRestore => {
+                self.execute_function_update(OwnedCommand::new(spec, None, arguments)).await?;
+            }
+
+            Subscribe => self.execute_subscribe(Global, operands)?,
+            Psubscribe => self.execute_subscribe(Pattern, operands)?,
+            Ssubscribe => self.execute_subscribe(Shard, operands)?,
+            Unsubscribe => self.execute_unsubscribe(Global, operands),
+            Punsubscribe => self.execute_unsubscribe(Pattern, operands),
+            Sunsubscribe => self.execute_unsubscribe(Shard, operands),
+            Publish => self.execute_publish(Audience::Cluster, operands[0], operands[1]),
+            Spublish => self.execute_publish(Audience::Shard, operands[0], operands[1]),
+            PubsubChannels => self.execute_pubsub_channels(Global, arguments)?,
+            PubsubShardChannels => self.execute_pubsub_channels(Shard, arguments)?,
+            PubsubNumSub => self.execute_pubsub_numsub(Global, operands),
+            PubsubShardNumSub => self.execute_pubsub_numsub(Shard, operands),
+            PubsubNumPat => {
+                self.reply.write_count(self.node.slots.subscriptions.count_channels(Pattern));
+            }
+        }
+        Ok(())
+    }
+
+    fn write_text(&mut self, text: impl AsRef<[u8]>) {
+        self.reply.write_verbatim(b"txt", text);
+    }
+}
+
+fn make_coded_error(message: impl ToString) -> CommandError {
+    CommandError::Coded(message.to_string().into())
+}
+
+fn parse_integer(argument: &[u8]) -> CommandResult<i64> {
+    tercet_resp::parse_integer(argument).ok_or(CommandError::NotInteger)
+}
+
+fn parse_timeout_ms(argument: &[u8]) -> CommandResult<u64> {
+    let timeout_ms =
+        parse_integer(argument).map_err(|_| "timeout is not an integer or out of range")?;
+    if timeout_ms.checked_add_unsigned(read_clocks().wall_clock_ms).is_none() {
+        return Err("timeout is out of range".into());
+    }
+    Ok(u64::try_from(timeout_ms).map_err(|_| "timeout is negative")?)
+}
+
+fn parse_switch(argument: &[u8]) -> CommandResult<bool> {
+    match &*parse_keyword(argument) {
+        "on" => Ok(true),
+        "off" => Ok(false),
+        _ => Err(CommandError::Syntax),
+    }
+}
+
+fn parse_keyword(argument: &[u8]) -> String {
+    quote_argument(argument).to_ascii_lowercase()
+}
+
+/// The start of `argument`, for an error message.
+pub(crate) fn quote_argument(argument: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&argument[..argument.len().min(128)])
+}

@@ -1,0 +1,81 @@
+//! The Pub/Sub commands.
+
+use tercet_commands::{CommandError, CommandResult};
+
+use super::{Origin, ServerContext};
+use crate::execution::{Audience, Message};
+use crate::pubsub::ChannelKind;
+
+impl ServerContext<'_> {
+    pub(super) fn execute_subscribe(
+        &mut self,
+        kind: ChannelKind,
+        channels: &[&[u8]],
+    ) -> CommandResult {
+        if kind == ChannelKind::Shard && self.origin != Origin::Client {
+            return Err("SSUBSCRIBE isn't allowed for a DENY BLOCKING client".into());
+        }
+        let client = &self.session.client;
+        for channel in channels {
+            self.node.slots.subscriptions.subscribe(kind, channel, client);
+            let count = kind.count_subscriptions(client);
+            kind.write_confirmation(&mut self.reply, "subscribe", Some(channel), count);
+        }
+        Ok(())
+    }
+
+    pub(super) fn execute_unsubscribe(&mut self, kind: ChannelKind, channels: &[&[u8]]) {
+        let client = &self.session.client;
+        let channels: Vec<_> = match channels {
+            [] => client.subscriptions.lock()[kind as usize].iter().cloned().collect(),
+            _ => channels.iter().map(|channel| channel.to_vec()).collect(),
+        };
+        let mut write_confirmation = |channel: Option<&[u8]>| {
+            let count = kind.count_subscriptions(client);
+            kind.write_confirmation(&mut self.reply, "unsubscribe", channel, count);
+        };
+        for channel in &channels {
+            self.node.slots.subscriptions.unsubscribe(kind, channel, client);
+            write_confirmation(Some(channel));
+        }
+        if channels.is_empty() {
+            write_confirmation(None);
+        }
+        self.session.has_unsubscribed = true;
+    }
+
+    pub(super) fn execute_publish(&mut self, audience: Audience, channel: &[u8], payload: &[u8]) {
+        let subscriptions = &self.node.slots.subscriptions;
+        let receiver_count = if self.origin == Origin::Client {
+            audience.publish(self.node, channel, payload)
+        } else {
+            self.execution.defer_message(Message::new(audience, channel, payload));
+            match audience {
+                Audience::Shard => subscriptions.count_subscribers(ChannelKind::Shard, channel),
+                _ => subscriptions.count_receivers(channel),
+            }
+        };
+        self.reply.write_count(receiver_count);
+    }
+
+    pub(super) fn execute_pubsub_channels(
+        &mut self,
+        kind: ChannelKind,
+        arguments: &[&[u8]],
+    ) -> CommandResult {
+        if arguments.len() > 3 {
+            return Err(CommandError::from_subcommand_syntax(arguments));
+        }
+        let pattern = arguments.get(2).copied();
+        self.reply.write_bulk_array(self.node.slots.subscriptions.find_channels(kind, pattern));
+        Ok(())
+    }
+
+    pub(super) fn execute_pubsub_numsub(&mut self, kind: ChannelKind, channels: &[&[u8]]) {
+        self.reply.write_array_header(channels.len() * 2);
+        for channel in channels {
+            self.reply.write_bulk(channel);
+            self.reply.write_count(self.node.slots.subscriptions.count_subscribers(kind, channel));
+        }
+    }
+}

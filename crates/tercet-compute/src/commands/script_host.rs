@@ -1,0 +1,212 @@
+//! Executes the commands of a running script, and decides when it suspends or aborts.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use corosensei::Yielder;
+use quanta::Instant;
+use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec};
+use tercet_resp::ReplyWriter;
+use tercet_scripting::{Abort, PreparedScript, ScriptFlags, ScriptHost};
+
+use super::scripting::RunningScript;
+use super::{Origin, ServerContext};
+use crate::execution::{Execution, make_unserved_error};
+use crate::replication::SlotStatus;
+use crate::session::{SessionState, make_disk_full_error};
+use crate::slots::Access;
+use crate::worker::TimeSlice;
+
+/// How long a script may run if it delays a handoff of its slot.
+const HANDOFF_TIME_LIMIT: Duration = Duration::from_millis(100);
+
+pub(super) struct Host<'a> {
+    session: &'a mut SessionState,
+    execution: &'a mut Execution,
+    yielder: &'a Yielder<(), ()>,
+    waker: Waker,
+    script: PreparedScript,
+    is_function: bool,
+    start: Instant,
+    time_slice: TimeSlice,
+    registration: Option<Arc<RunningScript>>,
+    pub abort_error: Option<CommandError>,
+}
+
+impl<'a> Host<'a> {
+    pub fn new(
+        session: &'a mut SessionState,
+        execution: &'a mut Execution,
+        yielder: &'a Yielder<(), ()>,
+        script: PreparedScript,
+        is_function: bool,
+    ) -> Self {
+        Self {
+            waker: session.client.waker.clone(),
+            session,
+            execution,
+            yielder,
+            script,
+            is_function,
+            start: Instant::now(),
+            time_slice: TimeSlice::start(),
+            registration: None,
+            abort_error: None,
+        }
+    }
+
+    /// Runs `action`, and suspends the script whenever it waits.
+    fn run_with_context<R>(
+        &mut self,
+        reply: &mut ReplyWriter,
+        action: impl AsyncFnOnce(&mut ServerContext) -> R,
+    ) -> R {
+        let mut context = ServerContext {
+            node: self.session.node,
+            session: self.session,
+            execution: self.execution,
+            reply: ReplyWriter::new(reply.buffer, reply.protocol),
+            origin: Origin::Script,
+        };
+        block_on(self.yielder, &self.waker, action(&mut context))
+    }
+
+    /// Checks that the script may execute the command. A script without declared keys locks the
+    /// slot of the first key that it uses.
+    fn admit_command(
+        &mut self,
+        spec: &'static CommandSpec,
+        arguments: &[&[u8]],
+        reply: &mut ReplyWriter,
+    ) -> CommandResult {
+        const OTHER_SLOT: &str =
+            "Script attempted to access keys that do not hash to the same slot";
+        const OTHER_NODE: &str = "Script attempted to access a non local key in a cluster node";
+        let node = self.session.node;
+        self.session.check_permissions(spec, arguments, Origin::Script)?;
+        let slot = spec.get_slot(arguments).map_err(|_| {
+            format!(
+                "Command '{}' in script attempted to access keys that don't hash to the same slot",
+                spec.name
+            )
+        })?;
+        match (slot, self.execution.get_slot()) {
+            (None, _) => return Ok(()),
+            (slot, locked_slot) if slot == locked_slot => {}
+            (Some(slot), _) if node.find_redirect(slot).is_some() => return Err(OTHER_NODE.into()),
+            (Some(_), Some(_)) => return Err(OTHER_SLOT.into()),
+            (Some(slot), None) => {
+                let access = if self.script.is_read_only { Access::Read } else { Access::Modify };
+                self.run_with_context(reply, async |context| {
+                    context.attach_slot(slot, access, &[]).await
+                })?;
+            }
+        }
+        if spec.flags.contains(CommandFlags::DENYOOM) {
+            // As in Redis, a script that has written is not stopped halfway for lack of memory.
+            if !self.execution.has_written() && !self.script.flags.contains(ScriptFlags::ALLOW_OOM)
+            {
+                self.session.check_memory()?;
+            }
+            let locked = self.execution.get_locked_slot();
+            if locked.log.status() == SlotStatus::DiskFull {
+                return Err(make_disk_full_error(locked.slot));
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets the thread's other tasks run, and then checks whether the script may continue.
+    fn yield_time_slice(&mut self) -> CommandResult {
+        let node = self.session.node;
+        let registration = self.registration.get_or_insert_with(|| {
+            let (start, is_function) = (self.start, self.is_function);
+            let (slot, is_killed) = Default::default();
+            let script = Arc::new(RunningScript { start, is_function, slot, is_killed });
+            node.running_scripts.0.lock().push(script.clone());
+            script
+        });
+        registration.slot.store(self.execution.get_slot());
+        block_on(self.yielder, &self.waker, self.time_slice.yield_if_exhausted());
+
+        if registration.is_killed.load(Relaxed) {
+            let family = if self.is_function { "FUNCTION" } else { "SCRIPT" };
+            return Err(format!("Script killed by user with {family} KILL...").into());
+        }
+        let time_limit = self.session.metadata.settings.script_time_limit;
+        if self.start.elapsed() > time_limit {
+            return Err(format!("Script killed after script-time-limit of {time_limit:?}").into());
+        }
+        if let Some(slot) = self.execution.get_slot()
+            && node.slots.is_change_pending(slot)
+            && self.start.elapsed() > HANDOFF_TIME_LIMIT
+        {
+            return Err(make_unserved_error(slot));
+        }
+        if self.execution.is_record_too_large() {
+            return Err("Script killed, because its changes exceed the size of a record".into());
+        }
+        Ok(())
+    }
+
+    fn abort_script(&mut self, error: CommandError) -> Abort {
+        self.abort_error.get_or_insert(error);
+        Abort
+    }
+}
+
+impl ScriptHost for Host<'_> {
+    fn call(
+        &mut self,
+        spec: &'static CommandSpec,
+        arguments: &[&[u8]],
+        reply: &mut ReplyWriter,
+    ) -> Result<(), Abort> {
+        if let Err(error) = self.admit_command(spec, arguments, reply) {
+            self.session.worker.statistics.commands[spec.index].rejection_count.add(1);
+            error.write_to(reply);
+        } else {
+            self.run_with_context(reply, async |context| {
+                context.execute_command(spec, arguments).await
+            });
+        }
+        if self.execution.is_rolled_back() {
+            return Err(self.abort_script(CommandError::NotResident));
+        }
+        self.check_interrupt()
+    }
+
+    fn check_interrupt(&mut self) -> Result<(), Abort> {
+        if !self.time_slice.is_exhausted() {
+            return Ok(());
+        }
+        self.yield_time_slice().map_err(|error| self.abort_script(error))
+    }
+
+    fn is_permitted(&mut self, spec: &'static CommandSpec, arguments: &[&[u8]]) -> bool {
+        self.session.user.check_command(spec, arguments).is_ok()
+    }
+}
+
+impl Drop for Host<'_> {
+    fn drop(&mut self) {
+        if let Some(script) = &self.registration {
+            self.session.node.running_scripts.0.lock().retain(|other| !Arc::ptr_eq(other, script));
+        }
+    }
+}
+
+/// Polls `future` on the script's stack. The connection's task resumes the script on each wake-up.
+#[inline]
+fn block_on<F: Future>(yielder: &Yielder<(), ()>, waker: &Waker, future: F) -> F::Output {
+    let mut future = pin!(future);
+    loop {
+        match future.as_mut().poll(&mut Context::from_waker(waker)) {
+            Poll::Ready(output) => return output,
+            Poll::Pending => yielder.suspend(()),
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! EVAL, FCALL, SCRIPT and FUNCTION.
+//!
+//! A script runs on its own stack, so it can suspend inside the Lua interpreter: to let the
+//! thread's other connections run, or to wait for a key. Its slot stays locked meanwhile.
+
+use std::future::poll_fn;
+use std::ops::DerefMut;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::Duration;
+
+use corosensei::stack::DefaultStack;
+use corosensei::{Coroutine, CoroutineResult, Yielder};
+use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
+use quanta::Instant;
+use tercet_commands::{CommandFlags, CommandResult, CommandSpec};
+use tercet_log::Slot;
+use tercet_resp::ReplyWriter;
+use tercet_scripting::{
+    DEFAULT_MEMORY_LIMIT_BYTES, Interpreter, Invocation, PreparedScript, REQUIRED_STACK_BYTES,
+    ScriptFlags,
+};
+
+use super::script_host::Host;
+use super::{ServerContext, make_coded_error};
+use crate::execution::OwnedCommand;
+use crate::metadata::{Metadata, MetadataKey};
+
+const MAX_SUSPENDED_SCRIPTS: usize = 1024;
+const MAX_IDLE_INTERPRETERS: usize = 4;
+
+/// A script that has used up at least one time slice.
+pub(super) struct RunningScript {
+    pub start: Instant,
+    pub is_function: bool,
+    pub slot: AtomicCell<Option<Slot>>,
+    pub is_killed: AtomicBool,
+}
+
+#[derive(Default)]
+pub(crate) struct RunningScripts(pub(super) Mutex<Vec<Arc<RunningScript>>>);
+
+impl RunningScripts {
+    /// Fails if a script has held `slot` for longer than `threshold`.
+    pub fn check_busy(&self, slot: Slot, threshold: Duration) -> CommandResult {
+        match self.0.lock().iter().find(|script| script.slot.load() == Some(slot)) {
+            Some(script) if script.start.elapsed() > threshold => {
+                let family = if script.is_function { "FUNCTION" } else { "SCRIPT" };
+                Err(make_coded_error(format!(
+                    "BUSY Slot {slot} is busy running a script. You can call {family} KILL."
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl ServerContext<'_> {
+    /// The guard returns the interpreter and its stack to the thread's pool.
+    fn take_interpreter(
+        &self,
+    ) -> CommandResult<impl DerefMut<Target = (Interpreter, DefaultStack)> + use<>> {
+        let pool = &self.session.worker.idle_interpreters;
+        let interpreter = match pool.borrow_mut().pop() {
+            Some(interpreter) => interpreter,
+            None if self.node.running_scripts.0.lock().len() >= MAX_SUSPENDED_SCRIPTS => {
+                let message = format!("BUSY {MAX_SUSPENDED_SCRIPTS} scripts are already running");
+                return Err(make_coded_error(message));
+            }
+            None => {
+                let stack = DefaultStack::new(REQUIRED_STACK_BYTES)
+                    .map_err(|error| format!("cannot allocate a stack for the script: {error}"))?;
+                (Interpreter::new(DEFAULT_MEMORY_LIMIT_BYTES), stack)
+            }
+        };
+        Ok(scopeguard::guard(interpreter, move |interpreter| {
+            let mut pool = pool.borrow_mut();
+            if pool.len() < MAX_IDLE_INTERPRETERS {
+                pool.push(interpreter);
+            }
+        }))
+    }
+
+    pub(super) async fn execute_script(
+        &mut self,
+        invocation: Invocation,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult {
+        let mut pooled = self.take_interpreter()?;
+        let (interpreter, stack) = &mut *pooled;
+        let script = self.prepare_script(interpreter, invocation, spec, arguments).await?;
+        let is_function = invocation == Invocation::FunctionCall;
+        let body = |yielder: &Yielder<(), ()>, ()| {
+            let mut host = Host::new(self.session, self.execution, yielder, script, is_function);
+            let result = interpreter.run(script, arguments, &mut host, &mut self.reply);
+            result.map_err(|_| host.abort_error.take().expect("only the host aborts a script"))
+        };
+        // SAFETY: `body` borrows only values that outlive this call, and the coroutine is resumed
+        // and dropped within it. If this future is leaked, the coroutine never runs again.
+        let mut coroutine = unsafe { Coroutine::with_stack_unchecked(stack, body) };
+        let completion = poll_fn(move |_| match coroutine.resume(()) {
+            CoroutineResult::Yield(()) => Poll::Pending,
+            CoroutineResult::Return(result) => Poll::Ready(result),
+        });
+        let result = completion.await;
+        result.inspect_err(|_| self.execution.roll_back())
+    }
+
+    async fn prepare_script(
+        &mut self,
+        interpreter: &mut Interpreter,
+        invocation: Invocation,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult<PreparedScript> {
+        let is_read_only_form = spec.flags.contains(CommandFlags::READONLY);
+        let cache = &self.node.script_cache;
+        let mut prepare = |metadata: &Metadata| {
+            interpreter.prepare(
+                invocation,
+                is_read_only_form,
+                arguments,
+                cache,
+                &metadata.libraries,
+            )
+        };
+        let mut result = prepare(&self.session.metadata);
+        if result.as_ref().is_err_and(|error| error.0.starts_with("ERR Function not found")) {
+            // The library may have been loaded through another node a moment ago.
+            Box::pin(self.node.synchronize_metadata()).await;
+            self.session.refresh_metadata();
+            result = prepare(&self.session.metadata);
+        }
+        let script = result.map_err(make_coded_error)?;
+        let exempt_flags =
+            ScriptFlags::NO_SHEBANG | ScriptFlags::NO_WRITES | ScriptFlags::ALLOW_OOM;
+        if !script.flags.intersects(exempt_flags) {
+            self.session.check_memory()?;
+        }
+        Ok(script)
+    }
+
+    pub(super) fn execute_script_subcommand(&mut self, arguments: &[&[u8]]) -> CommandResult {
+        let interpreter = &mut self.take_interpreter()?.0;
+        interpreter.execute_script_command(&self.node.script_cache, arguments, &mut self.reply);
+        Ok(())
+    }
+
+    /// Kills the script or function that has been running longest.
+    pub(super) fn execute_script_kill(&mut self, is_function: bool) -> CommandResult {
+        let scripts = self.node.running_scripts.0.lock();
+        let script = (scripts.iter().find(|script| script.is_function == is_function))
+            .ok_or_else(|| make_coded_error("NOTBUSY No scripts in execution right now."))?;
+        script.is_killed.store(true, Relaxed);
+        self.reply.write_ok();
+        Ok(())
+    }
+
+    pub(super) fn execute_function_query(&mut self, arguments: &[&[u8]]) -> CommandResult {
+        let libraries = &self.session.metadata.libraries;
+        libraries.execute_function_command(arguments, &mut self.reply).map_err(make_coded_error)?;
+        Ok(())
+    }
+
+    pub(super) async fn execute_function_update(&mut self, command: OwnedCommand) -> CommandResult {
+        let protocol = self.reply.protocol;
+        let update = async |metadata: Arc<Metadata>| {
+            let command = command.clone();
+            // Loading a library runs its top-level code.
+            let task = tokio::task::spawn_blocking(move || {
+                let mut reply = Vec::new();
+                let writer = &mut ReplyWriter::new(&mut reply, protocol);
+                let result =
+                    metadata.libraries.execute_function_command(&command.get_arguments(), writer);
+                Ok((result.map_err(make_coded_error)?.map(|libraries| libraries.encode()), reply))
+            });
+            task.await.expect("a panic ends the process")
+        };
+        let reply = self.update_metadata(MetadataKey::Functions, update).await?;
+        self.reply.write_raw(&reply);
+        Ok(())
+    }
+}

@@ -1,0 +1,355 @@
+//! Turns the commands executed under one slot lock into one log record (I2).
+
+mod outbox;
+mod owned_command;
+mod residency;
+mod waiter;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use tercet_commands::{
+    CommandError, CommandFlags, CommandResult, CommandSpec, Context, EventClasses, EventSink,
+    Outcome,
+};
+use tercet_data::Transaction;
+use tercet_data::effect::{Modification, decode_modified_keys};
+use tercet_log::{Lsn, Record, RecordKind, Slot};
+use tercet_resp::ReplyWriter;
+
+pub(crate) use self::outbox::{Audience, Message, Outbox};
+pub(crate) use self::owned_command::OwnedCommand;
+pub(crate) use self::residency::{Fetches, FetchesInFlight};
+pub(crate) use self::waiter::{Waiter, WaiterState};
+use crate::clients::ClientId;
+use crate::node::Node;
+use crate::replication::{ClockReading, CommitError, SlotLog};
+use crate::slots::{LockedSlot, Observers};
+use crate::statistics::Total;
+use crate::worker::Worker;
+
+/// The record that must commit before a reply is sent (I1).
+pub(crate) struct CommitDependency {
+    pub log: Arc<SlotLog>,
+    pub lsn: Lsn,
+    /// Whether the record holds the command's own changes.
+    pub is_write: bool,
+}
+
+impl CommitDependency {
+    #[inline]
+    pub fn poll_commit(&self, waker: &Waker) -> Poll<Result<(), CommitError>> {
+        self.log.poll_commit(self.lsn, waker)
+    }
+
+    pub async fn wait_for_commit(&self) -> Result<(), CommitError> {
+        std::future::poll_fn(|context| self.poll_commit(context.waker())).await
+    }
+
+    /// The reply when the commit cannot be confirmed. A write never gets one that is retried (I7).
+    pub fn describe_failure(&self, node: &Node, error: CommitError) -> CommandError {
+        let slot = self.log.slot();
+        let message = match (self.is_write, error) {
+            (true, CommitError::Fenced) => format!(
+                "UNKNOWNOUTCOME Slot {slot} changed owner; the write may or may not take effect"
+            ),
+            (true, CommitError::TimedOut) => format!(
+                "UNKNOWNOUTCOME Two zones did not confirm the write to slot {slot} in time; \
+                 it may or may not take effect"
+            ),
+            (false, CommitError::Fenced) => {
+                return node.find_redirect(slot).unwrap_or_else(|| make_unserved_error(slot));
+            }
+            (false, CommitError::TimedOut) => return make_no_quorum_error(slot),
+        };
+        CommandError::Coded(message.into())
+    }
+}
+
+pub(crate) fn make_unserved_error(slot: Slot) -> CommandError {
+    CommandError::Coded(format!("TRYAGAIN Slot {slot} is changing owner").into())
+}
+
+pub(crate) fn make_no_quorum_error(slot: Slot) -> CommandError {
+    CommandError::Coded(format!("CLUSTERDOWN Slot {slot} cannot reach storage in two zones").into())
+}
+
+/// One command, transaction or script in progress. It locks at most one slot.
+pub(crate) struct Execution {
+    worker: &'static Worker,
+    locked_slot: Option<LockedSlot>,
+    /// The client whose writes these are, for the NOLOOP option of tracking.
+    writer: Option<ClientId>,
+    now: ClockReading,
+    /// Fixed, so that no key expires in the middle of a transaction or script.
+    now_ms: u64,
+    effects: Vec<u8>,
+    /// The flags of all commands executed.
+    flags: CommandFlags,
+    events: Option<EventSink>,
+    /// Published after the commit.
+    messages: Vec<Message>,
+    /// Set for a single read-only command. Cleared if one of its keys has no committed version.
+    pub uses_committed_view: bool,
+    is_serving_waiters: bool,
+    is_rolled_back: bool,
+    /// The undeclared key that the last command found not to be resident.
+    missed_key: Option<Vec<u8>>,
+}
+
+impl Execution {
+    #[inline]
+    pub fn new(
+        worker: &'static Worker,
+        writer: Option<ClientId>,
+        event_classes: EventClasses,
+        now: ClockReading,
+    ) -> Self {
+        let has_events = event_classes.is_enabled(EventClasses::all());
+        Self {
+            worker,
+            locked_slot: None,
+            writer,
+            now,
+            now_ms: 0,
+            effects: worker.take_buffer(),
+            flags: CommandFlags::empty(),
+            events: has_events.then(|| EventSink { setting: event_classes, events: Vec::new() }),
+            messages: Vec::new(),
+            uses_committed_view: false,
+            is_serving_waiters: false,
+            is_rolled_back: false,
+            missed_key: None,
+        }
+    }
+
+    #[inline]
+    pub fn attach_slot(&mut self, locked_slot: LockedSlot, now: ClockReading) {
+        debug_assert!(self.locked_slot.is_none(), "an execution locks one slot");
+        self.now = now;
+        self.now_ms = locked_slot.log.resolve_wall_clock_ms(now);
+        self.locked_slot = Some(locked_slot);
+    }
+
+    #[inline]
+    pub fn get_slot(&self) -> Option<Slot> {
+        self.locked_slot.as_ref().map(|locked| locked.slot)
+    }
+
+    #[inline]
+    pub fn get_locked_slot(&mut self) -> &mut LockedSlot {
+        self.locked_slot.as_mut().expect("a slot is attached")
+    }
+
+    pub fn get_observers(&mut self) -> &mut Observers {
+        self.get_locked_slot().observers.get_or_insert_default()
+    }
+
+    /// Whether a write command has changed the table.
+    pub fn has_written(&self) -> bool {
+        self.flags.contains(CommandFlags::WRITE) && !self.effects.is_empty()
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.is_rolled_back
+    }
+
+    pub fn is_record_too_large(&self) -> bool {
+        self.effects.len() > Record::MAX_PAYLOAD_LENGTH
+    }
+
+    #[inline]
+    pub fn execute_command(
+        &mut self,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+        reply: &mut ReplyWriter,
+    ) -> Outcome {
+        let table = &self.locked_slot.as_ref().expect("a slot is attached").table;
+        let mut is_resident = true;
+        let uses_partial_key = !table.is_fully_resident()
+            && residency::check_requirements(table, spec, arguments, |_, _| is_resident = false);
+        if !is_resident {
+            return Outcome::NotResident;
+        }
+        // SORT_RO reads keys that it does not declare.
+        self.uses_committed_view = self.uses_committed_view
+            && table.has_uncommitted_writes()
+            && spec.name != "sort_ro"
+            && spec.get_keys(arguments).all(|key| table.can_read_committed(key, self.now_ms));
+        let (uses_committed_view, is_retry) = (self.uses_committed_view, self.is_serving_waiters);
+        self.flags |= spec.flags;
+        let outcome;
+        (outcome, self.missed_key) = self.access_table(|transaction, events, _| {
+            transaction.allow_partial_keys(uses_partial_key);
+            if uses_committed_view {
+                transaction.use_committed_view();
+            }
+            let mut context =
+                Context::new(transaction, ReplyWriter::new(reply.buffer, reply.protocol));
+            context.events = events;
+            context.is_retry = is_retry;
+            (spec.execute(&mut context, arguments), None)
+        });
+        outcome
+    }
+
+    pub fn with_transaction<R>(&mut self, action: impl FnOnce(&mut Transaction) -> R) -> R {
+        self.access_table(|transaction, _, _| action(transaction))
+    }
+
+    /// Logs the deletion of those of `keys` that have expired. Call it before any command.
+    pub fn expire_keys(&mut self, keys: &[&[u8]]) {
+        self.with_transaction(|transaction| {
+            keys.iter().for_each(|key| _ = transaction.contains_key(key));
+        });
+        self.log_changes();
+    }
+
+    /// Removes every key of the slot.
+    pub fn clear_slot(&mut self) {
+        let table = &self.get_locked_slot().table;
+        if table.is_loaded() && table.key_count() == 0 {
+            return;
+        }
+        self.flags |= CommandFlags::WRITE;
+        self.access_table(|transaction, _, observers| {
+            if let Some(observers) = observers {
+                observers.fail_watches(|key| transaction.contains_key(key).unwrap_or(true));
+            }
+            transaction.clear();
+        });
+    }
+
+    #[inline]
+    fn access_table<R>(
+        &mut self,
+        action: impl FnOnce(&mut Transaction, Option<&mut EventSink>, Option<&mut Observers>) -> R,
+    ) -> R {
+        let owned = &mut **self.locked_slot.as_mut().expect("a slot is attached");
+        let mut transaction = owned.table.begin(self.now_ms, &mut self.effects);
+        if self.events.is_some() {
+            transaction.enable_events();
+        }
+        let result = action(&mut transaction, self.events.as_mut(), owned.observers.as_deref_mut());
+        self.worker.statistics.add(Total::ExpiredKeys, transaction.expired_key_count());
+        if let Some(sink) = &mut self.events {
+            sink.collect_events(&mut transaction);
+            Message::convert_events(sink, &mut self.messages);
+        }
+        result
+    }
+
+    /// Publishes `message` once everything that this execution saw or wrote has committed.
+    pub fn defer_message(&mut self, message: Message) {
+        self.messages.push(message);
+    }
+
+    /// Logs the changes, serves the blocked commands that they enable, and unlocks the slot.
+    /// Afterwards another slot may be attached.
+    #[inline]
+    pub fn finish(&mut self) -> CommandResult<Option<CommitDependency>> {
+        if self.effects.is_empty() && self.messages.is_empty() {
+            let dependency =
+                if self.uses_committed_view { None } else { self.find_dependency(false) };
+            self.locked_slot = None;
+            return Ok(dependency);
+        }
+        self.finish_with_changes()
+    }
+
+    fn finish_with_changes(&mut self) -> CommandResult<Option<CommitDependency>> {
+        if self.is_record_too_large() {
+            self.roll_back();
+            let limit = Record::MAX_PAYLOAD_LENGTH;
+            return Err(format!("the changes exceed {limit} bytes, and none was applied").into());
+        }
+        let dependency = self.log_changes();
+        self.locked_slot = None;
+        Ok(dependency)
+    }
+
+    fn log_changes(&mut self) -> Option<CommitDependency> {
+        let mut ready_keys = VecDeque::new();
+        let dependency = self.append_record(&mut ready_keys);
+        let writer = self.writer;
+        (self.is_serving_waiters, self.uses_committed_view) = (true, false);
+        while let Some(key) = ready_keys.pop_front() {
+            self.serve_waiters(&key, &mut ready_keys);
+        }
+        (self.is_serving_waiters, self.writer) = (false, writer);
+        dependency
+    }
+
+    /// Undoes the writes, which costs a reload of the slot, and drops the deferred messages.
+    pub fn roll_back(&mut self) {
+        self.is_rolled_back = true;
+        self.messages.clear();
+        if self.has_written() || self.is_record_too_large() {
+            self.effects.clear();
+            self.worker.node.slots.abandon(self.locked_slot.take().expect("a slot is attached"));
+        }
+    }
+
+    /// Logs the changes so far, if any, as one record.
+    fn append_record(&mut self, ready_keys: &mut VecDeque<Vec<u8>>) -> Option<CommitDependency> {
+        let is_write = self.has_written();
+        if !self.effects.is_empty() {
+            let adds_data = self.flags.contains(CommandFlags::DENYOOM);
+            let kind = if adds_data { RecordKind::Effects } else { RecordKind::Removal };
+            let locked = self.locked_slot.as_mut().expect("a slot is attached");
+            let lsn = locked.log.append(kind, &self.effects, self.now);
+            locked.table.seal_record(lsn);
+            self.worker.node.slots.finish_table_update(locked.slot, &mut locked.table);
+            self.notify_observers(self.writer.filter(|_| is_write), ready_keys);
+            self.effects.clear();
+        }
+        self.flags = CommandFlags::empty();
+        if !self.messages.is_empty() {
+            let log = self.locked_slot.as_ref().map(|locked| &locked.log);
+            Outbox::publish_after_commit(self.worker.node, log, std::mem::take(&mut self.messages));
+        }
+        self.find_dependency(is_write)
+    }
+
+    fn notify_observers(&mut self, writer: Option<ClientId>, ready_keys: &mut VecDeque<Vec<u8>>) {
+        let tracking = &self.worker.node.slots.tracking;
+        let locked = self.locked_slot.as_mut().expect("a slot is attached");
+        if let Some(observers) = &mut locked.observers {
+            for modification in decode_modified_keys(&self.effects) {
+                match modification {
+                    Modification::Key(key) => {
+                        observers.handle_modification(key, writer, tracking, ready_keys);
+                    }
+                    Modification::AllKeys => observers.handle_clear(tracking, ready_keys),
+                }
+            }
+            if observers.is_empty() {
+                locked.observers = None;
+            }
+        }
+        if tracking.has_broadcast_trackers() {
+            for modification in decode_modified_keys(&self.effects) {
+                if let Modification::Key(key) = modification {
+                    tracking.broadcast_invalidation(key, writer);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn find_dependency(&self, is_write: bool) -> Option<CommitDependency> {
+        let log = &self.locked_slot.as_ref()?.log;
+        let lsn = log.last_lsn();
+        (lsn > log.commit_lsn()).then(|| CommitDependency { log: log.clone(), lsn, is_write })
+    }
+}
+
+impl Drop for Execution {
+    #[inline]
+    fn drop(&mut self) {
+        assert!(self.effects.is_empty() || std::thread::panicking(), "changes were not logged");
+        self.worker.recycle_buffer(std::mem::take(&mut self.effects));
+    }
+}

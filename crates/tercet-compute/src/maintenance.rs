@@ -1,0 +1,150 @@
+//! The front end's background tasks, which share one thread.
+
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use tercet_log::Slot;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use crate::event_loops::EventLoops;
+use crate::execution::Execution;
+use crate::node::Node;
+use crate::pubsub::Bus;
+use crate::replication::{read_clocks, read_time};
+use crate::server::ClientListener;
+use crate::slots::{Access, Obstacle};
+use crate::statistics::Total;
+use crate::worker::{TimeSlice, Worker};
+
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds how long expiry holds a slot's lock.
+const EXPIRY_BATCH_SIZE: usize = 64;
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// By this many failed checks in a row, the controller has given the slots to other nodes.
+const MAX_FAILED_LEASE_CHECKS: u32 = 3;
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Spawns the tasks on the current thread.
+pub(crate) fn spawn_tasks(
+    node: &'static Node,
+    client_listener: ClientListener,
+    bus_listener: tercet_net::Listener,
+    event_loops: Arc<EventLoops>,
+) {
+    let worker = Worker::get_current(node, event_loops.handles().len());
+    spawn_local(follow_topology(node));
+    spawn_local(Bus::run_receiver(node, bus_listener));
+    spawn_local(client_listener.run(worker, event_loops));
+    spawn_local(expire_keys(worker));
+    spawn_local(measure_command_rate(node));
+    spawn_local(free_undo_records(node));
+    spawn_local(close_connections_when_isolated(node));
+    spawn_local(close_unauthenticated_connections(node));
+}
+
+async fn follow_topology(node: &'static Node) {
+    let mut topologies = node.controller.watch_topology();
+    loop {
+        let topology = topologies.borrow_and_update().clone();
+        node.bus.update_peers(node, &topology);
+        if let Err(error) = node.refresh_metadata() {
+            tracing::error!(%error, "keeping the previous settings, users and functions");
+        }
+        if topologies.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn free_undo_records(node: &'static Node) {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        node.slots.free_undo_records();
+    }
+}
+
+async fn measure_command_rate(node: &'static Node) {
+    let statistics = &node.statistics;
+    loop {
+        let previous_count = statistics.get_total(Total::Commands);
+        sleep(Duration::from_secs(1)).await;
+        let count = statistics.get_total(Total::Commands);
+        statistics.commands_per_second.set(count.saturating_sub(previous_count));
+    }
+}
+
+/// Logs the deletion of keys and fields whose deadline has passed.
+async fn expire_keys(worker: &'static Worker) {
+    let node = worker.node;
+    loop {
+        let mut has_backlog = false;
+        let mut time_slice = TimeSlice::start();
+        for slot in node.slots.find_expiring_slots(read_clocks().wall_clock_ms) {
+            has_backlog |= expire_slot(worker, slot);
+            time_slice.yield_if_exhausted().await;
+        }
+        // Keys that expire one at a time are cheaper to log in batches.
+        if !has_backlog {
+            sleep(EXPIRY_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns whether more keys of the slot are due.
+fn expire_slot(worker: &'static Worker, slot: Slot) -> bool {
+    let (node, now) = (worker.node, read_clocks());
+    if node.pause.is_active(now.monotonic, true) {
+        return false;
+    }
+    let event_classes = node.metadata.get_current().settings.event_classes;
+    let Ok(locked) = node.slots.try_admit_without_lease(slot, Access::Modify, Waker::noop()) else {
+        return false;
+    };
+    let mut execution = Execution::new(worker, None, event_classes, now);
+    execution.attach_slot(locked, now);
+    let count = execution.with_transaction(|transaction| transaction.expire_due(EXPIRY_BATCH_SIZE));
+    // No reply depends on the record.
+    _ = execution.finish();
+    count >= EXPIRY_BATCH_SIZE
+}
+
+/// A node that is cut off from storage may not learn who replaced it. Closing its connections makes
+/// clients ask other nodes for the slot map.
+async fn close_connections_when_isolated(node: &'static Node) {
+    let mut failed_check_count = 0;
+    loop {
+        // With `--read-mode quorum`, only a reading from before the last renewal is covered.
+        let check_start = read_clocks();
+        sleep(LEASE_CHECK_INTERVAL).await;
+        let topology = node.controller.get_topology();
+        let first_slots = topology.slots.ranges().iter().map(|(range, _)| range.first);
+        let mut served_slots = first_slots.filter(|&slot| node.slots.is_served(slot)).peekable();
+        let is_isolated = served_slots.peek().is_some()
+            && served_slots.all(|slot| {
+                let result = node.slots.try_admit(slot, Access::Read, check_start, Waker::noop());
+                matches!(result, Err(Obstacle::NoLease | Obstacle::NoQuorum | Obstacle::Stalled))
+            });
+        failed_check_count = if is_isolated { failed_check_count + 1 } else { 0 };
+        if failed_check_count == MAX_FAILED_LEASE_CHECKS {
+            tracing::warn!("closing client connections, because no slot has a lease");
+            node.clients.collect_all().iter().for_each(|client| client.request_close());
+        }
+    }
+}
+
+/// Keeps clients without credentials from occupying `--max-clients`.
+async fn close_unauthenticated_connections(node: &'static Node) {
+    loop {
+        sleep(AUTHENTICATION_TIMEOUT / 2).await;
+        let now = read_time();
+        for client in node.clients.collect_all() {
+            if now > client.creation_time + AUTHENTICATION_TIMEOUT
+                && !client.details.lock().has_authenticated
+            {
+                client.kill();
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The front end's Prometheus metrics, read from the per-thread counters at each scrape.
+
+use std::fmt;
+use std::sync::atomic::Ordering::Relaxed;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tercet_log::SLOT_COUNT;
+
+use crate::clients::BlockState;
+use crate::diagnostics::ProcessUsage;
+use crate::node::Node;
+use crate::statistics::{HISTOGRAM_BUCKET_COUNT, Total};
+
+struct NodeCollector(&'static Node);
+
+pub(crate) fn register_collector(node: &'static Node, registry: &mut Registry) {
+    registry.register_collector(Box::new(NodeCollector(node)));
+}
+
+/// A node is ready once it can route every slot.
+pub(crate) fn check_readiness(node: &Node) -> Result<(), String> {
+    let ranges = node.controller.get_topology().get_advertised_ranges();
+    match ranges.iter().map(|(range, _)| range.slot_count()).sum() {
+        SLOT_COUNT => Ok(()),
+        slot_count => Err(format!("{slot_count} of {SLOT_COUNT} slots have an owner")),
+    }
+}
+
+impl fmt::Debug for NodeCollector {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("NodeCollector")
+    }
+}
+
+impl Collector for NodeCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        encode_totals(self.0, &mut encoder)?;
+        encode_commands(self.0, &mut encoder)
+    }
+}
+
+fn encode_metric(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    metric: impl EncodeMetric,
+) -> fmt::Result {
+    metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+}
+
+fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    for (total, _, name, help) in Total::DESCRIPTIONS {
+        encode_metric(encoder, name, help, ConstCounter::new(node.statistics.get_total(total)))?;
+    }
+    let dropped = ConstCounter::new(node.bus.dropped_message_count.load(Relaxed));
+    encode_metric(encoder, "pubsub_dropped_messages", "Messages not sent to a peer", dropped)?;
+    let usage = ProcessUsage::read();
+    let cpu_seconds = ConstCounter::new(usage.user_cpu_seconds + usage.system_cpu_seconds);
+    encode_metric(encoder, "cpu_seconds", "User and system CPU time", cpu_seconds)?;
+
+    let [key_count, expiring_key_count, dataset_bytes] = node.slots.sum_table_sizes();
+    let clients = node.clients.collect_all();
+    let blocked = clients.iter().filter(|client| client.block_state.load() == BlockState::Blocked);
+    for (name, help, value) in [
+        ("connected_clients", "Open client connections", clients.len() as u64),
+        ("max_clients", "The limit on client connections", node.config.max_clients as u64),
+        ("blocked_clients", "Clients in a blocking command", blocked.count() as u64),
+        ("keys", "Keys in this node's slots", key_count),
+        ("expiring_keys", "Keys with a deadline", expiring_key_count),
+        ("dataset_bytes", "Memory used by keys and values", dataset_bytes),
+        ("process_resident_bytes", "Resident memory of the process", usage.resident_bytes),
+    ] {
+        encode_metric(encoder, name, help, ConstGauge::new(value as i64))?;
+    }
+    Ok(())
+}
+
+fn encode_commands(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let (name, help) = ("command_duration_seconds", "Execution time, without the wait for commit");
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    for (spec, statistics) in node.statistics.collect_commands() {
+        // Powers of 4 from 2 microseconds, to limit the number of time series.
+        let mut buckets: Vec<(f64, u64)> = (1..HISTOGRAM_BUCKET_COUNT as i32 + 1)
+            .step_by(2)
+            .zip(statistics.histogram.chunks(2))
+            .map(|(power, counters)| {
+                (2_f64.powi(power) / 1e6, counters.iter().map(|counter| counter.get()).sum())
+            })
+            .collect();
+        buckets.last_mut().expect("there are buckets").0 = f64::MAX;
+        let count = buckets.iter().map(|bucket| bucket.1).sum();
+        let sum = statistics.duration_ns.get() as f64 / 1e9;
+        let labels = [("command", spec.name)];
+        family
+            .encode_family(&labels)?
+            .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+    }
+    let mut family =
+        encoder.encode_descriptor("errors", "Error replies by code", None, MetricType::Counter)?;
+    for (code, count) in node.statistics.collect_errors() {
+        ConstCounter::new(count).encode(family.encode_family(&[("code", code)])?)?;
+    }
+    Ok(())
+}

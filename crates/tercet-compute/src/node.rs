@@ -1,0 +1,125 @@
+//! The state that all connections of a compute node share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tercet_commands::CommandError;
+use tercet_controller_client::ControllerClient;
+use tercet_log::{Slot, Time};
+use tercet_net::Network;
+use tercet_scripting::ScriptCache;
+
+use crate::ComputeConfig;
+use crate::acl::AclLog;
+use crate::clients::Clients;
+use crate::commands::{RunningScripts, TopologyReplies};
+use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
+use crate::execution::{FetchesInFlight, Outbox};
+use crate::metadata::MetadataCache;
+use crate::ownership::Ownership;
+use crate::pubsub::Bus;
+use crate::replication::read_time;
+use crate::slots::Slots;
+use crate::statistics::Statistics;
+
+/// Lives until the process exits, so that the hot path updates no reference count.
+pub(crate) struct Node {
+    pub config: ComputeConfig,
+    pub start_time: Time,
+    pub network: Network,
+    pub controller: ControllerClient,
+    pub ownership: Arc<Ownership>,
+    pub slots: Arc<Slots>,
+    pub metadata: MetadataCache,
+    pub statistics: Statistics,
+    pub pause: ClientPause,
+    pub monitors: Monitors,
+    pub clients: Clients,
+    pub bus: Bus,
+    pub outbox: Outbox,
+    pub fetches: FetchesInFlight,
+    pub script_cache: ScriptCache,
+    pub running_scripts: RunningScripts,
+    pub topology_replies: TopologyReplies,
+    pub slow_log: SlowLog,
+    pub latency_monitor: LatencyMonitor,
+    pub acl_log: AclLog,
+}
+
+impl Node {
+    pub fn create(
+        config: ComputeConfig,
+        network: Network,
+        controller: ControllerClient,
+        ownership: Arc<Ownership>,
+        slots: Arc<Slots>,
+    ) -> anyhow::Result<&'static Self> {
+        let metadata = MetadataCache::new(network.default_password(), &controller.get_topology())?;
+        Ok(Box::leak(Box::new(Self {
+            // The last entry belongs to the maintenance thread.
+            statistics: Statistics::new(config.thread_count() + 1),
+            config,
+            start_time: read_time(),
+            network,
+            controller,
+            ownership,
+            slots,
+            metadata,
+            pause: ClientPause::default(),
+            monitors: Monitors::default(),
+            clients: Clients::default(),
+            bus: Bus::default(),
+            outbox: Outbox::default(),
+            fetches: FetchesInFlight::default(),
+            script_cache: ScriptCache::default(),
+            running_scripts: RunningScripts::default(),
+            topology_replies: TopologyReplies::default(),
+            slow_log: SlowLog::default(),
+            latency_monitor: LatencyMonitor::default(),
+            acl_log: AclLog::default(),
+        })))
+    }
+
+    /// The MOVED error for `slot`, if another node is advertised as its owner.
+    pub fn find_redirect(&self, slot: Slot) -> Option<CommandError> {
+        let topology = self.controller.get_topology();
+        let (id, owner) = topology.get_advertised_node(slot)?;
+        let (host, port) = split_address(&owner.address);
+        (id != self.ownership.node_id)
+            .then(|| CommandError::Coded(format!("MOVED {slot} {host}:{port}").into()))
+    }
+}
+
+/// Splits a validated `HOST:PORT`. Redis writes IPv6 hosts without brackets.
+pub(crate) fn split_address(address: &str) -> (&str, u16) {
+    let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
+    (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
+}
+
+/// The deadlines set by CLIENT PAUSE, in nanoseconds of the monotonic clock.
+#[derive(Default)]
+pub(crate) struct ClientPause {
+    read_deadline_ns: AtomicU64,
+    write_deadline_ns: AtomicU64,
+}
+
+impl ClientPause {
+    pub fn extend(&self, deadline: Time, includes_reads: bool) {
+        self.write_deadline_ns.fetch_max(deadline.0, Relaxed);
+        if includes_reads {
+            self.read_deadline_ns.fetch_max(deadline.0, Relaxed);
+        }
+    }
+
+    pub fn cancel(&self) {
+        self.read_deadline_ns.store(0, Relaxed);
+        self.write_deadline_ns.store(0, Relaxed);
+    }
+
+    #[inline]
+    pub fn is_active(&self, now: Time, is_write: bool) -> bool {
+        let deadline_ns = if is_write { &self.write_deadline_ns } else { &self.read_deadline_ns };
+        now.0 < deadline_ns.load(Relaxed)
+    }
+}

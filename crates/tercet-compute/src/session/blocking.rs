@@ -1,0 +1,103 @@
+//! The connection's side of a blocking command.
+
+use std::future::{pending, poll_fn};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use tercet_commands::{BlockRequest, CommandResult};
+use tercet_resp::ReplyWriter;
+use tokio::time::{Instant, sleep_until};
+
+use super::SessionState;
+use crate::clients::BlockState;
+use crate::execution::{CommitDependency, Execution, OwnedCommand, Waiter, WaiterState};
+
+pub(super) enum Wakeup {
+    Replied(Option<CommitDependency>),
+    Retry(OwnedCommand),
+}
+
+pub(super) struct BlockedCommand {
+    waiter: Arc<Waiter>,
+    deadline: Option<Instant>,
+}
+
+impl BlockedCommand {
+    /// Registers `command` under the slot lock of the `execution` that found no data for it. A
+    /// command that blocks again keeps the deadline of its `previous` wait.
+    pub fn register(
+        state: &SessionState,
+        execution: &mut Execution,
+        mut command: OwnedCommand,
+        request: BlockRequest,
+        previous: Option<Self>,
+    ) -> Self {
+        if let Some(arguments) = &request.rewritten_arguments {
+            let arguments: Vec<_> = arguments.iter().map(Vec::as_slice).collect();
+            command = OwnedCommand::new(command.spec, command.slot, &arguments);
+        }
+        let deadline = match previous {
+            Some(previous) => previous.deadline,
+            None => (request.timeout_ms.map(Duration::from_millis))
+                .and_then(|timeout| Instant::now().checked_add(timeout)),
+        };
+        let waiter = Waiter::new(request.keys, command, state.protocol, state.client.clone());
+        execution.get_observers().add_waiter(&waiter);
+        state.client.block_state.store(BlockState::Blocked);
+        Self { waiter, deadline }
+    }
+
+    /// `timeout_dependency` is what the finding that there was no data depends on.
+    pub async fn wait(
+        &self,
+        state: &SessionState,
+        timeout_dependency: Option<CommitDependency>,
+        output: &mut Vec<u8>,
+    ) -> CommandResult<Wakeup> {
+        let (waiter, client) = (&self.waiter, &state.client);
+        // Whatever changes these conditions wakes the client's task.
+        let wakeup = poll_fn(|_| {
+            let is_blocked = waiter.is_waiting()
+                && client.block_state.load() == BlockState::Blocked
+                && !client.is_input_closed();
+            if is_blocked { Poll::Pending } else { Poll::Ready(()) }
+        });
+        let timeout = async {
+            match self.deadline {
+                Some(deadline) => sleep_until(deadline).await,
+                None => pending().await,
+            }
+        };
+        tokio::select! { () = wakeup => {}, () = timeout => {} }
+
+        let final_state = waiter.finish();
+        let block_state = client.block_state.swap(BlockState::NotBlocked);
+        let spec = waiter.command.spec;
+        let dependency = match final_state {
+            WaiterState::RetryRequested => return Ok(Wakeup::Retry(waiter.command.clone())),
+            WaiterState::Served { reply, dependency } => {
+                *output = reply;
+                dependency
+            }
+            WaiterState::Waiting | WaiterState::Finished => {
+                let slot = waiter.command.slot.expect("a blocking command has keys");
+                let slots = &state.node.slots;
+                slots.update_observers(slot, |observers| observers.remove_waiter(waiter)).await;
+                state.check_connected()?;
+                let mut reply = ReplyWriter::new(output, state.protocol);
+                if block_state == BlockState::UnblockedWithError {
+                    reply.write_error("UNBLOCKED client unblocked via CLIENT UNBLOCK");
+                } else {
+                    reply.write_null_array();
+                }
+                timeout_dependency
+            }
+        };
+        if output.starts_with(b"-") {
+            state.worker.statistics.commands[spec.index].failure_count.add(1);
+            state.worker.statistics.record_error(output);
+        }
+        Ok(Wakeup::Replied(dependency))
+    }
+}

@@ -1,0 +1,211 @@
+//! Validates each request, and executes it at once if nothing needs waiting for.
+
+use quanta::Instant;
+use tercet_commands::{
+    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, Outcome, ServerCommand,
+    find_command, resolve_command,
+};
+use tercet_log::Slot;
+use tercet_resp::Protocol;
+
+use super::SessionState;
+use super::replies::ReplyQueue;
+use crate::commands::{Origin, make_abort_error, queue_command};
+use crate::execution::OwnedCommand;
+use crate::replication::ClockReading;
+use crate::slots::Access;
+
+pub(super) enum Dispatch {
+    Completed,
+    /// Dispatch the request again once the connection has no uncommitted write.
+    CommitsPending,
+    Operation(OwnedCommand),
+}
+
+/// The clock readings that the commands of one batch share.
+pub(super) struct Batch {
+    pub now: ClockReading,
+    pub arrival: ClockReading,
+    /// The cycle counter at the end of the previous command, so that timing costs one reading.
+    pub command_start: Instant,
+}
+
+impl Batch {
+    #[inline]
+    pub fn dispatch(
+        &mut self,
+        state: &mut SessionState,
+        replies: &mut ReplyQueue,
+        arguments: &[&[u8]],
+    ) -> Dispatch {
+        if arguments.is_empty() {
+            return Dispatch::Completed;
+        }
+        state.refresh_metadata();
+        state.has_pending_commits = replies.has_pending_commits();
+        let (spec, error) = match resolve_command(arguments) {
+            Ok(spec) => match self.dispatch_command(state, replies, spec, arguments) {
+                Ok(dispatch) => return dispatch,
+                Err(error) => (Some(spec), error),
+            },
+            Err(error @ CommandError::WrongArity(name)) => (find_command(name.as_bytes()), error),
+            Err(error) => (None, error),
+        };
+        reject_request(state, replies, spec, arguments[0], error);
+        self.command_start = Instant::now();
+        Dispatch::Completed
+    }
+
+    #[inline]
+    fn dispatch_command(
+        &mut self,
+        state: &mut SessionState,
+        replies: &mut ReplyQueue,
+        spec: &'static CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult<Dispatch> {
+        use ServerCommand::*;
+        state.client.activity.last_command.set(spec.index as u64 + 1);
+        let slot = self.validate_command(state, spec, arguments)?;
+        match (spec.handler, slot) {
+            (Handler::Server(Exec | Discard | Multi | Watch | Quit | Reset), _) => {}
+            _ if state.transaction.is_some() => {
+                queue_command(state, OwnedCommand::new(spec, slot, arguments))?;
+                let offset = replies.get_offset();
+                replies.get_writer(state.protocol).write_raw(b"+QUEUED\r\n");
+                replies.finish_reply(offset, None, state.finish_command());
+                self.command_start = Instant::now();
+                return Ok(Dispatch::Completed);
+            }
+            (Handler::Data(_), Some(slot))
+                if self.try_execute(state, replies, spec, slot, arguments) =>
+            {
+                return Ok(Dispatch::Completed);
+            }
+            // A subscriber must be able to read what the publisher wrote before publishing.
+            (Handler::Server(Publish | Spublish | Wait | WaitAof), _)
+                if replies.has_pending_commits() =>
+            {
+                return Ok(Dispatch::CommitsPending);
+            }
+            _ => {}
+        }
+        Ok(Dispatch::Operation(OwnedCommand::new(spec, slot, arguments)))
+    }
+
+    /// Returns the command's slot.
+    #[inline]
+    fn validate_command(
+        &self,
+        state: &mut SessionState,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult<Option<Slot>> {
+        if !spec.flags.contains(CommandFlags::NO_AUTH) {
+            if !state.is_authenticated {
+                return Err(CommandError::Coded("NOAUTH Authentication required.".into()));
+            }
+            state.check_permissions(spec, arguments, Origin::Client)?;
+        }
+        let slot = spec.get_slot(arguments)?;
+        if let Some(slot) = slot {
+            state.parking.check_refusal(slot, self.now.monotonic)?;
+        }
+        if spec.flags.contains(CommandFlags::DENYOOM)
+            && let Err(error) = state.check_memory()
+        {
+            return Err(slot.and_then(|slot| state.node.find_redirect(slot)).unwrap_or(error));
+        }
+        if state.protocol == Protocol::Resp2 && state.client.is_subscribed() {
+            check_subscriber_command(spec)?;
+        }
+        Ok(slot)
+    }
+
+    /// The hot path. Returns false, with no reply written, if the command must wait.
+    #[inline]
+    fn try_execute(
+        &mut self,
+        state: &mut SessionState,
+        replies: &mut ReplyQueue,
+        spec: &CommandSpec,
+        slot: Slot,
+        arguments: &[&[u8]],
+    ) -> bool {
+        let node = state.node;
+        let access = Access::from_command(spec);
+        if spec.flags.contains(CommandFlags::BLOCKING)
+            || node.monitors.is_active()
+            || node.pause.is_active(self.now.monotonic, access != Access::Read)
+        {
+            return false;
+        }
+        let Ok(locked) = node.slots.try_admit(slot, access, self.arrival, &state.client.waker)
+        else {
+            return false;
+        };
+        let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
+        execution.attach_slot(locked, self.now);
+        let offset = replies.get_offset();
+        let mut reply = replies.get_writer(state.protocol);
+        if execution.execute_command(spec, arguments, &mut reply) == Outcome::NotResident {
+            // At most the expiry of keys is logged, on which the retry will depend.
+            _ = execution.finish();
+            return false;
+        }
+        state.track_keys(&mut execution, spec, arguments);
+        let end = Instant::now();
+        let duration = end - std::mem::replace(&mut self.command_start, end);
+        let encoded = &reply.buffer[offset..];
+        state.record_call(&execution, (spec, arguments), encoded, duration, Origin::Client);
+        let dependency = execution.finish().unwrap_or_else(|error| {
+            reply.buffer.truncate(offset);
+            state.write_rejection(None, &error, &mut reply);
+            None
+        });
+        replies.finish_reply(offset, dependency, state.finish_command());
+        true
+    }
+}
+
+fn check_subscriber_command(spec: &CommandSpec) -> CommandResult {
+    use ServerCommand::*;
+    match spec.handler {
+        Handler::Server(
+            Subscribe | Psubscribe | Ssubscribe | Unsubscribe | Punsubscribe | Sunsubscribe | Ping
+            | Quit | Reset,
+        ) => Ok(()),
+        _ => Err(format!(
+            "Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are \
+             allowed in this context",
+            spec.name
+        )
+        .into()),
+    }
+}
+
+#[cold]
+fn reject_request(
+    state: &mut SessionState,
+    replies: &mut ReplyQueue,
+    spec: Option<&CommandSpec>,
+    name: &[u8],
+    mut error: CommandError,
+) {
+    // A web page can make a browser send commands in the body of an HTTP request.
+    if name.eq_ignore_ascii_case(b"post") || name.eq_ignore_ascii_case(b"host:") {
+        return state.client.request_close();
+    }
+    if spec.is_some_and(|spec| matches!(spec.handler, Handler::Server(ServerCommand::Exec))) {
+        error = make_abort_error(&error);
+        state.take_transaction();
+        if let Some(watches) = state.watches.take() {
+            tokio::spawn(watches.unregister(&state.node.slots));
+        }
+    } else if let Some(transaction) = &mut state.transaction {
+        transaction.has_error = true;
+    }
+    let offset = replies.get_offset();
+    state.write_rejection(spec, &error, &mut replies.get_writer(state.protocol));
+    replies.finish_reply(offset, None, state.finish_command());
+}

@@ -1,0 +1,319 @@
+//! The protocol state of one client connection, without socket I/O.
+//!
+//! A data command whose slot is ready executes in [`dispatch`], straight from the read buffer to
+//! the reply buffer, with no allocation. Every other command becomes an [`operation`]: a future
+//! that owns the session state until it completes. Later commands wait for it (I8), while earlier
+//! replies and push messages still go out. No command waits for the commit of an earlier one; only
+//! its reply does.
+
+mod blocking;
+mod dispatch;
+mod operation;
+mod parking;
+mod replies;
+mod state;
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use quanta::Instant;
+use tercet_resp::{Limits, Protocol, RequestParser};
+
+use self::dispatch::{Batch, Dispatch};
+use self::operation::{Completion, Operation};
+pub(crate) use self::parking::make_disk_full_error;
+use self::replies::ReplyQueue;
+pub(crate) use self::state::{ReplyMode, SessionState};
+use crate::clients::{Client, Endpoints};
+use crate::replication::{ClockReading, read_clocks};
+use crate::statistics::Total;
+use crate::worker::{TIME_SLICE, Worker};
+
+/// While a command waits, input is read up to this size, so that a disconnection is noticed.
+const READ_AHEAD_BYTES: usize = 1 << 20;
+
+/// Why the last batch stopped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BatchEnd {
+    InputExhausted,
+    /// The next command needs the connection's earlier writes to be committed.
+    CommitsPending,
+    /// The time slice, the reply queue or an operation interrupted the batch.
+    Interrupted,
+}
+
+/// A driver calls [`Self::advance`] after each read and each wake-up, then sends
+/// [`Self::get_output`], until [`Self::is_finished`], and finally awaits [`Self::close`].
+pub(crate) struct Session {
+    worker: &'static Worker,
+    client: Arc<Client>,
+    /// `None` while `operation` owns it.
+    state: Option<Box<SessionState>>,
+    operation: Option<Operation>,
+    replies: ReplyQueue,
+    parser: RequestParser,
+    /// Input that was not executed in the turn that read it.
+    input: Vec<u8>,
+    input_offset: usize,
+    /// A clock reading taken after all of `input` arrived.
+    arrival: ClockReading,
+    batch_end: BatchEnd,
+}
+
+impl Session {
+    /// `waker` must schedule a call of [`Self::advance`].
+    pub fn new(worker: &'static Worker, endpoints: Endpoints, waker: Waker) -> Self {
+        let max_mailbox_bytes = worker.node.config.max_push_buffer.as_u64() as usize;
+        let client = worker.node.clients.register(endpoints, waker, max_mailbox_bytes);
+        worker.statistics.add(Total::AcceptedConnections, 1);
+        let state = Box::new(SessionState::new(worker, client.clone()));
+        Self {
+            worker,
+            client,
+            parser: RequestParser::new(get_request_limits(&state)),
+            arrival: state.arrival,
+            state: Some(state),
+            operation: None,
+            replies: ReplyQueue::new(worker),
+            input: Vec::new(),
+            input_offset: 0,
+            batch_end: BatchEnd::InputExhausted,
+        }
+    }
+
+    /// Takes the bytes just `received`, if any, and executes commands for one time slice.
+    pub fn advance(&mut self, received: &[u8]) {
+        let mut now = None;
+        if !received.is_empty() {
+            self.arrival = *now.insert(read_clocks());
+            self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
+            self.worker.statistics.add(Total::Reads, 1);
+            self.worker.statistics.add(Total::InputBytes, received.len());
+        }
+        self.replies.start_batch();
+        self.poll_operation();
+        if self.input.is_empty() {
+            let consumed_length = self.execute_batch(received, now);
+            self.input.extend_from_slice(&received[consumed_length..]);
+        } else {
+            self.execute_buffered_input(received, now);
+        }
+        if self.client.has_messages() && !self.replies.is_buffer_full() {
+            self.replies.append_buffer(self.client.take_messages());
+        }
+        self.replies.poll_commits(&self.client.waker);
+        if self.replies.is_empty() {
+            self.replies.consume_output(0);
+        }
+        self.client.activity.input_bytes.set(self.get_input_length() as u64);
+        self.client.activity.output_bytes.set(self.replies.get_unsent_length() as u64);
+    }
+
+    fn execute_buffered_input(&mut self, received: &[u8], now: Option<ClockReading>) {
+        let mut input = std::mem::take(&mut self.input);
+        input.extend_from_slice(received);
+        self.input_offset += self.execute_batch(&input[self.input_offset..], now);
+        if self.input_offset * 2 < input.len() {
+            self.input = input;
+        } else {
+            self.input = input[std::mem::take(&mut self.input_offset)..].to_vec();
+            self.worker.recycle_buffer(input);
+        }
+    }
+
+    /// Returns the length of the requests that it consumed.
+    #[inline]
+    fn execute_batch(&mut self, input: &[u8], now: Option<ClockReading>) -> usize {
+        if input.is_empty() {
+            return 0;
+        }
+        let start = Instant::now();
+        let now = now.unwrap_or_else(read_clocks);
+        let mut batch = Batch { now, arrival: self.arrival, command_start: start };
+        let mut offset = 0;
+        self.batch_end = loop {
+            if offset == input.len() {
+                break BatchEnd::InputExhausted;
+            }
+            let Some(state) = &mut self.state else { break BatchEnd::Interrupted };
+            if self.client.is_close_requested()
+                || self.replies.is_full()
+                || batch.command_start - start >= TIME_SLICE
+                || (!state.is_authenticated && is_unauthenticated_output_full(&self.replies))
+            {
+                break BatchEnd::Interrupted;
+            }
+            let request = match self.parser.parse(&input[offset..]) {
+                Ok(Some(request)) => request,
+                Ok(None) => break BatchEnd::InputExhausted,
+                Err(error) => {
+                    self.replies.get_writer(Protocol::Resp2).write_error(format!("ERR {error}"));
+                    self.worker.statistics.record_error(b"-ERR");
+                    self.client.request_close();
+                    break BatchEnd::Interrupted;
+                }
+            };
+            let length = request.length;
+            let dispatch = batch.dispatch(state, &mut self.replies, &request.arguments);
+            drop(request);
+            match dispatch {
+                Dispatch::Completed => {}
+                Dispatch::CommitsPending => break BatchEnd::CommitsPending,
+                Dispatch::Operation(command) => {
+                    let mut state = self.state.take().expect("no operation is running");
+                    state.arrival = self.arrival;
+                    state.has_unknown_outcome |=
+                        std::mem::take(&mut self.replies.has_unknown_outcome);
+                    self.operation = Some(operation::start(state, command, now));
+                    self.poll_operation();
+                    batch.command_start = Instant::now();
+                }
+            }
+            offset += length;
+        };
+        offset
+    }
+
+    #[inline]
+    fn poll_operation(&mut self) {
+        if let Some(operation) = &mut self.operation
+            && let Poll::Ready(completion) =
+                operation.as_mut().poll(&mut Context::from_waker(&self.client.waker))
+        {
+            self.finish_operation(completion);
+        }
+    }
+
+    fn finish_operation(&mut self, Completion { mut state, reply, dependency }: Completion) {
+        self.operation = None;
+        if std::mem::take(&mut state.has_unsubscribed) {
+            // After the confirmation, a RESP2 client would take a message for a reply.
+            self.replies.append_buffer(self.client.take_messages());
+        }
+        let is_suppressed = state.finish_command() && !reply.starts_with(b">");
+        let offset = self.replies.get_offset();
+        self.replies.append_buffer(reply);
+        self.replies.finish_reply(offset, dependency, is_suppressed);
+        self.parser.set_limits(get_request_limits(&state));
+        self.state = Some(state);
+    }
+
+    /// The client will send nothing more. Commands that need no waiting still execute.
+    pub fn handle_end_of_input(&self) {
+        self.client.mark_input_closed();
+    }
+
+    /// Whether the connection must close without sending its remaining output.
+    #[inline]
+    pub fn is_killed(&self) -> bool {
+        self.client.is_killed()
+    }
+
+    #[inline]
+    pub fn accepts_input(&self) -> bool {
+        let input_limit = match &self.state {
+            _ if self.client.is_input_closed() => return false,
+            _ if self.batch_end == BatchEnd::InputExhausted && self.operation.is_none() => {
+                return true;
+            }
+            Some(state) if !state.is_authenticated => 0,
+            // Many clients send a whole pipeline before they read any reply.
+            _ if self.replies.is_buffer_full() => {
+                self.worker.node.config.max_request_buffer.as_u64() as usize
+            }
+            Some(_) => 0,
+            None => READ_AHEAD_BYTES,
+        };
+        self.get_input_length() < input_limit
+    }
+
+    /// Whether [`Self::advance`] has more to do even without input or a wake-up.
+    #[inline]
+    pub fn is_runnable(&self) -> bool {
+        let has_command = match self.batch_end {
+            BatchEnd::InputExhausted => false,
+            BatchEnd::CommitsPending => !self.replies.has_pending_commits(),
+            BatchEnd::Interrupted => true,
+        };
+        has_command
+            && !self.replies.is_full()
+            && !self.client.is_close_requested()
+            && self.state.as_ref().is_some_and(|state| {
+                state.is_authenticated || !is_unauthenticated_output_full(&self.replies)
+            })
+    }
+
+    #[inline]
+    pub fn get_output(&self) -> &[u8] {
+        self.replies.get_output()
+    }
+
+    /// Records that one system call sent `length` bytes of the output.
+    #[inline]
+    pub fn consume_output(&mut self, length: usize) {
+        self.worker.statistics.add(Total::Writes, 1);
+        self.worker.statistics.add(Total::OutputBytes, length);
+        self.replies.consume_output(length);
+        self.client.activity.output_bytes.set(self.replies.get_unsent_length() as u64);
+    }
+
+    /// Call when the socket has no more input. The next request is then taken to start a new
+    /// pipeline, if the client has been sent every refusal.
+    #[inline]
+    pub fn handle_input_drained(&mut self) {
+        if let Some(state) = &mut self.state
+            && state.parking.is_active()
+            && self.input.is_empty()
+            && self.replies.is_empty()
+        {
+            state.parking = Default::default();
+        }
+    }
+
+    /// Whether ready replies wait for the rest of their batch. The driver limits that delay.
+    #[inline]
+    pub fn is_coalescing(&self) -> bool {
+        self.replies.is_coalescing()
+    }
+
+    pub fn stop_coalescing(&mut self) {
+        self.replies.stop_coalescing();
+    }
+
+    #[inline]
+    pub fn is_finished(&self) -> bool {
+        if !self.client.is_input_closed() {
+            return false;
+        }
+        let has_commands =
+            self.batch_end != BatchEnd::InputExhausted && !self.client.is_close_requested();
+        !has_commands && self.operation.is_none() && self.replies.is_empty()
+    }
+
+    /// Operations are never cancelled, since a script may be half executed; they notice the closed
+    /// connection wherever they can stop.
+    pub async fn close(&mut self) {
+        self.client.kill();
+        let mut state = match self.operation.take() {
+            Some(operation) => operation.await.state,
+            None => self.state.take().expect("no operation is running"),
+        };
+        state.release_registrations().await;
+        self.worker.node.clients.unregister(self.client.id);
+        self.worker.recycle_buffer(std::mem::take(&mut self.input));
+    }
+
+    #[inline]
+    fn get_input_length(&self) -> usize {
+        self.input.len() - self.input_offset
+    }
+}
+
+fn is_unauthenticated_output_full(replies: &ReplyQueue) -> bool {
+    replies.get_unsent_length() > 16 << 10
+}
+
+fn get_request_limits(state: &SessionState) -> Limits {
+    let limits = if state.is_authenticated { Limits::DEFAULT } else { Limits::UNAUTHENTICATED };
+    Limits { max_request_bytes: state.node.config.max_request_buffer.as_u64() as usize, ..limits }
+}

@@ -1,0 +1,99 @@
+//! A command that may wait, or that uses the connection or the node.
+
+use std::pin::Pin;
+
+use tercet_commands::{CommandFlags, CommandResult, Handler, ServerCommand};
+use tercet_resp::ReplyWriter;
+
+use super::SessionState;
+use super::blocking::{BlockedCommand, Wakeup};
+use crate::commands::{Origin, ServerContext};
+use crate::execution::{CommitDependency, OwnedCommand};
+use crate::replication::{ClockReading, read_clocks};
+use crate::slots::Access;
+
+pub(super) type Operation = Pin<Box<dyn Future<Output = Completion>>>;
+
+pub(super) struct Completion {
+    pub state: Box<SessionState>,
+    pub reply: Vec<u8>,
+    pub dependency: Option<CommitDependency>,
+}
+
+pub(super) fn start(
+    mut state: Box<SessionState>,
+    command: OwnedCommand,
+    now: ClockReading,
+) -> Operation {
+    Box::pin(async move {
+        let spec = command.spec;
+        let mut reply = state.worker.take_buffer();
+        let result = run_command(&mut state, command, now, &mut reply).await;
+        let dependency = result.unwrap_or_else(|error| {
+            reply.clear();
+            let writer = &mut ReplyWriter::new(&mut reply, state.protocol);
+            state.write_rejection(Some(spec), &error, writer);
+            None
+        });
+        Completion { state, reply, dependency }
+    })
+}
+
+async fn run_command(
+    state: &mut SessionState,
+    mut command: OwnedCommand,
+    now: ClockReading,
+    reply: &mut Vec<u8>,
+) -> CommandResult<Option<CommitDependency>> {
+    use ServerCommand::{ClientUnpause, Exec, Publish, Spublish, Sunsubscribe};
+    let spec = command.spec;
+    let access = Access::from_command(spec);
+    if state.node.pause.is_active(now.monotonic, true) {
+        match (spec.handler, &state.transaction) {
+            (Handler::Server(ClientUnpause), _) => {}
+            (Handler::Server(Publish | Spublish), _) => state.wait_while_paused(true).await?,
+            (Handler::Server(Exec), Some(transaction)) => {
+                state.wait_while_paused(transaction.access != Access::Read).await?;
+            }
+            _ => state.wait_while_paused(access != Access::Read).await?,
+        }
+    }
+    let slot = command.slot.filter(|_| !matches!(spec.handler, Handler::Server(Sunsubscribe)));
+    let mut previous_block = None;
+    loop {
+        let mut execution = state.create_execution(now, state.may_read_committed(spec));
+        let mut context = ServerContext {
+            node: state.node,
+            reply: ReplyWriter::new(reply, state.protocol),
+            session: state,
+            execution: &mut execution,
+            origin: Origin::Client,
+        };
+        let arguments = command.get_arguments();
+        if let Some(slot) = slot {
+            context.attach_slot(slot, access, &[std::slice::from_ref(&command)]).await?;
+        } else if matches!(spec.handler, Handler::Server(Exec)) {
+            context.execute_exec(spec, &arguments).await?;
+            return execution.finish();
+        }
+        let block_request = context.execute_command(spec, &arguments).await;
+        drop(arguments);
+        let Some(request) = block_request else {
+            // A shard channel needs the slot's lease, but none of its data.
+            let uses_data = !spec.flags.contains(CommandFlags::PUBSUB);
+            return Ok(execution.finish()?.filter(|_| uses_data));
+        };
+
+        let blocked =
+            BlockedCommand::register(state, &mut execution, command, *request, previous_block);
+        let dependency = execution.finish()?;
+        drop(execution);
+        state.worker.recycle_buffer(std::mem::take(reply));
+        match blocked.wait(state, dependency, reply).await? {
+            Wakeup::Replied(dependency) => return Ok(dependency),
+            Wakeup::Retry(retried_command) => command = retried_command,
+        }
+        previous_block = Some(blocked);
+        state.arrival = read_clocks();
+    }
+}

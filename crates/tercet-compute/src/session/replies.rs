@@ -1,0 +1,208 @@
+//! A connection's output: encoded replies, released in order as the records they depend on commit.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::task::{Poll, Waker};
+
+use tercet_resp::{Protocol, ReplyWriter};
+
+use crate::execution::CommitDependency;
+use crate::statistics::Total;
+use crate::worker::Worker;
+
+/// Ready replies of at least this size do not wait for the rest of their batch.
+const MAX_COALESCED_BYTES: usize = 32 << 10;
+const MIN_COMPACTION_BYTES: usize = 16 << 10;
+/// Bounds the share of the node's uncommitted records that one connection has.
+const MAX_PENDING_COUNT: usize = 4096;
+const RETAINED_PENDING_CAPACITY: usize = 16;
+
+struct PendingReply {
+    range: Range<usize>,
+    /// The offset of the first reply of the same batch.
+    batch_offset: usize,
+    dependency: CommitDependency,
+}
+
+pub(super) struct ReplyQueue {
+    worker: &'static Worker,
+    /// Borrowed from the worker's pool while there is output.
+    buffer: Vec<u8>,
+    sent_length: usize,
+    batch_offset: usize,
+    pending: VecDeque<PendingReply>,
+    /// A write got UNKNOWNOUTCOME since the last WAIT.
+    pub has_unknown_outcome: bool,
+}
+
+impl ReplyQueue {
+    pub fn new(worker: &'static Worker) -> Self {
+        Self {
+            worker,
+            buffer: Vec::new(),
+            sent_length: 0,
+            batch_offset: 0,
+            pending: VecDeque::new(),
+            has_unknown_outcome: false,
+        }
+    }
+
+    /// The replies written from now on are sent together, in one system call.
+    #[inline]
+    pub fn start_batch(&mut self) {
+        self.batch_offset = self.buffer.len();
+    }
+
+    #[inline]
+    pub fn get_writer(&mut self, protocol: Protocol) -> ReplyWriter<'_> {
+        if self.buffer.capacity() == 0 {
+            self.buffer = self.worker.take_buffer();
+        }
+        ReplyWriter::new(&mut self.buffer, protocol)
+    }
+
+    #[inline]
+    pub fn get_offset(&self) -> usize {
+        self.buffer.len()
+    }
+
+    pub fn append_buffer(&mut self, mut encoded: Vec<u8>) {
+        if self.buffer.is_empty() {
+            std::mem::swap(&mut self.buffer, &mut encoded);
+        } else {
+            self.buffer.extend_from_slice(&encoded);
+        }
+        self.worker.recycle_buffer(encoded);
+    }
+
+    /// Ends the reply that starts at `offset`.
+    #[inline]
+    pub fn finish_reply(
+        &mut self,
+        offset: usize,
+        dependency: Option<CommitDependency>,
+        is_suppressed: bool,
+    ) {
+        if is_suppressed {
+            self.buffer.truncate(offset);
+        }
+        if let Some(dependency) = dependency {
+            self.worker.statistics.add(Total::DelayedReads, (!dependency.is_write).into());
+            let range = offset..self.buffer.len();
+            let batch_offset = self.batch_offset;
+            self.pending.push_back(PendingReply { range, batch_offset, dependency });
+        }
+    }
+
+    /// Releases the replies whose records have committed, and registers `waker` for the next.
+    #[inline]
+    pub fn poll_commits(&mut self, waker: &Waker) {
+        while let Some(reply) = self.pending.front() {
+            match reply.dependency.poll_commit(waker) {
+                Poll::Ready(Ok(())) => drop(self.pending.pop_front()),
+                Poll::Ready(Err(_)) => self.replace_failed_replies(waker),
+                Poll::Pending => return,
+            }
+        }
+    }
+
+    /// Replaces every reply whose commit cannot be confirmed with an error, in one pass.
+    #[cold]
+    fn replace_failed_replies(&mut self, waker: &Waker) {
+        let old_buffer = std::mem::take(&mut self.buffer);
+        let mut copied_length = std::mem::take(&mut self.sent_length);
+        self.batch_offset = 0;
+        for PendingReply { range, dependency, .. } in std::mem::take(&mut self.pending) {
+            self.buffer.extend_from_slice(&old_buffer[copied_length..range.start]);
+            copied_length = range.end;
+            let offset = self.buffer.len();
+            if let Poll::Ready(Err(error)) = dependency.poll_commit(waker) {
+                self.has_unknown_outcome |= dependency.is_write;
+                if !range.is_empty() {
+                    let error = dependency.describe_failure(self.worker.node, error);
+                    error.write_to(&mut self.get_writer(Protocol::Resp2));
+                    self.worker.statistics.record_error(&self.buffer[offset..]);
+                }
+            } else {
+                self.buffer.extend_from_slice(&old_buffer[range]);
+                let range = offset..self.buffer.len();
+                self.pending.push_back(PendingReply { range, batch_offset: offset, dependency });
+            }
+        }
+        self.buffer.extend_from_slice(&old_buffer[copied_length..]);
+    }
+
+    /// The bytes that may be sent now.
+    #[inline]
+    pub fn get_output(&self) -> &[u8] {
+        let end = match self.pending.front() {
+            None => self.buffer.len(),
+            Some(reply) if self.is_coalescing() => reply.batch_offset,
+            Some(reply) => reply.range.start,
+        };
+        &self.buffer[self.sent_length..end]
+    }
+
+    /// Whether ready replies are waiting for the rest of their batch.
+    #[inline]
+    pub fn is_coalescing(&self) -> bool {
+        self.pending.front().is_some_and(|reply| {
+            reply.batch_offset >= self.sent_length
+                && (1..MAX_COALESCED_BYTES).contains(&(reply.range.start - reply.batch_offset))
+        })
+    }
+
+    pub fn stop_coalescing(&mut self) {
+        if let Some(reply) = self.pending.front_mut() {
+            reply.batch_offset = reply.range.start;
+        }
+    }
+
+    #[inline]
+    pub fn consume_output(&mut self, length: usize) {
+        self.sent_length += length;
+        if self.is_empty() {
+            (self.sent_length, self.batch_offset) = (0, 0);
+            self.worker.recycle_buffer(std::mem::take(&mut self.buffer));
+            self.pending.shrink_to(RETAINED_PENDING_CAPACITY);
+        } else if self.sent_length >= MIN_COMPACTION_BYTES.max(self.get_unsent_length()) {
+            self.remove_sent_bytes();
+        }
+    }
+
+    fn remove_sent_bytes(&mut self) {
+        let length = std::mem::take(&mut self.sent_length);
+        self.buffer.drain(..length);
+        self.batch_offset = self.batch_offset.saturating_sub(length);
+        for reply in &mut self.pending {
+            reply.range = reply.range.start - length..reply.range.end - length;
+            reply.batch_offset = reply.batch_offset.saturating_sub(length);
+        }
+    }
+
+    #[inline]
+    pub fn get_unsent_length(&self) -> usize {
+        self.buffer.len() - self.sent_length
+    }
+
+    #[inline]
+    pub fn has_pending_commits(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty() && self.get_unsent_length() == 0
+    }
+
+    #[inline]
+    pub fn is_buffer_full(&self) -> bool {
+        self.get_unsent_length() as u64 > self.worker.node.config.max_reply_buffer.as_u64()
+    }
+
+    /// Whether further commands must wait.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.pending.len() >= MAX_PENDING_COUNT || self.is_buffer_full()
+    }
+}

@@ -1,0 +1,278 @@
+//! What a connection's commands can read and change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
+use tercet_resp::{Protocol, ReplyWriter};
+
+use super::parking::Parking;
+use crate::acl::User;
+use crate::clients::Client;
+use crate::commands::{Origin, QueuedTransaction, Watches};
+use crate::execution::Execution;
+use crate::metadata::Metadata;
+use crate::node::Node;
+use crate::pubsub::ChannelKind;
+use crate::replication::{ClockReading, read_clocks};
+use crate::statistics::Total;
+use crate::tracking::{Tracker, TrackingMode};
+use crate::worker::Worker;
+
+/// The setting of CLIENT REPLY.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReplyMode {
+    On,
+    Off,
+    /// Suppresses the replies of the current and the next command.
+    SkipNext,
+    SkipCurrent,
+}
+
+pub(crate) struct SessionState {
+    pub node: &'static Node,
+    pub worker: &'static Worker,
+    pub client: Arc<Client>,
+    pub metadata: Arc<Metadata>,
+    pub user: Arc<User>,
+    pub is_authenticated: bool,
+    pub protocol: Protocol,
+    pub reply_mode: ReplyMode,
+    /// `Some` between MULTI and EXEC.
+    pub transaction: Option<QueuedTransaction>,
+    pub watches: Option<Watches>,
+    pub tracking: Option<(Arc<Tracker>, TrackingMode)>,
+    /// How many commands, the current one included, CLIENT CACHING still applies to.
+    pub caching_command_count: u8,
+    /// A clock reading taken after the current operation's request arrived.
+    pub arrival: ClockReading,
+    pub(super) parking: Parking,
+    /// When the current command was dispatched, an earlier reply was waiting for a commit.
+    pub(super) has_pending_commits: bool,
+    /// The current operation has ended a subscription.
+    pub has_unsubscribed: bool,
+    /// A write got UNKNOWNOUTCOME since the last WAIT.
+    pub has_unknown_outcome: bool,
+}
+
+impl SessionState {
+    pub(super) fn new(worker: &'static Worker, client: Arc<Client>) -> Self {
+        let metadata = worker.node.metadata.get_current();
+        let mut state = Self {
+            node: worker.node,
+            worker,
+            client,
+            user: metadata.users.get_default().clone(),
+            metadata,
+            is_authenticated: false,
+            protocol: Protocol::Resp2,
+            reply_mode: ReplyMode::On,
+            transaction: None,
+            watches: None,
+            tracking: None,
+            caching_command_count: 0,
+            arrival: read_clocks(),
+            parking: Parking::default(),
+            has_pending_commits: false,
+            has_unsubscribed: false,
+            has_unknown_outcome: false,
+        };
+        state.reset_user();
+        state
+    }
+
+    pub fn reset_user(&mut self) {
+        let user = self.metadata.users.get_default().clone();
+        let is_authenticated = user.is_enabled && user.accepts_any_password;
+        self.set_user(user, is_authenticated);
+    }
+
+    pub fn set_user(&mut self, user: Arc<User>, is_authenticated: bool) {
+        let mut details = self.client.details.lock();
+        details.user_name.clone_from(&user.name);
+        details.has_authenticated |= is_authenticated;
+        (self.user, self.is_authenticated) = (user, is_authenticated);
+    }
+
+    pub fn set_protocol(&mut self, protocol: Protocol) {
+        self.protocol = protocol;
+        self.client.set_protocol(protocol);
+    }
+
+    /// Adopts changed settings, functions and permissions.
+    #[inline]
+    pub fn refresh_metadata(&mut self) {
+        if self.metadata.generation != self.node.metadata.get_generation() {
+            self.metadata = self.node.metadata.get_current();
+            // A deleted user has no permissions until its connections are closed.
+            let user = self.metadata.users.find(self.user.name.as_bytes()).cloned();
+            self.user = user.unwrap_or_else(|| Arc::new(User::new(&self.user.name)));
+        }
+    }
+
+    #[inline]
+    pub fn create_execution(&self, now: ClockReading, may_read_committed: bool) -> Execution {
+        let event_classes = self.metadata.settings.event_classes;
+        let mut execution = Execution::new(self.worker, Some(self.client.id), event_classes, now);
+        execution.uses_committed_view = may_read_committed;
+        execution
+    }
+
+    /// Whether a command may skip uncommitted writes instead of waiting for them. It must not skip
+    /// what the connection has written or seen, or been sent an invalidation for.
+    #[inline]
+    pub(super) fn may_read_committed(&self, spec: &CommandSpec) -> bool {
+        spec.is_pure_read()
+            && !spec.flags.contains(CommandFlags::BLOCKING)
+            && matches!(spec.handler, Handler::Data(_))
+            && !self.has_pending_commits
+            && self.tracking.is_none()
+    }
+
+    #[inline]
+    pub fn check_permissions(
+        &self,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+        origin: Origin,
+    ) -> CommandResult {
+        self.user.check_command(spec, arguments).map_err(|denial| {
+            self.node.acl_log.record_denial(self, &self.user.name, &denial, origin);
+            CommandError::Coded(format!("NOPERM {}", denial.describe(&self.user, false)).into())
+        })
+    }
+
+    #[inline]
+    pub fn check_memory(&self) -> CommandResult {
+        if self.node.ownership.is_out_of_memory() {
+            let message = "OOM command not allowed when used memory > 'maxmemory'.";
+            return Err(CommandError::Coded(message.into()));
+        }
+        Ok(())
+    }
+
+    /// Remembers the keys of a read-only command, if the client may cache its reply.
+    #[inline]
+    pub fn track_keys(&self, execution: &mut Execution, spec: &CommandSpec, arguments: &[&[u8]]) {
+        let Some((tracker, mode)) = &self.tracking else { return };
+        let is_cached = match mode {
+            TrackingMode::AllReads => true,
+            TrackingMode::OptIn => self.caching_command_count > 0,
+            TrackingMode::OptOut => self.caching_command_count == 0,
+            TrackingMode::Broadcast => false,
+        };
+        if is_cached && spec.flags.contains(CommandFlags::READONLY) {
+            let tracked_keys = &mut execution.get_observers().tracked_keys;
+            let max_key_count = self.metadata.settings.tracking_max_key_count;
+            for key in spec.get_keys(arguments) {
+                tracked_keys.add_key(key, tracker, &self.node.slots.tracking, max_key_count);
+            }
+        }
+    }
+
+    /// Updates the statistics and the slow log after a command has written `reply`. Call it before
+    /// `execution` unlocks its slot.
+    #[inline]
+    pub fn record_call(
+        &self,
+        execution: &Execution,
+        (spec, arguments): (&CommandSpec, &[&[u8]]),
+        reply: &[u8],
+        duration: Duration,
+        origin: Origin,
+    ) {
+        let statistics = &self.worker.statistics.commands[spec.index];
+        statistics.record_call(duration);
+        self.worker.statistics.add(Total::Commands, 1);
+        if reply.first() == Some(&b'-') {
+            statistics.failure_count.add(1);
+            // A script's error is counted when it reaches the client.
+            if origin != Origin::Script {
+                self.worker.statistics.record_error(reply);
+            }
+        }
+        if let (Origin::Client, Some(slot)) = (origin, execution.get_slot()) {
+            let statistics = self.node.slots.get_statistics(slot);
+            statistics.operation_count.add(1);
+            statistics.duration_ns.add(duration.as_nanos() as u64);
+            statistics.input_bytes.add(arguments.iter().map(|bytes| bytes.len() as u64).sum());
+            statistics.output_bytes.add(reply.len() as u64);
+        }
+        let settings = &self.metadata.settings;
+        if duration >= settings.slow_log_threshold && origin != Origin::Script {
+            let max_length = settings.slow_log_max_length;
+            self.node.slow_log.record_command(&self.client, spec, arguments, duration, max_length);
+        }
+        if duration >= settings.latency_threshold {
+            self.node.latency_monitor.record_command(spec, duration);
+        }
+    }
+
+    /// Writes the error of a command that was not executed.
+    #[cold]
+    pub fn write_rejection(
+        &self,
+        spec: Option<&CommandSpec>,
+        error: &CommandError,
+        reply: &mut ReplyWriter,
+    ) {
+        let offset = reply.get_offset();
+        error.write_to(reply);
+        self.worker.statistics.record_error(&reply.buffer[offset..]);
+        if let Some(spec) = spec {
+            self.worker.statistics.commands[spec.index].rejection_count.add(1);
+        }
+    }
+
+    /// Expires the settings that last for one command. Returns whether its reply is suppressed.
+    #[inline]
+    pub(super) fn finish_command(&mut self) -> bool {
+        if self.caching_command_count > 0 && self.transaction.is_none() {
+            self.caching_command_count -= 1;
+        }
+        match self.reply_mode {
+            ReplyMode::On => return false,
+            ReplyMode::Off => {}
+            ReplyMode::SkipNext => self.reply_mode = ReplyMode::SkipCurrent,
+            ReplyMode::SkipCurrent => self.reply_mode = ReplyMode::On,
+        }
+        true
+    }
+
+    pub fn stop_tracking(&mut self) {
+        if self.tracking.take().is_some() {
+            self.node.slots.tracking.unregister(self.client.id);
+            self.client.details.lock().tracking_redirect = None;
+            self.client.set_flag('t', false);
+            self.client.set_flag('B', false);
+        }
+    }
+
+    pub fn take_transaction(&mut self) -> Option<QueuedTransaction> {
+        self.client.activity.transaction_length.set(0);
+        self.client.activity.transaction_bytes.set(0);
+        self.transaction.take()
+    }
+
+    /// The caller must not hold a slot lock.
+    pub async fn remove_watches(&mut self) {
+        if let Some(watches) = self.watches.take() {
+            watches.unregister(&self.node.slots).await;
+        }
+    }
+
+    /// Ends the connection's transaction, watches, tracking, monitoring and subscriptions.
+    pub async fn release_registrations(&mut self) {
+        self.take_transaction();
+        self.remove_watches().await;
+        self.stop_tracking();
+        self.node.monitors.unregister(&self.client);
+        for kind in ChannelKind::ALL {
+            let channels = self.client.subscriptions.lock()[kind as usize].clone();
+            for channel in channels {
+                self.node.slots.subscriptions.unsubscribe(kind, &channel, &self.client);
+            }
+        }
+        self.has_unsubscribed = true;
+    }
+}

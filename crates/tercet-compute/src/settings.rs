@@ -1,0 +1,195 @@
+//! The parameters of CONFIG GET and CONFIG SET.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tercet_commands::EventClasses;
+use tercet_resp::{Limits, parse_integer};
+
+use self::ParameterKind::{Choice, Constant, Events, Flag, Integer, Size, Text};
+use crate::node::{Node, split_address};
+use crate::server::KEEPALIVE_TIME;
+
+pub(crate) enum ParameterKind {
+    /// The minimum.
+    Integer(i64),
+    /// A number of bytes, with an optional unit.
+    Size,
+    Choice(&'static [&'static str]),
+    Events,
+    Text,
+    /// Cannot be changed, for the given reason.
+    Constant(&'static str),
+    /// Reports the value of a command-line flag.
+    Flag(&'static str, fn(&Node) -> String),
+}
+
+pub(crate) struct Parameter {
+    /// The name, followed by its aliases.
+    pub names: &'static [&'static str],
+    default_value: &'static str,
+    kind: ParameterKind,
+}
+
+const fn define(
+    names: &'static [&'static str],
+    default_value: &'static str,
+    kind: ParameterKind,
+) -> Parameter {
+    Parameter { names, default_value, kind }
+}
+
+const BOOLEAN: ParameterKind = Choice(&["yes", "no"]);
+
+#[rustfmt::skip]
+pub(crate) const PARAMETERS: &[Parameter] = &[
+    define(&["notify-keyspace-events"], "", Events),
+    define(&["slowlog-log-slower-than"], "10000", Integer(-1)),
+    define(&["slowlog-max-len"], "128", Integer(0)),
+    define(&["latency-monitor-threshold"], "0", Integer(0)),
+    define(&["busy-reply-threshold", "lua-time-limit"], "5000", Integer(0)),
+    define(&["script-time-limit"], "60000", Integer(0)),
+    define(&["tracking-table-max-keys"], "1000000", Integer(0)),
+    define(&["acllog-max-len"], "128", Integer(0)),
+
+    define(&["maxmemory"], "", Flag("--max-memory", |node| node.ownership.max_memory_bytes().to_string())),
+    define(&["maxclients"], "", Flag("--max-clients", |node| node.config.max_clients.to_string())),
+    define(&["client-query-buffer-limit"], "", Flag("--max-request-buffer", |node| node.config.max_request_buffer.as_u64().to_string())),
+    define(&["io-threads"], "", Flag("--threads", |node| node.config.thread_count().to_string())),
+    define(&["bind"], "", Flag("--listen", |node| split_address(&node.config.node.listen).0.to_owned())),
+    define(&["port"], "", Flag("--listen", |node| split_address(&node.config.node.listen).1.to_string())),
+    define(&["availability-zone"], "", Flag("--zone", |node| node.config.node.zone.clone())),
+    define(&["maxmemory-policy"], "noeviction", Constant("keys are never lost to eviction: set a TTL")),
+    define(&["cluster-enabled"], "yes", Constant("a node is always part of a cluster")),
+    define(&["cluster-require-full-coverage"], "no", Constant("each slot is served independently")),
+    define(&["databases"], "1", Constant("a cluster has only database 0")),
+    define(&["timeout"], "0", Constant("idle connections are kept open")),
+    define(&["tcp-keepalive"], "300", Constant("the value is fixed")),
+    define(&["proto-max-bulk-len"], "536870912", Constant("use --max-request-buffer")),
+    define(&["acl-pubsub-default"], "resetchannels", Constant("give the user the rule allchannels")),
+    define(&["requirepass"], "", Constant("set it without other parameters")),
+
+    // Accepted without effect, because tools and test harnesses set them.
+    define(&["save"], "", Text),
+    define(&["appendonly"], "no", BOOLEAN),
+    define(&["appendfsync"], "always", Choice(&["everysec", "always", "no"])),
+    define(&["hash-max-listpack-entries", "hash-max-ziplist-entries"], "128", Integer(0)),
+    define(&["hash-max-listpack-value", "hash-max-ziplist-value"], "64", Size),
+    define(&["list-max-listpack-size", "list-max-ziplist-size"], "-2", Integer(i32::MIN as i64)),
+    define(&["list-compress-depth"], "0", Integer(0)),
+    define(&["set-max-intset-entries"], "512", Integer(0)),
+    define(&["set-max-listpack-entries"], "128", Integer(0)),
+    define(&["set-max-listpack-value"], "64", Size),
+    define(&["zset-max-listpack-entries", "zset-max-ziplist-entries"], "128", Integer(0)),
+    define(&["zset-max-listpack-value", "zset-max-ziplist-value"], "64", Size),
+    define(&["stream-node-max-entries"], "100", Integer(0)),
+    define(&["stream-node-max-bytes"], "4096", Size),
+    define(&["hll-sparse-max-bytes"], "3000", Size),
+    define(&["hz"], "10", Integer(0)),
+    define(&["activerehashing"], "yes", BOOLEAN),
+    define(&["latency-tracking"], "yes", BOOLEAN),
+    define(&["lazyfree-lazy-eviction"], "yes", BOOLEAN),
+    define(&["lazyfree-lazy-expire"], "yes", BOOLEAN),
+    define(&["lazyfree-lazy-server-del"], "yes", BOOLEAN),
+    define(&["lazyfree-lazy-user-del"], "yes", BOOLEAN),
+    define(&["lazyfree-lazy-user-flush"], "yes", BOOLEAN),
+    define(&["replica-read-only", "slave-read-only"], "yes", BOOLEAN),
+    define(&["cluster-slot-stats-enabled"], "yes", BOOLEAN),
+    define(&["sanitize-dump-payload"], "yes", Choice(&["no", "yes", "clients"])),
+];
+
+const _: () = assert!(KEEPALIVE_TIME.as_secs() == 300);
+const _: () = assert!(Limits::DEFAULT.max_argument_bytes == 536_870_912);
+
+impl Parameter {
+    pub fn find(lowercase_name: &str) -> Option<&'static Self> {
+        PARAMETERS.iter().find(|parameter| parameter.names.contains(&lowercase_name))
+    }
+
+    pub fn get_value(&self, node: &Node, settings: &Settings) -> String {
+        match self.kind {
+            Flag(_, get_value) => get_value(node),
+            _ => self.get_stored_value(&settings.overrides).to_owned(),
+        }
+    }
+
+    fn get_stored_value<'a>(&self, overrides: &'a BTreeMap<String, String>) -> &'a str {
+        overrides.get(self.names[0]).map_or(self.default_value, String::as_str)
+    }
+
+    /// Returns the canonical form of `text`, or why it is invalid.
+    pub fn parse_value(&self, text: &str) -> Result<String, String> {
+        match self.kind {
+            Integer(minimum) => match parse_integer(text.as_bytes()) {
+                None => Err("argument couldn't be parsed into an integer".to_owned()),
+                Some(value) if value >= minimum => Ok(value.to_string()),
+                _ => Err(format!("argument must be between {minimum} and {} inclusive", i64::MAX)),
+            },
+            Size => Ok(parse_size(text).ok_or("argument must be a memory value")?.to_string()),
+            Choice(choices) => (choices.iter().find(|choice| choice.eq_ignore_ascii_case(text)))
+                .map(|choice| choice.to_string())
+                .ok_or(format!("argument(s) must be one of the following: {}", choices.join(", "))),
+            Events => Ok(EventClasses::parse_setting(text.as_bytes())
+                .ok_or("Invalid event class character. Use 'Ag$lshzxeKEtmdn'.")?
+                .to_string()),
+            Text => Ok(text.to_owned()),
+            Constant(reason) => Err(format!("can't set immutable config; {reason}")),
+            Flag(name, _) => Err(format!("can't set immutable config; restart with {name}")),
+        }
+    }
+}
+
+fn parse_size(text: &str) -> Option<u64> {
+    let digits = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
+    let unit: u64 = match &*text[digits.len()..].to_ascii_lowercase() {
+        "" | "b" => 1,
+        "k" => 1000,
+        "kb" => 1 << 10,
+        "m" => 1_000_000,
+        "mb" => 1 << 20,
+        "g" => 1_000_000_000,
+        "gb" => 1 << 30,
+        _ => return None,
+    };
+    unit.checked_mul(digits.parse().ok()?)
+}
+
+/// The parameters that have an effect. A threshold or limit that is off is `Duration::MAX`.
+#[derive(Clone)]
+pub(crate) struct Settings {
+    /// The values that differ from the defaults, by name.
+    pub overrides: BTreeMap<String, String>,
+    pub event_classes: EventClasses,
+    pub slow_log_threshold: Duration,
+    pub slow_log_max_length: usize,
+    pub latency_threshold: Duration,
+    pub busy_reply_threshold: Duration,
+    pub script_time_limit: Duration,
+    pub tracking_max_key_count: usize,
+    pub acl_log_max_length: usize,
+}
+
+impl Settings {
+    pub fn new(overrides: BTreeMap<String, String>) -> Self {
+        let get_text =
+            |name| Parameter::find(name).expect("the name is defined").get_stored_value(&overrides);
+        let get_count = |name| get_text(name).parse().unwrap_or(0);
+        let get_limit = |name| match get_count(name) {
+            0 => Duration::MAX,
+            milliseconds => Duration::from_millis(milliseconds as u64),
+        };
+        let event_letters = get_text("notify-keyspace-events").as_bytes();
+        Self {
+            event_classes: EventClasses::parse_setting(event_letters).unwrap_or_default(),
+            slow_log_threshold: (get_text("slowlog-log-slower-than").parse())
+                .map_or(Duration::MAX, Duration::from_micros),
+            slow_log_max_length: get_count("slowlog-max-len"),
+            latency_threshold: get_limit("latency-monitor-threshold"),
+            busy_reply_threshold: get_limit("busy-reply-threshold"),
+            script_time_limit: get_limit("script-time-limit"),
+            tracking_max_key_count: get_count("tracking-table-max-keys"),
+            acl_log_max_length: get_count("acllog-max-len"),
+            overrides,
+        }
+    }
+}

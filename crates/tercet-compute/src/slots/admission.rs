@@ -1,0 +1,142 @@
+//! The conditions under which a command may execute on a slot.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
+
+use tercet_commands::{CommandFlags, CommandSpec, Handler, ServerCommand};
+use tercet_log::{Slot, Time};
+
+use super::lock::TaskLockGuard;
+use super::{OwnedSlot, SlotState, Slots};
+use crate::replication::{ClockReading, SlotStatus};
+
+/// What a command may do to a slot, in ascending order of requirements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Access {
+    #[default]
+    Read,
+    /// A write that is allowed when memory or storage is full.
+    Modify,
+    /// A write that may add data.
+    Insert,
+}
+
+impl Access {
+    #[inline]
+    pub fn from_command(spec: &CommandSpec) -> Self {
+        use ServerCommand::{Eval, EvalSha, Fcall};
+        if spec.flags.contains(CommandFlags::DENYOOM) {
+            Self::Insert
+        } else if spec.is_write() || matches!(spec.handler, Handler::Server(Eval | EvalSha | Fcall))
+        {
+            Self::Modify
+        } else {
+            Self::Read
+        }
+    }
+}
+
+/// Why a command cannot execute now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Obstacle {
+    /// The waker is registered for the unlock.
+    Locked,
+    /// The waker is registered for the next renewal.
+    NoLease,
+    /// The slot is not served here. The time is `None` if the loss is not processed yet.
+    NotServed {
+        since: Option<Time>,
+    },
+    Congested,
+    NoQuorum,
+    /// Earlier writes have an unknown outcome.
+    Stalled,
+    DiskFull,
+}
+
+/// The lock of a slot that is served.
+pub(crate) struct LockedSlot {
+    state: TaskLockGuard<'static, SlotState>,
+    pub slot: Slot,
+}
+
+impl Deref for LockedSlot {
+    type Target = OwnedSlot;
+
+    #[inline]
+    fn deref(&self) -> &OwnedSlot {
+        self.state.owned.as_ref().expect("a served slot has a table")
+    }
+}
+
+impl DerefMut for LockedSlot {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut OwnedSlot {
+        self.state.owned.as_mut().expect("a served slot has a table")
+    }
+}
+
+impl Slots {
+    /// Locks `slot` for a request that was received before `arrival`.
+    ///
+    /// Writes need the lease too, because any of them may turn out to log nothing (I6).
+    #[inline]
+    pub(crate) fn try_admit(
+        &'static self,
+        slot: Slot,
+        access: Access,
+        arrival: ClockReading,
+        waker: &Waker,
+    ) -> Result<LockedSlot, Obstacle> {
+        let locked = self.try_admit_without_lease(slot, access, waker)?;
+        match locked.log.poll_lease(arrival, waker) {
+            Poll::Ready(Ok(())) => Ok(locked),
+            Poll::Ready(Err(_)) => Err(Obstacle::NotServed { since: None }),
+            Poll::Pending if locked.log.status() == SlotStatus::NoQuorum => Err(Obstacle::NoQuorum),
+            Poll::Pending => Err(Obstacle::NoLease),
+        }
+    }
+
+    /// Locks `slot` for work that sends no reply.
+    #[inline]
+    pub(crate) fn try_admit_without_lease(
+        &'static self,
+        slot: Slot,
+        access: Access,
+        waker: &Waker,
+    ) -> Result<LockedSlot, Obstacle> {
+        let cell = self.get_cell(slot);
+        let Poll::Ready(state) = cell.state.poll_lock(waker) else {
+            return Err(Obstacle::Locked);
+        };
+        if !cell.is_served.load(Relaxed) {
+            return Err(Obstacle::NotServed { since: Some(state.interruption_time) });
+        }
+        let mut locked = LockedSlot { state, slot };
+        // A write may have been acknowledged, so committed reads must see it from now on.
+        let OwnedSlot { table, log, .. } = &mut *locked;
+        table.advance_commit(log.commit_lsn());
+        match locked.log.status() {
+            SlotStatus::Recovering | SlotStatus::Fenced => Err(Obstacle::NotServed { since: None }),
+            SlotStatus::Stalled => Err(Obstacle::Stalled),
+            _ if access == Access::Read => Ok(locked),
+            SlotStatus::NoQuorum => Err(Obstacle::NoQuorum),
+            SlotStatus::DiskFull if access == Access::Insert => Err(Obstacle::DiskFull),
+            _ if locked.log.is_congested() => Err(Obstacle::Congested),
+            _ => Ok(locked),
+        }
+    }
+
+    pub(crate) fn is_change_pending(&self, slot: Slot) -> bool {
+        self.get_cell(slot).is_change_pending.load(Relaxed)
+    }
+
+    /// Drops a table that holds changes which will not be logged. The ownership module then loads
+    /// the slot again under a new epoch.
+    pub(crate) fn abandon(&self, mut locked: LockedSlot) {
+        tracing::warn!(slot = locked.slot, "reloading a slot to undo unlogged changes");
+        locked.log.abandon();
+        self.drop_in_background(self.remove_table(locked.slot, &mut locked.state));
+    }
+}

@@ -1,0 +1,105 @@
+//! The clients that react to changes of a slot's keys.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use smallvec::SmallVec;
+
+use crate::clients::ClientId;
+use crate::execution::Waiter;
+use crate::tracking::{TrackedKeys, Tracking};
+
+/// Set when any key that one connection watches has changed.
+pub(crate) type WatchFlag = Arc<AtomicBool>;
+
+#[derive(Default)]
+pub(crate) struct Observers {
+    watches: HashMap<Vec<u8>, SmallVec<[WatchFlag; 2]>>,
+    /// Each key's blocked commands, by the sequence number of their registration.
+    waiters: HashMap<Vec<u8>, BTreeMap<u64, Arc<Waiter>>>,
+    pub tracked_keys: TrackedKeys,
+}
+
+impl Observers {
+    pub fn is_empty(&self) -> bool {
+        self.watches.is_empty() && self.waiters.is_empty() && self.tracked_keys.is_empty()
+    }
+
+    /// Returns whether `flag` did not watch `key` already.
+    pub fn add_watch(&mut self, key: &[u8], flag: &WatchFlag) -> bool {
+        let flags = self.watches.entry(key.to_vec()).or_default();
+        let is_new = !flags.iter().any(|other| Arc::ptr_eq(other, flag));
+        if is_new {
+            flags.push(flag.clone());
+        }
+        is_new
+    }
+
+    pub fn remove_watch(&mut self, key: &[u8], flag: &WatchFlag) {
+        let Some(flags) = self.watches.get_mut(key) else { return };
+        flags.retain(|other| !Arc::ptr_eq(other, flag));
+        if flags.is_empty() {
+            self.watches.remove(key);
+        }
+    }
+
+    pub fn add_waiter(&mut self, waiter: &Arc<Waiter>) {
+        for key in &waiter.keys {
+            let waiters = self.waiters.entry(key.clone()).or_default();
+            waiters.insert(waiter.sequence_number, waiter.clone());
+        }
+    }
+
+    pub fn remove_waiter(&mut self, waiter: &Waiter) {
+        for key in &waiter.keys {
+            let Some(waiters) = self.waiters.get_mut(key) else { continue };
+            waiters.remove(&waiter.sequence_number);
+            if waiters.is_empty() {
+                self.waiters.remove(key);
+            }
+        }
+    }
+
+    /// The oldest waiter on `key` whose sequence number is at least `min_sequence_number`.
+    pub fn find_waiter(&self, key: &[u8], min_sequence_number: u64) -> Option<Arc<Waiter>> {
+        Some(self.waiters.get(key)?.range(min_sequence_number..).next()?.1.clone())
+    }
+
+    /// Appends `key` to `ready_keys` if it has waiters.
+    pub fn handle_modification(
+        &mut self,
+        key: &[u8],
+        writer: Option<ClientId>,
+        tracking: &Tracking,
+        ready_keys: &mut VecDeque<Vec<u8>>,
+    ) {
+        // `remove` hashes the key even if the map is empty.
+        if !self.watches.is_empty() {
+            self.watches.remove(key).iter().flatten().for_each(|flag| flag.store(true, Relaxed));
+        }
+        if self.waiters.contains_key(key) {
+            ready_keys.push_back(key.to_vec());
+        }
+        self.tracked_keys.invalidate_key(key, writer, tracking);
+    }
+
+    /// Fails the watches of the keys for which `contains_key` holds, before FLUSHALL removes them.
+    pub fn fail_watches(&mut self, mut contains_key: impl FnMut(&[u8]) -> bool) {
+        let failed = self.watches.extract_if(|key, _| contains_key(key));
+        failed.flat_map(|(_, flags)| flags).for_each(|flag| flag.store(true, Relaxed));
+    }
+
+    /// FLUSHALL itself fails watches and tells caching clients to drop everything.
+    pub fn handle_clear(&mut self, tracking: &Tracking, ready_keys: &mut VecDeque<Vec<u8>>) {
+        ready_keys.extend(self.waiters.keys().cloned());
+        self.tracked_keys.clear(tracking);
+    }
+
+    pub fn handle_slot_loss(mut self, tracking: &Tracking) {
+        self.fail_watches(|_| true);
+        self.waiters.values().flat_map(BTreeMap::values).for_each(|waiter| waiter.request_retry());
+        self.tracked_keys.invalidate_all(tracking);
+    }
+}

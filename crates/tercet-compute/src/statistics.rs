@@ -1,0 +1,224 @@
+//! Counters for INFO and the metrics endpoint.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tercet_commands::{CommandSpec, get_all_commands};
+use tercet_data::SlotTable;
+
+/// Bucket `n` counts durations below 2^n microseconds.
+pub(crate) const HISTOGRAM_BUCKET_COUNT: usize = 29;
+/// Scripts can return arbitrary error codes.
+const MAX_ERROR_CODE_COUNT: usize = 128;
+const MAX_ERROR_CODE_LENGTH: usize = 32;
+
+/// A counter with one writer at a time, which therefore needs no locked instruction.
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    #[inline]
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    #[inline]
+    pub fn set(&self, value: u64) {
+        self.0.store(value, Relaxed);
+    }
+
+    #[inline]
+    pub fn add(&self, increment: u64) {
+        self.set(self.get() + increment);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SlotStatistics {
+    pub operation_count: Counter,
+    pub duration_ns: Counter,
+    pub input_bytes: Counter,
+    pub output_bytes: Counter,
+    /// These three copy the table's figures, uncommitted changes included.
+    pub key_count: Counter,
+    pub expiring_key_count: Counter,
+    pub memory_bytes: Counter,
+}
+
+impl SlotStatistics {
+    #[inline]
+    pub fn copy_table_sizes(&self, table: Option<&SlotTable>) {
+        self.key_count.set(table.map_or(0, SlotTable::key_count) as u64);
+        self.expiring_key_count.set(table.map_or(0, SlotTable::expiring_key_count) as u64);
+        self.memory_bytes.set(table.map_or(0, SlotTable::memory_bytes) as u64);
+    }
+}
+
+#[derive(Default)]
+#[repr(C, align(64))]
+pub(crate) struct CommandStatistics {
+    pub duration_ns: Counter,
+    pub histogram: [Counter; HISTOGRAM_BUCKET_COUNT],
+    pub rejection_count: Counter,
+    pub failure_count: Counter,
+}
+
+impl CommandStatistics {
+    #[inline]
+    pub fn record_call(&self, duration: Duration) {
+        let duration_ns = duration.as_nanos() as u64;
+        self.duration_ns.add(duration_ns);
+        let bucket = (u64::BITS - (duration_ns / 1000).leading_zeros()) as usize;
+        self.histogram[bucket.min(HISTOGRAM_BUCKET_COUNT - 1)].add(1);
+    }
+
+    pub fn get_call_count(&self) -> u64 {
+        self.histogram.iter().map(Counter::get).sum()
+    }
+
+    /// For each non-empty bucket, its upper bound in microseconds and the calls below that.
+    pub fn collect_cumulative_buckets(&self) -> Vec<(u64, u64)> {
+        let counts = self.histogram.iter().map(Counter::get).enumerate();
+        let accumulate = |sum: &mut u64, (index, count): (usize, u64)| {
+            *sum += count;
+            Some((1 << index, *sum))
+        };
+        counts.filter(|&(_, count)| count > 0).scan(0, accumulate).collect()
+    }
+
+    fn iter_counters(&self) -> impl Iterator<Item = &Counter> {
+        [&self.duration_ns, &self.rejection_count, &self.failure_count]
+            .into_iter()
+            .chain(&self.histogram)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Total {
+    AcceptedConnections,
+    RejectedConnections,
+    Reads,
+    Writes,
+    InputBytes,
+    OutputBytes,
+    ErrorReplies,
+    ExpiredKeys,
+    Commands,
+    DelayedReads,
+}
+
+impl Total {
+    /// Each total with its INFO field, its metric and its help text.
+    #[rustfmt::skip]
+    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 10] = [
+        (Self::AcceptedConnections, "total_connections_received", "accepted_connections", "Client connections accepted"),
+        (Self::RejectedConnections, "rejected_connections", "rejected_connections", "Connections refused at --max-clients"),
+        (Self::Reads, "total_reads_processed", "socket_reads", "Reads from client sockets"),
+        (Self::Writes, "total_writes_processed", "socket_writes", "Writes to client sockets"),
+        (Self::InputBytes, "total_net_input_bytes", "received_bytes", "Bytes received from clients"),
+        (Self::OutputBytes, "total_net_output_bytes", "sent_bytes", "Bytes sent to clients"),
+        (Self::ErrorReplies, "total_error_replies", "error_replies", "Error replies"),
+        (Self::ExpiredKeys, "expired_keys", "expired_keys", "Keys deleted at their deadline"),
+        (Self::Commands, "total_commands_processed", "commands", "Commands executed"),
+        (Self::DelayedReads, "delayed_reads", "delayed_reads", "Replies that waited for another command's commit"),
+    ];
+}
+
+/// One thread's counters.
+#[repr(align(128))]
+pub(crate) struct ThreadStatistics {
+    totals: [Counter; Total::DESCRIPTIONS.len()],
+    pub commands: Box<[CommandStatistics]>,
+    error_counts: Mutex<BTreeMap<String, u64>>,
+    pub connection_count: AtomicUsize,
+}
+
+impl ThreadStatistics {
+    #[inline]
+    pub fn add(&self, total: Total, increment: usize) {
+        self.totals[total as usize].add(increment as u64);
+    }
+
+    /// Counts an encoded error reply under its code.
+    #[cold]
+    pub fn record_error(&self, reply: &[u8]) {
+        self.add(Total::ErrorReplies, 1);
+        let code = reply[1..].split(u8::is_ascii_whitespace).next().unwrap_or_default();
+        let is_valid = (1..=MAX_ERROR_CODE_LENGTH).contains(&code.len())
+            && code.iter().all(|byte| byte.is_ascii_alphanumeric() || *byte == b'_');
+        let code = str::from_utf8(code).ok().filter(|_| is_valid).unwrap_or("ERR");
+        let mut counts = self.error_counts.lock();
+        if let Some(count) = counts.get_mut(code) {
+            *count += 1;
+        } else if counts.len() < MAX_ERROR_CODE_COUNT {
+            counts.insert(code.to_owned(), 1);
+        }
+    }
+}
+
+pub(crate) struct Statistics {
+    pub threads: Box<[ThreadStatistics]>,
+    pub commands_per_second: Counter,
+}
+
+impl Statistics {
+    pub fn new(thread_count: usize) -> Self {
+        let create_thread_statistics = |_| ThreadStatistics {
+            totals: Default::default(),
+            commands: get_all_commands().iter().map(|_| CommandStatistics::default()).collect(),
+            error_counts: Mutex::default(),
+            connection_count: AtomicUsize::new(0),
+        };
+        let threads = (0..thread_count).map(create_thread_statistics).collect();
+        Self { threads, commands_per_second: Counter::default() }
+    }
+
+    pub fn get_total(&self, total: Total) -> u64 {
+        self.threads.iter().map(|thread| thread.totals[total as usize].get()).sum()
+    }
+
+    pub fn get_connection_count(&self) -> usize {
+        self.threads.iter().map(|thread| thread.connection_count.load(Relaxed)).sum()
+    }
+
+    /// The sums over all threads, for each command that was used.
+    pub fn collect_commands(&self) -> Vec<(&'static CommandSpec, CommandStatistics)> {
+        let sum_command = |&spec: &&'static CommandSpec| {
+            let mut sum = None;
+            for command in self.threads.iter().map(|thread| &thread.commands[spec.index]) {
+                let is_used = command.duration_ns.get() > 0
+                    || command.histogram[0].get() > 0
+                    || command.rejection_count.get() > 0;
+                if is_used {
+                    let sum: &CommandStatistics = sum.get_or_insert_default();
+                    let pairs = sum.iter_counters().zip(command.iter_counters());
+                    pairs.for_each(|(sum, counter)| sum.add(counter.get()));
+                }
+            }
+            Some((spec, sum?))
+        };
+        get_all_commands().iter().filter_map(sum_command).collect()
+    }
+
+    pub fn collect_errors(&self) -> BTreeMap<String, u64> {
+        let mut sums = BTreeMap::new();
+        for thread in &self.threads {
+            for (code, count) in &*thread.error_counts.lock() {
+                *sums.entry(code.clone()).or_default() += count;
+            }
+        }
+        sums
+    }
+
+    /// A counter that its thread increments at the same instant may keep its old value.
+    pub fn reset(&self) {
+        for thread in &self.threads {
+            let commands = thread.commands.iter().flat_map(CommandStatistics::iter_counters);
+            commands.chain(&thread.totals).for_each(|counter| counter.set(0));
+            thread.error_counts.lock().clear();
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Invalidation messages for client-side caches (CLIENT TRACKING).
+//!
+//! A key is invalidated when a write to it executes, before the commit. That is safe because
+//! tracking connections read the latest view: a repeated read waits for the write.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Weak};
+
+use indexmap::IndexMap;
+use parking_lot::RwLock;
+use smallvec::SmallVec;
+
+use crate::clients::{Client, ClientId};
+
+/// A slot keeps this many keys even if the node is at its limit, so that no slot is starved.
+const MIN_KEYS_PER_SLOT: usize = 16;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum TrackingMode {
+    #[default]
+    AllReads,
+    OptIn,
+    OptOut,
+    Broadcast,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct TrackingOptions {
+    pub redirect: Option<Arc<Client>>,
+    pub skips_own_writes: bool,
+    pub prefixes: Vec<Vec<u8>>,
+}
+
+/// One connection's tracking. Key tables refer to it weakly, so dropping it ends the tracking.
+pub(crate) struct Tracker {
+    pub client: Arc<Client>,
+    pub options: RwLock<TrackingOptions>,
+}
+
+impl Tracker {
+    /// `None` for `key` invalidates every key.
+    fn send_invalidation(&self, key: Option<&[u8]>, writer: Option<ClientId>) {
+        let options = self.options.read();
+        if options.skips_own_writes && writer == Some(self.client.id) {
+            return;
+        }
+        let receiver = options.redirect.as_ref().unwrap_or(&self.client);
+        if receiver.is_killed() {
+            return self.client.push_message(|push| {
+                if push.is_resp3() {
+                    push.write_push_header(2);
+                    push.write_bulk("tracking-redir-broken");
+                    push.write_integer(receiver.id as i64);
+                }
+            });
+        }
+        receiver.push_message(|push| {
+            if push.is_resp3() {
+                push.write_push_header(2);
+                push.write_bulk("invalidate");
+            } else if options.redirect.is_some() && receiver.is_subscribed() {
+                push.write_push_header(3);
+                push.write_bulk("message");
+                push.write_bulk("__redis__:invalidate");
+            } else {
+                return;
+            }
+            match key {
+                Some(key) => push.write_bulk_array([key]),
+                None => push.write_null(),
+            }
+        });
+    }
+}
+
+/// The node's tracking connections.
+#[derive(Default)]
+pub(crate) struct Tracking {
+    key_trackers: RwLock<BTreeMap<ClientId, Arc<Tracker>>>,
+    broadcast_trackers: RwLock<BTreeMap<ClientId, Arc<Tracker>>>,
+    has_broadcast_trackers: AtomicBool,
+    key_count: crossbeam_utils::CachePadded<AtomicUsize>,
+}
+
+impl Tracking {
+    pub fn register(&self, tracker: &Arc<Tracker>, mode: TrackingMode) {
+        if mode == TrackingMode::Broadcast {
+            let mut trackers = self.broadcast_trackers.write();
+            trackers.insert(tracker.client.id, tracker.clone());
+            self.has_broadcast_trackers.store(true, Relaxed);
+        } else {
+            self.key_trackers.write().insert(tracker.client.id, tracker.clone());
+        }
+    }
+
+    pub fn unregister(&self, id: ClientId) {
+        self.key_trackers.write().remove(&id);
+        let mut trackers = self.broadcast_trackers.write();
+        trackers.remove(&id);
+        self.has_broadcast_trackers.store(!trackers.is_empty(), Relaxed);
+    }
+
+    pub fn get_client_count(&self) -> usize {
+        self.key_trackers.read().len() + self.broadcast_trackers.read().len()
+    }
+
+    pub fn get_key_count(&self) -> usize {
+        self.key_count.load(Relaxed)
+    }
+
+    #[inline]
+    pub fn has_broadcast_trackers(&self) -> bool {
+        self.has_broadcast_trackers.load(Relaxed)
+    }
+
+    pub fn broadcast_invalidation(&self, key: &[u8], writer: Option<ClientId>) {
+        for tracker in self.broadcast_trackers.read().values() {
+            if tracker.options.read().prefixes.iter().any(|prefix| key.starts_with(prefix)) {
+                tracker.send_invalidation(Some(key), writer);
+            }
+        }
+    }
+
+    /// The keys that broadcast clients have cached from a lost slot are unknown.
+    pub fn invalidate_broadcast_caches(&self) {
+        let trackers = self.broadcast_trackers.read();
+        trackers.values().for_each(|tracker| tracker.send_invalidation(None, None));
+    }
+
+    pub fn invalidate_all_caches(&self) {
+        self.invalidate_broadcast_caches();
+        self.key_trackers.read().values().for_each(|tracker| tracker.send_invalidation(None, None));
+    }
+}
+
+/// Sorted by address.
+type TrackerSet = SmallVec<[Weak<Tracker>; 2]>;
+
+/// The keys of one slot that clients may have cached.
+#[derive(Default)]
+pub(crate) struct TrackedKeys(IndexMap<Box<[u8]>, TrackerSet>);
+
+impl TrackedKeys {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Past `max_key_count` keys on the node (0 for no limit), a random key is invalidated.
+    pub fn add_key(
+        &mut self,
+        key: &[u8],
+        tracker: &Arc<Tracker>,
+        tracking: &Tracking,
+        max_key_count: usize,
+    ) {
+        let index = self.0.get_index_of(key).unwrap_or_else(|| {
+            let key_count = tracking.key_count.fetch_add(1, Relaxed);
+            if (1..=key_count).contains(&max_key_count) && self.0.len() >= MIN_KEYS_PER_SLOT {
+                self.invalidate_index(rand::random_range(0..self.0.len()), None, tracking);
+            }
+            self.0.insert_full(key.into(), TrackerSet::new()).0
+        });
+        let trackers = &mut self.0[index];
+        if let Err(index) = trackers.binary_search_by_key(&Arc::as_ptr(tracker), Weak::as_ptr) {
+            trackers.insert(index, Arc::downgrade(tracker));
+            if trackers.len().is_power_of_two() {
+                trackers.retain(|tracker| tracker.strong_count() > 0);
+            }
+        }
+    }
+
+    pub fn invalidate_key(&mut self, key: &[u8], writer: Option<ClientId>, tracking: &Tracking) {
+        if let Some(index) = self.0.get_index_of(key) {
+            self.invalidate_index(index, writer, tracking);
+        }
+    }
+
+    pub fn invalidate_all(&mut self, tracking: &Tracking) {
+        (0..self.0.len()).rev().for_each(|index| self.invalidate_index(index, None, tracking));
+    }
+
+    /// Forgets every key without sending messages.
+    pub fn clear(&mut self, tracking: &Tracking) {
+        tracking.key_count.fetch_sub(std::mem::take(&mut self.0).len(), Relaxed);
+    }
+
+    fn invalidate_index(&mut self, index: usize, writer: Option<ClientId>, tracking: &Tracking) {
+        let (key, trackers) = self.0.swap_remove_index(index).expect("the index is in bounds");
+        tracking.key_count.fetch_sub(1, Relaxed);
+        for tracker in trackers.iter().filter_map(Weak::upgrade) {
+            tracker.send_invalidation(Some(&key), writer);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The resources that the connections of one thread share, so that an idle connection holds none.
+
+use std::cell::{OnceCell, RefCell};
+use std::time::Duration;
+
+use corosensei::stack::DefaultStack;
+use quanta::Instant;
+use tercet_scripting::Interpreter;
+
+use crate::node::Node;
+use crate::statistics::ThreadStatistics;
+
+/// How long one task may run before the other tasks of its thread get a turn.
+pub(crate) const TIME_SLICE: Duration = Duration::from_micros(200);
+
+const READ_BUFFER_BYTES: usize = 128 << 10;
+const INITIAL_BUFFER_BYTES: usize = 512;
+const MAX_POOLED_BUFFER_BYTES: usize = 256 << 10;
+const MAX_POOL_BYTES: usize = 8 << 20;
+
+#[derive(Default)]
+struct BufferPool {
+    /// A stack, so that the next buffer is probably in the cache.
+    buffers: Vec<Vec<u8>>,
+    size_bytes: usize,
+}
+
+pub(crate) struct Worker {
+    pub node: &'static Node,
+    pub statistics: &'static ThreadStatistics,
+    pub read_buffer: RefCell<Box<[u8]>>,
+    /// A suspended script keeps its interpreter and stack, so a thread may need several.
+    pub idle_interpreters: RefCell<Vec<(Interpreter, DefaultStack)>>,
+    buffer_pool: RefCell<BufferPool>,
+}
+
+impl Worker {
+    /// Returns the calling thread's worker. `thread_index` selects its statistics.
+    pub fn get_current(node: &'static Node, thread_index: usize) -> &'static Self {
+        thread_local! {
+            static WORKER: OnceCell<&'static Worker> = const { OnceCell::new() };
+        }
+        let create_worker = || Self {
+            node,
+            statistics: &node.statistics.threads[thread_index],
+            read_buffer: RefCell::new(vec![0; READ_BUFFER_BYTES].into()),
+            idle_interpreters: RefCell::default(),
+            buffer_pool: RefCell::default(),
+        };
+        WORKER.with(|worker| *worker.get_or_init(|| Box::leak(Box::new(create_worker()))))
+    }
+
+    #[inline]
+    pub fn take_buffer(&self) -> Vec<u8> {
+        let pool = &mut *self.buffer_pool.borrow_mut();
+        let Some(buffer) = pool.buffers.pop() else {
+            return Vec::with_capacity(INITIAL_BUFFER_BYTES);
+        };
+        pool.size_bytes -= buffer.capacity();
+        buffer
+    }
+
+    #[inline]
+    pub fn recycle_buffer(&self, mut buffer: Vec<u8>) {
+        let pool = &mut *self.buffer_pool.borrow_mut();
+        match buffer.capacity() {
+            INITIAL_BUFFER_BYTES..=MAX_POOLED_BUFFER_BYTES if pool.size_bytes < MAX_POOL_BYTES => {
+                buffer.clear();
+                pool.size_bytes += buffer.capacity();
+                pool.buffers.push(buffer);
+            }
+            MAX_POOL_BYTES.. => self.node.slots.drop_in_background(buffer),
+            _ => {}
+        }
+    }
+}
+
+/// Divides a long computation into turns of [`TIME_SLICE`].
+pub(crate) struct TimeSlice {
+    start: Instant,
+}
+
+impl TimeSlice {
+    pub fn start() -> Self {
+        Self { start: Instant::now() }
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.start.elapsed() >= TIME_SLICE
+    }
+
+    pub async fn yield_if_exhausted(&mut self) {
+        if self.is_exhausted() {
+            tokio::task::yield_now().await;
+            *self = Self::start();
+        }
+    }
+}
