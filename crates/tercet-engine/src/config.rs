@@ -26,6 +26,8 @@ pub struct EngineConfig {
     /// The free space that is kept for fences, removals and flushes. The engine adds the space
     /// that the largest compaction step needs.
     pub reserved_bytes: u64,
+    /// The engine treats the disk as having at most this capacity, the reserve included.
+    pub max_disk_usage_bytes: u64,
 }
 
 impl Default for EngineConfig {
@@ -41,6 +43,7 @@ impl Default for EngineConfig {
             block_bytes: 16 << 10,
             compaction_step_bytes: 128 * MIB,
             reserved_bytes: 256 * MIB,
+            max_disk_usage_bytes: u64::MAX,
         }
     }
 }

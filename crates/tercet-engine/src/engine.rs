@@ -113,12 +113,21 @@ impl<F: FileSystem> Engine<F> {
         slots
     }
 
+    /// The free space, limited by `max_disk_usage_bytes`.
+    pub fn get_available_bytes(&self) -> Result<u64> {
+        let EngineStatistics { wal_bytes, run_bytes, .. } = self.get_statistics();
+        let free_bytes =
+            self.shared.fs.get_available_bytes().context("stat", "the data directory")?;
+        Ok(free_bytes
+            .min(self.shared.config.max_disk_usage_bytes.saturating_sub(wal_bytes + run_bytes)))
+    }
+
     /// Checks whether only the reserved space is left, in which case the caller must accept only
     /// fences and removals. Until a later call returns `false`, the engine retains no flushed WAL
     /// and checkpoints every slot that changes.
     pub fn is_disk_full(&self) -> Result<bool> {
-        let Shared { fs, config, counters, .. } = &*self.shared;
-        let available_bytes = fs.get_available_bytes().context("stat", "the data directory")?;
+        let Shared { config, counters, .. } = &*self.shared;
+        let available_bytes = self.get_available_bytes()?;
         let step_bytes = config.compaction_step_bytes.min(counters.run_bytes.get());
         let is_full = available_bytes
             < config

@@ -38,6 +38,12 @@ pub(crate) fn deserialize<T: serde::de::DeserializeOwned>(
     postcard::from_bytes(data).map_err(|_| EngineError::corrupt(file_name, 0, "invalid encoding"))
 }
 
+/// Whether the engine owns the file. It ignores all others in its directory.
+pub fn is_engine_file(name: &str) -> bool {
+    name.starts_with(crate::catalog::MANIFEST_NAME)
+        || FileKind::ALL.iter().any(|kind| name.starts_with(kind.prefix()))
+}
+
 /// The files whose name ends with a number.
 #[derive(Clone, Copy)]
 pub(crate) enum FileKind {
@@ -47,6 +53,8 @@ pub(crate) enum FileKind {
 }
 
 impl FileKind {
+    pub(crate) const ALL: [Self; 3] = [Self::Segment, Self::Run, Self::State];
+
     fn prefix(self) -> &'static str {
         match self {
             Self::Segment => "wal-",

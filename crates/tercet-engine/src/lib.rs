@@ -32,7 +32,7 @@ mod wal;
 pub use config::EngineConfig;
 pub use engine::Engine;
 pub use error::{EngineError, Result};
-pub use format::FORMAT_VERSION;
+pub use format::{FORMAT_VERSION, is_engine_file};
 pub use log_writer::LogWriter;
 pub use read::{ScanRequest, Scanner};
 pub use selection::Selection;

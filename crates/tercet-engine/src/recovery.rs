@@ -82,8 +82,7 @@ fn load_manifest(
     if let Some(contents) = read_checked_file(fs, MANIFEST_NAME)? {
         return deserialize(MANIFEST_NAME, &contents);
     }
-    let kinds = [FileKind::Segment, FileKind::Run, FileKind::State];
-    if names.iter().any(|name| kinds.iter().any(|kind| kind.parse_name(name).is_some())) {
+    if names.iter().any(|name| FileKind::ALL.iter().any(|kind| kind.parse_name(name).is_some())) {
         return Err(EngineError::corrupt(MANIFEST_NAME, 0, "file is missing"));
     }
     let manifest = Manifest { segment_bytes, salt, next_id: 1, ..Manifest::default() };

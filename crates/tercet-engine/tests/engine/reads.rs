@@ -1,0 +1,187 @@
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tercet_data::effect::Opcode;
+use tercet_data::hash_member;
+use tercet_engine::fs::LocalFileSystem;
+use tercet_engine::{EngineConfig, EngineError, ScanRequest, Selection};
+use tercet_log::HashRange;
+use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
+
+use crate::support::*;
+
+/// Slot 1 has 5,000 strings and a sorted set of 100,000 members, spread over five sections.
+fn create_node_with_large_key() -> TestNode<SimulatedFileSystem> {
+    let config = EngineConfig {
+        checkpoint_min_tail_bytes: u64::MAX,
+        block_bytes: 4096,
+        ..EngineConfig::default()
+    };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    node.commit(
+        1,
+        [encode_effects("board", |encoder| encoder.put_empty_value(Opcode::PutSortedSet, None))],
+    )
+    .unwrap();
+    for round in 0..5 {
+        let scores = encode_effects("board", |encoder| {
+            (round..100_000)
+                .step_by(5)
+                .for_each(|index| encoder.set_score(&generate_bytes(index, 16), index as f64));
+        });
+        let strings =
+            (round..5000).step_by(5).map(|index| encode_set(&index.to_string(), b"value"));
+        node.commit(1, strings.chain([scores])).unwrap();
+        node.flush();
+    }
+    node
+}
+
+/// Returns the output and the number of bytes read from disk.
+fn measure_scan(
+    node: &TestNode<SimulatedFileSystem>,
+    request: ScanRequest<'_>,
+) -> (ScanOutput, u64) {
+    let previous_bytes = node.engine.get_statistics().run_read_bytes_total;
+    let output = node.scan(request).unwrap();
+    (output, node.engine.get_statistics().run_read_bytes_total - previous_bytes)
+}
+
+#[test]
+fn partial_reads_skip_the_rest_of_the_slot() {
+    let node = create_node_with_large_key();
+    let run_bytes = node.engine.get_statistics().run_bytes;
+
+    let (output, read_bytes) =
+        measure_scan(&node, create_request(1, select_key("10", HashRange::ALL)));
+    assert_eq!(output.effects, encode_set("10", b"value"));
+    assert!(read_bytes < 16 << 10, "read_bytes {read_bytes}");
+
+    let member = generate_bytes(777, 16);
+    let hash = hash_member(HASHER.hash_key(b"board"), &member);
+    let (output, read_bytes) = measure_scan(
+        &node,
+        create_request(1, select_key("board", HashRange { first: hash, last: hash })),
+    );
+    assert_eq!(
+        build_keyspace(&output.effects)[&b"board"[..]].1,
+        [(member, b"777".to_vec())].into()
+    );
+    assert!(read_bytes < run_bytes / 20, "read_bytes {read_bytes}, run_bytes {run_bytes}");
+
+    let (output, read_bytes) = measure_scan(
+        &node,
+        ScanRequest { max_key_bytes: Some(1 << 20), ..create_request(1, Selection::ALL) },
+    );
+    assert_eq!(build_keyspace(&output.effects).len(), 5000);
+    let whole_key = node.scan(create_request(1, select_key("board", HashRange::ALL))).unwrap();
+    assert_eq!(output.large_keys, [(b"board".to_vec(), whole_key.effects.len() as u64)]);
+    assert!(read_bytes < run_bytes / 5, "read_bytes {read_bytes}, run_bytes {run_bytes}");
+}
+
+#[test]
+fn scan_is_isolated_from_slot_removal() {
+    let mut node = create_node_with_large_key();
+    let expected = node.scan(create_request(1, Selection::ALL)).unwrap();
+    let mut actual = ScanOutput::default();
+    let mut scanner = node.engine.create_scanner();
+    let mut remove_slot = |item| {
+        node.writer.remove_slots(&[1]).unwrap();
+        node.flush();
+        actual.add_item(item)
+    };
+    scanner.scan(create_request(1, Selection::ALL), &mut remove_slot).unwrap();
+    assert_eq!(node.engine.get_statistics().run_file_count, 0);
+    assert!(actual.effects == expected.effects && actual.lsn == expected.lsn);
+}
+
+#[test]
+fn scan_past_the_durable_log_is_behind() {
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), EngineConfig::minimal()).unwrap();
+    node.commit(1, [encode_set("key", b"value")]).unwrap();
+    let result =
+        node.scan(ScanRequest { commit_lsn: 3, min_lsn: 3, ..create_request(1, Selection::ALL) });
+    assert!(matches!(result, Err(EngineError::Behind { commit_lsn: 2, .. })));
+}
+
+#[test]
+fn read_log_serves_flushed_records_while_the_wal_is_retained() {
+    let disk = SimulatedDisk::new(0);
+    let config = EngineConfig { max_retained_wal_bytes: u64::MAX, ..EngineConfig::minimal() };
+    let mut node = TestNode::open(disk.mount(), config.clone()).unwrap();
+    node.engine.set_min_retained_wal_bytes(u64::MAX);
+    // Every tenth record is longer than a segment.
+    let create_payload = |index| {
+        encode_set("key", &generate_bytes(index, if index % 10 == 0 { 70_000 } else { 100 }))
+    };
+    for index in 0..300 {
+        node.commit((index % 3) as u16, [create_payload(index)]).unwrap();
+        node.run_background_steps().unwrap();
+    }
+    disk.lose_power();
+    let node = TestNode::open(disk.mount(), config).unwrap();
+
+    let starts = [(0, 2), (1, 50), (2, 100)];
+    let logs = collect_log(&node.engine, &starts, true);
+    for (slot, first_lsn) in starts {
+        let expected =
+            (first_lsn - 2..100).map(|index| create_payload(index * 3 + u64::from(slot)));
+        let (records, is_complete) = &logs[&slot];
+        assert!(
+            *is_complete && records.iter().map(|record| record.payload()).eq(expected),
+            "slot {slot}"
+        );
+    }
+
+    node.run_background_steps().unwrap();
+    let logs = collect_log(&node.engine, &starts, true);
+    assert_eq!([0, 2].map(|slot| (logs[&slot].0.len(), logs[&slot].1)), [(0, false), (2, true)]);
+}
+
+/// Each record sets 20 keys to its LSN, so any mix of two states is visible.
+#[test]
+fn concurrent_scans_are_consistent_on_a_real_disk() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let open_node = || {
+        TestNode::open(LocalFileSystem::new(&directory).unwrap(), EngineConfig::minimal()).unwrap()
+    };
+    let create_payload = |lsn: u64| {
+        (0..20)
+            .flat_map(|index| encode_set(&index.to_string(), &lsn.to_le_bytes()))
+            .collect::<Vec<_>>()
+    };
+    let mut node = open_node();
+    assert!(LocalFileSystem::new(&directory).is_err(), "the directory is not locked");
+    node.commit(1, [create_payload(2)]).unwrap();
+    let (engine, is_done) = (node.engine.clone(), AtomicBool::new(false));
+    let check_scan = || {
+        let output = collect_scan(&mut engine.create_scanner(), create_request(1, Selection::ALL))?;
+        assert_eq!(
+            build_keyspace(&output.effects),
+            build_keyspace(&create_payload(output.lsn.unwrap()))
+        );
+        Ok(true)
+    };
+    let steps: [&(dyn Fn() -> Result<bool, EngineError> + Sync); 5] = [
+        &|| engine.run_wal_step(),
+        &|| engine.run_flush_step(&mut |_| {}),
+        &|| engine.run_compaction_step(&mut |_| {}),
+        &|| engine.run_scrub_step(&mut |_| {}),
+        &check_scan,
+    ];
+    std::thread::scope(|scope| {
+        for step in steps {
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    step().unwrap();
+                    std::thread::sleep(std::time::Duration::from_micros(100));
+                }
+            });
+        }
+        let result = (3..=1000).try_for_each(|lsn| node.commit(1, [create_payload(lsn)]));
+        is_done.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
+    assert!(engine.get_corrupt_slots().is_empty());
+    drop((node, engine));
+    assert_eq!(open_node().read_keyspace(1).unwrap(), build_keyspace(&create_payload(1000)));
+}

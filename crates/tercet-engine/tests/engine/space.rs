@@ -1,0 +1,122 @@
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tercet_data::effect::{Opcode, encode_clear};
+use tercet_engine::EngineConfig;
+use tercet_log::Epoch;
+use tercet_log::durable::LogWrite;
+use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
+
+use crate::support::*;
+
+fn create_config() -> EngineConfig {
+    EngineConfig {
+        memtable_bytes: 64 << 10,
+        max_unflushed_wal_bytes: 128 << 10,
+        max_retained_wal_bytes: u64::MAX,
+        merge_fan_in: 8,
+        block_bytes: 4096,
+        compaction_step_bytes: 256 << 10,
+        ..EngineConfig::minimal()
+    }
+}
+
+/// Overwrites random keys among 32 slots of 500 keys with 256-byte values.
+fn overwrite_keys(node: &mut TestNode<SimulatedFileSystem>, random: &mut ChaCha8Rng) {
+    let slot = random.random_range(0..32);
+    let generate_set = |_| {
+        encode_set(
+            &format!("key:{:04}", random.random_range(0..500)),
+            &generate_bytes(random.random(), 256),
+        )
+    };
+    node.commit(slot, (0..24).map(generate_set)).unwrap();
+    node.run_background_steps().unwrap();
+}
+
+#[test]
+fn disk_use_is_bounded_under_overwrites() {
+    let disk = SimulatedDisk::new(0);
+    let mut node = TestNode::open(disk.mount(), create_config()).unwrap();
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    // An uncommitted record must not pin the WAL.
+    let uncommitted = create_record(99, Epoch(1), 1, &[]);
+    node.writer.write(&[LogWrite::Append(uncommitted.clone())]).unwrap();
+    let mut max_used_bytes = 0;
+    for _ in 0..8000 {
+        overwrite_keys(&mut node, &mut random);
+        max_used_bytes = max_used_bytes.max(disk.get_used_bytes());
+    }
+    let live_bytes = 32 * 500 * (8 + 256);
+    let statistics = node.engine.get_statistics();
+    assert!(
+        max_used_bytes <= 2 * live_bytes,
+        "max_used_bytes {max_used_bytes}, live_bytes {live_bytes}"
+    );
+    assert!(
+        statistics.run_written_bytes_total < 5 * statistics.appended_bytes_total,
+        "{statistics:?}"
+    );
+
+    disk.lose_power();
+    let node = TestNode::open(disk.mount(), create_config()).unwrap();
+    assert_eq!(collect_log(&node.engine, &[(99, 1)], false)[&99], (vec![uncommitted], true));
+}
+
+#[test]
+fn checkpoint_min_tail_defers_checkpoints_but_not_merges() {
+    let config = EngineConfig { checkpoint_min_tail_bytes: 1 << 30, ..create_config() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    (0..500).for_each(|_| overwrite_keys(&mut node, &mut random));
+    let statistics = node.engine.get_statistics();
+    assert!(statistics.checkpoint_count == 0 && statistics.merge_count > 0, "{statistics:?}");
+}
+
+#[test]
+fn small_removals_reclaim_large_data() {
+    type Node = TestNode<SimulatedFileSystem>;
+    fn encode_delete(key: &str) -> Vec<u8> {
+        encode_effects(key, |encoder| encoder.delete_key())
+    }
+    let strings: Vec<_> = (0..500)
+        .map(|index| encode_set(&index.to_string(), &generate_bytes(index, 2000)))
+        .collect();
+    let large_key = vec![encode_effects("set", |encoder| {
+        encoder.put_empty_value(Opcode::PutSortedSet, None);
+        (0..20_000).for_each(|index| encoder.set_score(&generate_bytes(index, 50), 1.0));
+    })];
+    let check_removal = |payloads: &[Vec<u8>], remove: fn(&mut Node)| {
+        let mut node = TestNode::open(SimulatedDisk::new(0).mount(), create_config()).unwrap();
+        node.commit(1, payloads.to_vec()).unwrap();
+        node.commit(2, [encode_set("other", b"value")]).unwrap();
+        node.flush();
+        assert!(node.engine.get_statistics().run_bytes > 1_000_000);
+        remove(&mut node);
+        node.flush();
+        let run_bytes = node.engine.get_statistics().run_bytes;
+        assert!(run_bytes <= 8192, "run_bytes {run_bytes}");
+        assert_eq!([1, 2].map(|slot| node.read_keyspace(slot).unwrap().len()), [0, 1]);
+    };
+    check_removal(&strings, |node| {
+        node.commit(1, (0..500).map(|index| encode_delete(&index.to_string()))).unwrap()
+    });
+    check_removal(&large_key, |node| node.commit(1, [encode_delete("set")]).unwrap());
+    check_removal(&strings, |node| node.writer.remove_slots(&[1]).unwrap());
+    check_removal(&strings, |node| {
+        let mut effects = Vec::new();
+        encode_clear(&mut effects);
+        node.commit(1, [effects]).unwrap();
+    });
+}
+
+#[test]
+fn small_files_are_combined() {
+    let config = EngineConfig { checkpoint_min_tail_bytes: 1 << 30, ..create_config() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    for slot in 0..300 {
+        node.commit(slot, [encode_set("key", b"value")]).unwrap();
+        node.flush();
+        assert!(node.engine.get_statistics().run_file_count <= 70);
+    }
+    assert!((0..300).all(|slot| node.read_keyspace(slot).unwrap().len() == 1));
+}
