@@ -10,7 +10,7 @@ pub struct EngineConfig {
     pub memtable_bytes: u64,
     /// A flush also starts when the WAL grew by this much, which bounds the recovery time.
     pub max_unflushed_wal_bytes: u64,
-    /// The most WAL that is kept for `read_log`. Within this limit, the engine keeps a quarter of
+    /// The most WAL that is kept for `read_log`. Within this limit, the engine keeps an eighth of
     /// the size of its run files, or the amount given to `set_min_retained_wal_bytes`.
     pub max_retained_wal_bytes: u64,
     /// The least log bytes since a slot's checkpoint that allow the next one.
@@ -38,7 +38,7 @@ impl Default for EngineConfig {
             max_unflushed_wal_bytes: 128 * MIB,
             max_retained_wal_bytes: 4096 * MIB,
             checkpoint_min_tail_bytes: 0,
-            max_space_overhead_percent: 60,
+            max_space_overhead_percent: 50,
             merge_fan_in: 8,
             block_bytes: 16 << 10,
             compaction_step_bytes: 128 * MIB,

@@ -62,7 +62,7 @@ impl<F: FileSystem> Shared<F> {
         if self.is_disk_full.load(Ordering::Relaxed) {
             return 0;
         }
-        (self.counters.run_bytes.get() / 4)
+        (self.counters.run_bytes.get() / 8)
             .max(self.config.max_unflushed_wal_bytes)
             .max(self.min_retained_wal_bytes.get())
             .min(self.config.max_retained_wal_bytes)

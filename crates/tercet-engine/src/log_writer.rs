@@ -58,7 +58,12 @@ impl<F: FileSystem> LogWriter<F> {
             let (reset, section) = snapshot.create_reset(slot);
             (reset, Some(section))
         });
-        self.reset_slots(resets.collect())
+        let result = self.reset_slots(resets.collect());
+        if result.as_ref().is_err_and(|error| error.is_fatal()) {
+            // Recovery may find the resets, so the run must stay staged until the process stops.
+            std::mem::forget(snapshot);
+        }
+        result
     }
 
     /// Resets each slot to an empty log. Promises are kept.

@@ -178,6 +178,26 @@ fn invalid_payload_is_kept_and_blocks_no_other_slot() {
 }
 
 #[test]
+fn snapshot_outlives_an_installation_with_an_unknown_outcome() {
+    let disk = SimulatedDisk::new(0);
+    let mut node = create_populated_node(&disk);
+    let mut builder = node.engine.create_snapshot_builder().unwrap();
+    builder.add_effects(3, &encode_set("key", b"value")).unwrap();
+    builder.finish_slot(3, 10, Default::default()).unwrap();
+    let snapshot = builder.finish().unwrap();
+
+    disk.set_error_probability(1.0);
+    assert!(node.writer.install_snapshot(snapshot, &[3]).unwrap_err().is_fatal());
+    disk.set_error_probability(0.0);
+    node.run_background_steps().unwrap();
+    disk.kill_process();
+
+    let node = TestNode::open(disk.mount(), EngineConfig::minimal()).unwrap();
+    assert_eq!(node.engine.get_log_state(3).last_lsn, 10);
+    assert_eq!(node.read_keyspace(3).unwrap().len(), 1);
+}
+
+#[test]
 fn snapshot_builder_rejects_unsorted_effects() {
     let node = open_node(&SimulatedDisk::new(0)).unwrap();
     let mut builder = node.engine.create_snapshot_builder().unwrap();
