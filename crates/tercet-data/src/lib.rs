@@ -9,6 +9,7 @@ mod entry;
 mod hash_index;
 mod hasher;
 mod memory;
+mod slab;
 pub mod stream;
 mod table;
 mod thin_bytes;

@@ -1,22 +1,24 @@
 //! An owned byte string behind one tagged word.
 
-use std::alloc::{self, Layout};
 use std::num::NonZeroUsize;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 
 use crate::hash_index::Item;
 use crate::memory;
+use crate::slab::{self, Block};
 
 const HEADER_BYTES: usize = size_of::<u32>();
+/// Set in a header that holds a 15-bit page offset and a 16-bit length instead of a 31-bit length.
+const IS_IN_SLAB: u32 = 1 << 31;
 const TAG_SHIFT: u32 = 48;
-const SIZE_HINT_MASK: usize = 7;
+const SIZE_HINT_MASK: usize = 15;
 const SIZE_HINT_UNIT: usize = 128;
 const ADDRESS_MASK: usize = (1 << TAG_SHIFT) - 1 - SIZE_HINT_MASK;
 
-/// Owns an allocation that holds a `u32` length and that many initialized bytes.
+/// Owns an allocation that holds a `u32` header with the length, and that many initialized bytes.
 ///
-/// The pointer's 16 high bits are the hash index tag. Its 3 low bits are the approximate size,
+/// The pointer's 16 high bits are the hash index tag. Its 4 low bits are the approximate size,
 /// so that all cache lines can be requested before the first one arrives.
 pub(crate) struct ThinBytes(NonNull<u8>);
 
@@ -25,12 +27,19 @@ unsafe impl Send for ThinBytes {}
 // SAFETY: shared references permit reads only.
 unsafe impl Sync for ThinBytes {}
 
+#[inline]
 fn get_allocation_size(length: usize) -> usize {
-    memory::round_to_size_class(HEADER_BYTES + length)
+    slab::get_block_size(HEADER_BYTES + length)
 }
 
-fn get_layout(length: usize) -> Layout {
-    Layout::from_size_align(get_allocation_size(length), 8).expect("length fits in a u32")
+#[inline]
+fn encode_header(length: usize, page_offset: u16) -> u32 {
+    assert!(length < IS_IN_SLAB as usize, "length {length} exceeds 31 bits");
+    if page_offset == 0 {
+        length as u32
+    } else {
+        IS_IN_SLAB | u32::from(page_offset) << 16 | length as u32
+    }
 }
 
 impl ThinBytes {
@@ -39,10 +48,8 @@ impl ThinBytes {
     pub fn from_parts(parts: &[&[u8]], min_length: usize) -> Self {
         let copied_length: usize = parts.iter().map(|part| part.len()).sum();
         let length = copied_length.max(min_length);
-        let header = u32::try_from(length).expect("length exceeds u32::MAX");
-        // SAFETY: the layout's size is not zero.
-        let address = NonNull::new(unsafe { alloc::alloc(get_layout(length)) })
-            .unwrap_or_else(|| alloc::handle_alloc_error(get_layout(length)));
+        let Block { address, page_offset } = slab::allocate(HEADER_BYTES + length);
+        let header = encode_header(length, page_offset);
         assert_eq!(address.addr().get() & !ADDRESS_MASK, 0, "address overlaps the tag bits");
         // SAFETY: the new allocation is 8-aligned and holds the header and `length` bytes.
         unsafe {
@@ -63,10 +70,15 @@ impl ThinBytes {
         self.0.as_ptr().map_addr(|bits| bits & ADDRESS_MASK)
     }
 
+    /// The length and the page offset.
     #[inline]
-    fn read_length(&self) -> usize {
+    fn read_header(&self) -> (usize, u16) {
         // SAFETY: the allocation is aligned and starts with an initialized `u32`.
-        unsafe { self.address().cast::<u32>().read() as usize }
+        let header = unsafe { self.address().cast::<u32>().read() };
+        match header.checked_sub(IS_IN_SLAB) {
+            Some(fields) => (usize::from(fields as u16), (fields >> 16) as u16),
+            None => (header as usize, 0),
+        }
     }
 
     #[inline]
@@ -86,7 +98,7 @@ impl ThinBytes {
         if get_allocation_size(length) != self.allocated_bytes() {
             return self.assign(Self::from_parts(&[&self[..old_length.min(length)]], length));
         }
-        let header = u32::try_from(length).expect("length exceeds u32::MAX");
+        let header = encode_header(length, self.read_header().1);
         // SAFETY: the allocation size is the same for both lengths, so it holds `length` bytes.
         unsafe {
             let end = self.address().add(HEADER_BYTES + old_length);
@@ -95,7 +107,7 @@ impl ThinBytes {
         }
     }
 
-    /// Requests the first KiB or so without reading the allocation.
+    /// Requests up to 2 KiB without reading the allocation.
     #[inline]
     pub fn prefetch_contents(&self) {
         let size_hint = self.0.addr().get() & SIZE_HINT_MASK;
@@ -109,7 +121,9 @@ impl Deref for ThinBytes {
     #[inline]
     fn deref(&self) -> &[u8] {
         // SAFETY: the header is followed by that many initialized bytes, owned by `self`.
-        unsafe { std::slice::from_raw_parts(self.address().add(HEADER_BYTES), self.read_length()) }
+        unsafe {
+            std::slice::from_raw_parts(self.address().add(HEADER_BYTES), self.read_header().0)
+        }
     }
 }
 
@@ -118,7 +132,7 @@ impl DerefMut for ThinBytes {
     fn deref_mut(&mut self) -> &mut [u8] {
         // SAFETY: as in `deref`, and `self` is borrowed exclusively.
         unsafe {
-            std::slice::from_raw_parts_mut(self.address().add(HEADER_BYTES), self.read_length())
+            std::slice::from_raw_parts_mut(self.address().add(HEADER_BYTES), self.read_header().0)
         }
     }
 }
@@ -126,8 +140,12 @@ impl DerefMut for ThinBytes {
 impl Drop for ThinBytes {
     #[inline]
     fn drop(&mut self) {
-        // SAFETY: `from_parts` allocated this address, and `resize` preserves the size.
-        unsafe { alloc::dealloc(self.address(), get_layout(self.len())) }
+        let (length, page_offset) = self.read_header();
+        // SAFETY: `from_parts` allocated this block, and `resize` preserves the block size.
+        unsafe {
+            let address = NonNull::new_unchecked(self.address());
+            slab::deallocate(Block { address, page_offset }, HEADER_BYTES + length);
+        }
     }
 }
 
@@ -149,5 +167,38 @@ impl Item for ThinBytes {
     fn prefetch_key(&self) {
         memory::prefetch(self.address(), 1);
         memory::prefetch(self.address().wrapping_add(40), 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn contents_and_tags_survive_resizing_on_other_threads() {
+        let (value_count, step_count) = if cfg!(miri) { (60, 300) } else { (3000, 100_000) };
+        let create_pair = |tag: u16| {
+            let mut bytes = ThinBytes::from_parts(&[b"a", b"b"], 1000);
+            bytes.set_tag(!tag);
+            parking_lot::Mutex::new((bytes.to_vec(), bytes))
+        };
+        let pairs: &[_] = &(0..value_count).map(create_pair).collect::<Vec<_>>();
+        std::thread::scope(|scope| {
+            for seed in 0..4 {
+                scope.spawn(move || {
+                    for step in 0u32..step_count {
+                        let random = crate::hash_member(seed, &step.to_le_bytes());
+                        let (index, length) =
+                            (random as u16 % value_count, (random >> 16) as usize % 2200);
+                        let (expected, actual) = &mut *pairs[usize::from(index)].lock();
+                        expected.resize(length, 0);
+                        actual.resize(length);
+                        assert!(**actual == **expected && actual.tag() == !index);
+                        expected.fill(step as u8);
+                        actual.fill(step as u8);
+                    }
+                });
+            }
+        });
     }
 }

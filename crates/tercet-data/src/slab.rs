@@ -1,0 +1,288 @@
+//! Fine size classes for blocks of 129 B to 2 KiB, which hold most of a node's data.
+//!
+//! jemalloc's classes are up to 25% apart at these sizes. This module takes pages of 8 to 14 KiB
+//! from the global allocator, divides them into blocks whose sizes are about 16 B apart, and
+//! returns each page as soon as it is empty. `journal/data-memory.md` has the measurements.
+
+use std::alloc::{self, Layout};
+use std::cell::RefCell;
+use std::ptr::NonNull;
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use crate::memory;
+
+const ALIGNMENT: usize = 16;
+const MIN_SLAB_BYTES: usize = 129;
+const MAX_SLAB_BYTES: usize = 2032;
+const CLASS_COUNT: usize = MAX_SLAB_BYTES / ALIGNMENT + 1;
+/// jemalloc's largest classes without per-allocation padding.
+const PAGE_SIZES: [usize; 4] = [14 << 10, 12 << 10, 10 << 10, 8 << 10];
+const PAGE_HEADER_BYTES: usize = size_of::<PageHeader>().next_multiple_of(ALIGNMENT);
+/// Blocks move between a thread's cache and the shared pages in batches of this size.
+const BATCH_LENGTH: usize = 15;
+
+/// A 16-aligned allocation and its offset in its page, which is 0 if it is not in a slab.
+pub(crate) struct Block {
+    pub address: NonNull<u8>,
+    pub page_offset: u16,
+}
+
+#[derive(Clone, Copy)]
+struct SizeClass {
+    block_bytes: u16,
+    page_bytes: u16,
+}
+
+/// For each multiple of `ALIGNMENT`, the class with the least page bytes per block.
+static SIZE_CLASSES: [SizeClass; CLASS_COUNT] = {
+    let mut classes = [SizeClass { block_bytes: 0, page_bytes: 0 }; CLASS_COUNT];
+    let mut index = MIN_SLAB_BYTES.div_ceil(ALIGNMENT);
+    while index < CLASS_COUNT {
+        let (mut page_index, mut least_cost) = (0, usize::MAX);
+        while page_index < PAGE_SIZES.len() {
+            let page_bytes = PAGE_SIZES[page_index];
+            let block_count = (page_bytes - PAGE_HEADER_BYTES) / (index * ALIGNMENT);
+            assert!(block_count < u128::BITS as usize);
+            if page_bytes / block_count < least_cost {
+                least_cost = page_bytes / block_count;
+                let block_bytes =
+                    (page_bytes - PAGE_HEADER_BYTES) / block_count / ALIGNMENT * ALIGNMENT;
+                classes[index] =
+                    SizeClass { block_bytes: block_bytes as u16, page_bytes: page_bytes as u16 };
+            }
+            page_index += 1;
+        }
+        index += 1;
+    }
+    classes
+};
+
+/// The start of a page. It is accessed only under the lock of the page's class.
+#[repr(C, packed(4))]
+struct PageHeader {
+    /// Bit `i` is set if block `i` is neither in use nor in a thread's cache.
+    free_blocks: u128,
+    /// The page's index in `OpenPages`, if it has a free block.
+    open_index: u32,
+}
+
+/// The pages of one class that have a free block.
+#[repr(align(32))]
+struct OpenPages(Vec<NonNull<PageHeader>>);
+
+// SAFETY: the pages are heap memory with no tie to a thread.
+unsafe impl Send for OpenPages {}
+
+static OPEN_PAGES: [Mutex<OpenPages>; CLASS_COUNT] =
+    [const { Mutex::new(OpenPages(Vec::new())) }; CLASS_COUNT];
+
+type Blocks = SmallVec<[Block; 2 * BATCH_LENGTH]>;
+
+impl SizeClass {
+    #[inline]
+    fn find(size: usize) -> Option<Self> {
+        (MIN_SLAB_BYTES..=MAX_SLAB_BYTES)
+            .contains(&size)
+            .then(|| SIZE_CLASSES[size.div_ceil(ALIGNMENT)])
+    }
+
+    #[inline]
+    fn index(self) -> usize {
+        usize::from(self.block_bytes) / ALIGNMENT
+    }
+
+    fn all_blocks_mask(self) -> u128 {
+        (1 << ((usize::from(self.page_bytes) - PAGE_HEADER_BYTES) / usize::from(self.block_bytes)))
+            - 1
+    }
+
+    /// Adds from 1 to `max_count` free blocks to the empty `blocks`.
+    #[cold]
+    fn take_blocks(self, blocks: &mut Blocks, max_count: usize) {
+        let mut pages = OPEN_PAGES[self.index()].lock();
+        if pages.0.is_empty() {
+            // The page fault of a new page must not delay other threads.
+            drop(pages);
+            let page = allocate_globally(self.page_bytes.into()).cast::<PageHeader>();
+            // SAFETY: the new page is aligned and larger than a header.
+            unsafe {
+                page.write(PageHeader { free_blocks: self.all_blocks_mask(), open_index: 0 })
+            };
+            pages = OPEN_PAGES[self.index()].lock();
+            // SAFETY: the page is of this class, and is not in the list.
+            unsafe { pages.add(page) };
+        }
+        while blocks.len() < max_count
+            && let Some(&(mut page)) = pages.0.last()
+        {
+            // SAFETY: listed pages are allocated, and the lock is held.
+            let header = unsafe { page.as_mut() };
+            let block_index = { header.free_blocks }.trailing_zeros() as u16;
+            header.free_blocks &= header.free_blocks - 1;
+            if header.free_blocks == 0 {
+                pages.0.pop();
+            }
+            let page_offset = PAGE_HEADER_BYTES as u16 + block_index * self.block_bytes;
+            // SAFETY: `free_blocks` has bits only for blocks inside the page.
+            blocks.push(Block {
+                address: unsafe { page.cast::<u8>().add(page_offset.into()) },
+                page_offset,
+            });
+        }
+    }
+
+    /// # Safety
+    /// `take_blocks` of this class returned the blocks, and they are not used afterwards.
+    #[cold]
+    unsafe fn return_blocks(self, blocks: &[Block]) {
+        // SAFETY: a block is `page_offset` bytes into its page.
+        let get_page = |block: &Block| unsafe { block.address.sub(block.page_offset.into()) };
+        blocks.iter().for_each(|block| memory::prefetch(get_page(block).as_ptr(), 1));
+        let mut empty_pages = SmallVec::<[_; BATCH_LENGTH]>::new();
+        let mut pages = OPEN_PAGES[self.index()].lock();
+        for block in blocks {
+            let mut page = get_page(block).cast::<PageHeader>();
+            let block_bit =
+                1 << ((block.page_offset - PAGE_HEADER_BYTES as u16) / self.block_bytes);
+            // SAFETY: a page stays allocated until all its blocks are returned, and the lock is
+            // held. A page is listed exactly if it has a free block, and has several blocks.
+            unsafe {
+                page.as_mut().free_blocks |= block_bit;
+                let free_blocks = page.as_ref().free_blocks;
+                if free_blocks == block_bit {
+                    pages.add(page);
+                } else if free_blocks == self.all_blocks_mask() {
+                    pages.remove(page);
+                    empty_pages.push(page);
+                }
+            }
+        }
+        drop(pages);
+        for page in empty_pages {
+            // SAFETY: the page has this size, and no block or list refers to it.
+            unsafe { alloc::dealloc(page.as_ptr().cast(), get_layout(self.page_bytes.into())) };
+        }
+    }
+}
+
+impl OpenPages {
+    /// # Safety
+    /// `page` is an allocated page of this class and is not in the list.
+    unsafe fn add(&mut self, mut page: NonNull<PageHeader>) {
+        // SAFETY: `&mut self` implies that the class's lock is held.
+        unsafe { page.as_mut().open_index = self.0.len() as u32 };
+        self.0.push(page);
+    }
+
+    /// # Safety
+    /// `page` is in the list.
+    unsafe fn remove(&mut self, page: NonNull<PageHeader>) {
+        // SAFETY: listed pages are allocated, and `&mut self` implies that the lock is held.
+        unsafe {
+            let open_index = page.as_ref().open_index;
+            self.0.swap_remove(open_index as usize);
+            if let Some(moved) = self.0.get_mut(open_index as usize) {
+                moved.as_mut().open_index = open_index;
+            }
+        }
+    }
+}
+
+/// One thread's free blocks, indexed by class.
+struct ThreadCache(Vec<Blocks>);
+
+impl Drop for ThreadCache {
+    fn drop(&mut self) {
+        for (class, blocks) in SIZE_CLASSES.iter().zip(&self.0) {
+            // SAFETY: cached blocks are unused, and a class's index maps back to that class.
+            unsafe { class.return_blocks(blocks) };
+        }
+    }
+}
+
+thread_local! {
+    static CACHE: RefCell<ThreadCache> = RefCell::new(ThreadCache((0..CLASS_COUNT).map(|_| Blocks::new()).collect()));
+}
+
+fn get_layout(size: usize) -> Layout {
+    Layout::from_size_align(size, ALIGNMENT).expect("size is less than isize::MAX")
+}
+
+#[inline]
+fn allocate_globally(size: usize) -> NonNull<u8> {
+    assert!(size > 0, "size is zero");
+    // SAFETY: the size is not zero.
+    NonNull::new(unsafe { alloc::alloc(get_layout(size)) })
+        .unwrap_or_else(|| alloc::handle_alloc_error(get_layout(size)))
+}
+
+/// The usable size of the block that `allocate(size)` returns.
+#[inline]
+pub(crate) fn get_block_size(size: usize) -> usize {
+    SizeClass::find(size)
+        .map_or_else(|| memory::round_to_size_class(size), |class| class.block_bytes.into())
+}
+
+/// Allocates uninitialized memory. `size` must not be zero.
+#[inline]
+pub(crate) fn allocate(size: usize) -> Block {
+    let Some(class) = SizeClass::find(size) else {
+        return Block { address: allocate_globally(get_block_size(size)), page_offset: 0 };
+    };
+    let take_block = |blocks: &mut Blocks, batch_length: usize| {
+        if blocks.is_empty() {
+            class.take_blocks(blocks, batch_length);
+        }
+        blocks.pop().expect("take_blocks adds a block")
+    };
+    // The cache is gone while a thread runs its destructors.
+    CACHE
+        .try_with(|cache| take_block(&mut cache.borrow_mut().0[class.index()], BATCH_LENGTH))
+        .unwrap_or_else(|_| take_block(&mut Blocks::new(), 1))
+}
+
+/// # Safety
+/// `allocate` returned `block` for a size with the same block size, and it is not used afterwards.
+#[inline]
+pub(crate) unsafe fn deallocate(block: Block, size: usize) {
+    let Some(class) = SizeClass::find(size) else {
+        // SAFETY: `allocate` used the global allocator with this layout.
+        return unsafe { alloc::dealloc(block.address.as_ptr(), get_layout(get_block_size(size))) };
+    };
+    let result = CACHE.try_with(|cache| {
+        let blocks = &mut cache.borrow_mut().0[class.index()];
+        if blocks.len() == blocks.inline_size() {
+            // SAFETY: cached blocks are unused and of this class, and are removed next.
+            unsafe { class.return_blocks(&blocks[..BATCH_LENGTH]) };
+            blocks.drain(..BATCH_LENGTH);
+        }
+        blocks.push(Block { ..block });
+    });
+    if result.is_err() {
+        // SAFETY: the caller gives up the block, which is of this class.
+        unsafe { class.return_blocks(&[block]) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn block_sizes_are_tight_and_identify_their_class() {
+        for size in 1..3000 {
+            let block_size = get_block_size(size);
+            let get_page_bytes = |size| SizeClass::find(size).map(|class| class.page_bytes);
+            assert_eq!(
+                (get_block_size(block_size), get_page_bytes(block_size)),
+                (block_size, get_page_bytes(size))
+            );
+            assert!(
+                block_size >= size && (size > 1024 || block_size < size + 16 + size / 16),
+                "size {size}"
+            );
+        }
+    }
+}
