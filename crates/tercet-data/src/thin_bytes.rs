@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 
 use crate::hash_index::Item;
-use crate::memory;
+use crate::memory::{self, Buffer};
 use crate::slab::{self, Block};
 
 const HEADER_BYTES: usize = size_of::<u32>();
@@ -112,6 +112,28 @@ impl ThinBytes {
     pub fn prefetch_contents(&self) {
         let size_hint = self.0.addr().get() & SIZE_HINT_MASK;
         memory::prefetch(self.address(), (size_hint + 1) * SIZE_HINT_UNIT);
+    }
+}
+
+impl Default for ThinBytes {
+    fn default() -> Self {
+        Self::from_parts(&[], 0)
+    }
+}
+
+impl Buffer for ThinBytes {
+    #[inline]
+    fn bytes(&self) -> &[u8] {
+        self
+    }
+
+    #[inline]
+    fn bytes_mut(&mut self) -> &mut [u8] {
+        self
+    }
+
+    fn set_length(&mut self, length: usize) {
+        self.resize(length);
     }
 }
 

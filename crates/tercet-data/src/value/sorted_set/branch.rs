@@ -1,6 +1,7 @@
 //! The inner node of the counted B+ tree.
 
 use super::Element;
+use crate::memory;
 
 /// A branch splits when it reaches this many children.
 pub(super) const BRANCH_CAPACITY: usize = 64;
@@ -47,13 +48,16 @@ impl Branch {
         (&self.members[index], self.scores[index])
     }
 
+    #[inline]
+    pub fn prefetch_children(&self) {
+        for array in [&self.ids, &self.element_counts] {
+            memory::prefetch(array.as_ptr().cast(), size_of_val(array));
+        }
+    }
+
     /// The index of the child `id`.
     #[inline]
     pub fn find_child(&self, id: u32) -> usize {
-        crate::memory::prefetch(
-            self.element_counts.as_ptr().cast(),
-            size_of_val(&self.element_counts),
-        );
         // Stale IDs past the length follow the live match.
         let has_id = |group: &[u32; 8]| {
             group.iter().fold(false, |is_found, &other| is_found | (other == id))
@@ -66,7 +70,8 @@ impl Branch {
     /// The index of the child whose range contains the element.
     #[inline]
     pub fn route_element(&self, member: &[u8], score: f64) -> usize {
-        crate::memory::prefetch(self.ids.as_ptr().cast(), size_of_val(&self.ids));
+        memory::prefetch(self.scores.as_ptr().cast(), size_of_val(&self.scores));
+        self.prefetch_children();
         let scores = &self.scores[1..self.len()];
         // A linear count has no dependent loads, so its cache misses overlap.
         let lower_count = scores.iter().filter(|&&other| other < score).count();

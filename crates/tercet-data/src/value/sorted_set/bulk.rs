@@ -65,7 +65,7 @@ pub(crate) fn build_tree(key_hash: u64, mut buffers: Vec<ElementBuffer>) -> Tree
         prefetch_members(chunk);
         packed::build(chunk.iter().map(|&(score, address)| (get_member(address), score)))
     };
-    let leaves: Vec<Vec<u8>> = elements.par_chunks(leaf_length).map(build_leaf).collect();
+    let leaves: Vec<_> = elements.par_chunks(leaf_length).map(build_leaf).collect();
     let element_count = elements.len();
     drop((elements, buffers));
 

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use super::{Element, compare_elements};
 use crate::memory::Buffer;
+use crate::thin_bytes::ThinBytes;
 use crate::value::MAX_PACKED_COUNT;
 
 const END_BYTES: usize = size_of::<u32>();
@@ -111,12 +112,11 @@ impl<'a> PackedSortedSet<'a> {
 }
 
 /// Encodes sorted `elements`.
-pub(super) fn build<'a>(elements: impl Iterator<Item = Element<'a>> + Clone) -> Vec<u8> {
+pub(super) fn build<'a>(elements: impl Iterator<Item = Element<'a>> + Clone) -> ThinBytes {
     let (count, member_bytes) = elements
         .clone()
         .fold((0, 0), |(count, bytes), (member, _)| (count + 1, bytes + member.len()));
-    let mut bytes = Vec::new();
-    bytes.set_length(1 + count * ELEMENT_OVERHEAD + member_bytes);
+    let mut bytes = ThinBytes::from_parts(&[], 1 + count * ELEMENT_OVERHEAD + member_bytes);
     bytes[0] = u8::try_from(count).expect("count fits in a byte");
     let (fingerprints, rest) = bytes[1..].split_at_mut(count);
     let (ends, rest) = rest.split_at_mut(count * END_BYTES);

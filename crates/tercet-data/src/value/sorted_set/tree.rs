@@ -9,29 +9,23 @@ use super::member_index::MemberIndex;
 use super::packed::{self, PackedSortedSet};
 use super::{Element, find_partition_point};
 use crate::hash_index::Position;
-use crate::memory;
+use crate::thin_bytes::ThinBytes;
 use crate::value::MAX_PACKED_BYTES;
 
 pub(super) const MAX_LEAF_ELEMENTS: usize = 64;
 /// A smaller leaf merges with a sibling if the result is at most three quarters full.
 const MIN_LEAF_ELEMENTS: usize = MAX_LEAF_ELEMENTS * 3 / 8;
-const MAX_PREFETCH_BYTES: usize = 2048;
 
 #[derive(Default)]
 struct Leaf {
     parent_id: Option<u32>,
-    bytes: Vec<u8>,
+    bytes: ThinBytes,
 }
 
 impl Leaf {
     #[inline]
     fn as_set(&self) -> PackedSortedSet<'_> {
         PackedSortedSet::new(&self.bytes)
-    }
-
-    #[inline]
-    fn prefetch_contents(&self) {
-        memory::prefetch(self.bytes.as_ptr(), self.bytes.len().min(MAX_PREFETCH_BYTES));
     }
 }
 
@@ -66,7 +60,7 @@ impl Tree {
     }
 
     /// Builds a tree from packed `leaves` in order. `index` identifies each by its position.
-    pub(super) fn from_leaves(leaves: Vec<Vec<u8>>, index: MemberIndex) -> Self {
+    pub(super) fn from_leaves(leaves: Vec<ThinBytes>, index: MemberIndex) -> Self {
         let mut tree = Self {
             index,
             leaves: Arena::default(),
@@ -76,7 +70,8 @@ impl Tree {
             content_bytes: 0,
         };
         let mut leaves = leaves.into_iter();
-        let mut last_id = tree.allocate_leaf(leaves.next().unwrap_or_else(|| vec![0]));
+        let mut last_id =
+            tree.allocate_leaf(leaves.next().unwrap_or_else(|| packed::build(std::iter::empty())));
         for bytes in leaves {
             tree.adjust_counts(last_id, PackedSortedSet::new(&bytes).len() as i32);
             last_id = tree.insert_leaf_after(last_id, bytes);
@@ -107,18 +102,26 @@ impl Tree {
 
     pub fn prefetch_leaf(&self, member: &[u8]) {
         self.index.find(self.hash_member(member), |leaf_id| {
-            self.leaves[leaf_id].prefetch_contents();
+            self.prefetch_leaf_and_parent(leaf_id);
             true
         });
+    }
+
+    #[inline]
+    fn prefetch_leaf_and_parent(&self, leaf_id: u32) {
+        let leaf = &self.leaves[leaf_id];
+        if let Some(parent_id) = leaf.parent_id {
+            self.branches[parent_id].prefetch_children();
+        }
+        leaf.bytes.prefetch_contents();
     }
 
     #[inline]
     fn locate(&self, hash: u64, member: &[u8]) -> Option<Location> {
         let mut found = None;
         let position = self.index.find(hash, |leaf_id| {
-            let leaf = &self.leaves[leaf_id];
-            leaf.prefetch_contents();
-            found = leaf.as_set().find(member).map(|index| (leaf_id, index));
+            self.prefetch_leaf_and_parent(leaf_id);
+            found = self.leaves[leaf_id].as_set().find(member).map(|index| (leaf_id, index));
             found.is_some()
         })?;
         found.map(|(leaf_id, index)| Location { position, leaf_id, index })
@@ -158,7 +161,7 @@ impl Tree {
             id = branch.ids[index];
         }
         let leaf = &self.leaves[id];
-        leaf.prefetch_contents();
+        leaf.bytes.prefetch_contents();
         (leaf.as_set(), rank - offset as usize)
     }
 
@@ -174,7 +177,7 @@ impl Tree {
             id = branch.ids[index];
         }
         let leaf = &self.leaves[id];
-        leaf.prefetch_contents();
+        leaf.bytes.prefetch_contents();
         rank + leaf.as_set().partition_point(predicate)
     }
 
@@ -213,7 +216,7 @@ impl Tree {
             branch.element_counts[index] += 1;
             leaf_id = branch.ids[index];
         }
-        self.leaves[leaf_id].prefetch_contents();
+        self.leaves[leaf_id].bytes.prefetch_contents();
         match location {
             Some(location) => {
                 self.remove_from_leaf(location);
@@ -243,11 +246,11 @@ impl Tree {
         self.edit_leaf(location.leaf_id, |bytes| packed::remove(bytes, location.index));
     }
 
-    fn edit_leaf(&mut self, leaf_id: u32, edit: impl FnOnce(&mut Vec<u8>)) {
+    fn edit_leaf(&mut self, leaf_id: u32, edit: impl FnOnce(&mut ThinBytes)) {
         let bytes = &mut self.leaves[leaf_id].bytes;
-        self.content_bytes -= bytes.capacity();
+        self.content_bytes -= bytes.allocated_bytes();
         edit(bytes);
-        self.content_bytes += bytes.capacity();
+        self.content_bytes += bytes.allocated_bytes();
     }
 
     /// Adds `change` to the element counts on the path from a leaf to the root.
@@ -261,16 +264,19 @@ impl Tree {
         }
     }
 
-    fn allocate_leaf(&mut self, bytes: Vec<u8>) -> u32 {
-        self.content_bytes += bytes.capacity();
+    fn allocate_leaf(&mut self, bytes: ThinBytes) -> u32 {
+        self.content_bytes += bytes.allocated_bytes();
         self.leaves.insert(Leaf { parent_id: None, bytes })
     }
 
     /// Adds a leaf whose elements are so far counted under `left_id`, and returns its ID.
-    fn insert_leaf_after(&mut self, left_id: u32, bytes: Vec<u8>) -> u32 {
+    fn insert_leaf_after(&mut self, left_id: u32, bytes: ThinBytes) -> u32 {
         let id = self.allocate_leaf(bytes);
         let set = self.leaves[id].as_set();
         let (member, score) = set.get(0);
+        // Without a tie the score alone separates the leaves, which saves an allocation.
+        let left = self.leaves[left_id].as_set();
+        let member = if left.get_score(left.len() - 1) == score { member } else { &[] };
         self.insert_sibling(
             0,
             left_id,
@@ -393,7 +399,7 @@ impl Tree {
     /// Removes a leaf whose elements are gone or counted elsewhere, and the branches that this
     /// leaves redundant.
     fn remove_leaf(&mut self, mut parent_id: u32, mut id: u32) {
-        self.content_bytes -= self.leaves.remove(id).bytes.capacity();
+        self.content_bytes -= self.leaves.remove(id).bytes.allocated_bytes();
         loop {
             let parent = &mut self.branches[parent_id];
             self.content_bytes -= get_separator_bytes(&parent.remove(parent.find_child(id)).member);

@@ -49,48 +49,6 @@ impl<'a> Encoding<'a> {
     }
 }
 
-/// The net difference between the latest version and an older one. Both lists are sorted.
-#[derive(Default)]
-struct Overlay<'a> {
-    /// The latest elements of the changed members.
-    hidden: Vec<Element<'a>>,
-    /// The older elements of the changed members.
-    restored: Vec<Element<'a>>,
-}
-
-impl<'a> Overlay<'a> {
-    /// The elements of the older version at `ranks`, which must be in bounds and not empty.
-    fn read_range(&self, latest: Encoding<'a>, ranks: Range<usize>) -> Vec<Element<'a>> {
-        // An element's older rank exceeds its latest rank by at most `restored.len()`.
-        let first_rank = ranks.start.saturating_sub(self.restored.len());
-        let mut elements = (first_rank..latest.len()).map(latest.create_cursor()).peekable();
-        let first = elements.peek().copied().filter(|_| first_rank > 0);
-        let [hidden_count, restored_count] = [&self.hidden, &self.restored].map(|list| {
-            first.map_or(0, |first| {
-                list.partition_point(|&other| compare_elements(other, first).is_lt())
-            })
-        });
-        let mut hidden = self.hidden[hidden_count..].iter().peekable();
-        let mut restored = self.restored[restored_count..].iter().copied().peekable();
-        let mut unchanged = elements
-            .filter(|element| {
-                hidden.next_if(|other| other.1 == element.1 && other.0 == element.0).is_none()
-            })
-            .peekable();
-        let merged = std::iter::from_fn(|| {
-            let precedes = |&old: &Element<'a>| {
-                unchanged.peek().is_none_or(|&next| compare_elements(old, next).is_lt())
-            };
-            restored.next_if(precedes).or_else(|| unchanged.next())
-        });
-        let mut window = Vec::with_capacity(ranks.len());
-        window.extend(
-            merged.skip(ranks.start + hidden_count - first_rank - restored_count).take(ranks.len()),
-        );
-        window
-    }
-}
-
 #[derive(Clone, Copy)]
 pub struct SortedSetView<'a> {
     encoding: Encoding<'a>,
@@ -139,19 +97,53 @@ impl<'a> SortedSetView<'a> {
         latest_count.saturating_add_signed(changes.sum())
     }
 
-    fn build_overlay(self) -> Overlay<'a> {
-        let mut undos: Vec<_> = self.iter_undos().collect();
-        undos.sort_by_key(|undo| &undo.member);
-        let mut overlay = Overlay::default();
-        for changes in undos.chunk_by(|left, right| left.member == right.member) {
-            let (first, last) = (changes[0], changes[changes.len() - 1]);
-            overlay.restored.extend(first.old_score.map(|score| (&first.member[..], score)));
-            overlay.hidden.extend(last.new_score.map(|score| (&last.member[..], score)));
+    /// The elements of this version at `ranks`, which must be in bounds and not empty.
+    fn read_window(self, ranks: Range<usize>) -> Vec<Element<'a>> {
+        // An element's rank differs from its latest rank by at most the number of changes.
+        let (margin, latest_length) = (self.undo_log.len(), self.encoding.len());
+        let mut get_latest = self.encoding.create_cursor();
+        let mut latest_rank = ranks.start.saturating_sub(margin);
+        let lower_bound = (latest_rank > 0).then(|| get_latest(latest_rank));
+        let upper_bound =
+            (ranks.end + margin < latest_length).then(|| get_latest(ranks.end + margin));
+
+        // Changes below the bounds only shift ranks, and changes above them are irrelevant.
+        // A weight of 1 restores an element, and -1 hides it.
+        let (mut skip_count, mut changes) = ((ranks.start - latest_rank) as isize, Vec::new());
+        for undo in self.iter_undos() {
+            for (score, weight) in [(undo.old_score, 1), (undo.new_score, -1)] {
+                let Some(element) = score.map(|score| (&undo.member[..], score)) else { continue };
+                let precedes = |bound| compare_elements(element, bound).is_lt();
+                if lower_bound.is_some_and(precedes) {
+                    skip_count -= weight;
+                } else if upper_bound.is_none_or(precedes) {
+                    changes.push((element, weight));
+                }
+            }
         }
-        for list in [&mut overlay.hidden, &mut overlay.restored] {
-            list.sort_unstable_by(|&left, &right| compare_elements(left, right));
+        if changes.is_empty() {
+            let start = latest_rank.strict_add_signed(skip_count);
+            return (start..start + ranks.len()).map(get_latest).collect();
         }
-        overlay
+
+        // The oldest change to an element tells whether this version has it.
+        changes.sort_by(|left, right| compare_elements(left.0, right.0));
+        changes.dedup_by_key(|change| change.0);
+        let mut changes = changes.into_iter().peekable();
+        let mut window = Vec::with_capacity(ranks.len());
+        while window.len() < ranks.len() {
+            let latest = (latest_rank < latest_length).then(|| get_latest(latest_rank));
+            let change = changes.next_if(|change| {
+                latest.is_none_or(|latest| compare_elements(change.0, latest).is_le())
+            });
+            latest_rank += usize::from(change.is_none_or(|change| Some(change.0) == latest));
+            let (element, weight) = change.or(latest.zip(Some(1))).expect("ranks are in bounds");
+            if weight == 1 {
+                window.extend((skip_count <= 0).then_some(element));
+                skip_count -= 1;
+            }
+        }
+        window
     }
 
     #[inline]
@@ -217,16 +209,16 @@ impl<'a> SortedSetView<'a> {
         &self,
         ranks: Range<usize>,
     ) -> impl DoubleEndedIterator<Item = Element<'a>> + ExactSizeIterator + use<'a> {
-        let (start, end, encoding) = (ranks.start, ranks.end.min(self.len()), self.encoding);
-        let overlay = (!self.undo_log.is_empty()).then(|| self.build_overlay());
-        let mut get_latest = encoding.create_cursor();
+        let (start, end, view) = (ranks.start, ranks.end.min(self.len()), *self);
+        let mut get_latest = self.encoding.create_cursor();
         let (mut window, mut window_start) = (Vec::new(), 0);
         (start..end).map(move |rank| {
-            let Some(overlay) = &overlay else { return get_latest(rank) };
+            if view.undo_log.is_empty() {
+                return get_latest(rank);
+            }
             if rank.wrapping_sub(window_start) >= window.len() {
                 window_start = rank - (rank - start) % WINDOW_LENGTH;
-                window = overlay
-                    .read_range(encoding, window_start..end.min(window_start + WINDOW_LENGTH));
+                window = view.read_window(window_start..end.min(window_start + WINDOW_LENGTH));
             }
             window[rank - window_start]
         })
@@ -249,9 +241,12 @@ impl<'a> SortedSetView<'a> {
                 visit(member, score);
             }
         });
-        for (member, score) in self.build_overlay().restored {
-            if is_in_scanned_range(tree.hash_member(member), cursor, next_cursor) {
-                visit(member, score);
+        for undo in self.iter_undos() {
+            if let Some(score) = undo.old_score
+                && is_in_scanned_range(tree.hash_member(&undo.member), cursor, next_cursor)
+                && self.find_undo(&undo.member).is_some_and(|oldest| std::ptr::eq(oldest, undo))
+            {
+                visit(&undo.member, score);
             }
         }
         next_cursor
