@@ -6,8 +6,9 @@ pub(crate) const CACHE_LINE_BYTES: usize = 64;
 
 /// Rounds `size` up to a jemalloc size class. There are four classes per doubling.
 #[inline]
-pub(crate) fn round_to_size_class(size: usize) -> usize {
-    size.next_multiple_of((size.next_power_of_two() / 8).max(16))
+pub(crate) const fn round_to_size_class(size: usize) -> usize {
+    let step_mask = if size <= 128 { 15 } else { size.next_power_of_two() / 8 - 1 };
+    (size + step_mask) & !step_mask
 }
 
 /// Starts loading the cache lines of `byte_count` bytes at `address`, which need not be valid.

@@ -36,6 +36,7 @@ struct SizeClass {
 }
 
 /// For each multiple of `ALIGNMENT`, the class with the least page bytes per block.
+/// `block_bytes` is 0 where the global allocator has a smaller class.
 static SIZE_CLASSES: [SizeClass; CLASS_COUNT] = {
     let mut classes = [SizeClass { block_bytes: 0, page_bytes: 0 }; CLASS_COUNT];
     let mut index = MIN_SLAB_BYTES.div_ceil(ALIGNMENT);
@@ -53,6 +54,9 @@ static SIZE_CLASSES: [SizeClass; CLASS_COUNT] = {
                     SizeClass { block_bytes: block_bytes as u16, page_bytes: page_bytes as u16 };
             }
             page_index += 1;
+        }
+        if memory::round_to_size_class(index * ALIGNMENT) < classes[index].block_bytes as usize {
+            classes[index].block_bytes = 0;
         }
         index += 1;
     }
@@ -86,6 +90,7 @@ impl SizeClass {
         (MIN_SLAB_BYTES..=MAX_SLAB_BYTES)
             .contains(&size)
             .then(|| SIZE_CLASSES[size.div_ceil(ALIGNMENT)])
+            .filter(|class| class.block_bytes != 0)
     }
 
     #[inline]

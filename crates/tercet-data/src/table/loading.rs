@@ -33,9 +33,8 @@ impl LoadedKey {
     /// The fetches may see different LSNs, because the table holds every later member update.
     /// Returns `None` if their types differ: the key was replaced, which revoked its ticket.
     pub fn from_member_ranges(parts: Vec<KeyBuilder>) -> Option<Self> {
-        let get_type = |part: &KeyBuilder| part.entry.as_ref().map(Entry::value_type);
         let first = parts.first()?;
-        if parts.iter().any(|part| get_type(part) != get_type(first)) {
+        if parts.iter().any(|part| part.value_type() != first.value_type()) {
             return None;
         }
         let Some(header) = &first.entry else { return Some(Self(None)) };
@@ -85,6 +84,11 @@ pub struct KeyBuilder {
 impl KeyBuilder {
     pub fn new(member_range: RangeInclusive<u64>) -> Self {
         Self { member_range, key_hash: 0, entry: None, elements: None }
+    }
+
+    /// `None` until the key's replacement has been added.
+    pub fn value_type(&self) -> Option<ValueType> {
+        self.entry.as_ref().map(Entry::value_type)
     }
 
     /// Adds the next whole effects of the reply, which has at most one effect per member.

@@ -129,6 +129,9 @@ pub struct Transaction<'a> {
     events: Events,
     now_ms: u64,
     expired_key_count: usize,
+    hit_count: usize,
+    miss_count: usize,
+    missed_key: Option<Vec<u8>>,
     uses_committed_view: bool,
     allows_partial_keys: bool,
 }
@@ -155,6 +158,9 @@ impl<'a> Transaction<'a> {
             events: None,
             now_ms,
             expired_key_count: 0,
+            hit_count: 0,
+            miss_count: 0,
+            missed_key: None,
             uses_committed_view: false,
             allows_partial_keys: false,
         }
@@ -208,6 +214,21 @@ impl<'a> Transaction<'a> {
         self.expired_key_count
     }
 
+    /// The number of reads that found their key.
+    pub fn hit_count(&self) -> usize {
+        self.hit_count
+    }
+
+    /// The number of reads whose key was absent.
+    pub fn miss_count(&self) -> usize {
+        self.miss_count
+    }
+
+    /// The key that caused the last [`AccessError::NotResident`], if a single key did.
+    pub fn take_missed_key(&mut self) -> Option<Vec<u8>> {
+        self.missed_key.take()
+    }
+
     #[inline]
     fn borrow_context(&mut self) -> WriteContext<'_> {
         WriteContext { table: self.table, effects: self.effects, events: &mut self.events }
@@ -258,7 +279,10 @@ impl<'a> Transaction<'a> {
         match self.table.get_residency_at(lookup.key_hash, key, lookup.position) {
             Residency::Resident => Ok(lookup),
             Residency::Partial if self.allows_partial_keys && !has_expired_field() => Ok(lookup),
-            _ => Err(AccessError::NotResident),
+            _ => {
+                self.missed_key = Some(key.to_vec());
+                Err(AccessError::NotResident)
+            }
         }
     }
 
@@ -281,8 +305,16 @@ impl<'a> Transaction<'a> {
     }
 
     #[inline]
-    fn read_version(&mut self, key: &[u8]) -> Result<Option<Version<'_>>> {
+    fn find_key_to_read<'k>(&mut self, key: &'k [u8]) -> Result<Lookup<'k>> {
         let lookup = self.find_resident_key(key)?;
+        self.hit_count += usize::from(lookup.position.is_some());
+        self.miss_count += usize::from(lookup.position.is_none());
+        Ok(lookup)
+    }
+
+    #[inline]
+    fn read_version(&mut self, key: &[u8]) -> Result<Option<Version<'_>>> {
+        let lookup = self.find_key_to_read(key)?;
         Ok(self.select_version(lookup))
     }
 
@@ -297,7 +329,7 @@ impl<'a> Transaction<'a> {
         keys: impl IntoIterator<Item = &'k [u8]> + Clone,
     ) -> Result<Vec<Option<ValueView<'_>>>> {
         for key in keys.clone() {
-            self.find_resident_key(key)?;
+            self.find_key_to_read(key)?;
         }
         let versions = keys.into_iter().map(|key| self.select_version(self.find_key(key)));
         Ok(versions
