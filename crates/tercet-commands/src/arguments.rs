@@ -2,10 +2,10 @@
 
 use std::ops::{Deref, Range, RangeInclusive};
 
-use rustc_apfloat::Float;
 use rustc_apfloat::ieee::Double;
+use rustc_apfloat::{Float, Round};
 
-use crate::long_double::parse_float;
+use crate::long_double::{LongDouble, parse_float};
 use crate::{CommandError, CommandResult};
 
 /// An argument in uppercase, for matching against option names. Longer arguments match nothing.
@@ -159,8 +159,13 @@ pub(crate) fn parse_lenient_double(argument: &[u8]) -> Option<f64> {
 
 /// Parses a blocking timeout in seconds to milliseconds. Zero means no timeout.
 pub(crate) fn parse_timeout_seconds(argument: &[u8], now_ms: i64) -> CommandResult<Option<u64>> {
-    let seconds = parse_double(argument).map_err(|_| "timeout is not a float or out of range")?;
-    check_timeout((seconds * 1000.0).ceil() as i64, now_ms)
+    let seconds: LongDouble =
+        parse_float(argument).map_err(|_| "timeout is not a float or out of range")?;
+    let milliseconds = (seconds * LongDouble::from_u128(1000).value).value;
+    check_timeout(
+        milliseconds.to_i128_r(64, Round::TowardPositive, &mut false).value as i64,
+        now_ms,
+    )
 }
 
 pub(crate) fn check_timeout(timeout_ms: i64, now_ms: i64) -> CommandResult<Option<u64>> {

@@ -93,6 +93,7 @@ fn parse_operations(mut options: Options) -> CommandResult<Vec<(Field, Operation
             (b"OVERFLOW", b"WRAP") => overflow = Overflow::Wrap,
             (b"OVERFLOW", b"SAT") => overflow = Overflow::Saturate,
             (b"OVERFLOW", b"FAIL") => overflow = Overflow::Fail,
+            (b"OVERFLOW", _) => return Err("Invalid OVERFLOW type specified".into()),
             (b"GET", _) => operations.push((parse_field()?, Operation::Get)),
             (b"SET", _) => operations
                 .push((parse_field()?, Operation::Set(parse_integer(operands[2])?, overflow))),
@@ -118,12 +119,12 @@ pub(crate) fn execute_bitfield(
         return Err("BITFIELD_RO only supports the GET subcommand".into());
     }
     // The string grows even if every write fails with an overflow.
-    let mut is_changed =
-        context.transaction.get_string(key)?.map_or(0, <[u8]>::len) < required_length;
-    if is_changed {
+    let is_extended = context.transaction.get_string(key)?.map_or(0, <[u8]>::len) < required_length;
+    if is_extended {
         context.transaction.set_range(key, required_length - 1, &[0])?;
     }
 
+    let mut is_changed = false;
     context.reply.write_array_header(operations.len());
     for (field, operation) in operations {
         let old_window =
@@ -156,8 +157,9 @@ pub(crate) fn execute_bitfield(
                 range.start,
                 &new_window.to_be_bytes()[..range.len()],
             )?;
-            is_changed = true;
         }
+        is_changed |=
+            (is_extended && !matches!(operation, Operation::Get)) || new_window != old_window;
     }
     if is_changed {
         context.emit_event(EventClasses::STRING, "setbit", key);

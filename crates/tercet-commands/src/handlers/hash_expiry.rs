@@ -205,7 +205,9 @@ pub(crate) fn execute_httl(
     arguments: &[&[u8]],
     format: TimeFormat,
 ) -> CommandResult {
-    let (fields, now_ms) = (parse_fields(arguments)?, context.get_now_ms());
+    parse_integer(arguments[3])?;
+    let fields = parse_fields(arguments).map_err(|_| CommandError::Syntax)?;
+    let now_ms = context.get_now_ms();
     let hash = context.transaction.get_hash(arguments[1])?;
     context.reply.write_array_header(fields.len());
     for field in fields {
@@ -247,32 +249,50 @@ pub(crate) fn execute_hsetex(context: &mut Context, arguments: &[&[u8]]) -> Comm
     }
     let pairs = clause.get_items(2)?.as_chunks().0;
     let hash = context.transaction.get_hash(key)?;
-    let update = resolve_field_update(expiry, now_ms, arguments)?.unwrap_or(ExpiryUpdate::Clear);
     let has_field = |field| hash.is_some_and(|hash| hash.get(field).is_some());
-    let is_allowed = expects_key.is_none_or(|expected| expected == hash.is_some())
-        && expects_fields
-            .is_none_or(|expected| pairs.iter().all(|&[field, _]| has_field(field) == expected));
-    context.reply.write_count(is_allowed.into());
-    if !is_allowed {
-        return Ok(());
-    }
+    let is_key_accepted = expects_key.is_none_or(|expected| expected == hash.is_some());
+    let update =
+        is_key_accepted.then(|| resolve_field_update(expiry, now_ms, arguments)).transpose()?;
+    let update = update.filter(|_| {
+        expects_fields
+            .is_none_or(|expected| pairs.iter().all(|&[field, _]| has_field(field) == expected))
+    });
+    context.reply.write_count(update.is_some().into());
+    update.map_or(Ok(()), |update| {
+        set_fields(context, key, pairs, update.unwrap_or(ExpiryUpdate::Clear))
+    })
+}
 
+fn set_fields(
+    context: &mut Context,
+    key: &[u8],
+    pairs: &[[&[u8]; 2]],
+    update: ExpiryUpdate,
+) -> CommandResult {
+    let is_expired = is_expired(update, context.get_now_ms());
     let mut hash = context.transaction.write_hash(key)?;
-    let mut is_changed = false;
     for [field, value] in pairs {
-        if is_expired(update, now_ms) {
-            is_changed |= hash.remove(field);
+        if is_expired {
+            hash.remove(field)
         } else {
-            hash.insert_with_expiry(field, value, update);
-            is_changed = true;
-        }
+            hash.insert_with_expiry(field, value, update)
+        };
     }
+    // Subscribers see a hash whose fields all expire at once as created and then deleted.
+    let is_transient = is_expired && hash.is_new();
     drop(hash);
-    if is_changed {
-        context.emit_event(EventClasses::HASH, "hset", key);
-        if matches!(update, ExpiryUpdate::At(_)) {
-            emit_deadline_event(context, key, update);
-        }
+    if is_transient {
+        context.emit_event(EventClasses::NEW_KEY, "new", key);
+    }
+    context.emit_event(EventClasses::HASH, "hset", key);
+    if matches!(update, ExpiryUpdate::At(_)) {
+        context.emit_event(EventClasses::HASH, "hexpire", key);
+    }
+    if is_expired {
+        context.emit_event(EventClasses::HASH, "hexpired", key);
+    }
+    if is_transient {
+        context.emit_event(EventClasses::GENERIC, "del", key);
     }
     Ok(())
 }

@@ -32,6 +32,15 @@ pub(crate) fn execute_type(context: &mut Context, arguments: &[&[u8]]) -> Comman
     Ok(())
 }
 
+/// Returns whether RENAME or COPY may write `key`. A key that they overwrite counts as new.
+fn prepare_destination(context: &mut Context, key: &[u8], overwrites: bool) -> CommandResult<bool> {
+    let is_present = context.transaction.contains_key(key)?;
+    if is_present && overwrites {
+        context.emit_event(EventClasses::NEW_KEY, "new", key);
+    }
+    Ok(overwrites || !is_present)
+}
+
 /// Returns whether the key was renamed.
 fn rename_key(
     context: &mut Context,
@@ -42,7 +51,7 @@ fn rename_key(
     if !context.transaction.contains_key(source)? {
         return Err(CommandError::NoSuchKey);
     }
-    if source == destination || (!overwrites && context.transaction.contains_key(destination)?) {
+    if source == destination || !prepare_destination(context, destination, overwrites)? {
         return Ok(false);
     }
     context.transaction.rename(source, destination)?;
@@ -83,7 +92,8 @@ pub(crate) fn execute_copy(context: &mut Context, arguments: &[&[u8]]) -> Comman
     if source == destination {
         return Err("source and destination objects are the same".into());
     }
-    let is_copied = (overwrites || !context.transaction.contains_key(destination)?)
+    let is_copied = context.transaction.contains_key(source)?
+        && prepare_destination(context, destination, overwrites)?
         && context.transaction.copy(source, destination)?;
     super::finish_counted_change(
         context,

@@ -31,7 +31,14 @@ fn store_collection(
     insert: impl FnOnce(&mut tercet_data::Transaction) -> CommandResult<usize>,
 ) -> CommandResult {
     let was_present = context.transaction.delete(key)?;
+    if let Some(sink) = &mut context.events {
+        sink.collect_events(context.transaction);
+    }
     let element_count = insert(context.transaction)?;
+    if was_present {
+        // The key was overwritten, so its creation is not an event.
+        context.transaction.take_events();
+    }
     if element_count > 0 {
         context.emit_event(class, event, key);
     } else if was_present {

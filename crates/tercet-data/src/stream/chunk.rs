@@ -57,8 +57,9 @@ pub(super) struct Chunk {
     pub(super) base_milliseconds: u64,
     pub(super) last_id: StreamId,
     pub(super) length: usize,
-    /// Includes removed entries, so that chunks end at the same entries as Redis's nodes.
+    /// These two include removed entries, so that approximate trimming removes what Redis's does.
     pub(super) appended_count: usize,
+    pub(super) last_appended_id: StreamId,
     pub(super) bytes: Vec<u8>,
 }
 
@@ -71,6 +72,7 @@ impl Chunk {
             last_id: id,
             length: 0,
             appended_count: 0,
+            last_appended_id: id,
             bytes,
         };
         chunk.append_entry(id, items);
@@ -81,6 +83,7 @@ impl Chunk {
     pub(super) fn from_bytes(
         base_milliseconds: u64,
         appended_count: usize,
+        last_appended_id: StreamId,
         bytes: &[u8],
     ) -> Option<Self> {
         let chunk = Self {
@@ -88,6 +91,7 @@ impl Chunk {
             last_id: StreamId::MIN,
             length: 0,
             appended_count,
+            last_appended_id,
             bytes: bytes.to_vec(),
         };
         let (last_index, last_entry) = chunk.iter().enumerate().last()?;
@@ -115,7 +119,7 @@ impl Chunk {
         } else {
             varint::append_bytes(&mut self.bytes, items);
         }
-        self.last_id = id;
+        (self.last_id, self.last_appended_id) = (id, id);
         self.length += 1;
         self.appended_count += 1;
     }

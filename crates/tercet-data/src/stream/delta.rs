@@ -22,6 +22,7 @@ pub enum StreamDelta<'a> {
     AppendChunk {
         base_milliseconds: u64,
         appended_count: usize,
+        last_appended_id: StreamId,
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
@@ -81,8 +82,13 @@ impl Stream {
 
         match *delta {
             Append { id, items } => self.append_entry(id, items)?,
-            AppendChunk { base_milliseconds, appended_count, bytes } => {
-                self.push_chunk(Chunk::from_bytes(base_milliseconds, appended_count, bytes)?);
+            AppendChunk { base_milliseconds, appended_count, last_appended_id, bytes } => {
+                self.push_chunk(Chunk::from_bytes(
+                    base_milliseconds,
+                    appended_count,
+                    last_appended_id,
+                    bytes,
+                )?);
             }
             Delete(id) => {
                 self.update_chunk(self.find_chunk_index(id), |chunk| {
@@ -132,10 +138,18 @@ impl Stream {
     /// Calls `emit` with at least one encoded delta. Applied in order, the deltas rebuild this stream.
     pub fn encode_as_deltas(&self, mut emit: impl FnMut(&[u8])) {
         let mut emit_delta = |delta: StreamDelta| emit(&delta.encode());
-        for &Chunk { base_milliseconds, appended_count, ref bytes, .. } in &self.chunks {
-            emit_delta(StreamDelta::AppendChunk { base_milliseconds, appended_count, bytes });
-        }
+        // The metadata comes first so that every prefix of the deltas gives a valid stream.
         emit_delta(StreamDelta::SetMetadata(self.metadata));
+        for &Chunk { base_milliseconds, appended_count, last_appended_id, ref bytes, .. } in
+            &self.chunks
+        {
+            emit_delta(StreamDelta::AppendChunk {
+                base_milliseconds,
+                appended_count,
+                last_appended_id,
+                bytes,
+            });
+        }
         for (group, state) in &self.groups {
             emit_delta(StreamDelta::SetGroup { group, position: state.position });
             for (consumer, state) in &state.consumers {

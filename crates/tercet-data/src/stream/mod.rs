@@ -94,7 +94,7 @@ impl Stream {
 
     /// Returns the entry count and last ID of each chunk: the units of approximate trimming.
     pub fn iter_chunk_bounds(&self) -> impl ExactSizeIterator<Item = (usize, StreamId)> {
-        self.chunks.iter().map(|chunk| (chunk.length, chunk.last_id))
+        self.chunks.iter().map(|chunk| (chunk.length, chunk.last_appended_id))
     }
 
     /// Returns the index of the first chunk that has an ID of at least `id`.

@@ -22,9 +22,15 @@ fn write_position_fields(reply: &mut ReplyWriter, stream: &Stream, group: &Consu
     let (position, added_count) = (group.position, stream.get_metadata().added_count);
     let exact_read_count = position
         .read_count
-        .filter(|_| added_count > 0 && !has_deletion_from(stream, position.last_delivered_id))
+        .filter(|_| !has_deletion_from(stream, position.last_delivered_id))
         .or_else(|| estimate_read_count(stream, position.last_delivered_id));
-    let lag = exact_read_count.map(|read_count| added_count.wrapping_sub(read_count));
+    let is_all_unread = position.last_delivered_id < stream.get_first_id()
+        && !has_deletion_from(stream, StreamId::MIN);
+    let lag = if stream.is_empty() || is_all_unread {
+        Some(stream.len() as u64)
+    } else {
+        exact_read_count.map(|read_count| added_count.wrapping_sub(read_count))
+    };
     write_id(start_field(reply, "last-delivered-id"), position.last_delivered_id);
     for (name, value) in [("entries-read", position.read_count), ("lag", lag)] {
         match value {
@@ -98,6 +104,7 @@ pub(crate) fn execute_xinfo_stream(context: &mut Context, arguments: &[&[u8]]) -
         });
         return Ok(());
     }
+    start_field(reply, "groups").write_count(stream.get_groups().len());
     for (name, entry) in [
         ("first-entry", entries.next()),
         ("last-entry", stream.iter_back_from(StreamId::MAX).next()),

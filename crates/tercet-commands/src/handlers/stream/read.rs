@@ -156,16 +156,17 @@ impl<'a> ReadRequest<'a> {
     ) -> CommandResult<bool> {
         let delivery = Delivery { time_ms: context.transaction.now_ms(), count: 1 };
         let (stream, group) = path.require_group(context.transaction, "")?;
+        let first_id = stream.get_first_id();
         let (mut position, mut deliveries) = (group.position, Vec::new());
         write_array(
             &mut context.reply,
             self.iterate_entries(stream, position.last_delivered_id),
             |reply, entry| {
-                position.last_delivered_id = entry.id;
+                let previous_id = std::mem::replace(&mut position.last_delivered_id, entry.id);
+                let is_contiguous =
+                    previous_id >= first_id && !has_deletion_from(stream, previous_id);
                 position.read_count = match position.read_count {
-                    Some(count) if !has_deletion_from(stream, entry.id) => {
-                        Some(count.wrapping_add(1))
-                    }
+                    Some(count) if is_contiguous => Some(count.wrapping_add(1)),
                     _ => estimate_read_count(stream, entry.id),
                 };
                 deliveries.extend((!self.skips_acknowledgement).then_some((entry.id, delivery)));

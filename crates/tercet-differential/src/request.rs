@@ -1,0 +1,126 @@
+//! Generation of requests: valid commands from the grammar, and mutations of them.
+
+use std::fmt;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tercet_commands::{CommandFlags, resolve_command};
+use tercet_resp::{hash_slot, parse_integer};
+
+use crate::grammar::Expander;
+
+/// A command name and its arguments.
+pub type Command = Vec<Vec<u8>>;
+
+/// How a command is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    Direct,
+    Multi,
+    Script,
+}
+
+#[derive(Clone)]
+pub struct Request {
+    pub mode: Mode,
+    pub command: Command,
+}
+
+impl Request {
+    pub fn new(arguments: &[impl AsRef<[u8]>]) -> Self {
+        Self {
+            mode: Mode::Direct,
+            command: arguments.iter().map(|bytes| bytes.as_ref().to_vec()).collect(),
+        }
+    }
+
+    pub(crate) fn get_arguments(&self) -> Vec<&[u8]> {
+        self.command.iter().map(Vec::as_slice).collect()
+    }
+
+    /// Returns the name in the command table, or an empty string if the request does not resolve.
+    pub(crate) fn get_name(&self) -> &'static str {
+        resolve_command(&self.get_arguments()).map_or("", |spec| spec.name)
+    }
+
+    /// Returns whether the result depends on the server's speed, its iteration order or a Redis bug.
+    fn is_incomparable(&self) -> bool {
+        let is_short_time = |bytes: &[u8]| matches!(parse_integer(bytes), Some(1..10_000_000));
+        let has_argument = |text: &str| self.command.iter().any(|bytes| bytes == text.as_bytes());
+        let has_short_option = self.command.windows(2).any(|pair| {
+            matches!(&pair[0].to_ascii_uppercase()[..], b"EX" | b"PX" | b"IDLE")
+                && is_short_time(&pair[1])
+        });
+        has_short_option
+            || match self.get_name() {
+                "expire" | "pexpire" | "hexpire" | "hpexpire" | "setex" | "psetex" => {
+                    is_short_time(&self.command[2])
+                }
+                "xclaim" | "xautoclaim" => is_short_time(&self.command[4]),
+                // Redis 7.2 truncates this index to 32 bits.
+                "lset" => parse_integer(&self.command[2])
+                    .is_some_and(|index| i32::try_from(index).is_err()),
+                // Valkey accepts any word in place of FIELDS.
+                "httl" | "hpttl" | "hexpiretime" | "hpexpiretime" | "hpersist" | "hgetdel" => {
+                    self.command[2] != b"FIELDS"
+                }
+                "sort" | "sort_ro" => {
+                    has_argument("BY") && !has_argument("nosort") && !has_argument("w_*")
+                }
+                "xadd" => has_argument("*"),
+                "hscan" | "sscan" | "zscan" => {
+                    self.command[2] != b"0" || !has_argument("COUNT") || !has_argument("100000")
+                }
+                _ => false,
+            }
+    }
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?}", self.mode)?;
+        self.command
+            .iter()
+            .try_for_each(|argument| write!(formatter, " \"{}\"", argument.escape_ascii()))
+    }
+}
+
+/// Replaces, inserts or removes an argument, or truncates `command`.
+fn mutate_command(expander: &mut Expander, command: &mut Command) {
+    let argument = expander.expand_rule("invalid").concat().concat();
+    let index = expander.rng.random_range(1..command.len());
+    match expander.rng.random_range(0..6) {
+        0 => command.truncate(index),
+        1 => drop(command.remove(index)),
+        2 => command.insert(index + 1, argument),
+        _ => command[index] = argument,
+    }
+}
+
+/// Expands `rule` once. Returns no request if the expansion cannot be compared.
+pub(crate) fn generate_requests(
+    expander: &mut Expander,
+    rule: &str,
+    modes: &[Mode],
+) -> Vec<Request> {
+    let mode = *modes.choose(&mut expander.rng).expect("`modes` is not empty");
+    let mut requests: Vec<_> =
+        expander.expand_rule(rule).into_iter().map(|command| Request { mode, command }).collect();
+    if let [request] = &mut requests[..]
+        && expander.rng.random_bool(0.15)
+    {
+        mutate_command(expander, &mut request.command);
+        if let Ok(spec) = resolve_command(&request.get_arguments()) {
+            match spec.get_slot(&request.get_arguments()) {
+                Ok(Some(slot)) if slot != hash_slot(expander.hash_tag.as_bytes()) => {
+                    return Vec::new();
+                }
+                // The mutation may have made the timeout infinite.
+                _ if spec.flags.contains(CommandFlags::BLOCKING) => request.mode = Mode::Multi,
+                _ => {}
+            }
+        }
+    }
+    requests.retain(|request| !request.is_incomparable());
+    requests
+}
