@@ -3,13 +3,16 @@
 //! - [`workload`] defines operations and their expected replies.
 //! - [`generator`] sends them and produces a [`report::Report`].
 //! - [`testbed`] starts Tercet, Valkey or Redis clusters and injects faults.
-//! - [`compare`] runs one load on several systems.
+//! - [`experiment`] runs one load on a fresh cluster, and [`suite`] lists the published ones.
 
-pub mod compare;
+pub mod experiment;
 pub mod generator;
+pub mod plot;
 mod poller;
 pub mod report;
 pub mod resources;
 pub mod statistics;
+pub mod suite;
+mod takeover;
 pub mod testbed;
 pub mod workload;

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
-use tercet_bench::compare::{Experiment, System};
+use tercet_bench::experiment::{Experiment, System};
 use tercet_bench::generator::{Endpoint, LoadConfig, Run};
-use tercet_bench::report::{Report, format_reports, read_reports, write_json};
+use tercet_bench::report::{Report, format_reports, format_summary, read_reports, write_json};
 use tercet_bench::resources::{ProcessMonitor, raise_file_limit};
+use tercet_bench::suite::SuiteConfig;
 use tercet_bench::workload::WorkloadConfig;
 
 /// A cluster-aware load generator that checks its answers. Latencies are p50/p99/p99.9.
@@ -33,7 +34,7 @@ enum Command {
         )]
         systems: Vec<System>,
         /// Runs of each system, in alternation
-        #[arg(long, default_value_t = 1)]
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
         repeat: u64,
         #[command(flatten)]
         experiment: Experiment,
@@ -50,6 +51,14 @@ enum Command {
         pids: Vec<u32>,
         #[command(flatten)]
         target: Target,
+    },
+    /// Run a published set of experiments
+    Suite(SuiteConfig),
+    /// Draw the per-second latency of each run in a JSON report
+    Plot {
+        file: PathBuf,
+        /// The SVG file to write
+        output: PathBuf,
     },
     /// Combine the JSON reports of generators that ran at the same time
     Merge {
@@ -95,6 +104,10 @@ fn main() -> anyhow::Result<()> {
             let report = workload.measure(&Run::new(&endpoint, &load, monitor))?;
             add_report(Report { label: endpoint.addresses[0].clone(), ..report });
         }
+        Command::Suite(config) => return config.run(),
+        Command::Plot { file, output } => {
+            return tercet_bench::plot::draw_series(&read_reports(&file)?, &output);
+        }
         Command::Merge { files } => {
             let mut merged = Report { label: "merged".to_owned(), ..Report::default() };
             for path in &files {
@@ -104,6 +117,10 @@ fn main() -> anyhow::Result<()> {
         }
     }
     println!("{}", format_reports(&reports));
+    let is_repeated = reports[1..].iter().any(|report| report.label == reports[0].label);
+    if is_repeated || reports.iter().any(|report| !report.measurements.is_empty()) {
+        println!("\n{}", format_summary(&reports));
+    }
     if let Some(path) = &cli.json {
         write_json(path, &reports)?;
     }

@@ -1,5 +1,6 @@
 //! The result of a run, as JSON and as a table.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Context;
@@ -25,6 +26,8 @@ pub struct Report {
     /// Counters cover the measured interval. RSS is from the sample with the highest total.
     pub usage: UsageByRole,
     pub series: Vec<Second>,
+    /// Figures that are specific to the experiment. Each name ends with its unit.
+    pub measurements: BTreeMap<String, f64>,
     /// The first few wrong answers and unexpected errors.
     pub error_samples: Vec<String>,
 }
@@ -128,6 +131,80 @@ pub fn format_reports(reports: &[Report]) -> String {
     let header: Vec<&str> = columns.iter().map(|column| column.0).collect();
     let format_row = |report| columns.iter().map(|column| column.1(report)).collect();
     format_table(&header, reports.iter().map(format_row).collect())
+}
+
+/// Returns a table of `median (worst)` for each label, then the same for each measurement.
+pub fn format_summary(reports: &[Report]) -> String {
+    let mut rows = Vec::new();
+    let mut measurement_lines = String::new();
+    for (label, runs) in group_by_label(reports) {
+        let summarize =
+            |precision: usize, is_higher_better: bool, get_value: &dyn Fn(&Report) -> f64| {
+                let mut values: Vec<f64> = runs.iter().map(|report| get_value(report)).collect();
+                values.sort_by(|left, right| {
+                    if is_higher_better { right.total_cmp(left) } else { left.total_cmp(right) }
+                });
+                match values[..] {
+                    [.., _, worst] => {
+                        format!("{:.precision$} ({worst:.precision$})", values[values.len() / 2])
+                    }
+                    _ => format!("{:.precision$}", values[0]),
+                }
+            };
+        let get_unaffected = |report: &Report| report.unaffected_outcomes.summarize();
+        rows.push(vec![
+            label.to_owned(),
+            summarize(0, true, &|report| report.get_throughput() / 1e3),
+            summarize(1, true, &|report| report.get_operations_per_cpu_second() / 1e3),
+            summarize(2, false, &|report| report.max_unavailability_seconds),
+            summarize(2, false, &|report| get_unaffected(report).read.p99_ms),
+            summarize(2, false, &|report| get_unaffected(report).write.p99_ms),
+            runs.iter().map(|report| get_unaffected(report).failure_count).sum::<u64>().to_string(),
+        ]);
+        let format_measurement = |name: &String| {
+            format!(
+                "{name} {}",
+                summarize(2, false, &|report| report
+                    .measurements
+                    .get(name)
+                    .copied()
+                    .unwrap_or(f64::NAN))
+            )
+        };
+        let measurements: Vec<_> = runs[0].measurements.keys().map(format_measurement).collect();
+        if !measurements.is_empty() {
+            measurement_lines += &format!("\n{label}: {}", measurements.join(", "));
+        }
+    }
+    let header = [
+        "median (worst)",
+        "kops/s",
+        "kops/CPU-s",
+        "outage s",
+        "read p99*",
+        "write p99*",
+        "failed*",
+    ];
+    format!("{}\n* unaffected slots; latency in ms{measurement_lines}", format_table(&header, rows))
+}
+
+/// Returns the lower median of `get_value` over `runs`.
+pub fn get_median(runs: &[&Report], get_value: fn(&Report) -> f64) -> f64 {
+    let mut values: Vec<f64> = runs.iter().copied().map(get_value).collect();
+    values.sort_by(f64::total_cmp);
+    values[(values.len() - 1) / 2]
+}
+
+/// Groups `reports` in the order of each label's first appearance.
+pub fn group_by_label(reports: &[Report]) -> Vec<(&str, Vec<&Report>)> {
+    let mut groups: Vec<(&str, Vec<&Report>)> = Vec::new();
+    for report in reports {
+        match groups.iter_mut().find(|group| group.0 == report.label) {
+            Some(group) => group.1.push(report),
+            None => groups.push((&report.label, vec![report])),
+        }
+    }
+    groups
 }
 
 /// Returns an aligned Markdown table.

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use tercet_bench::testbed::{FaultKind, TercetCluster, TercetConfig, Testbed, run_schedule};
+use tercet_bench::testbed::{
+    FaultKind, TercetCluster, TercetConfig, Testbed, run_schedule, sum_metric,
+};
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role};
 
 use crate::check::{CheckConfig, Verdict, check_history};
@@ -119,7 +121,7 @@ pub fn run_scenario(
             }
             testbed.wait_until_ready(DEFAULT_TIMEOUT)?;
             std::thread::sleep(HEALTHY_LOAD_DURATION);
-            testbed.sum_metric(Role::Storage, "tercet_storage_rejected_appends_total")
+            sum_metric(testbed.get_nodes(), Role::Storage, "tercet_storage_rejected_appends_total")
         })?;
     let rejected_append_count = testbed.check_for_crashes().and(rejected_append_count);
     let mut result = RunResult {

@@ -230,3 +230,40 @@ pub(super) fn damage_files(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    #[ignore = "requires root"]
+    fn loop_disk_stalls_fills_and_drops_unsynced_writes() {
+        let mut disk = LoopDisk::create(256 << 20).unwrap();
+        let path = disk.get_mount_point().join("file");
+        let mut file = File::create(&path).unwrap();
+
+        disk.freeze().unwrap();
+        std::thread::scope(|scope| {
+            let writer =
+                scope.spawn(|| file.write_all(b"synced").and_then(|()| file.sync_all()).unwrap());
+            std::thread::sleep(Duration::from_millis(200));
+            let was_blocked = !writer.is_finished();
+            disk.thaw().unwrap();
+            assert!(was_blocked);
+        });
+
+        disk.fill().unwrap();
+        let error = std::fs::write(path.with_extension("large"), vec![1; 1 << 20]).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+        disk.release_space().unwrap();
+
+        file.write_all(b" and unsynced").unwrap();
+        disk.shut_down().unwrap();
+        assert!(file.sync_all().is_err());
+        drop(file);
+        disk.remount().unwrap();
+        assert_eq!(std::fs::read(path).unwrap(), b"synced");
+    }
+}

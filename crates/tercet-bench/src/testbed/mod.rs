@@ -13,7 +13,7 @@ use tercet_testkit::{Node, NodeIndex};
 
 pub use self::fault::{Fault, FaultKind, FaultTargets};
 pub use self::peer::{PeerCluster, PeerConfig, Replication};
-pub use self::tercet::{TercetCluster, TercetConfig};
+pub use self::tercet::{TercetCluster, TercetConfig, sum_metric};
 use crate::generator::Endpoint;
 use crate::resources::ProcessMonitor;
 

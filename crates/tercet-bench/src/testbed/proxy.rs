@@ -326,3 +326,59 @@ fn relay_connections(
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tercet_net::Service;
+    use tercet_testkit::{DEFAULT_TIMEOUT, PortBlock, Role};
+
+    use super::*;
+
+    #[test]
+    fn link_faults_follow_the_preamble() {
+        let mut ports = PortBlock::reserve(1);
+        let port = ports.allocate(1);
+        let nodes = [("a", "caller".to_owned()), ("b", format!("127.0.0.1:{port}"))].map(
+            |(zone, address)| Node {
+                role: Role::Storage,
+                zone: zone.to_owned(),
+                pid: 0,
+                address,
+                data_dir: None,
+                argv: Vec::new(),
+            },
+        );
+        let listener = std::net::TcpListener::bind((PRIVATE_HOST, port)).unwrap();
+        let config = ProxyConfig {
+            listeners: vec![(nodes[1].address.clone(), 1)],
+            zone_round_trip: Duration::from_millis(30),
+            has_preamble: true,
+            thread_count: 1,
+            is_busy_polling: false,
+        };
+        let proxy = Proxy::start(&nodes, &config).unwrap();
+        let mut caller = std::net::TcpStream::connect(&nodes[1].address).unwrap();
+        let mut preamble =
+            Preamble { service: Service::Append, zone: "a".into(), address: "caller".into() }
+                .encode();
+        caller.write_all(&preamble).unwrap();
+        let mut callee = listener.accept().unwrap().0;
+        callee.read_exact(&mut preamble).unwrap();
+
+        let reply_direction = FaultTargets { nodes: vec![1], peers: vec![0] };
+        proxy.change_links(FaultKind::OneWay, &reply_direction, 1);
+        let start_time = Instant::now();
+        caller.write_all(b"x").unwrap();
+        callee.read_exact(&mut [0]).unwrap();
+        assert!(start_time.elapsed() >= config.zone_round_trip / 2);
+        callee.write_all(b"y").unwrap();
+        caller.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        assert_eq!(caller.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+
+        caller.set_read_timeout(Some(DEFAULT_TIMEOUT)).unwrap();
+        proxy.change_links(FaultKind::OneWay, &reply_direction, -1);
+        assert_eq!(caller.read(&mut [0]).unwrap(), 1);
+        proxy.change_links(FaultKind::Reset, &reply_direction, 1);
+        assert_eq!(caller.read(&mut [0]).unwrap(), 0);
+    }
+}

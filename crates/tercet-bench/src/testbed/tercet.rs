@@ -152,19 +152,6 @@ impl TercetCluster {
         Ok(())
     }
 
-    /// Returns the sum of the samples that start with `prefix`, over the running nodes of `role`.
-    pub fn sum_metric(&self, role: Role, prefix: &str) -> anyhow::Result<f64> {
-        let mut sum = 0.0;
-        for node in self.get_nodes().iter().filter(|node| node.role == role && node.is_running()) {
-            let response = request_http(node, "/metrics")?;
-            let samples = response.lines().filter(|line| line.starts_with(prefix));
-            sum += samples
-                .filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok())
-                .sum::<f64>();
-        }
-        Ok(sum)
-    }
-
     /// Removes the storage nodes' files from the page cache.
     pub fn evict_page_cache(&self) -> anyhow::Result<()> {
         for (_, directory) in self.get_data_directories(&self.cluster.find_nodes(Role::Storage)) {
@@ -277,6 +264,18 @@ impl TercetCluster {
             .open(self.cluster.directory().join("logs/faults.log"))?;
         writeln!(log, "{time} {event} {kind} {}{peers}", get_names(&targets.nodes))
     }
+}
+
+/// Returns the sum of the samples that start with `prefix`, over the running nodes of `role`.
+pub fn sum_metric(nodes: &[Node], role: Role, prefix: &str) -> anyhow::Result<f64> {
+    let mut sum = 0.0;
+    for node in nodes.iter().filter(|node| node.role == role && node.is_running()) {
+        let response = request_http(node, "/metrics")?;
+        let samples = response.lines().filter(|line| line.starts_with(prefix));
+        ensure!(samples.clone().next().is_some(), "{} exports no metric {prefix}", node.address);
+        sum += samples.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok()).sum::<f64>();
+    }
+    Ok(sum)
 }
 
 /// Returns the whole response of the node's monitoring endpoint.

@@ -177,6 +177,10 @@ pub struct WorkloadConfig {
     #[arg(long, default_value = "100")]
     pub members: NonZeroU32,
 
+    /// Slots over which the hash tag {<tag>} spreads the keys
+    #[arg(long, value_delimiter = ',', default_value = "0", value_parser = clap::value_parser!(u16).range(..16384))]
+    pub tag_slots: Vec<u16>,
+
     /// Bytes in <value> and <random>
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(..=512 << 20))]
     pub value_size: u32,

@@ -15,14 +15,17 @@ use super::text::{ValuePool, format_integer, format_name, hash_pair};
 use super::{
     IndexDistribution, Replies, Round, Routing, Workload, WorkloadConfig, load_script, require,
 };
-use crate::generator::Endpoint;
+use crate::generator::{Endpoint, get_slot_tag};
 
 const INDEX_WIDTH: usize = 12;
+const DEADLINE_INTERVAL_MS: u128 = 20_000;
 
 #[derive(Clone, Debug, PartialEq)]
 enum Part {
     Literal(String),
     Key,
+    Tag,
+    Deadline,
     Member,
     Index,
     Integer,
@@ -31,7 +34,9 @@ enum Part {
     Random,
 }
 
-const PLACEHOLDERS: [(&str, Part); 7] = [
+const PLACEHOLDERS: [(&str, Part); 9] = [
+    ("<deadline>", Part::Deadline),
+    ("<tag>", Part::Tag),
     ("<key>", Part::Key),
     ("<member>", Part::Member),
     ("<index>", Part::Index),
@@ -61,6 +66,15 @@ fn parse_arguments(words: &[String]) -> Vec<Argument> {
     words.iter().map(|word| parse_argument(word)).collect()
 }
 
+/// Returns a future Unix time that many keys share, so that they expire at once.
+fn get_next_deadline_ms() -> u128 {
+    std::time::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_millis()
+        .next_multiple_of(DEADLINE_INTERVAL_MS)
+}
+
 fn split_words(text: &str) -> anyhow::Result<Vec<String>> {
     shlex::split(text).with_context(|| format!("template {text:?} has an unclosed quotation"))
 }
@@ -84,6 +98,7 @@ struct Renderer {
     seed: u64,
     value_size: usize,
     pool: ValuePool,
+    tag_slots: Vec<u16>,
 }
 
 type Rendered = SmallVec<[u8; 512]>;
@@ -91,7 +106,12 @@ type Rendered = SmallVec<[u8; 512]>;
 impl Renderer {
     fn new(config: &WorkloadConfig) -> Self {
         let value_size = config.value_size as usize;
-        Self { seed: config.seed, value_size, pool: ValuePool::new(config.seed, value_size) }
+        Self {
+            seed: config.seed,
+            value_size,
+            pool: ValuePool::new(config.seed, value_size),
+            tag_slots: config.tag_slots.clone(),
+        }
     }
 
     /// Passes the bytes of `argument` to `consume`.
@@ -106,6 +126,11 @@ impl Renderer {
             let bytes: &[u8] = match part {
                 Part::Literal(text) => text.as_bytes(),
                 Part::Key => &format_name("", bindings.key, INDEX_WIDTH, ""),
+                Part::Tag => {
+                    get_slot_tag(self.tag_slots[bindings.key as usize % self.tag_slots.len()])
+                        .as_bytes()
+                }
+                Part::Deadline => &format_integer(get_next_deadline_ms()),
                 Part::Member => &format_name("", bindings.member, INDEX_WIDTH, ""),
                 Part::Index => &format_integer(bindings.member),
                 Part::Integer => &format_integer((bindings.random >> 32) % 1_000_000),

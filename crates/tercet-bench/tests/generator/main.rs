@@ -1,15 +1,14 @@
 //! Tests of the generator against real Valkey servers.
 
-use clap::Parser;
-use tercet_bench::compare::{Experiment, System};
+use tercet_bench::experiment::{Experiment, System};
 use tercet_bench::generator::{Endpoint, Run};
 use tercet_bench::report::Report;
 use tercet_testkit::{ClusterClient, ReferenceServer};
 
 fn parse_experiment(arguments: &str) -> Experiment {
-    let defaults = "test --compute-nodes 3 --players 500 --leaderboard-members 250 --keys 100 \
+    let defaults = "--compute-nodes 3 --players 500 --leaderboard-members 250 --keys 100 \
         --threads 2 --connections 12 --no-busy-poll --warmup 0s --duration 1s";
-    Experiment::parse_from(shlex::split(&format!("{defaults} {arguments}")).unwrap())
+    Experiment::parse_flags(&format!("{defaults} {arguments}")).unwrap()
 }
 
 fn start_server(arguments: &[&str]) -> (ReferenceServer, Endpoint) {

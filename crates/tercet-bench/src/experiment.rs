@@ -1,19 +1,23 @@
-//! Runs one load on fresh local clusters of several systems.
+//! Runs one load on a fresh local cluster of Tercet or of a peer.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use clap::ValueEnum;
+use bytesize::ByteSize;
+use clap::{Parser, ValueEnum};
 use tercet_testkit::{Cluster, Role};
 
 use crate::generator::{LoadConfig, Run, WaitAof};
 use crate::report::Report;
+use crate::takeover::{LogTail, measure_log_tail, write_ballast};
 use crate::testbed::{
-    Fault, PeerCluster, PeerConfig, Replication, TercetCluster, TercetConfig, Testbed, run_schedule,
+    Fault, FaultKind, PeerCluster, PeerConfig, Replication, TercetCluster, TercetConfig, Testbed,
+    run_schedule,
 };
 use crate::workload::WorkloadConfig;
 
 const FAULT_RUN_TIMEOUT: Duration = Duration::from_millis(250);
+const BACKGROUND_DEFAULTS: &str = "--threads 1 --connections 24 --no-busy-poll --warmup 0s";
 const LOOP_DISK_BYTES: u64 = 32 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -80,6 +84,30 @@ pub struct Experiment {
     #[arg(long = "fault", value_name = "FAULT")]
     pub faults: Vec<Fault>,
 
+    /// An environment variable of Tercet's nodes, such as TERCET_MAX_MEMORY=1GB; repeatable
+    #[arg(long = "env", value_name = "NAME=VALUE")]
+    pub environment: Vec<String>,
+
+    /// Workload and load flags of a second, unmeasured load that starts after the warm-up
+    #[arg(long, value_name = "FLAGS", allow_hyphen_values = true)]
+    pub background: Option<String>,
+
+    /// Further data, in 1 KB strings, for the slots of Tercet's compute-0
+    #[arg(long, value_name = "SIZE")]
+    pub ballast: Option<ByteSize>,
+
+    /// Write a log tail to one slot of Tercet's compute-0, and time its takeover after the first fault
+    #[arg(long, requires = "faults")]
+    pub log_tail: Option<LogTail>,
+
+    /// Bytes of records in the log tail
+    #[arg(long, value_name = "SIZE", default_value = "2GB")]
+    pub log_tail_size: ByteSize,
+
+    /// Members of the sorted set in the log tail
+    #[arg(long, default_value_t = 5_000_000)]
+    pub log_tail_members: u32,
+
     #[command(flatten)]
     pub workload: WorkloadConfig,
 
@@ -88,16 +116,35 @@ pub struct Experiment {
 }
 
 impl Experiment {
+    /// Parses `flags`, which are quoted as in a shell.
+    pub fn parse_flags(flags: &str) -> anyhow::Result<Self> {
+        let words = shlex::split(&format!("experiment {flags}"));
+        Ok(Self::try_parse_from(
+            words.with_context(|| format!("{flags:?} has an unclosed quotation"))?,
+        )?)
+    }
+
     /// Starts a cluster, preloads it and measures it.
     pub fn run(&self, system: System) -> anyhow::Result<Report> {
-        let mut testbed = self.start_testbed(system)?;
-        self.preload(system, &*testbed)?;
-        self.measure(system, &mut *testbed)
+        if system != System::Tercet {
+            let mut testbed = self.start_testbed(system)?;
+            self.preload(system, &*testbed)?;
+            return self.measure(system, &mut *testbed);
+        }
+        let mut testbed = self.start_tercet()?;
+        self.preload(system, &testbed)?;
+        if let Some(size) = self.ballast {
+            write_ballast(&testbed, size)?;
+        }
+        match self.log_tail {
+            Some(log_tail) => measure_log_tail(self, &mut testbed, log_tail),
+            None => self.measure(system, &mut testbed),
+        }
     }
 
     pub fn start_testbed(&self, system: System) -> anyhow::Result<Box<dyn Testbed>> {
         let Some((program, replication)) = system.get_peer() else {
-            return Ok(Box::new(self.start_tercet(&[])?));
+            return Ok(Box::new(self.start_tercet()?));
         };
         Ok(Box::new(PeerCluster::start(&PeerConfig {
             program,
@@ -110,12 +157,18 @@ impl Experiment {
         })?))
     }
 
-    pub fn start_tercet(&self, environment: &[(&str, &str)]) -> anyhow::Result<TercetCluster> {
+    fn start_tercet(&self) -> anyhow::Result<TercetCluster> {
         let mut builder = Cluster::builder()
             .compute_nodes(self.compute_nodes)
             .storage_nodes(self.storage_nodes)
             .threads(self.compute_threads);
-        for (name, value) in environment {
+        if self.log_tail.is_some() {
+            builder = builder.env("TERCET_CHECKPOINT_MIN_TAIL", 4 * self.log_tail_size.as_u64());
+        }
+        for variable in &self.environment {
+            let (name, value) = variable
+                .split_once('=')
+                .with_context(|| format!("--env {variable:?} is not NAME=VALUE"))?;
             builder = builder.env(name, value);
         }
         if let Some(binary) = &self.binary {
@@ -141,11 +194,24 @@ impl Experiment {
 
     /// Runs the load and the faults on a preloaded cluster.
     pub fn measure(&self, system: System, testbed: &mut dyn Testbed) -> anyhow::Result<Report> {
+        Ok(self.measure_with_observer(system, testbed, |_| Ok(()))?.0)
+    }
+
+    /// Also runs `observe` on another thread, passing it the end of the warm-up.
+    pub(crate) fn measure_with_observer<T: Send>(
+        &self,
+        system: System,
+        testbed: &mut dyn Testbed,
+        observe: impl FnOnce(Instant) -> anyhow::Result<T> + Send,
+    ) -> anyhow::Result<(Report, T)> {
         let mut load = self.load.clone();
         let is_durable_peer = matches!(system.get_peer(), Some((_, Replication::Durable)));
         load.waitaof = is_durable_peer.then_some(load.waitaof.unwrap_or(WaitAof::Pipelined));
         for fault in &self.faults {
             load.timeout.get_or_insert(FAULT_RUN_TIMEOUT);
+            if fault.kind.needs_loop_disks() && fault.kind != FaultKind::PowerLoss {
+                continue;
+            }
             let nodes = fault
                 .resolve_targets(testbed)?
                 .nodes
@@ -156,18 +222,55 @@ impl Experiment {
             );
         }
         let endpoint = testbed.get_endpoint();
+        let parse_background = |flags| {
+            Self::parse_flags(&format!(
+                "{BACKGROUND_DEFAULTS} --duration {:?} {flags}",
+                load.duration
+            ))
+        };
+        let background = self.background.as_ref().map(parse_background).transpose()?;
+        background.iter().try_for_each(|background| background.preload(system, testbed))?;
+        let run_background = |start_time: Instant| {
+            std::thread::sleep(start_time.saturating_duration_since(Instant::now()));
+            let measure = |background: &Self| {
+                background.workload.measure(&Run::new(
+                    &endpoint,
+                    &background.load,
+                    Default::default(),
+                ))
+            };
+            background.as_ref().map(measure).transpose()
+        };
         let run = Run::new(&endpoint, &load, testbed.get_monitor());
-        let report = std::thread::scope(|scope| {
+        let result = std::thread::scope(|scope| {
             let generator = scope.spawn(|| self.workload.measure(&run));
-            while run.start_time.get().is_none() && !generator.is_finished() {
-                std::thread::sleep(Duration::from_millis(1));
+            let start_time = loop {
+                match (generator.is_finished(), run.start_time.get()) {
+                    (_, Some(&start_time)) => break start_time,
+                    (true, None) => {
+                        return Err(join_thread(generator).expect_err("the run did not start"));
+                    }
+                    (false, None) => std::thread::sleep(Duration::from_millis(1)),
+                }
+            };
+            let observer = scope.spawn(move || observe(start_time));
+            let background = scope.spawn(move || run_background(start_time));
+            run_schedule(testbed, &self.faults, start_time)?;
+            let mut report = Report { label: system.get_name(), ..join_thread(generator)? };
+            if let Some(Report { summary, .. }) = join_thread(background)? {
+                report
+                    .measurements
+                    .insert("background operations".to_owned(), summary.success_count as f64);
+                report
+                    .measurements
+                    .insert("background failures".to_owned(), summary.failure_count as f64);
             }
-            if let Some(&start_time) = run.start_time.get() {
-                run_schedule(testbed, &self.faults, start_time)?;
-            }
-            generator.join().expect("the generator panicked")
+            Ok((report, join_thread(observer)?))
         });
-        testbed.check_for_crashes()?;
-        Ok(Report { label: system.get_name(), ..report? })
+        testbed.check_for_crashes().and(result)
     }
+}
+
+fn join_thread<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
 }

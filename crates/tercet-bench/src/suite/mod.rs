@@ -1,0 +1,225 @@
+//! The sets of experiments behind the published tables.
+
+mod cases;
+mod commands;
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use clap::ValueEnum;
+
+use self::cases::{Case, LATENCY_CASES, MEMORY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES};
+use crate::experiment::{Experiment, System};
+use crate::plot::{draw_bars, draw_series};
+use crate::report::{Report, format_reports, format_summary, group_by_label, write_json};
+use crate::resources::sum_usage;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Suite {
+    /// Unavailability after each kind of failure, by data size and log tail
+    Takeover,
+    /// Tail latency with a 1 ms round trip between zones, healthy and degraded
+    Latency,
+    /// Closed-loop throughput and operations per CPU-second
+    Throughput,
+    /// RAM per key or member
+    Memory,
+    /// Each command family on one event loop, as a ratio to the peers
+    Commands,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct SuiteConfig {
+    suite: Suite,
+
+    /// Run only the cases whose names contain one of these
+    #[arg(long, value_delimiter = ',')]
+    cases: Vec<String>,
+
+    /// Run only these of each case's systems
+    #[arg(long, value_delimiter = ',')]
+    systems: Vec<System>,
+
+    /// Runs of each case, in alternation
+    #[arg(long, default_value_t = 1)]
+    repeat: u32,
+
+    /// Print each case's flags instead of running it
+    #[arg(long)]
+    list: bool,
+
+    /// Directory for the JSON report and the SVG plot
+    #[arg(long, value_name = "DIR", default_value = "target/bench")]
+    output_directory: PathBuf,
+
+    /// Flags of `compare` that override those of every case, such as `-- --duration 5s`
+    #[arg(last = true)]
+    overrides: Vec<String>,
+}
+
+impl SuiteConfig {
+    pub fn run(&self) -> anyhow::Result<()> {
+        let mut reports = Vec::new();
+        let mut failures = Vec::new();
+        let mut add_result = |label: String, result: anyhow::Result<Report>| match result {
+            Ok(report) => {
+                let report = Report { label, ..report };
+                println!("{}", report.format_details());
+                if report.summary.wrong_answer_count > 0 && report.label.ends_with("tercet") {
+                    failures.push(format!("{}: wrong answers", report.label));
+                }
+                reports.push(report);
+            }
+            Err(error) => failures.push(format!("{label}: {error:#}")),
+        };
+        for _ in 0..self.repeat {
+            match self.suite {
+                Suite::Takeover => {
+                    self.run_cases("--rate 300000 --duration 12s", TAKEOVER_CASES, &mut add_result)
+                }
+                Suite::Latency => self.run_cases(
+                    "--rate 300000 --duration 5m --zone-round-trip 1ms",
+                    LATENCY_CASES,
+                    &mut add_result,
+                ),
+                Suite::Throughput => {
+                    self.run_cases("--duration 30s", THROUGHPUT_CASES, &mut add_result)
+                }
+                Suite::Memory => self.run_cases(
+                    "--compute-nodes 1 --connections 8 --duration 1s",
+                    MEMORY_CASES,
+                    &mut add_result,
+                ),
+                Suite::Commands => commands::run_cases(self, &mut add_result),
+            }?;
+        }
+        if !reports.is_empty() {
+            self.publish_reports(&reports)?;
+        }
+        ensure!(failures.is_empty(), "{}", failures.join("\n"));
+        ensure!(
+            self.list || !reports.is_empty(),
+            "--cases and --systems select nothing; see --list"
+        );
+        Ok(())
+    }
+
+    fn is_selected(&self, case_name: &str, system: System) -> bool {
+        (self.cases.is_empty() || self.cases.iter().any(|filter| case_name.contains(filter)))
+            && (self.systems.is_empty() || self.systems.contains(&system))
+    }
+
+    /// Returns `None` if cases are only listed.
+    fn build_experiment(&self, label: &str, flags: &str) -> anyhow::Result<Option<Experiment>> {
+        let flags =
+            format!("{flags} {}", shlex::try_join(self.overrides.iter().map(String::as_str))?);
+        let experiment = Experiment::parse_flags(&flags)?;
+        if self.list {
+            println!("{label}: {flags}");
+        }
+        Ok((!self.list).then_some(experiment))
+    }
+
+    fn run_cases(
+        &self,
+        common_flags: &str,
+        cases: &[Case],
+        add_result: &mut impl FnMut(String, anyhow::Result<Report>),
+    ) -> anyhow::Result<()> {
+        for (name, systems, flags) in cases {
+            for &system in systems.iter().filter(|&&system| self.is_selected(name, system)) {
+                let label = format!("{name} {}", system.get_name());
+                let run =
+                    if self.suite == Suite::Memory { measure_memory } else { Experiment::run };
+                if let Some(experiment) =
+                    self.build_experiment(&label, &format!("{common_flags} {flags}"))?
+                {
+                    add_result(label, run(&experiment, system));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn publish_reports(&self, reports: &[Report]) -> anyhow::Result<()> {
+        let summary = if self.suite == Suite::Commands {
+            commands::format_ratios(reports)
+        } else {
+            format_summary(reports)
+        };
+        println!("{}\n\n{summary}", format_reports(reports));
+        std::fs::create_dir_all(&self.output_directory)?;
+        let path = self.output_directory.join(format!("{:?}.svg", self.suite).to_lowercase());
+        write_json(&path.with_extension("json"), &reports)?;
+        match self.suite {
+            Suite::Takeover => draw_bars(
+                reports,
+                "longest outage of a slot, seconds",
+                |report| report.max_unavailability_seconds,
+                &path,
+            ),
+            Suite::Latency => {
+                let first_runs: Vec<_> =
+                    group_by_label(reports).iter().map(|(_, runs)| runs[0].clone()).collect();
+                draw_series(&first_runs, &path)
+            }
+            Suite::Memory => draw_bars(
+                reports,
+                "RSS of all processes, GB",
+                |report| sum_usage(&report.usage).rss_bytes as f64 / 1e9,
+                &path,
+            ),
+            _ => draw_bars(
+                reports,
+                "thousand operations per CPU-second",
+                |report| report.get_operations_per_cpu_second() / 1e3,
+                &path,
+            ),
+        }
+    }
+}
+
+/// Measures the growth of the serving nodes' RSS per key, or per member if there is one key.
+fn measure_memory(experiment: &Experiment, system: System) -> anyhow::Result<Report> {
+    let mut testbed = experiment.start_testbed(system)?;
+    let role = if system == System::Tercet { "compute" } else { "primary" };
+    let initial_bytes = testbed.get_monitor().sample_usage()[role].rss_bytes;
+    experiment.preload(system, &*testbed)?;
+    let mut report = experiment.measure(system, &mut *testbed)?;
+    let workload = &experiment.workload;
+    let item_count = match workload.keys.get() {
+        _ if workload.commands.is_empty() => workload.players,
+        1 => workload.members,
+        _ => workload.keys,
+    };
+    let growth_bytes = report.usage[role].rss_bytes.saturating_sub(initial_bytes);
+    report
+        .measurements
+        .insert("B/item".to_owned(), growth_bytes as f64 / f64::from(item_count.get()));
+    report
+        .measurements
+        .insert("cluster GB".to_owned(), sum_usage(&report.usage).rss_bytes as f64 / 1e9);
+    Ok(report)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_of_every_case_are_valid() {
+        for &suite in Suite::value_variants() {
+            let (cases, systems, overrides, output_directory) = Default::default();
+            let config = SuiteConfig {
+                suite,
+                cases,
+                systems,
+                repeat: 1,
+                list: true,
+                output_directory,
+                overrides,
+            };
+            assert!(config.run().inspect_err(|error| println!("{error:#}")).is_ok(), "{suite:?}");
+        }
+    }
+}
