@@ -58,8 +58,13 @@ impl<'a, 't> Context<'a, 't> {
     /// Records the event of a change that has just been made.
     #[inline]
     pub(crate) fn emit_event(&mut self, class: EventClasses, name: &'static str, key: &[u8]) {
+        self.emit_events(class, &[name], key);
+    }
+
+    #[inline]
+    pub(crate) fn emit_events(&mut self, class: EventClasses, names: &[&'static str], key: &[u8]) {
         if let Some(sink) = &mut self.events {
-            sink.record_change(self.transaction, Some((class, name, key)));
+            sink.record_change(self.transaction, Some((class, names, key)));
         }
     }
 

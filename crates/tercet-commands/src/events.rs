@@ -117,7 +117,7 @@ impl EventSink {
     pub(crate) fn record_change(
         &mut self,
         transaction: &mut Transaction,
-        change: Option<(EventClasses, &'static str, &[u8])>,
+        change: Option<(EventClasses, &[&'static str], &[u8])>,
     ) {
         let mut emptied_keys = Vec::new();
         for (event, key) in transaction.take_events() {
@@ -128,8 +128,8 @@ impl EventSink {
                 KeyEvent::Emptied => emptied_keys.push(key),
             }
         }
-        if let Some((class, name, key)) = change {
-            self.record_event(class, name, key);
+        if let Some((class, names, key)) = change {
+            names.iter().for_each(|name| self.record_event(class, name, key));
         }
         emptied_keys.iter().for_each(|key| self.record_event(EventClasses::GENERIC, "del", key));
     }
@@ -144,7 +144,7 @@ impl EventSink {
         }
         for key in keys {
             if matches!(transaction.contains_key(key), Ok(false)) {
-                self.record_change(transaction, Some((EventClasses::KEY_MISS, "keymiss", key)));
+                self.record_change(transaction, Some((EventClasses::KEY_MISS, &["keymiss"], key)));
             }
         }
     }

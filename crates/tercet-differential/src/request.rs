@@ -43,12 +43,13 @@ impl Request {
         resolve_command(&self.get_arguments()).map_or("", |spec| spec.name)
     }
 
-    /// Returns whether the result depends on the server's speed, its iteration order or a Redis bug.
+    /// Returns whether the result depends on the server's speed, its iteration order, a bug or
+    /// a documented difference.
     fn is_incomparable(&self) -> bool {
         let is_short_time = |bytes: &[u8]| matches!(parse_integer(bytes), Some(1..10_000_000));
         let has_argument = |text: &str| self.command.iter().any(|bytes| bytes == text.as_bytes());
         let has_short_option = self.command.windows(2).any(|pair| {
-            matches!(&pair[0].to_ascii_uppercase()[..], b"EX" | b"PX" | b"IDLE")
+            matches!(&pair[0].to_ascii_uppercase()[..], b"EX" | b"PX" | b"EXAT" | b"PXAT" | b"IDLE")
                 && is_short_time(&pair[1])
         });
         has_short_option
@@ -67,6 +68,8 @@ impl Request {
                 "sort" | "sort_ro" => {
                     has_argument("BY") && !has_argument("nosort") && !has_argument("w_*")
                 }
+                "hpexpireat" => parse_integer(&self.command[2]) >= Some(1 << 53),
+                "hsetex" | "hgetex" => has_argument("PXAT") && has_argument("9223372036854775807"),
                 "xadd" => has_argument("*"),
                 "hscan" | "sscan" | "zscan" => {
                     self.command[2] != b"0" || !has_argument("COUNT") || !has_argument("100000")

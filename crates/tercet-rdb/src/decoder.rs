@@ -17,15 +17,31 @@ const MAX_RESERVED_BYTES: u64 = 64 << 10;
 
 /// Decodes the payload of RESTORE, after verifying its version and checksum.
 pub fn decode_payload(payload: &[u8]) -> Result<RdbValue<'static>> {
+    let mut decoder = verify_payload(payload)?;
+    let [type_byte] = decoder.read_array()?;
+    decoder.read_value(type_byte)
+}
+
+/// Decodes the payload of FUNCTION RESTORE to the source code of each library.
+pub fn decode_library_payload(payload: &[u8]) -> Result<Vec<Vec<u8>>> {
+    let (mut decoder, mut sources) = (verify_payload(payload)?, Vec::new());
+    while let Some(&opcode) = decoder.input.split_off_first() {
+        if opcode != FUNCTION_LIBRARY {
+            return Err(RdbError::UnsupportedType(opcode));
+        }
+        sources.push(decoder.read_string()?.into());
+    }
+    Ok(sources)
+}
+
+fn verify_payload(payload: &[u8]) -> Result<Decoder<&[u8]>> {
     let (content, checksum) = payload.split_last_chunk().ok_or(RdbError::ChecksumMismatch)?;
     let (input, version) = content.split_last_chunk().ok_or(RdbError::ChecksumMismatch)?;
     check_version(u16::from_le_bytes(*version))?;
     if crc_fast::checksum(CHECKSUM_ALGORITHM, content) != u64::from_le_bytes(*checksum) {
         return Err(RdbError::ChecksumMismatch);
     }
-    let mut decoder = Decoder { input };
-    let [type_byte] = decoder.read_array()?;
-    decoder.read_value(type_byte)
+    Ok(Decoder { input })
 }
 
 pub(crate) struct Decoder<R> {

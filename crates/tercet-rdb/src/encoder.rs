@@ -12,15 +12,29 @@ impl RdbValue<'_> {
     pub fn encode_payload(&self) -> Vec<u8> {
         let mut encoder = Encoder::default();
         encoder.write_value(self);
-        let mut payload = encoder.output;
-        let version: u16 = if payload[0] == format::HASH_WITH_DEADLINES { 12 } else { 11 };
+        let version = if encoder.output[0] == format::HASH_WITH_DEADLINES { 12 } else { 11 };
+        encoder.finish_payload(version)
+    }
+}
+
+/// Returns the payload of FUNCTION DUMP for the source code of each library.
+pub fn encode_library_payload<'a>(sources: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
+    let mut encoder = Encoder::default();
+    for source in sources {
+        encoder.output.push(format::FUNCTION_LIBRARY);
+        encoder.write_string(source);
+    }
+    encoder.finish_payload(11)
+}
+
+impl Encoder {
+    fn finish_payload(self, version: u16) -> Vec<u8> {
+        let mut payload = self.output;
         payload.extend(version.to_le_bytes());
         payload.extend(crc_fast::checksum(format::CHECKSUM_ALGORITHM, &payload).to_le_bytes());
         payload
     }
-}
 
-impl Encoder {
     pub(crate) fn write_length(&mut self, length: u64) {
         let bytes = length.to_be_bytes();
         let (first_byte, remaining_bytes) = match length {

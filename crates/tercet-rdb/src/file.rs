@@ -7,7 +7,6 @@ use crate::packed::parse_number;
 use crate::{RdbError, RdbValue, Result, format};
 
 const SLOT_INFO: u8 = 0xf4;
-const FUNCTION_LIBRARY: u8 = 0xf5;
 const IDLE_TIME: u8 = 0xf8;
 const FREQUENCY: u8 = 0xf9;
 const AUXILIARY_FIELD: u8 = 0xfa;
@@ -73,7 +72,7 @@ impl<R: Read> FileReader<R> {
                     deadline_ms = Some(u64::from(u32::from_le_bytes(decoder.read_array()?)) * 1000)
                 }
                 SELECT_DATABASE => self.database = decoder.read_length()?,
-                FUNCTION_LIBRARY => {
+                format::FUNCTION_LIBRARY => {
                     return Ok(Some(FileEntry::FunctionLibrary(decoder.read_string()?.into())));
                 }
                 END_OF_FILE => {

@@ -26,6 +26,7 @@ pub(crate) const HASH_WITH_DEADLINES: u8 = 24;
 pub(crate) const HASH_LISTPACK_WITH_DEADLINES: u8 = 25;
 pub(crate) const STREAM_WITH_PRODUCERS: u8 = 26;
 pub(crate) const STREAM_WITH_RELEASED_ENTRIES: u8 = 27;
+pub(crate) const FUNCTION_LIBRARY: u8 = 0xf5;
 
 pub(crate) const CHECKSUM_ALGORITHM: crc_fast::CrcAlgorithm = crc_fast::CrcAlgorithm::Crc64Redis;
 

@@ -12,7 +12,8 @@ mod packed;
 mod stream;
 mod value;
 
-pub use decoder::decode_payload;
+pub use decoder::{decode_library_payload, decode_payload};
+pub use encoder::encode_library_payload;
 pub use file::{FileEntry, FileReader};
 pub use value::{Bytes, HashField, MAX_FIELD_DEADLINE_MS, RdbValue};
 

@@ -284,13 +284,12 @@ fn set_fields(
     if is_transient {
         context.emit_event(EventClasses::NEW_KEY, "new", key);
     }
-    context.emit_event(EventClasses::HASH, "hset", key);
-    if matches!(update, ExpiryUpdate::At(_)) {
-        context.emit_event(EventClasses::HASH, "hexpire", key);
-    }
-    if is_expired {
-        context.emit_event(EventClasses::HASH, "hexpired", key);
-    }
+    let events: &[_] = match update {
+        _ if is_expired => &["hset", "hexpire", "hexpired"],
+        ExpiryUpdate::At(_) => &["hset", "hexpire"],
+        _ => &["hset"],
+    };
+    context.emit_events(EventClasses::HASH, events, key);
     if is_transient {
         context.emit_event(EventClasses::GENERIC, "del", key);
     }
