@@ -67,6 +67,7 @@ impl<F: FileSystem> Catalog<F> {
     /// Writes the manifest, then removes the files that it no longer refers to.
     pub fn commit(&mut self, shared: &Shared<F>) -> Result<()> {
         self.is_dirty = true;
+        shared.request_planning();
         let (obsolete_ids, run_ids): (Vec<u64>, _) =
             self.runs.keys().partition(|id| is_obsolete(&self.runs[id]));
         let manifest = Manifest {

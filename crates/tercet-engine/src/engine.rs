@@ -47,6 +47,8 @@ pub(crate) struct Shared<F: FileSystem> {
     pub segment_summaries: SegmentSummaries,
     pub is_flush_requested: AtomicBool,
     pub is_disk_full: AtomicBool,
+    /// Something changed since the planner last found no work. Planning visits every section.
+    pub needs_planning: AtomicBool,
     pub flush_lock: Mutex<()>,
     pub planner: Mutex<Planner>,
     pub next_scrub_id: Mutex<u64>,
@@ -55,6 +57,10 @@ pub(crate) struct Shared<F: FileSystem> {
 impl<F: FileSystem> Shared<F> {
     pub fn allocate_id(&self) -> u64 {
         self.next_id.add(1)
+    }
+
+    pub fn request_planning(&self) {
+        self.needs_planning.store(true, Ordering::Release);
     }
 
     /// Retention follows the data size, because a snapshot is cheaper than a much longer log.
@@ -133,7 +139,9 @@ impl<F: FileSystem> Engine<F> {
             < config
                 .reserved_bytes
                 .saturating_add(step_bytes.max(counters.largest_slot_bytes.get()));
-        self.shared.is_disk_full.store(is_full, Ordering::Relaxed);
+        if self.shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
+            self.shared.request_planning();
+        }
         Ok(is_full)
     }
 

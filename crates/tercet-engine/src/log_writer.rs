@@ -85,6 +85,7 @@ impl<F: FileSystem> LogWriter<F> {
                 data.insert_section(section);
             }
         }
+        self.shared.request_planning();
         self.shared.applied_position.set(self.wal_position());
         Ok(())
     }

@@ -51,6 +51,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         segment_summaries: Default::default(),
         is_flush_requested: false.into(),
         is_disk_full: false.into(),
+        needs_planning: true.into(),
         flush_lock: Mutex::default(),
         planner: Mutex::default(),
         next_scrub_id: Mutex::default(),

@@ -25,11 +25,15 @@ impl<F: FileSystem> Engine<F> {
                 return catalog.commit(shared).map(|()| true);
             }
         }
+        if !shared.needs_planning.swap(false, Ordering::AcqRel) {
+            return Ok(false);
+        }
         let is_disk_full = shared.is_disk_full.load(Ordering::Relaxed);
         let Some(step) = planner.plan_step(&self.collect_sections(), &shared.config, is_disk_full)
         else {
             return Ok(false);
         };
+        shared.request_planning();
 
         let mut output = RunOutput { writer: RunWriter::create(shared)?, pace };
         let mut pool = CursorPool::default();

@@ -172,14 +172,13 @@ fn write_section<F: FileSystem>(
         input.memtable.sort_effects(last_lsn, Selection::ALL).map_err(convert_error)?;
     let supersedes_sections = sorted.is_complete && input.has_sections;
     sorted.is_complete |= !input.has_sections;
-    let records = input.memtable.get_records(flushed_lsn, last_lsn);
     let mut header = SectionHeader {
         slot,
         generation: state.generation,
         level: 0,
         base_lsn: if sorted.is_complete { 0 } else { flushed_lsn },
         last_lsn,
-        log_bytes: records.map(|records| records.len() as u64).sum(),
+        log_bytes: input.memtable.count_bytes(last_lsn),
         superseded_large_key_bytes: 0,
     };
     let mut write_result = Ok(());

@@ -40,6 +40,7 @@ impl<F: FileSystem> Engine<F> {
         if let Err(error) = run.read_directory() {
             tracing::error!(%error, "scrub found an unreadable run directory");
             run.needs_rewrite.store(true, Ordering::Relaxed);
+            shared.request_planning();
         }
         Ok(true)
     }

@@ -104,6 +104,11 @@ pub struct MemtableSnapshot {
 }
 
 impl MemtableSnapshot {
+    /// The size of the records up to `last_lsn`.
+    pub fn count_bytes(&self, last_lsn: Lsn) -> u64 {
+        self.get_records(0, last_lsn).map(|records| records.len() as u64).sum()
+    }
+
     /// The encoded records after `base_lsn` up to `last_lsn`, in slices of whole records.
     pub fn get_records(&self, base_lsn: Lsn, last_lsn: Lsn) -> impl Iterator<Item = &[u8]> {
         let slices = self.chunks.iter().map(move |chunk| chunk.get_records(base_lsn, last_lsn));

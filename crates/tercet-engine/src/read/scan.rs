@@ -1,11 +1,12 @@
 //! `Scan` and `Fetch`.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use tercet_data::effect::{Effect, EffectClass};
 use tercet_log::message::ReadItem;
-use tercet_log::{EpochHistory, Lsn, Slot};
+use tercet_log::{EpochHistory, HashRange, Lsn, Slot};
 
 use super::ITEM_BYTES;
 use crate::engine::Engine;
@@ -33,12 +34,12 @@ pub struct ScanRequest<'a> {
 /// Reads slots. It keeps buffers and readahead between calls, so it should be reused, with slots
 /// in ascending order. It pins no file between calls.
 pub struct Scanner<F: FileSystem> {
-    pub(super) engine: Engine<F>,
+    engine: Engine<F>,
     pool: CursorPool,
 }
 
 /// A slot's committed state at one LSN.
-pub(super) struct SlotSnapshot<F: FileSystem> {
+struct SlotSnapshot<F: FileSystem> {
     slot: Slot,
     generation: u64,
     lsn: Lsn,
@@ -48,7 +49,7 @@ pub(super) struct SlotSnapshot<F: FileSystem> {
 }
 
 impl<F: FileSystem> SlotSnapshot<F> {
-    pub fn new(slot: Slot, data: &SlotData<F>, lsn: Lsn) -> Self {
+    fn new(slot: Slot, data: &SlotData<F>, lsn: Lsn) -> Self {
         let mut history = data.state.log.history.clone();
         history.truncate(lsn);
         Self {
@@ -59,6 +60,33 @@ impl<F: FileSystem> SlotSnapshot<F> {
             memtable: data.memtable.create_snapshot(),
             sections: data.sections().to_vec(),
         }
+    }
+
+    /// Sizes by key hash, from the run directories and, unless it is small, from the memtable.
+    fn estimate_key_sizes(&self, min_memtable_bytes: u64) -> Result<BTreeMap<u64, u64>> {
+        let mut sizes = BTreeMap::new();
+        for &(hash, key_bytes) in
+            self.sections.iter().flat_map(|section| &section.contents().large_keys)
+        {
+            *sizes.entry(hash).or_default() += key_bytes;
+        }
+        if self.memtable.count_bytes(self.lsn) >= min_memtable_bytes {
+            let mut add_effect = |effect: Effect<'_>| {
+                let length = effect.encoded.len() as u64;
+                if effect.class() == EffectClass::Replacement {
+                    sizes.remove(&effect.key_hash);
+                    if length < min_memtable_bytes {
+                        return;
+                    }
+                }
+                *sizes.entry(effect.key_hash).or_default() += length;
+            };
+            self.memtable
+                .sort_effects(self.lsn, Selection::ALL)
+                .and_then(|sorted| sorted.reduce(&mut add_effect))
+                .map_err(|error| EngineError::invalid_effects(self.slot, error))?;
+        }
+        Ok(sizes)
     }
 }
 
@@ -74,6 +102,26 @@ impl<F: FileSystem> Scanner<F> {
     pub fn scan(
         &mut self,
         request: ScanRequest<'_>,
+        emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.scan_snapshot(request, None, emit)
+    }
+
+    /// Like `scan`, but only of the keys whose estimated size exceeds `min_key_bytes`. A slot
+    /// without such keys costs no I/O. A key's parts below 16 blocks in a section are not counted.
+    pub fn scan_large_keys(
+        &mut self,
+        request: ScanRequest<'_>,
+        min_key_bytes: u64,
+        emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.scan_snapshot(request, Some(min_key_bytes), emit)
+    }
+
+    fn scan_snapshot(
+        &mut self,
+        request: ScanRequest<'_>,
+        min_key_bytes: Option<u64>,
         emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
     ) -> Result<()> {
         let ScanRequest { slot, min_lsn, selection, max_key_bytes, .. } = request;
@@ -97,7 +145,16 @@ impl<F: FileSystem> Scanner<F> {
             emit,
             flow: ControlFlow::Continue(()),
         };
-        self.read_snapshot(&snapshot, selection, &mut output)?;
+        if let Some(min_key_bytes) = min_key_bytes {
+            for (hash, key_bytes) in snapshot.estimate_key_sizes(min_key_bytes / 4)? {
+                if key_bytes > min_key_bytes && selection.key_range().contains(hash) {
+                    let selection = Selection::Range(HashRange { first: hash, last: hash });
+                    self.read_snapshot(&snapshot, selection, &mut output)?;
+                }
+            }
+        } else {
+            self.read_snapshot(&snapshot, selection, &mut output)?;
+        }
         output.emit_effects();
         output.emit_item(ReadItem::SnapshotEnd {
             slot,
@@ -107,7 +164,7 @@ impl<F: FileSystem> Scanner<F> {
         Ok(())
     }
 
-    pub(super) fn read_snapshot(
+    fn read_snapshot(
         &mut self,
         snapshot: &SlotSnapshot<F>,
         selection: Selection<'_>,

@@ -185,3 +185,18 @@ fn concurrent_scans_are_consistent_on_a_real_disk() {
     drop((node, engine));
     assert_eq!(open_node().read_keyspace(1).unwrap(), build_keyspace(&create_payload(1000)));
 }
+
+#[test]
+fn large_key_scan_finds_flushed_and_unflushed_large_keys() {
+    let mut node = create_node_with_large_key();
+    node.commit(1, [encode_set("unflushed", &generate_bytes(0, 2 << 20))]).unwrap();
+    let mut output = ScanOutput::default();
+    let request = create_request(1, Selection::ALL);
+    node.engine
+        .create_scanner()
+        .scan_large_keys(request, 1 << 20, &mut |item| output.add_item(item))
+        .unwrap();
+    let mut expected = node.read_keyspace(1).unwrap();
+    expected.retain(|key, _| key == b"board" || key == b"unflushed");
+    assert!(build_keyspace(&output.effects) == expected);
+}
