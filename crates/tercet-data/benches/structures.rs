@@ -281,6 +281,12 @@ fn run_sorted_set(count: u64) {
             });
         }
     }
+    measure_total("RENAME, per member", count, || {
+        table.begin(1, effects).rename(b"key", b"renamed").unwrap()
+    });
+    measure_total("COPY, per member", count, || {
+        table.begin(1, effects).copy(b"renamed", b"key").unwrap()
+    });
 }
 
 fn run_list(count: u64) {

@@ -118,7 +118,7 @@ impl Entry {
 
     #[inline]
     pub fn as_large(&self) -> Option<&LargeValue> {
-        // SAFETY: only `set_large` sets `IS_LARGE`, with the address of a box that `self` owns,
+        // SAFETY: `IS_LARGE` is set only together with the address of a box that `self` owns,
         // and the `Buffer` methods refuse to modify such a payload.
         self.get_large_address().map(|address| unsafe { &*address })
     }
@@ -142,9 +142,13 @@ impl Entry {
         self.set_flag(IS_LARGE, true);
     }
 
-    pub fn clone_inline(&self) -> Self {
-        assert!(!self.is_large(), "payload is not inline");
-        Self(ThinBytes::from_parts(&[&self.0], 0))
+    /// Moves the value and the deadline to an entry for `key`.
+    pub fn rename(mut self, key: &[u8]) -> Self {
+        let payload = self.split_key_and_payload().1;
+        let mut entry = Self::new(key, self.value_type(), self.deadline_ms(), payload);
+        entry.set_flag(IS_LARGE, self.is_large());
+        self.set_flag(IS_LARGE, false);
+        entry
     }
 
     /// An entry with the same key, type and deadline, and no value.
@@ -207,11 +211,22 @@ impl Buffer for Entry {
     }
 }
 
+impl Clone for Entry {
+    fn clone(&self) -> Self {
+        let mut copy = Self(self.0.clone());
+        if let Some(value) = self.as_large() {
+            copy.set_flag(IS_LARGE, false);
+            copy.set_large(value.clone());
+        }
+        copy
+    }
+}
+
 impl Drop for Entry {
     #[inline]
     fn drop(&mut self) {
         if let Some(address) = self.get_large_address() {
-            // SAFETY: the address is from `Box::into_raw` in `set_large`, and is never duplicated.
+            // SAFETY: the address is from `Box::into_raw` in `set_large`, and has one owner.
             drop(unsafe { Box::from_raw(address) });
         }
     }

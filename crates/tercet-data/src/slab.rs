@@ -131,10 +131,8 @@ impl SizeClass {
             }
             let page_offset = PAGE_HEADER_BYTES as u16 + block_index * self.block_bytes;
             // SAFETY: `free_blocks` has bits only for blocks inside the page.
-            blocks.push(Block {
-                address: unsafe { page.cast::<u8>().add(page_offset.into()) },
-                page_offset,
-            });
+            let address = unsafe { page.cast::<u8>().add(page_offset.into()) };
+            blocks.push(Block { address, page_offset });
         }
     }
 

@@ -115,6 +115,14 @@ impl ThinBytes {
     }
 }
 
+impl Clone for ThinBytes {
+    fn clone(&self) -> Self {
+        let mut copy = Self::from_parts(&[self], 0);
+        copy.set_tag(self.tag());
+        copy
+    }
+}
+
 impl Default for ThinBytes {
     fn default() -> Self {
         Self::from_parts(&[], 0)
@@ -198,7 +206,7 @@ mod tests {
 
     #[test]
     fn contents_and_tags_survive_resizing_on_other_threads() {
-        let (value_count, step_count) = if cfg!(miri) { (60, 300) } else { (3000, 100_000) };
+        let (value_count, step_count) = (3000, 100_000);
         let create_pair = |tag: u16| {
             let mut bytes = ThinBytes::from_parts(&[b"a", b"b"], 1000);
             bytes.set_tag(!tag);

@@ -38,6 +38,7 @@ pub(crate) struct Position {
     bucket: u32,
 }
 
+#[derive(Clone)]
 pub(crate) struct HashIndex<T> {
     segments: SmallVec<[Segment<T>; 1]>,
     /// Maps a hash prefix to a segment. Empty while there is one segment.

@@ -11,6 +11,7 @@ const LINEAR_PROBE_LIMIT: usize = 16;
 /// An item's tag is the next 16 bits, and its home bucket is proportional to its tag. Items are
 /// sorted by tag, and no bucket between an item and its home is empty. Probing does not wrap:
 /// `buckets` extends past the last home.
+#[derive(Clone)]
 pub(super) struct Segment<T> {
     pub buckets: Vec<Option<T>>,
     pub first_hash: u64,

@@ -352,8 +352,18 @@ impl SlotTable {
         self.garbage.add(old.memory_bytes(), old);
     }
 
+    /// Returns a key from `take_due_keys` to the schedule, if it still has a deadline.
+    pub(crate) fn schedule_expiry(&mut self, key_hash: u64, key: &[u8]) {
+        if let Some(deadline_ms) = self
+            .get_entry(key_hash, key)
+            .and_then(|entry| Footprint::measure(entry).next_deadline_ms)
+        {
+            self.expiry.insert(deadline_ms, key_hash, self.entries.len());
+        }
+    }
+
     /// Returns about `limit` keys that have a passed key or field deadline. The caller must
-    /// expire all of them, because they are no longer scheduled.
+    /// expire or reschedule all of them.
     pub(crate) fn take_due_keys(&mut self, now_ms: u64, limit: usize) -> Vec<Vec<u8>> {
         /// A visit costs much less than a deletion.
         const VISITS_PER_DELETION: usize = 8;

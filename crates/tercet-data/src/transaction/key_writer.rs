@@ -87,7 +87,7 @@ impl<'a> KeyWriter<'a> {
     pub fn begin_change(&mut self) -> &mut Entry {
         if !self.has_pre_image && !self.entry().is_large() {
             self.has_pre_image = true;
-            self.push_undo(Undo::PreImage(Some(self.entry().clone_inline())));
+            self.push_undo(Undo::PreImage(Some(self.entry().clone())));
         }
         self.entry_mut()
     }

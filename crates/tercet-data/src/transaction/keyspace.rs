@@ -3,12 +3,11 @@
 use super::key_writer::KeyWriter;
 use super::{AccessError, ExpiryUpdate, Result, Transaction};
 use crate::ValueType;
-use crate::effect::apply::apply_effect;
 use crate::effect::{self, EffectEncoder, Opcode};
 use crate::entry::Entry;
 use crate::table::has_passed;
 use crate::table::versions::Undo;
-use crate::value::{LargeValue, string};
+use crate::value::{LargeValue, MAX_PACKED_BYTES, ValueView, string};
 
 impl Transaction<'_> {
     /// Replaces a key of any type. Only `ExpiryUpdate::Keep` needs the key to be resident.
@@ -47,7 +46,12 @@ impl Transaction<'_> {
     /// Applies `delta` to a stream, which is created if absent. Panics if `delta` does not apply.
     pub fn apply_stream_delta(&mut self, key: &[u8], delta: &[u8]) -> Result<()> {
         let mut writer = self.open_writer(key, ValueType::Stream)?;
-        writer.record_undo(|_| Undo::Unavailable);
+        writer.record_undo(|entry| match entry.view(&[]) {
+            ValueView::Stream(stream) if stream.heap_bytes() <= MAX_PACKED_BYTES => {
+                Undo::PreImage(Some(entry.clone()))
+            }
+            _ => Undo::Unavailable,
+        });
         writer.log(|encoder| encoder.append(Opcode::UpdateStream, None, &[], delta));
         let Some(LargeValue::Stream(stream)) = writer.begin_change().as_large_mut() else {
             unreachable!("value is not a stream");
@@ -81,19 +85,36 @@ impl Transaction<'_> {
 
     /// Overwrites `destination` with the value and deadline of `source`, if that exists.
     pub fn copy(&mut self, source: &[u8], destination: &[u8]) -> Result<bool> {
-        let lookup = self.find_resident_key(source)?;
-        let Some(entry) = self.get_entry(lookup) else { return Ok(false) };
-        if source != destination {
-            let entry = copy_entry(entry, self.table.hasher().hash_key(destination), destination);
-            let lookup = self.find_live_key(destination);
-            self.borrow_context().replace_key(lookup, entry);
-        }
-        Ok(true)
+        self.transfer_value(source, destination, false)
     }
 
     /// Like [`Self::copy`], and deletes `source`.
     pub fn rename(&mut self, source: &[u8], destination: &[u8]) -> Result<bool> {
-        Ok(self.copy(source, destination)? && (source == destination || self.delete(source)?))
+        self.transfer_value(source, destination, true)
+    }
+
+    fn transfer_value(&mut self, source: &[u8], destination: &[u8], is_move: bool) -> Result<bool> {
+        let lookup = self.find_resident_key(source)?;
+        let Some(entry) = self.get_entry(lookup).filter(|_| source != destination) else {
+            return Ok(lookup.position.is_some());
+        };
+        assert!(entry.is_resident(), "a partial key cannot be copied or renamed");
+        let entry = if is_move && entry.is_large() {
+            // The value moves without being copied, so `source` keeps no pre-image.
+            EffectEncoder::new(self.effects, lookup.key_hash, source).delete_key();
+            self.table.push_undo(lookup.key_hash, source, Undo::Unavailable);
+            self.table.replace_entry(lookup.key_hash, source, lookup.position, None)
+        } else {
+            let entry = entry.clone();
+            if is_move {
+                self.borrow_context().replace_key(lookup, None);
+            }
+            Some(entry)
+        };
+        let entry = entry.map(|entry| entry.rename(destination));
+        let lookup = self.find_live_key(destination);
+        self.borrow_context().replace_key(lookup, entry);
+        Ok(true)
     }
 
     /// Deletes all keys of the slot, resident or not.
@@ -103,13 +124,28 @@ impl Transaction<'_> {
         effect::encode_clear(self.effects);
     }
 
-    /// Expires about `limit` keys, or the due fields of as many hashes, in time proportional to
+    /// Expires about `limit` keys and hash fields, in time proportional to
     /// `limit`. Returns the number of expired keys. Work can remain even if that is 0: see
     /// [`crate::SlotTable::next_expiry_ms`].
     pub fn expire_due(&mut self, limit: usize) -> usize {
         let old_count = self.expired_key_count;
-        for key in self.table.take_due_keys(self.now_ms, limit) {
-            self.find_live_key(&key);
+        let keys = self.table.take_due_keys(self.now_ms, limit);
+        for key in &keys {
+            let lookup = self.find_key(key);
+            match self.get_entry(lookup).map(Entry::deadline_ms) {
+                Some(deadline_ms) if has_passed(deadline_ms, self.now_ms) => {
+                    self.expire_key(lookup)
+                }
+                Some(_)
+                    if self
+                        .get_entry(lookup)
+                        .is_some_and(|entry| self.can_expire_fields(entry)) =>
+                {
+                    self.expire_fields(lookup, limit.div_ceil(keys.len()));
+                    self.table.schedule_expiry(lookup.key_hash, key);
+                }
+                _ => {}
+            }
         }
         self.expired_key_count - old_count
     }
@@ -158,15 +194,4 @@ impl Transaction<'_> {
         }
         Ok(None)
     }
-}
-
-/// Rebuilds a value from its effects, because member hashes depend on the key hash.
-fn copy_entry(source: &Entry, key_hash: u64, key: &[u8]) -> Option<Entry> {
-    assert!(source.is_resident(), "a partial key cannot be copied");
-    let (mut effects, mut entry) = (Vec::new(), None);
-    EffectEncoder::new(&mut effects, key_hash, key).put_entry(source);
-    effect::decode_effects(&effects)
-        .try_for_each(|effect| apply_effect(&mut entry, effect?))
-        .expect("a value's own effects apply");
-    entry
 }

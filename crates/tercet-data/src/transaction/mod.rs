@@ -245,17 +245,21 @@ impl<'a> Transaction<'a> {
     fn find_live_key<'k>(&mut self, key: &'k [u8]) -> Lookup<'k> {
         let lookup = self.find_key(key);
         let Some(position) = lookup.position else { return lookup };
-        let entry = &mut self.table.entries[position];
-        entry.set_referenced(true);
+        self.table.entries[position].set_referenced(true);
+        let entry = &self.table.entries[position];
         if has_passed(entry.deadline_ms(), self.now_ms) {
             self.expire_key(lookup);
-        } else if has_passed(entry.earliest_field_deadline_ms(), self.now_ms) && entry.is_resident()
-        {
-            self.expire_fields(lookup);
+        } else if self.can_expire_fields(entry) {
+            self.expire_fields(lookup, usize::MAX);
         } else {
             return lookup;
         }
         self.find_key(key)
+    }
+
+    #[inline]
+    fn can_expire_fields(&self, entry: &Entry) -> bool {
+        has_passed(entry.earliest_field_deadline_ms(), self.now_ms) && entry.is_resident()
     }
 
     #[cold]

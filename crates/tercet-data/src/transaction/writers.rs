@@ -97,18 +97,20 @@ impl KeyWriter<'_> {
 }
 
 impl Transaction<'_> {
-    /// Removes the fields of a hash whose deadlines have passed.
+    /// Removes up to `limit` fields of a hash whose deadlines have passed.
     #[cold]
-    pub(super) fn expire_fields(&mut self, lookup: Lookup<'_>) {
+    pub(super) fn expire_fields(&mut self, lookup: Lookup<'_>, mut limit: usize) {
         let now_ms = self.now_ms;
         let mut context = self.borrow_context();
         context.record_event(KeyEvent::FieldsExpired, lookup.key);
         let mut writer = KeyWriter::new(context, lookup, ValueType::Hash);
-        while let Some(LargeValue::Map(map)) = writer.entry().as_large()
+        while limit > 0
+            && let Some(LargeValue::Map(map)) = writer.entry().as_large()
             && let Some((field, _)) =
                 map.get_earliest_deadline().filter(|&(_, deadline_ms)| deadline_ms < now_ms)
         {
             writer.remove_field(&SmallBytes::from_slice(field));
+            limit -= 1;
         }
     }
 }

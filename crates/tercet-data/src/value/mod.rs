@@ -40,6 +40,7 @@ impl ValueType {
 }
 
 /// A value that is stored outside its entry.
+#[derive(Clone)]
 pub(crate) enum LargeValue {
     String(Vec<u8>),
     /// A hash, or a set, whose values are empty.
@@ -171,4 +172,16 @@ impl Entry {
 /// Maps a uniform `random` to `0..count`.
 fn select_index(random: u64, count: usize) -> usize {
     (random % count as u64) as usize
+}
+
+/// Runs `scan` on the hash part of a member cursor, whose low bits identify the member hash seed.
+/// A renamed or copied collection keeps its seed until it is reloaded. A cursor from before that reload
+/// restarts the scan, which repeats members instead of missing some.
+fn resume_member_scan(seed: u64, cursor: u64, scan: impl FnOnce(u64) -> u64) -> u64 {
+    const SEED_MASK: u64 = (1 << 26) - 1;
+    let seed_bits = crate::hash_member(seed, &[]) & SEED_MASK;
+    match scan(if cursor & SEED_MASK == seed_bits { cursor & !SEED_MASK } else { 0 }) {
+        0 => 0,
+        next_cursor => next_cursor | seed_bits,
+    }
 }

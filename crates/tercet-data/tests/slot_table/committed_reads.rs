@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tercet_data::stream::{StreamDelta, StreamMetadata};
 use tercet_data::{ExpiryUpdate, SlotTable};
 
 use crate::HASHER;
@@ -59,4 +60,76 @@ fn uncommitted_renewal_prevents_expiry_at_the_old_deadline() {
     let mut transaction = table.begin(101, &mut effects);
     assert_eq!(transaction.expire_due(10), 0);
     assert_eq!(transaction.get_string(b"session"), Ok(Some(&b"value"[..])));
+}
+
+#[test]
+fn small_stream_has_a_version_for_each_record() {
+    let (mut table, mut effects) = (SlotTable::new(HASHER), Vec::new());
+    table.enable_versions();
+    for lsn in 1..=3 {
+        let delta =
+            StreamDelta::SetMetadata(StreamMetadata { added_count: lsn, ..Default::default() });
+        table.begin(1, &mut effects).apply_stream_delta(b"stream", &delta.encode()).unwrap();
+        table.seal_record(lsn);
+    }
+    for (commit_lsn, expected) in [(0, None), (1, Some(1)), (2, Some(2)), (3, Some(3))] {
+        table.advance_commit(commit_lsn);
+        assert!(table.can_read_committed(b"stream", 1));
+        let mut transaction = table.begin(1, &mut effects);
+        transaction.use_committed_view();
+        let stream = transaction.get_stream(b"stream").unwrap();
+        assert_eq!(stream.map(|stream| stream.get_metadata().added_count), expected);
+    }
+}
+
+/// Unlike the random workload, this has few changes relative to the size, and ranges far from
+/// both ends.
+#[test]
+fn busy_leaderboard_and_queue_match_a_replica_at_the_commit_lsn() {
+    let (mut workload, mut table) = (Workload::new(0), SlotTable::new(HASHER));
+    let (mut replica, mut records) = (SlotTable::new(HASHER), VecDeque::new());
+    table.enable_versions();
+    for lsn in 0..30_000 {
+        let (member, mut effects) = (workload.draw_index(2000).to_le_bytes(), Vec::new());
+        let end = [tercet_data::End::Front, tercet_data::End::Back][workload.draw_index(2)];
+        let mut transaction = table.begin(1, &mut effects);
+        if workload.draw_index(5) == 0 {
+            transaction.write_sorted_set(b"scores").unwrap().remove(&member);
+            transaction.write_list(b"queue").unwrap().pop(end, 3);
+        } else {
+            transaction
+                .write_sorted_set(b"scores")
+                .unwrap()
+                .insert(&member, workload.draw_index(300) as f64);
+            transaction.write_list(b"queue").unwrap().push(end, &member);
+        }
+        table.seal_record(lsn);
+        records.push_back((lsn, effects));
+        while records.len() > workload.draw_index(150) {
+            let (commit_lsn, effects) = records.pop_front().unwrap();
+            table.advance_commit(commit_lsn);
+            replica.apply_effects(&effects).unwrap();
+        }
+
+        let start = workload.draw_index(1700);
+        let [actual, expected] = [&mut table, &mut replica].map(|table| {
+            assert!(
+                table.can_read_committed(b"scores", 1) && table.can_read_committed(b"queue", 1)
+            );
+            let mut effects = Vec::new();
+            let mut transaction = table.begin(1, &mut effects);
+            transaction.use_committed_view();
+            let scores = transaction.get_sorted_set(b"scores").unwrap().map(|set| {
+                let elements =
+                    set.range(start..start + 10).map(|(member, score)| (member.to_vec(), score));
+                (set.len(), set.get_rank(&member), elements.rev().collect::<Vec<_>>())
+            });
+            let queue = transaction.get_list(b"queue").unwrap().map(|list| {
+                let ends = list.iter().take(10).chain(list.iter().rev().take(10));
+                (list.len(), ends.collect::<Vec<_>>().concat())
+            });
+            (scores, queue)
+        });
+        assert_eq!(actual, expected, "lsn {lsn}");
+    }
 }

@@ -55,3 +55,19 @@ fn hash_is_deleted_when_its_last_field_expires() {
     }
     assert_eq!(table.key_count(), 0);
 }
+
+#[test]
+fn active_field_expiry_is_bounded() {
+    let (mut table, mut effects) = (SlotTable::new(HASHER), Vec::new());
+    for index in 0..1000u32 {
+        let mut transaction = table.begin(1, &mut effects);
+        let mut writer = transaction.write_hash(b"hash").unwrap();
+        writer.insert_with_expiry(&index.to_le_bytes(), b"", ExpiryUpdate::At(10));
+    }
+    let mut batch_count = 0;
+    while table.next_expiry_ms().is_some() && table.key_count() > 0 {
+        table.begin(11, &mut effects).expire_due(10);
+        batch_count += 1;
+    }
+    assert_eq!((batch_count, table.key_count()), (100, 0));
+}

@@ -28,6 +28,7 @@ fn scan_returns_stable_keys_while_the_table_grows_and_shrinks() {
             }
         }
         step += 1;
+        assert!(cursor.trailing_zeros() >= 26, "cursor {cursor:#x}");
         transaction.scan(cursor, 10, |key, _| visited.push(key.to_vec())).unwrap()
     });
     assert!(step > 100 && stable_keys.is_subset(&visited.into_iter().collect()));
@@ -120,4 +121,27 @@ fn small_set_of_integers_is_in_numeric_order() {
             .iter()
             .eq(["-3", "9", "10", "text", "0"].map(str::as_bytes))
     );
+}
+
+#[test]
+fn member_scan_continues_on_a_reloaded_table() {
+    for key in [&b"original"[..], b"renamed"] {
+        let (mut table, mut log) = (SlotTable::new(HASHER), Vec::new());
+        let mut transaction = table.begin(1, &mut log);
+        for index in 0..5000u32 {
+            transaction.write_set(b"original").unwrap().insert(&index.to_le_bytes());
+        }
+        transaction.rename(b"original", key).unwrap();
+        let mut members = collect_scan(|cursor, visited| {
+            let mut transaction = table.begin(1, &mut log);
+            let set = transaction.get_set(key).unwrap().unwrap();
+            let next_cursor = set.scan(cursor, 1000, |member| visited.push(member.to_vec()));
+            table = SlotTable::new(HASHER);
+            table.apply_effects(&log).unwrap();
+            next_cursor
+        });
+        assert_eq!(members.len() >= 6000, key == b"renamed");
+        members.dedup();
+        assert_eq!(members.len(), 5000);
+    }
 }

@@ -43,7 +43,6 @@ pub fn collect_scan(mut scan: impl FnMut(u64, &mut Vec<Bytes>) -> u64) -> Vec<By
     let mut visited = Vec::new();
     let mut cursor = scan(0, &mut visited);
     while cursor != 0 {
-        assert!(cursor.trailing_zeros() >= 26, "cursor {cursor:#x}");
         cursor = scan(cursor, &mut visited);
     }
     visited.sort();

@@ -14,6 +14,15 @@ struct Chunk {
     bytes: Vec<u8>,
 }
 
+/// Preserves the capacity, which `ChunkedList::chunk_bytes` counts.
+impl Clone for Chunk {
+    fn clone(&self) -> Self {
+        let mut bytes = Vec::with_capacity(self.bytes.capacity());
+        bytes.extend_from_slice(&self.bytes);
+        Self { start: self.start, bytes }
+    }
+}
+
 impl Chunk {
     fn as_list(&self) -> PackedList<'_> {
         PackedList::new(&self.bytes)
@@ -21,7 +30,7 @@ impl Chunk {
 }
 
 /// No chunk is empty between operations.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(crate) struct ChunkedList {
     chunks: VecDeque<Chunk>,
     element_count: usize,

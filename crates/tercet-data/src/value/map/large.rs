@@ -18,7 +18,9 @@ pub(crate) fn split_pair(pair: &ThinBytes) -> (&[u8], &[u8]) {
     (varint::read_bytes(&mut rest).expect("pair contains its field"), rest)
 }
 
+#[derive(Clone)]
 pub(crate) struct LargeMap {
+    /// The member hash seed: the hash of the key under which the map was built.
     pub(super) key_hash: u64,
     pub(super) pairs: HashIndex<ThinBytes>,
     /// The fields that expire, scored by deadline. Deadlines below 2^53 are exact.

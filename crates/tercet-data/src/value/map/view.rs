@@ -9,7 +9,7 @@ use crate::hash_index::is_in_scanned_range;
 use crate::hash_member;
 use crate::table::versions::{SmallBytes, Undo};
 use crate::thin_bytes::ThinBytes;
-use crate::value::{LargeValue, select_index};
+use crate::value::{LargeValue, resume_member_scan, select_index};
 
 type Pair<'a> = (&'a [u8], &'a [u8]);
 
@@ -163,18 +163,20 @@ impl<'a> HashView<'a> {
             return 0;
         };
         let overlay = self.build_overlay();
-        let next_cursor = map.pairs.scan(cursor, count, |pair, _| {
-            let (field, value) = split_pair(pair);
-            if !overlay.contains(field) {
-                visit(field, value);
+        resume_member_scan(map.key_hash, cursor, |cursor| {
+            let next_cursor = map.pairs.scan(cursor, count, |pair, _| {
+                let (field, value) = split_pair(pair);
+                if !overlay.contains(field) {
+                    visit(field, value);
+                }
+            });
+            for (field, value) in overlay.into_old_pairs() {
+                if is_in_scanned_range(hash_member(map.key_hash, field), cursor, next_cursor) {
+                    visit(field, value);
+                }
             }
-        });
-        for (field, value) in overlay.into_old_pairs() {
-            if is_in_scanned_range(hash_member(map.key_hash, field), cursor, next_cursor) {
-                visit(field, value);
-            }
-        }
-        next_cursor
+            next_cursor
+        })
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 /// Growth reallocates at most one block of this many nodes.
 const BLOCK_LENGTH: usize = 1024;
 
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct Arena<T> {
     blocks: Vec<Vec<T>>,
     free_ids: Vec<u32>,

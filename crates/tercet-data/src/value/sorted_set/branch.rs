@@ -17,6 +17,7 @@ pub(super) struct Child {
 
 /// Children as parallel arrays, so that searches and sums vectorize. The first child's separator
 /// is never compared.
+#[derive(Clone)]
 pub(super) struct Branch {
     pub parent_id: Option<u32>,
     members: Vec<Box<[u8]>>,

@@ -51,6 +51,7 @@ impl Item for LeafReference {
 }
 
 /// Holds one reference per member. References with equal hash and leaf are interchangeable.
+#[derive(Clone)]
 pub(super) struct MemberIndex {
     key_hash: u64,
     pub references: HashIndex<LeafReference>,

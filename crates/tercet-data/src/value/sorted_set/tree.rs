@@ -16,7 +16,7 @@ pub(super) const MAX_LEAF_ELEMENTS: usize = 64;
 /// A smaller leaf merges with a sibling if the result is at most three quarters full.
 const MIN_LEAF_ELEMENTS: usize = MAX_LEAF_ELEMENTS * 3 / 8;
 
-#[derive(Default)]
+#[derive(Default, Clone)]
 struct Leaf {
     parent_id: Option<u32>,
     bytes: ThinBytes,
@@ -39,6 +39,7 @@ struct Location {
 
 /// Branches are removed when empty and never merged, so `height` is bounded by the logarithm of
 /// the number of inserts.
+#[derive(Clone)]
 pub(crate) struct Tree {
     index: MemberIndex,
     leaves: Arena<Leaf>,

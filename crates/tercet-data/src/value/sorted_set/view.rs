@@ -6,7 +6,7 @@ use super::{Element, PackedSortedSet, Tree, compare_elements};
 use crate::entry::{Entry, Payload};
 use crate::hash_index::is_in_scanned_range;
 use crate::table::versions::{SmallBytes, Undo};
-use crate::value::{LargeValue, select_index};
+use crate::value::{LargeValue, resume_member_scan, select_index};
 
 /// How many elements of an older version an iterator reconstructs at a time.
 const WINDOW_LENGTH: usize = 256;
@@ -236,19 +236,21 @@ impl<'a> SortedSetView<'a> {
             self.iter().for_each(|(member, score)| visit(member, score));
             return 0;
         };
-        let next_cursor = tree.scan(cursor, count, |(member, score)| {
-            if self.find_undo(member).is_none() {
-                visit(member, score);
+        resume_member_scan(tree.hash_member(&[]), cursor, |cursor| {
+            let next_cursor = tree.scan(cursor, count, |(member, score)| {
+                if self.find_undo(member).is_none() {
+                    visit(member, score);
+                }
+            });
+            for undo in self.iter_undos() {
+                if let Some(score) = undo.old_score
+                    && is_in_scanned_range(tree.hash_member(&undo.member), cursor, next_cursor)
+                    && self.find_undo(&undo.member).is_some_and(|oldest| std::ptr::eq(oldest, undo))
+                {
+                    visit(&undo.member, score);
+                }
             }
-        });
-        for undo in self.iter_undos() {
-            if let Some(score) = undo.old_score
-                && is_in_scanned_range(tree.hash_member(&undo.member), cursor, next_cursor)
-                && self.find_undo(&undo.member).is_some_and(|oldest| std::ptr::eq(oldest, undo))
-            {
-                visit(&undo.member, score);
-            }
-        }
-        next_cursor
+            next_cursor
+        })
     }
 }
