@@ -10,6 +10,8 @@ pub struct ClusterStatus {
     pub cluster_id: String,
     pub topology_version: u64,
     pub leader_address: String,
+    /// `healthy`, `degraded`, `partly unavailable` or `unavailable`.
+    pub condition: String,
     /// Every slot is claimed by an owner that renews its leases with a quorum.
     pub is_serving: bool,
     /// `is_serving`, and no handoff or replica change is in progress or due.
@@ -25,17 +27,6 @@ pub struct ClusterStatus {
     pub ranges: Vec<RangeStatus>,
     /// The slots with the most operations per second, in descending order.
     pub hot_slots: Vec<SlotLoad>,
-}
-
-impl ClusterStatus {
-    pub fn get_condition(&self) -> &'static str {
-        match (self.is_serving, self.problems.is_empty()) {
-            (true, true) => "healthy",
-            (true, false) => "degraded",
-            (false, _) if self.slot_counts.serving > 0 => "partly unavailable",
-            (false, _) => "unavailable",
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,8 @@ use anyhow::{Context, bail, ensure};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers, Instant as _, ServerState};
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tercet_cluster::message::{Request, Response};
 use tercet_cluster::planner::{PLAN_INTERVAL, Planner};
 use tercet_cluster::{
@@ -19,10 +21,8 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Controller;
-use crate::raft::{CommandBatch, Raft, RaftNode, compute_member_id};
+use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, compute_member_id};
 
-/// A leader that no quorum has acknowledged for this long closes its sessions.
-const QUORUM_TIMEOUT: Duration = Duration::from_millis(900);
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROPOSAL_QUEUE_CAPACITY: usize = 16_384;
 const MAX_BATCH_LENGTH: usize = 4096;
@@ -31,6 +31,7 @@ const MAX_BATCH_LENGTH: usize = 4096;
 const COMMIT_SPACING_PER_SESSION: Duration = Duration::from_micros(20);
 /// Rounds that events trigger are this many round durations apart, which bounds their CPU share.
 const PLAN_SPACING_FACTOR: u32 = 4;
+const MAX_LOGGED_DECISION_COUNT: usize = 32;
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn read_time() -> Time {
@@ -43,9 +44,16 @@ struct Proposal {
     reply: oneshot::Sender<CommandResult>,
 }
 
+pub struct LeaderMetrics {
+    pub takeover_slot_count: Counter,
+    pub handoff_slot_count: Counter,
+    pub commit_durations: Histogram,
+}
+
 /// One period of leadership.
 pub struct Leader {
     pub term: u64,
+    pub metrics: LeaderMetrics,
     pub planner: Mutex<Planner>,
     /// Requests a round of the planner before the next periodic one.
     pub plan_request: Notify,
@@ -101,6 +109,11 @@ async fn lead_cluster(
     let (proposals, receiver) = mpsc::channel(PROPOSAL_QUEUE_CAPACITY);
     let leader = Arc::new(Leader {
         term,
+        metrics: LeaderMetrics {
+            takeover_slot_count: Counter::default(),
+            handoff_slot_count: Counter::default(),
+            commit_durations: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
+        },
         planner: Mutex::new(Planner::new(controller.config.to_planner_config(), read_time())),
         plan_request: Notify::new(),
         proposals,
@@ -147,7 +160,9 @@ impl Leader {
             }
 
             let old_version = self.node.history.borrow().topology.version;
+            let proposal_time = Instant::now();
             let results = self.raft.client_write(CommandBatch(commands)).await?.data;
+            self.metrics.commit_durations.observe(proposal_time.elapsed().as_secs_f64());
             for (reply, index) in replies {
                 _ = reply
                     .send(index.map_or(Ok(CommandOutput::Applied), |index| results[index].clone()));
@@ -169,8 +184,26 @@ impl Leader {
         if addresses != topology.controller_addresses {
             commands.push(Command::Leader(LeaderCommand::SetControllerAddresses(addresses)));
         }
-        log_decisions(&commands);
+        self.record_decisions(&commands);
         commands
+    }
+
+    fn record_decisions(&self, commands: &[Command]) {
+        for (index, command) in commands.iter().enumerate() {
+            match command {
+                Command::Leader(LeaderCommand::RecordMarks(_)) => continue,
+                Command::Leader(LeaderCommand::Assign { range, .. }) => {
+                    self.metrics.takeover_slot_count.inc_by(range.slot_count() as u64);
+                }
+                Command::Leader(LeaderCommand::StartHandoff { range, .. }) => {
+                    self.metrics.handoff_slot_count.inc_by(range.slot_count() as u64);
+                }
+                _ => {}
+            }
+            if index < MAX_LOGGED_DECISION_COUNT {
+                tracing::info!(?command, batch_length = commands.len(), "proposing");
+            }
+        }
     }
 
     pub fn get_session_count(&self) -> usize {
@@ -236,18 +269,5 @@ impl Leader {
             voters.iter().map(|address| compute_member_id(address)).collect();
         self.raft.change_membership(voter_ids, false).await?;
         Ok(())
-    }
-}
-
-fn log_decisions(commands: &[Command]) {
-    const MAX_LOGGED_COUNT: usize = 32;
-    let mut decisions = commands
-        .iter()
-        .filter(|command| !matches!(command, Command::Leader(LeaderCommand::RecordMarks(_))));
-    for command in decisions.by_ref().take(MAX_LOGGED_COUNT) {
-        tracing::info!(?command, "proposing");
-    }
-    if let omitted_count @ 1.. = decisions.count() {
-        tracing::info!(omitted_count, "proposing further commands");
     }
 }

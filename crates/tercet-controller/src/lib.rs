@@ -39,9 +39,9 @@ fn build_runtime() -> std::io::Result<tokio::runtime::Runtime> {
 async fn run_controller(config: ControllerConfig) -> anyhow::Result<()> {
     let network = Network::for_node(&config.node)?;
     let listener = network.bind(&config.node.listen).await?;
-    let node = Arc::new(RaftNode::open(&config, network)?);
+    let node = Arc::new(RaftNode::open(&config, network.clone())?);
     let controller = Arc::new(Controller { config, node, leader: watch::Sender::new(None) });
-    monitoring::spawn_server(&controller).await?;
+    monitoring::spawn_server(&controller, network).await?;
     tokio::spawn(accept_connections(controller.clone(), listener));
     let raft = controller.node.start_raft().await?;
     leader::run_leader_terms(&controller, &raft).await

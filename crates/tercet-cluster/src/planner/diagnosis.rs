@@ -9,6 +9,17 @@ const MAX_LISTED_ADDRESSES: usize = 5;
 pub fn add_diagnosis(status: &mut ClusterStatus) {
     status.problems.extend(find_problems(status));
     status.activities = find_activities(status);
+    let counts = status.slot_counts;
+    let condition = if counts.serving == 0 {
+        "unavailable"
+    } else if counts.without_owner + counts.without_quorum > 0 {
+        "partly unavailable"
+    } else if status.problems.is_empty() {
+        "healthy"
+    } else {
+        "degraded"
+    };
+    status.condition = condition.to_owned();
 }
 
 fn find_problems(status: &ClusterStatus) -> Vec<String> {

@@ -184,7 +184,8 @@ impl Balancer<'_> {
             }
             // The partner may cross the mean, within the tolerance. Otherwise a node that joins a
             // large cluster would get a tiny range from every other node.
-            let limit = partner_margin.max(self.max_deviation * 0.625);
+            let overshoot = self.max_deviation * 0.625;
+            let limit = partner_margin + if partner_margin < overshoot { overshoot } else { 0.0 };
             let weight = limit.min(sign * self.get_deviation(node));
             let (donor, recipient) = if is_donor { (node, partner) } else { (partner, node) };
             if self.transfer_range(donor, recipient, weight) {

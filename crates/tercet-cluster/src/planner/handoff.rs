@@ -27,6 +27,8 @@ const MIN_RETURN_STEP_SLOT_COUNT: usize = 16;
 const RECOVERY_STEP_INTERVAL: Duration = Duration::from_secs(2);
 const RECOVERY_PERIOD: Duration = Duration::from_secs(60);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// How long load must be imbalanced before slots move, so that a burst moves none.
+const IMBALANCE_DELAY: Duration = Duration::from_secs(60);
 /// Nodes that join together are balanced together, which gives fewer ranges.
 const BALANCE_DEBOUNCE_DELAY: Duration = Duration::from_millis(500);
 
@@ -42,6 +44,8 @@ pub struct HandoffPlanner {
     /// When `active_nodes` last changed, unless they have been balanced since.
     membership_change_time: Option<Time>,
     last_balance_time: Time,
+    /// Since when the load has been outside the tolerance.
+    imbalance_time: Option<Time>,
 }
 
 impl HandoffPlanner {
@@ -109,7 +113,6 @@ impl HandoffPlanner {
         if !is_due {
             return false;
         }
-        (self.last_balance_time, self.membership_change_time) = (now, None);
         let ranges = topology.slots.project(|placement| {
             let is_temporary = !topology.compute_nodes[&placement.preferred_node].is_active();
             let node =
@@ -122,6 +125,14 @@ impl HandoffPlanner {
         }
         let transfers =
             balance_ranges(&ranges, self.active_nodes.iter().copied(), weights, tolerance);
+        self.last_balance_time = now;
+        let is_requested =
+            self.membership_change_time.take().is_some() || tolerance == Tolerance::Strict;
+        let imbalance_time = self.imbalance_time.take().unwrap_or(now);
+        if !transfers.is_empty() && !is_requested && now < imbalance_time + IMBALANCE_DELAY {
+            self.imbalance_time = Some(imbalance_time);
+            return false;
+        }
         for &(range, node) in &transfers {
             round.push_command(LeaderCommand::SetPreferredNode { range, node });
         }

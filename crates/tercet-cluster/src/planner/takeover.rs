@@ -19,6 +19,7 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slot's backoff is reset after this long without a takeover.
 const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(10);
 
+/// Both timeouts are at most 4 s, which keeps a takeover within the 10 s of P5.
 #[derive(Clone, Copy, Default)]
 struct Backoff {
     takeover_count: u32,
@@ -26,13 +27,12 @@ struct Backoff {
 }
 
 impl Backoff {
-    /// The maximum of 4 s keeps a takeover within the 10 s of P5.
     fn get_suspicion_timeout(self) -> Duration {
         SUSPICION_TIMEOUT * (1 << self.takeover_count.saturating_sub(2).min(2))
     }
 
     fn get_claim_timeout(self) -> Duration {
-        CLAIM_TIMEOUT * (1 << self.takeover_count.saturating_sub(1).min(4))
+        CLAIM_TIMEOUT * self.takeover_count.clamp(1, 2)
     }
 }
 
@@ -106,7 +106,12 @@ impl TakeoverPlanner {
             weights,
             &[ComputeNode::is_active, |node| !node.is_draining, |_| true],
         );
-        self.reassign_ranges(round, &timed_out, weights, &[ComputeNode::is_active]);
+        if !self.reassign_ranges(round, &timed_out, weights, &[ComputeNode::is_active]) {
+            // The claimant may have adopted a tail whose only copy is lost. Only a new epoch ends that.
+            for (range, node) in timed_out {
+                self.assign_range(round, range, node);
+            }
+        }
     }
 
     fn evaluate_range(
@@ -138,8 +143,8 @@ impl TakeoverPlanner {
                 || placement.iter_voters().any(|node| round.topology.storage_nodes[&node].is_down);
             return if has_failed { Verdict::SwitchFailed } else { Verdict::Keep };
         }
-        // No other claimant would do better while the replicas cannot vote.
-        if !liveness.has_replica_quorum(placement, |report| report.stale_slot_count == 0) {
+        // No other claimant would do better while the replicas are unreachable.
+        if !liveness.has_replica_quorum(placement, |_| true) {
             return Verdict::Keep;
         }
         match self.claims.observe_key(claim_key, now) {
@@ -152,20 +157,22 @@ impl TakeoverPlanner {
     }
 
     /// Scatters `ranges` over the available nodes of the first of `filters` that matches any.
+    /// Returns whether there was one.
     fn reassign_ranges(
         &mut self,
         round: &mut Round,
         ranges: &[(SlotRange, NodeId)],
         weights: &SlotWeights,
         filters: &[fn(&ComputeNode) -> bool],
-    ) {
+    ) -> bool {
         let assignments = filters
             .iter()
             .map(|&filter| scatter_over_compute_nodes(round, ranges, weights, filter))
             .find(|assignments| !assignments.is_empty());
-        for (range, node) in assignments.unwrap_or_default() {
+        for &(range, node) in assignments.iter().flatten() {
             self.assign_range(round, range, node);
         }
+        assignments.is_some()
     }
 
     fn assign_range(&mut self, round: &mut Round, range: SlotRange, node: NodeId) {

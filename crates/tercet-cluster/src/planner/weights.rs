@@ -12,10 +12,10 @@ use super::Round;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The weight of an even share of the slots when they are empty and idle.
-const IDLE_NODE_WEIGHT: f64 = 0.5;
+const IDLE_NODE_WEIGHT: f64 = 0.25;
 const OPERATIONS_PER_THREAD_SECOND: f64 = 100_000.0;
-/// Per update, which gives a time constant of one minute: a burst moves no slots.
-const RATE_SMOOTHING_FACTOR: f64 = 1.0 / 60.0;
+/// Per update, which gives a time constant of 15 s.
+const RATE_SMOOTHING_FACTOR: f64 = 1.0 / 15.0;
 
 /// The default gives every slot the same weight.
 #[derive(Default)]

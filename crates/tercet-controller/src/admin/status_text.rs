@@ -7,9 +7,7 @@ use tercet_log::SLOT_COUNT;
 pub fn format_status(status: &ClusterStatus) -> String {
     let summary = format!(
         "Cluster {} is {}: {} of {SLOT_COUNT} slots are served.",
-        status.cluster_id,
-        status.get_condition(),
-        status.slot_counts.serving
+        status.cluster_id, status.condition, status.slot_counts.serving
     );
     let controllers = status.controllers.iter().map(|node| {
         let is_leader = node.address == status.leader_address;

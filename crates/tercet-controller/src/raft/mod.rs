@@ -12,10 +12,12 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::StreamAppendError;
-use openraft::{SnapshotPolicy, alias};
+use openraft::{Instant as _, SnapshotPolicy, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{Command, CommandResult};
@@ -28,6 +30,9 @@ use self::rpc::{PeerClient, PeerClientFactory, PeerRequest};
 use self::state_machine::StateMachine;
 pub use self::state_machine::TopologyHistory;
 use crate::ControllerConfig;
+
+/// A leader that no quorum has acknowledged for this long closes its sessions.
+pub const QUORUM_TIMEOUT: Duration = Duration::from_millis(900);
 
 openraft::declare_raft_types!(
     pub TypeConfig:
@@ -189,6 +194,22 @@ impl RaftNode {
 
     fn get_member(&self) -> anyhow::Result<&Member> {
         self.member.get().context("the controller has not yet compared its log with its peers")
+    }
+
+    /// Succeeds if this member has caught up and is in contact with a leader or a quorum.
+    pub fn check_readiness(&self) -> anyhow::Result<()> {
+        let member = self.get_member()?;
+        let metrics = member.raft.metrics().borrow_watched().clone();
+        let contact_time = metrics.last_quorum_acked.or(metrics.last_leader_contact);
+        ensure!(
+            contact_time.is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT),
+            "this controller has no leader"
+        );
+        ensure!(
+            metrics.last_applied >= member.min_candidate_log_id,
+            "this controller is copying the log"
+        );
+        Ok(())
     }
 
     pub fn get_raft(&self) -> anyhow::Result<&Raft> {

@@ -1,1 +1,115 @@
+use std::fs;
+use std::time::Duration;
 
+use openraft::entry::RaftEntry;
+use openraft::storage::RaftLogStorage;
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{RaftLogReader, StorageError};
+use tempfile::TempDir;
+
+use super::admission::{LogSummary, is_admissible};
+use super::database::{FILE_NAME, STATE_TABLE};
+use super::*;
+
+struct TemporaryStoreBuilder;
+
+impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for TemporaryStoreBuilder {
+    async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<TypeConfig>> {
+        let directory = TempDir::new().unwrap();
+        let store = LogStore::open(directory.path()).unwrap();
+        Ok((directory, store.clone(), StateMachine::new(store, watch::Sender::default())))
+    }
+}
+
+#[tokio::test]
+async fn passes_openraft_storage_suite() {
+    Suite::test_all(TemporaryStoreBuilder).await.unwrap();
+}
+
+fn create_log_id(index: u64) -> LogId {
+    LogId::new(Vote::new(1, 1).leader_id, index)
+}
+
+/// Returns the file as a crash would leave it, with the entries 3 to 7.
+async fn create_database_file() -> Vec<u8> {
+    let (directory, mut store, _) = TemporaryStoreBuilder.build().await.unwrap();
+    store.append_entries(
+        (0..10).map(|index| Entry::new_blank(create_log_id(index))).collect(),
+        || {},
+    );
+    store.purge(create_log_id(2)).await.unwrap();
+    store.truncate_after(Some(create_log_id(7))).await.unwrap();
+    store.save_vote(&Vote::new(4, 2)).await.unwrap();
+    fs::read(directory.path().join(FILE_NAME)).unwrap()
+}
+
+async fn read_database_file(bytes: &[u8]) -> (Option<Vote>, Vec<u64>) {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
+    let mut store = LogStore::open(directory.path()).unwrap();
+    let entries = store.try_get_log_entries(..).await.unwrap();
+    (store.get_summary().vote, entries.iter().map(|entry| entry.log_id.index).collect())
+}
+
+#[tokio::test]
+async fn opens_damaged_file_as_intact_rolled_back_or_empty() {
+    let original = create_database_file().await;
+    let intact = (Some(Vote::new(4, 2)), Vec::from_iter(3..=7));
+    let (rolled_back, empty) = ((None, intact.1.clone()), (None, Vec::new()));
+    assert_eq!(read_database_file(&original).await, intact);
+    for length in [0, 5, 100, 4096] {
+        assert_eq!(read_database_file(&original[..length]).await, empty, "length {length}");
+    }
+    let offsets: Vec<_> =
+        (0..original.len()).filter(|&offset| ![0, 0xff].contains(&original[offset])).collect();
+    for &offset in offsets[..30].iter().chain(offsets.iter().step_by(offsets.len() / 40)) {
+        let mut bytes = original.clone();
+        bytes[offset] ^= 0x55;
+        println!("offset {offset}");
+        let actual = read_database_file(&bytes).await;
+        assert!([&intact, &rolled_back, &empty].contains(&&actual), "{actual:?}");
+    }
+}
+
+#[test]
+fn refuses_unknown_format_and_second_process() {
+    let directory = TempDir::new().unwrap();
+    let get_error = || LogStore::open(directory.path()).err().unwrap().to_string();
+    let database = redb::Database::create(directory.path().join(FILE_NAME)).unwrap();
+    let transaction = database.begin_write().unwrap();
+    transaction
+        .open_table(STATE_TABLE)
+        .unwrap()
+        .insert("format", &b"tercet-controller/9"[..])
+        .unwrap();
+    transaction.commit().unwrap();
+    assert!(get_error().contains("already open"));
+    drop(database);
+    for _ in 0..2 {
+        assert!(get_error().contains("has format \"tercet-controller/9\""));
+    }
+}
+
+#[test]
+fn admits_member_only_with_enough_witnesses() {
+    let empty = LogSummary::default();
+    let initial = LogSummary { vote: Some(Vote::new(0, 0)), last_log_id: Some(create_log_id(0)) };
+    let used = LogSummary { vote: Some(Vote::new(1, 1)), last_log_id: Some(create_log_id(9)) };
+    // The expected results are those before and after the timeout.
+    for (local, peers, expected) in [
+        (&empty, [Some(&empty), Some(&initial)], [true, true]),
+        (&empty, [Some(&used), Some(&used)], [true, true]),
+        (&empty, [Some(&empty), None], [false, false]),
+        (&empty, [Some(&used), None], [false, false]),
+        (&empty, [Some(&used), Some(&empty)], [false, false]),
+        (&used, [Some(&used), Some(&empty)], [true, true]),
+        (&used, [Some(&used), None], [false, true]),
+        (&used, [Some(&empty), None], [false, false]),
+        (&used, [None, None], [false, false]),
+    ] {
+        let peers = peers.map(|peer| peer.cloned());
+        let actual =
+            [0, 2].map(|seconds| is_admissible(local, &peers, Duration::from_secs(seconds)));
+        assert_eq!(actual, expected, "{local:?} with {peers:?}");
+    }
+}

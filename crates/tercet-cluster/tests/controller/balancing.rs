@@ -1,0 +1,175 @@
+//! Run with `--nocapture` to see the measured figures.
+
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tercet_cluster::SlotLoad;
+use tercet_cluster::status::NodeState;
+use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
+
+use crate::mock_cluster::{MockCluster, ProcessState, SECOND, ZONES};
+
+fn find_up_nodes(cluster: &MockCluster) -> Vec<NodeId> {
+    let nodes = cluster.get_status().compute_nodes.into_iter();
+    nodes.filter(|node| node.state == NodeState::Up).map(|node| node.id).collect()
+}
+
+/// Asserts that slot counts are within `tolerance`, and that ranges per node are at most `limit`.
+#[track_caller]
+fn assert_balanced(cluster: &MockCluster, scenario: &str, tolerance: f64, limit: f64) {
+    let topology = cluster.get_topology();
+    let nodes = find_up_nodes(cluster);
+    let mean = SLOT_COUNT as f64 / nodes.len() as f64;
+    let deviations = nodes.iter().map(|&node| (cluster.count_slots(node) as f64 - mean).abs());
+    let max_deviation = deviations.fold(0.0, f64::max);
+    let ranges_per_node = topology.get_advertised_ranges().len() as f64 / nodes.len() as f64;
+    let max_grantor_count =
+        nodes.iter().map(|&node| topology.get_lease_grantors(node).len()).max().unwrap();
+    println!(
+        "{scenario}: {mean:.1} +/- {max_deviation:.1} slots, {ranges_per_node:.2} ranges and at most {max_grantor_count} storage peers per node"
+    );
+    assert!(max_deviation <= (mean * tolerance).max(1.0));
+    assert!(ranges_per_node <= limit);
+}
+
+#[test]
+fn halves_every_range_when_cluster_doubles() {
+    let mut cluster = MockCluster::start(60, 30);
+    for zone in ZONES.repeat(20) {
+        cluster.add_compute_node(zone);
+    }
+    assert!(cluster.run_until_stable() < 5 * SECOND);
+    assert_balanced(&cluster, "doubling", 0.01, 1.0);
+}
+
+#[test]
+fn keeps_ranges_few_when_nodes_join_one_at_a_time() {
+    let mut cluster = MockCluster::start(3, 30);
+    for zone in ZONES.repeat(19) {
+        cluster.add_compute_node(zone);
+        cluster.run_until_stable();
+    }
+    assert_balanced(&cluster, "57 joins", 0.2, 4.0);
+    cluster.planner.request_rebalance();
+    cluster.run_until_stable();
+    assert_balanced(&cluster, "57 joins and a rebalance", 0.02, 4.0);
+}
+
+#[test]
+fn keeps_ranges_few_after_100_failures() {
+    for (scenario, replacement_probability) in
+        [("100 restarts", 0.0), ("100 mixed", 0.5), ("100 replacements", 1.0)]
+    {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut cluster = MockCluster::start(60, 30);
+        for _ in 0..50 {
+            let nodes: Vec<_> = find_up_nodes(&cluster).sample(&mut random, 2).copied().collect();
+            for &node in &nodes {
+                cluster.get_node_mut(node).state = ProcessState::Killed;
+                cluster.run_until_stable();
+            }
+            for node in nodes {
+                if random.random_bool(replacement_probability) {
+                    cluster.add_compute_node(cluster.nodes[&node].zone);
+                } else {
+                    cluster.restart_compute_node(node);
+                }
+                cluster.run_until_stable();
+            }
+        }
+        assert_balanced(&cluster, scenario, 0.2, 4.0);
+    }
+}
+
+fn get_max_operation_rate(cluster: &MockCluster) -> u64 {
+    cluster.get_status().compute_nodes.iter().map(|node| node.operations_per_second).max().unwrap()
+}
+
+fn set_slot_load(
+    cluster: &mut MockCluster,
+    slot: u16,
+    operations_per_second: u32,
+    memory_bytes: u64,
+) {
+    cluster.slot_loads.insert(slot, SlotLoad { slot, operations_per_second, memory_bytes });
+}
+
+#[test]
+fn separates_hot_slots_but_ignores_burst() {
+    let mut cluster = MockCluster::start(6, 6);
+    for (operations_per_second, seconds) in [(30_000, 10), (0, 120), (30_000, 30)] {
+        for slot in [500, 1300, 2100] {
+            set_slot_load(&mut cluster, slot, operations_per_second, 0);
+        }
+        cluster.assert_no_slot_moves(seconds * SECOND);
+    }
+    cluster.run_for(300 * SECOND);
+    assert_eq!(get_max_operation_rate(&cluster), 30_000);
+    assert!(cluster.get_topology().get_advertised_ranges().len() < 4 * 6);
+    cluster.assert_no_slot_moves(300 * SECOND);
+}
+
+#[test]
+fn spreads_zipf_load_and_converges() {
+    let mut cluster = MockCluster::start(60, 30);
+    let mut slots = Vec::from_iter(SlotRange::ALL.iter());
+    slots.shuffle(&mut ChaCha8Rng::seed_from_u64(2));
+    for (rank, slot) in (1..).zip(slots) {
+        set_slot_load(&mut cluster, slot, (60_000.0 / f64::from(rank).powf(0.7)) as u32, 0);
+    }
+    cluster.run_for(SECOND);
+    let initial_rate = get_max_operation_rate(&cluster);
+    cluster.run_for(400 * SECOND);
+    let final_rate = get_max_operation_rate(&cluster);
+    let range_count = cluster.get_topology().get_advertised_ranges().len();
+    println!(
+        "Zipf 0.7: busiest node from {initial_rate} to {final_rate} ops/s, {range_count} ranges"
+    );
+    assert!(final_rate < initial_rate * 4 / 5 && range_count < 4 * 60);
+    cluster.assert_no_slot_moves(60 * SECOND);
+}
+
+#[test]
+fn spreads_memory_of_full_node() {
+    let mut cluster = MockCluster::start(6, 6);
+    let node = cluster.get_owner(0);
+    for slot in 0..2700 {
+        set_slot_load(&mut cluster, slot, 0, (1 << 30) / 2700);
+    }
+    cluster.run_for(90 * SECOND);
+    assert!(cluster.count_slots(node) < 2700 * 6 / 10);
+    cluster.assert_no_slot_moves(60 * SECOND);
+}
+
+#[test]
+fn recovers_from_failures_with_5000_nodes() {
+    let mut cluster = MockCluster::start(3334, 1666);
+    let run_phase = |cluster: &mut MockCluster, name: &str| {
+        (cluster.controller_time, cluster.delta_byte_count) = (Duration::ZERO, 0);
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.get_status().is_serving, "{name}");
+        cluster.run_for(3 * SECOND);
+        let MockCluster { controller_time, delta_byte_count, .. } = *cluster;
+        println!(
+            "5,000 nodes, {name}: {controller_time:.0?} and {delta_byte_count} delta bytes in 5 s"
+        );
+        assert_balanced(cluster, name, 0.2, 4.0);
+    };
+    run_phase(&mut cluster, "idle");
+    for &node in find_up_nodes(&cluster).sample(&mut ChaCha8Rng::seed_from_u64(3), 167) {
+        cluster.get_node_mut(node).state = ProcessState::Killed;
+    }
+    run_phase(&mut cluster, "5% killed");
+    for (name, old_state, new_state) in [
+        ("zone lost", ProcessState::Running, ProcessState::Paused),
+        ("zone restored", ProcessState::Paused, ProcessState::Running),
+    ] {
+        cluster
+            .iter_zone_mut("b")
+            .filter(|node| node.state == old_state)
+            .for_each(|node| node.state = new_state);
+        run_phase(&mut cluster, name);
+    }
+}

@@ -1,0 +1,98 @@
+use tercet_cluster::status::NodeState;
+use tercet_cluster::{HandoffPhase, Preload};
+
+use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
+
+fn set_round_trip(cluster: &mut MockCluster, zone: &str, milliseconds: u32) {
+    cluster.iter_zone_mut(zone).for_each(|node| node.round_trip = milliseconds * MILLISECOND);
+}
+
+#[test]
+fn evacuates_slow_zone_and_returns_slots_gradually() {
+    let mut cluster = MockCluster::start(6, 6);
+    let original_ranges = cluster.get_topology().get_advertised_ranges();
+    set_round_trip(&mut cluster, "a", 40);
+    let detection_time = cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some());
+    assert_eq!(cluster.get_placement(0).handoff.unwrap().preload, Preload::LargeKeys);
+    assert!(
+        detection_time + cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0)
+            < 2 * SECOND
+    );
+    cluster.assert_no_slot_moves(60 * SECOND);
+
+    set_round_trip(&mut cluster, "a", 1);
+    cluster.assert_no_slot_moves(10 * SECOND);
+    cluster.run_until(|cluster| cluster.count_zone_slots("a") > 0);
+    assert!(cluster.count_zone_slots("a") < 1400);
+    assert!(cluster.run_until_stable() >= 6 * SECOND);
+    assert_eq!(cluster.get_topology().get_advertised_ranges(), original_ranges);
+}
+
+#[test]
+fn does_not_oscillate_when_zone_flaps() {
+    let mut cluster = MockCluster::start(6, 6);
+    set_round_trip(&mut cluster, "b", 40);
+    cluster.run_until(|cluster| cluster.count_zone_slots("b") == 0);
+    for milliseconds in [1, 40].repeat(20) {
+        set_round_trip(&mut cluster, "b", milliseconds);
+        cluster.assert_no_slot_moves(5 * SECOND);
+    }
+}
+
+#[test]
+fn doubles_recovery_delay_after_each_recurrence() {
+    let mut cluster = MockCluster::start(6, 6);
+    let node = cluster.get_owner(0);
+    for expected_seconds in [12, 22, 42] {
+        cluster.get_node_mut(node).round_trip = 40 * MILLISECOND;
+        cluster.run_until(|cluster| cluster.count_slots(node) == 0);
+        assert!(cluster.count_zone_slots("a") > 0);
+        cluster.get_node_mut(node).round_trip = MILLISECOND;
+        assert_eq!(
+            cluster.run_until(|cluster| cluster.count_slots(node) > 0).as_secs(),
+            expected_seconds
+        );
+    }
+}
+
+#[test]
+fn moves_nothing_for_short_spike_or_when_all_zones_are_slow() {
+    let mut cluster = MockCluster::start(6, 6);
+    set_round_trip(&mut cluster, "a", 200);
+    cluster.assert_no_slot_moves(SECOND);
+    for (zone, milliseconds) in ZONES.into_iter().zip([80, 40, 50]) {
+        set_round_trip(&mut cluster, zone, milliseconds);
+    }
+    cluster.assert_no_slot_moves(60 * SECOND);
+}
+
+#[test]
+fn assigns_slots_to_degraded_node_when_no_other_is_left() {
+    let mut cluster = MockCluster::start(2, 3);
+    set_round_trip(&mut cluster, "a", 40);
+    cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0);
+    cluster.get_node_mut(cluster.get_owner(0)).state = ProcessState::Killed;
+    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("b") == 0) < SECOND);
+}
+
+#[test]
+fn completes_drain_when_target_fails_during_preload() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_owner(0);
+    cluster.set_draining(node, true).unwrap();
+    cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some());
+    cluster.get_node_mut(cluster.get_placement(0).get_next_owner()).state = ProcessState::Killed;
+    assert!(cluster.run_until_stable() < 2 * SECOND);
+    assert_eq!(cluster.get_status().compute_nodes[0].state, NodeState::Drained);
+}
+
+#[test]
+fn completes_handoff_when_owner_does_not_release() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_owner(0);
+    cluster.get_node_mut(node).is_stalled = true;
+    cluster.set_draining(node, true).unwrap();
+    cluster.run_for(500 * MILLISECOND);
+    assert_eq!(cluster.get_placement(0).handoff.unwrap().phase, HandoffPhase::Releasing);
+    assert!(cluster.run_until(|cluster| cluster.count_slots(node) == 0) < SECOND);
+}

@@ -1,0 +1,8 @@
+//! The state machine and the planner, with mock nodes on a virtual clock.
+
+mod balancing;
+mod evacuation;
+mod mock_cluster;
+mod replica_change;
+mod state_machine;
+mod takeover;

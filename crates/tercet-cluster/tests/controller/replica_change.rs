@@ -1,0 +1,100 @@
+use std::collections::BTreeSet;
+
+use tercet_cluster::{ClientCommand, ControllerError, LeaderCommand};
+use tercet_log::{SLOT_COUNT, SlotRange};
+
+use crate::mock_cluster::{MockCluster, ProcessState, SECOND, ZONES};
+
+fn is_switching(cluster: &MockCluster) -> bool {
+    cluster.get_placement(0).replica_change.is_some_and(|change| change.is_switching)
+}
+
+#[test]
+fn replaces_wiped_disk_at_once_in_bounded_steps() {
+    let mut cluster = MockCluster::start(3, 3);
+    let old_node = cluster.get_placement(0).replicas[1];
+    let new_node = cluster.wipe_storage_node(old_node);
+    let mut slot_count = 0;
+    let elapsed = cluster.run_until(|cluster| {
+        assert!(cluster.count_slots(new_node) - slot_count <= 2048);
+        slot_count = cluster.count_slots(new_node);
+        slot_count == SLOT_COUNT
+    });
+    assert!(elapsed < 3 * SECOND);
+    assert!(!cluster.get_topology().storage_nodes.contains_key(&old_node));
+}
+
+#[test]
+fn spreads_replicas_of_down_node_over_its_zone_after_delay() {
+    let mut cluster = MockCluster::start(60, 30);
+    let node = cluster.get_placement(0).replicas[0];
+    let range = SlotRange::new(0, cluster.count_slots(node) as u16 - 1);
+    cluster.get_node_mut(node).state = ProcessState::Killed;
+    cluster.assert_no_slot_moves(120 * SECOND);
+    assert!(cluster.run_until(|cluster| cluster.count_slots(node) == 0) < 5 * SECOND);
+    let topology = cluster.get_topology();
+    let recipients: BTreeSet<_> =
+        topology.slots.iter_range(range).map(|(_, placement)| placement.replicas[0]).collect();
+    assert_eq!(recipients.len(), 8);
+}
+
+#[test]
+fn cancels_replacement_when_node_returns() {
+    let mut cluster = MockCluster::start(3, 6);
+    let original_slots = cluster.get_topology().slots.clone();
+    let node = cluster.get_placement(0).replicas[0];
+    cluster.iter_zone_mut("a").for_each(|node| node.is_stalled = true);
+    cluster.get_node_mut(node).state = ProcessState::Paused;
+    cluster.run_until(|cluster| cluster.get_placement(0).replica_change.is_some());
+    cluster.get_node_mut(node).state = ProcessState::Running;
+    cluster.run_until_stable();
+    assert_eq!(cluster.get_topology().slots, original_slots);
+}
+
+/// The second claimant uses the old replica set, so the set must not change after its assignment.
+#[test]
+fn ignores_completion_of_switch_after_takeover() {
+    let mut cluster = MockCluster::start(3, 3);
+    let old_replicas = cluster.get_placement(0).replicas;
+    cluster.wipe_storage_node(old_replicas[0]);
+    cluster.run_until(is_switching);
+    let (range, epoch) = (SlotRange::ALL, cluster.get_placement(0).assigned_owner.epoch);
+    cluster.apply_decision(LeaderCommand::Assign { range, epoch, node: cluster.get_owner(8000) });
+    cluster.execute_command(ClientCommand::Serving(vec![(range, epoch)])).unwrap();
+    assert!(cluster.get_placement(0).iter_voters().eq(old_replicas));
+    assert!(!cluster.get_placement(0).is_claimed());
+}
+
+#[test]
+fn restores_three_voters_when_retained_replica_fails_during_switch() {
+    let mut cluster = MockCluster::start(3, 6);
+    let old_replicas = cluster.get_placement(0).replicas;
+    cluster.set_draining(old_replicas[0], true).unwrap();
+    cluster.run_until(is_switching);
+    cluster.get_node_mut(old_replicas[1]).state = ProcessState::Killed;
+    assert!(cluster.run_until(|cluster| cluster.get_status().is_serving) < 3 * SECOND);
+    assert!(cluster.get_placement(0).iter_voters().eq(old_replicas));
+
+    // The failed replica is replaced first, then the drain continues.
+    cluster.run_until_stable();
+    assert_eq!(old_replicas.map(|node| cluster.count_slots(node)), [0, 0, SLOT_COUNT / 2]);
+}
+
+#[test]
+fn moves_replicas_to_added_nodes() {
+    let mut cluster = MockCluster::start(3, 3);
+    let nodes = ZONES.map(|zone| cluster.add_storage_node(zone));
+    cluster.run_until_stable();
+    assert_eq!(nodes.map(|node| cluster.count_slots(node)), [SLOT_COUNT / 2; 3]);
+    assert_eq!(cluster.get_topology().slots.project(|placement| Some(placement.replicas)).len(), 2);
+}
+
+#[test]
+fn refuses_to_drain_last_storage_node_of_zone() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_placement(0).replicas[2];
+    assert_eq!(
+        cluster.set_draining(node, true),
+        Err(ControllerError::LastStorageNode { node, zone: "c".to_owned() })
+    );
+}

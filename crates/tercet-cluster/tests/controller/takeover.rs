@@ -1,0 +1,191 @@
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tercet_log::SLOT_COUNT;
+
+use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
+
+#[test]
+fn scatters_slots_of_killed_node_at_once_and_returns_them_after_restart() {
+    let mut cluster = MockCluster::start(6, 6);
+    let original_ranges = cluster.get_topology().get_advertised_ranges();
+    let node = cluster.get_owner(0);
+    cluster.get_node_mut(node).state = ProcessState::Killed;
+
+    assert_eq!(cluster.run_until(|cluster| cluster.count_slots(node) == 0), 200 * MILLISECOND);
+    for survivor in cluster.get_status().compute_nodes.iter().filter(|other| other.id != node) {
+        assert!(survivor.slot_count.abs_diff(SLOT_COUNT / 5) <= 1, "{survivor:?}");
+    }
+    assert!(cluster.get_topology().get_advertised_ranges().len() <= 10);
+
+    cluster.restart_compute_node(node);
+    cluster.run_until_stable();
+    assert_eq!(cluster.get_topology().get_advertised_ranges(), original_ranges);
+}
+
+#[test]
+fn takes_over_from_paused_node_only_after_timeout() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_owner(0);
+    for state in [ProcessState::Paused, ProcessState::Running].repeat(5) {
+        cluster.get_node_mut(node).state = state;
+        cluster.assert_no_slot_moves(1400 * MILLISECOND);
+    }
+    cluster.get_node_mut(node).state = ProcessState::Paused;
+    assert_eq!(cluster.run_until(|cluster| cluster.get_owner(0) != node), 1500 * MILLISECOND);
+}
+
+#[test]
+fn new_leader_takes_over_lost_zone() {
+    let mut cluster = MockCluster::start(60, 30);
+    cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
+    cluster.now = cluster.now + SECOND;
+    cluster.replace_leader();
+
+    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) <= 1200 * MILLISECOND);
+    cluster.assert_no_slot_moves(30 * SECOND);
+    let status = cluster.get_status();
+    assert!(status.compute_nodes.iter().all(|node| node.slot_count <= SLOT_COUNT / 40 + 1));
+    assert_eq!(status.condition, "degraded");
+    assert_eq!(
+        status.problems[..2],
+        [
+            "16384 slots are under-replicated, with two reachable replicas of three.",
+            "Zone a is down."
+        ]
+    );
+}
+
+#[test]
+fn keeps_owner_that_reaches_quorum() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_owner(0);
+    cluster.get_node_mut(node).is_partitioned_from_leader = true;
+    cluster.get_node_mut(node).unreachable_zones = vec!["b"];
+    cluster.assert_no_slot_moves(30 * SECOND);
+
+    cluster.get_node_mut(node).unreachable_zones = vec!["b", "c"];
+    assert!(cluster.run_until(|cluster| cluster.count_slots(node) == 0) < 2 * SECOND);
+}
+
+#[test]
+fn keeps_owners_without_two_witnesses() {
+    let mut cluster = MockCluster::start(6, 6);
+    let [first, second, _] = cluster.get_placement(0).replicas;
+    cluster.get_node_mut(first).is_abstaining = true;
+    cluster.get_node_mut(second).is_partitioned_from_leader = true;
+    cluster.assert_no_slot_moves(30 * SECOND);
+}
+
+#[test]
+fn does_not_count_leader_pause_as_silence() {
+    let mut cluster = MockCluster::start(3, 3);
+    cluster.get_node_mut(cluster.get_owner(0)).state = ProcessState::Paused;
+    cluster.run_for(SECOND);
+    cluster.now = cluster.now + 10 * SECOND;
+    cluster.assert_no_slot_moves(500 * MILLISECOND);
+}
+
+#[test]
+fn reassigns_claim_that_does_not_complete() {
+    let mut cluster = MockCluster::start(3, 3);
+    cluster.get_node_mut(cluster.get_owner(0)).state = ProcessState::Killed;
+    cluster.get_node_mut(cluster.get_owner(8000)).is_stalled = true;
+    let elapsed = cluster.run_until(|cluster| cluster.get_status().is_serving);
+    assert!((2 * SECOND..3 * SECOND).contains(&elapsed), "{elapsed:?}");
+}
+
+/// The claimant may have adopted a tail that no reachable replica holds.
+#[test]
+fn renews_epoch_of_only_node_whose_claim_does_not_complete() {
+    let mut cluster = MockCluster::start(1, 3);
+    let node = cluster.get_owner(0);
+    cluster.restart_compute_node(node);
+    cluster.get_node_mut(node).is_stalled = true;
+    for _ in 0..10 {
+        let owner = cluster.get_placement(0).assigned_owner;
+        assert!(
+            cluster.run_until(|cluster| cluster.get_placement(0).assigned_owner != owner)
+                < 5 * SECOND
+        );
+    }
+}
+
+#[test]
+fn keeps_layout_when_every_process_restarts() {
+    let mut cluster = MockCluster::start(6, 6);
+    let original = cluster.get_topology();
+    cluster.replace_leader();
+    assert!(!cluster.get_status().is_serving);
+    original.compute_nodes.keys().for_each(|&node| cluster.restart_compute_node(node));
+    assert_eq!(cluster.run_until(|cluster| cluster.get_status().is_serving), 100 * MILLISECOND);
+    assert_eq!(cluster.get_topology().get_advertised_ranges(), original.get_advertised_ranges());
+}
+
+#[test]
+fn removes_node_that_stays_down() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_owner(0);
+    cluster.get_node_mut(node).state = ProcessState::Killed;
+    let elapsed =
+        cluster.run_until(|cluster| !cluster.get_topology().compute_nodes.contains_key(&node));
+    assert!(elapsed >= 600 * SECOND);
+}
+
+#[test]
+fn becomes_stable_after_random_faults() {
+    for seed in 0..300 {
+        println!("seed {seed}");
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster =
+            MockCluster::start(random.random_range(1..10), random.random_range(3..10));
+        for _ in 0..30 {
+            inject_fault(&mut cluster, &mut random);
+            cluster.run_for(random.random_range(0..2500) * MILLISECOND);
+        }
+        let topology = cluster.get_topology();
+        for id in Vec::from_iter(cluster.nodes.keys().copied()) {
+            if topology.compute_nodes.contains_key(&id) {
+                cluster.restart_compute_node(id);
+            } else if topology.storage_nodes.get(&id).is_some_and(|node| !node.is_superseded) {
+                let node = cluster.get_node_mut(id);
+                (node.state, node.is_stalled, node.is_partitioned_from_leader) = Default::default();
+                cluster.set_draining(id, false).unwrap();
+            }
+        }
+        cluster.run_for(60 * SECOND);
+        cluster.run_until(|cluster| cluster.get_status().problems.is_empty());
+        cluster.run_until_stable();
+        cluster.assert_no_slot_moves(20 * SECOND);
+        let nodes = cluster.get_status().compute_nodes;
+        let mean = SLOT_COUNT / nodes.len();
+        assert!(
+            nodes.iter().all(|node| node.slot_count.abs_diff(mean) <= mean / 5 + 1),
+            "{nodes:#?}"
+        );
+    }
+}
+
+fn inject_fault(cluster: &mut MockCluster, random: &mut ChaCha8Rng) {
+    let topology = cluster.get_topology();
+    let storage_nodes = topology.storage_nodes.iter().filter(|(_, node)| !node.is_superseded);
+    let nodes: Vec<_> =
+        storage_nodes.map(|(id, _)| id).chain(topology.compute_nodes.keys()).collect();
+    let node = **nodes.choose(random).unwrap();
+    match random.random_range(0..14) {
+        0 => cluster.get_node_mut(node).state = ProcessState::Killed,
+        1 => cluster.get_node_mut(node).state = ProcessState::Paused,
+        2 => cluster.get_node_mut(node).is_stalled ^= true,
+        3 => cluster.get_node_mut(node).is_partitioned_from_leader ^= true,
+        4 => cluster.get_node_mut(node).round_trip = 40 * MILLISECOND,
+        5 => _ = cluster.set_draining(node, random.random()),
+        6 => _ = cluster.add_compute_node(ZONES.choose(random).unwrap()),
+        7 => _ = cluster.add_storage_node(ZONES.choose(random).unwrap()),
+        8 => cluster.replace_leader(),
+        9 => cluster.planner.request_rebalance(),
+        _ if topology.compute_nodes.contains_key(&node) => cluster.restart_compute_node(node),
+        // Losing disks in two zones would lose data.
+        10 | 11 if cluster.nodes[&node].zone == "a" => _ = cluster.wipe_storage_node(node),
+        _ => cluster.get_node_mut(node).state = ProcessState::Running,
+    }
+}

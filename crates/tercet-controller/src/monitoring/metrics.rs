@@ -1,0 +1,90 @@
+//! Metrics, computed for each scrape. Only the leader exports those of the whole cluster.
+
+use std::fmt;
+use std::sync::Arc;
+
+use openraft::async_runtime::WatchReceiver;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use tercet_cluster::ClusterStatus;
+use tercet_cluster::status::NodeState;
+
+use crate::Controller;
+
+pub struct ControllerCollector(pub Arc<Controller>);
+
+impl fmt::Debug for ControllerCollector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ControllerCollector")
+    }
+}
+
+impl Collector for ControllerCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let node = &self.0.node;
+        let leader = self.0.leader.borrow().clone();
+        let term = node.get_raft().map_or(0, |raft| raft.metrics().borrow_watched().current_term);
+        let session_count = leader.as_ref().map_or(0, |leader| leader.get_session_count());
+        let version = node.history.borrow().topology.version;
+        for (name, help, value) in [
+            ("is_leader", "1 on the leader", u64::from(leader.is_some())),
+            ("term", "Raft term, which increases with each election", term),
+            ("topology_version", "Version of the applied topology", version),
+            ("sessions", "Connected nodes and admin commands", session_count as u64),
+        ] {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        let Some(leader) = leader else { return Ok(()) };
+
+        let metrics = &leader.metrics;
+        for (name, help, counter) in [
+            ("takeover_slots", "Slots reassigned after a failure", &metrics.takeover_slot_count),
+            ("handoff_slots", "Slots for which a handoff started", &metrics.handoff_slot_count),
+        ] {
+            let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            counter.encode(metric)?;
+        }
+        let (name, help) = ("commit_duration_seconds", "Time to commit and apply a Raft entry");
+        metrics.commit_durations.encode(encoder.encode_descriptor(
+            name,
+            help,
+            None,
+            MetricType::Histogram,
+        )?)?;
+        encode_status(&leader.get_status(), &mut encoder)
+    }
+}
+
+fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let counts = status.slot_counts;
+    let help = "Slots by state; under_replicated and the in_ states overlap the others";
+    let mut slots = encoder.encode_descriptor("slots", help, None, MetricType::Gauge)?;
+    for (state, count) in [
+        ("serving", counts.serving),
+        ("claiming", counts.claiming),
+        ("without_owner", counts.without_owner),
+        ("without_quorum", counts.without_quorum),
+        ("under_replicated", counts.under_replicated),
+        ("in_handoff", counts.in_handoff),
+        ("in_replica_change", counts.in_replica_change),
+    ] {
+        slots.encode_family(&[("state", state)])?.encode_gauge(&(count as u64))?;
+    }
+
+    let mut nodes =
+        encoder.encode_descriptor("nodes", "Nodes by role and state", None, MetricType::Gauge)?;
+    for (role, states) in [
+        ("compute", Vec::from_iter(status.compute_nodes.iter().map(|node| node.state))),
+        ("storage", Vec::from_iter(status.storage_nodes.iter().map(|node| node.state))),
+        ("controller", Vec::from_iter(status.controllers.iter().map(|node| node.state))),
+    ] {
+        for state in NodeState::ALL {
+            let count = states.iter().filter(|&&other| other == state).count() as u64;
+            nodes
+                .encode_family(&[("node_role", role), ("state", state.as_str())])?
+                .encode_gauge(&count)?;
+        }
+    }
+    Ok(())
+}
