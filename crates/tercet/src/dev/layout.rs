@@ -83,10 +83,11 @@ impl Layout {
             for (index, zone) in (0..count).zip(ZONES.into_iter().cycle()) {
                 let name = format!("{role}-{index}");
                 let node_port = get_node_port(first_node_index + index);
+                let internal_address = format_address(node_port);
                 let (address, data_directory) = match role {
                     "compute" => (format_address(port + index), None),
                     _ => (
-                        format_address(node_port),
+                        internal_address.clone(),
                         Some(convert_path(&config.data_dir.join(&name))?),
                     ),
                 };
@@ -100,8 +101,10 @@ impl Layout {
                     "--metrics-listen",
                     &metrics_address,
                 ];
-                arguments
-                    .extend(data_directory.iter().flat_map(|directory| ["--data-dir", directory]));
+                arguments.extend(match &data_directory {
+                    Some(directory) => ["--data-dir", directory],
+                    None => ["--bus-listen", &internal_address],
+                });
                 arguments.extend(role_flags);
                 let argv = build_argv(&arguments);
                 nodes.push(Node {
