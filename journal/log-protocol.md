@@ -42,3 +42,10 @@ The first writer kept a replica's acknowledged LSN across a disconnect, because 
 that returns with a rolled-back disk catches up to the commit LSN and then counts as verified. If its old
 acknowledgement later commits a further record, that record has one copy while two verified replicas lack it.
 The writer now forgets acknowledgements on every detach.
+
+## A mistake found by the simulator
+
+A large record and its slot's *later* entries went to a second queue, but nothing kept it behind the slot's
+*earlier* entries in the main queue. The replica saw a gap and detached, and the next attach repeated the
+order, so the slot stalled for good. The unit test had only later records. A large record now waits until the
+main queue has sent all that preceded it.

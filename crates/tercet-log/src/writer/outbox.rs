@@ -43,6 +43,10 @@ pub(super) struct Outbox {
     main_queue: VecDeque<Entry>,
     bulk_queue: VecDeque<Entry>,
     bulk_entry_counts: BTreeMap<Slot, usize>,
+    /// For each large record, the value of `main_sent_count` at which all entries before it have
+    /// been sent. It must not overtake them.
+    bulk_barriers: VecDeque<usize>,
+    main_sent_count: usize,
     /// How much of the record at the front of `bulk_queue` has been sent.
     fragment_offset: usize,
     is_bulk_next: bool,
@@ -56,6 +60,9 @@ impl Outbox {
 
     pub fn push(&mut self, entry: Entry) {
         self.record_bytes += entry.record_length();
+        if entry.needs_fragments() {
+            self.bulk_barriers.push_back(self.main_sent_count + self.main_queue.len());
+        }
         if entry.needs_fragments() || self.bulk_entry_counts.contains_key(&entry.slot()) {
             *self.bulk_entry_counts.entry(entry.slot()).or_default() += 1;
             self.bulk_queue.push_back(entry);
@@ -65,8 +72,10 @@ impl Outbox {
     }
 
     pub fn pop_message(&mut self) -> Option<WriterMessage> {
-        let is_bulk =
-            !self.bulk_queue.is_empty() && (self.is_bulk_next || self.main_queue.is_empty());
+        let is_bulk_ready = self.bulk_queue.front().is_some_and(|entry| {
+            !entry.needs_fragments() || self.bulk_barriers[0] <= self.main_sent_count
+        });
+        let is_bulk = is_bulk_ready && (self.is_bulk_next || self.main_queue.is_empty());
         self.is_bulk_next = !is_bulk;
         let queue = if is_bulk { &self.bulk_queue } else { &self.main_queue };
         let (message, entry_count) = match queue.front()? {
@@ -104,9 +113,13 @@ impl Outbox {
     }
 
     fn remove_entries(&mut self, is_bulk: bool, entry_count: usize) {
+        self.main_sent_count += if is_bulk { 0 } else { entry_count };
         let queue = if is_bulk { &mut self.bulk_queue } else { &mut self.main_queue };
         for entry in queue.drain(..entry_count) {
             self.record_bytes -= entry.record_length();
+            if entry.needs_fragments() {
+                self.bulk_barriers.pop_front();
+            }
             if is_bulk && let Some(count @ 2..) = self.bulk_entry_counts.remove(&entry.slot()) {
                 self.bulk_entry_counts.insert(entry.slot(), count - 1);
             }

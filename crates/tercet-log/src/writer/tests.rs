@@ -178,6 +178,7 @@ fn learner_has_no_vote_until_promoted() {
 #[test]
 fn large_record_delays_only_its_own_slot() {
     let mut writer = start_serving();
+    let earlier = append_payload(&mut writer, 0, b"earlier");
     let large = append_payload(&mut writer, 0, &vec![7; 3 * FRAGMENT_LENGTH]);
     let same_slot = append_payload(&mut writer, 0, b"same slot");
     let other_slot = append_payload(&mut writer, 1, b"other slot");
@@ -192,7 +193,7 @@ fn large_record_delays_only_its_own_slot() {
             other => panic!("unexpected {other:?}"),
         }
     }
-    assert_eq!(actual, [other_slot, large, same_slot].map(Ok));
+    assert_eq!(actual, [earlier, other_slot, large, same_slot].map(Ok));
 }
 
 #[test]
