@@ -1,0 +1,135 @@
+//! The one true history of each slot, against which every node is checked. A violation panics.
+
+use std::collections::BTreeMap;
+
+use tercet_log::durable::LogState;
+use tercet_log::{Epoch, LogPosition, Lsn, Record, Slot};
+
+use crate::workload::{StateDigest, hash_value};
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    position: LogPosition,
+    previous: LogPosition,
+    payload_hash: u64,
+    /// The owner's state after this record.
+    digest: StateDigest,
+}
+
+#[derive(Default)]
+struct SlotHistory {
+    /// Every record that an owner has created.
+    entries: BTreeMap<LogPosition, Entry>,
+    /// Element `i` has LSN `i + 1`.
+    committed: Vec<Entry>,
+    /// The highest epoch that has started to serve.
+    serving_epoch: Epoch,
+}
+
+#[derive(Default)]
+pub struct Checker {
+    slots: BTreeMap<Slot, SlotHistory>,
+}
+
+impl Checker {
+    fn get_history(&mut self, slot: Slot) -> &mut SlotHistory {
+        self.slots.entry(slot).or_default()
+    }
+
+    /// `start` follows the record `adopted`. The same start may be recorded again.
+    pub fn record_epoch_start(&mut self, slot: Slot, start: LogPosition, adopted: LogPosition) {
+        let entries = &mut self.get_history(slot).entries;
+        let digest = match entries.get(&adopted) {
+            Some(entry) => entry.digest,
+            None if adopted.lsn == 0 => StateDigest::default(),
+            None => panic!("I4: slot {slot} adopted {adopted:?}, which no owner wrote"),
+        };
+        let entry = Entry {
+            position: start,
+            previous: adopted,
+            payload_hash: hash_value(b"".as_slice()),
+            digest,
+        };
+        let previous = entries.entry(start).or_insert(entry).previous;
+        assert_eq!(previous, adopted, "I4: {start:?} of slot {slot} has two predecessors");
+    }
+
+    pub fn record_append(&mut self, record: &Record, digest: StateDigest) {
+        let (slot, position) = (record.header().slot, record.position());
+        let previous = LogPosition { lsn: position.lsn - 1, ..position };
+        let entry =
+            Entry { position, previous, payload_hash: hash_value(record.payload()), digest };
+        let replaced = self.get_history(slot).entries.insert(position, entry);
+        assert!(replaced.is_none(), "I4: {position:?} of slot {slot} names two records");
+    }
+
+    /// An owner considers its log committed up to `position`. That log and the one committed so
+    /// far must be prefixes of one another.
+    pub fn record_commit(&mut self, slot: Slot, mut position: LogPosition) {
+        let history = self.get_history(slot);
+        let mut new_entries = Vec::new();
+        while position.lsn > history.committed.len() as Lsn {
+            let entry = history.entries[&position];
+            new_entries.push(entry);
+            position = entry.previous;
+        }
+        if let Some(index) = position.lsn.checked_sub(1) {
+            let committed = history.committed[index as usize].position;
+            assert_eq!(
+                position, committed,
+                "P1 or P3: slot {slot} has two committed records at one LSN"
+            );
+        }
+        history.committed.extend(new_entries.into_iter().rev());
+    }
+
+    pub fn record_serving(&mut self, slot: Slot, epoch: Epoch) {
+        let history = self.get_history(slot);
+        history.serving_epoch = history.serving_epoch.max(epoch);
+    }
+
+    /// The owner of `epoch` would answer a read now.
+    pub fn check_lease_read(&mut self, slot: Slot, epoch: Epoch) {
+        let serving_epoch = self.get_history(slot).serving_epoch;
+        assert!(
+            epoch >= serving_epoch,
+            "I5 or I6: epoch {epoch} of slot {slot} answers reads while epoch {serving_epoch} serves"
+        );
+    }
+
+    fn get_committed(&mut self, slot: Slot, lsn: Lsn) -> Option<Entry> {
+        let entry = self.get_history(slot).committed.get(lsn.checked_sub(1)? as usize);
+        Some(*entry.unwrap_or_else(|| panic!("I10: LSN {lsn} of slot {slot} is not committed")))
+    }
+
+    pub fn get_commit_lsn(&self, slot: Slot) -> Lsn {
+        self.slots.get(&slot).map_or(0, |history| history.committed.len() as Lsn)
+    }
+
+    /// The state at a committed `lsn`.
+    pub fn get_digest(&mut self, slot: Slot, lsn: Lsn) -> StateDigest {
+        self.get_committed(slot, lsn).map(|entry| entry.digest).unwrap_or_default()
+    }
+
+    pub fn check_replica_commit(&mut self, slot: Slot, log: &LogState) {
+        if let Some(entry) = self.get_committed(slot, log.commit_lsn)
+            && let Some(epoch) = log.history.find_epoch(log.commit_lsn)
+        {
+            assert_eq!(
+                epoch, entry.position.epoch,
+                "I10: slot {slot} committed a divergent record: {log:?}"
+            );
+        }
+    }
+
+    /// Checks a record that a replica has returned as committed.
+    pub fn check_record(&mut self, record: &Record) {
+        let (slot, position) = (record.header().slot, record.position());
+        let entry = self.get_committed(slot, position.lsn);
+        assert_eq!(
+            Some((position, hash_value(record.payload()))),
+            entry.map(|entry| (entry.position, entry.payload_hash)),
+            "I4: a replica of slot {slot} holds a wrong record"
+        );
+    }
+}

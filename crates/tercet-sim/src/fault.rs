@@ -1,0 +1,286 @@
+//! The faults, and their random schedule. Each fault ends by itself.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tercet_cluster::{ClientCommand, Command, LeaderCommand};
+
+use tercet_log::SlotRange;
+use tercet_simdisk::DiskImage;
+
+use crate::context::{CONTROLLER_HOST, Event, HostId, ZONE_NAMES};
+use crate::simulation::Simulation;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// `kill -9`: sockets close, and unsynced writes stay in the page cache.
+    Kill,
+    /// Sockets go silent, and unsynced writes are dropped or torn.
+    PowerLoss,
+    Pause,
+    /// Blocks all of the host's traffic.
+    Isolation,
+    /// Blocks what the host sends to `receiver`.
+    OneWayPartition {
+        receiver: HostId,
+    },
+    AddedLatency,
+    /// Some connections fail at this end, and their last messages arrive much later.
+    ConnectionReset,
+    WallClockJump,
+    DiskStall,
+    /// The process dies within one of its next disk operations.
+    KillDuringDiskOperation,
+    FullDisk,
+    IoErrors,
+    /// Takes the copy for a later [`Self::Rollback`].
+    DiskCopy,
+    Rollback,
+    EmptyDisk,
+    /// Truncates one file or changes a byte. The process keeps running if that is a run file.
+    Corruption,
+    /// The controller reassigns a slot although its owner is healthy.
+    FalseSuspicion,
+    /// Starts or cancels the drain of the host's node, which causes handoffs or replica changes.
+    Drain,
+}
+
+impl Fault {
+    fn needs_disk(self) -> bool {
+        self.is_damaging()
+            || matches!(
+                self,
+                Self::DiskStall | Self::KillDuringDiskOperation | Self::FullDisk | Self::IoErrors
+            )
+    }
+
+    fn is_damaging(self) -> bool {
+        matches!(self, Self::DiskCopy | Self::Rollback | Self::EmptyDisk | Self::Corruption)
+    }
+}
+
+const FAULT_WEIGHTS: [(Fault, usize); 18] = [
+    (Fault::Kill, 6),
+    (Fault::PowerLoss, 4),
+    (Fault::Pause, 4),
+    (Fault::Isolation, 2),
+    (Fault::OneWayPartition { receiver: 0 }, 10),
+    (Fault::AddedLatency, 2),
+    (Fault::ConnectionReset, 4),
+    (Fault::WallClockJump, 1),
+    (Fault::DiskStall, 4),
+    (Fault::KillDuringDiskOperation, 4),
+    (Fault::FullDisk, 1),
+    (Fault::IoErrors, 1),
+    (Fault::DiskCopy, 4),
+    (Fault::Rollback, 4),
+    (Fault::EmptyDisk, 1),
+    (Fault::Corruption, 2),
+    (Fault::FalseSuspicion, 6),
+    (Fault::Drain, 2),
+];
+
+impl Simulation {
+    /// Injects a random subset of the faults for `duration`. Only one zone loses durable data.
+    pub(crate) fn run_fault_schedule(&mut self, duration: Duration) {
+        let context = &mut self.context;
+        let mut faults = vec![Fault::Kill];
+        for (fault, weight) in FAULT_WEIGHTS {
+            faults.extend(std::iter::repeat_n(fault, weight * context.choose(&[0, 1, 1, 3])));
+        }
+        let max_interval = Duration::from_millis(context.choose(&[300, 800, 2000]));
+        let damaged_zone = context.random.random_range(0..ZONE_NAMES.len());
+        let end_time = context.now + duration;
+        while self.context.now < end_time {
+            let mut fault = self.context.choose(&faults);
+            if let Fault::OneWayPartition { receiver } = &mut fault {
+                *receiver = self.context.random.random_range(0..self.context.hosts.len());
+            }
+            let max_duration =
+                Duration::from_millis(self.context.choose(&[30, 300, 300, 1500, 5000]));
+            for host in self.choose_targets(fault, damaged_zone) {
+                let duration = self.context.draw_duration(max_duration);
+                self.inject_fault(host, fault, duration);
+            }
+            // Most bugs need one fault during the recovery from another.
+            let is_burst = self.context.random.random_ratio(1, 3);
+            let interval = self.context.draw_duration(if is_burst {
+                max_interval / 100
+            } else {
+                max_interval
+            });
+            self.run_for(interval);
+        }
+    }
+
+    fn choose_targets(&mut self, fault: Fault, damaged_zone: usize) -> Vec<HostId> {
+        let mut nodes = self.controller.topology().storage_nodes.values();
+        let is_other_zone_down =
+            nodes.any(|node| node.is_down && node.zone != ZONE_NAMES[damaged_zone]);
+        let context = &mut self.context;
+        let mut hosts: Vec<HostId> = (0..context.hosts.len())
+            .filter(|host| !fault.needs_disk() || self.storage_hosts.contains_key(host))
+            .filter(|&host| {
+                !fault.is_damaging()
+                    || (context.hosts[host].zone == damaged_zone && !is_other_zone_down)
+            })
+            .collect();
+        if !hosts.is_empty() {
+            let chosen = context.choose(&hosts);
+            match context.random.random_range(0..20) {
+                0 => {}
+                1..3 => {
+                    hosts.retain(|&host| context.hosts[host].zone == context.hosts[chosen].zone)
+                }
+                _ => hosts = vec![chosen],
+            }
+        }
+        hosts
+    }
+
+    /// For a fault that ends a process, `duration` is the time until its restart.
+    pub fn inject_fault(&mut self, host: HostId, fault: Fault, duration: Duration) {
+        let context = &mut self.context;
+        tracing::info!(time = ?context.now, host, ?fault, ?duration);
+        let deadline = context.now + duration;
+        self.fault_deadline = self.fault_deadline.max(deadline);
+        context.statistics.faults += 1;
+        match fault {
+            Fault::Kill => self.stop_process(host, duration),
+            Fault::PowerLoss => {
+                self.isolate_host(host, duration);
+                self.stop_process(host, duration);
+                self.storage_hosts.entry(host).and_modify(|storage| storage.disk.lose_power());
+            }
+            Fault::Pause => context.hosts[host].pause_deadline = deadline,
+            Fault::Isolation => self.isolate_host(host, duration),
+            Fault::OneWayPartition { receiver } => {
+                context.network.block_link(host, receiver, deadline)
+            }
+            Fault::AddedLatency => {
+                context.hosts[host].added_latency =
+                    Duration::from_millis(context.choose(&[20, 150]));
+                context.hosts[host].latency_deadline = deadline;
+            }
+            Fault::ConnectionReset => {
+                for socket in context.network.list_open_sockets(host) {
+                    if context.random.random() {
+                        context.delay_sending(socket, deadline);
+                        let delay = context.draw_duration(duration / 4);
+                        context.schedule_event(context.now + delay, Event::Abort(socket));
+                    }
+                }
+            }
+            Fault::WallClockJump => {
+                context.hosts[host].wall_clock_offset_ms = context.random.random_range(0..60_000)
+            }
+            Fault::FalseSuspicion | Fault::Drain => self.execute_admin_command(host, fault),
+            _ => self.inject_disk_fault(host, fault, duration),
+        }
+    }
+
+    fn isolate_host(&mut self, host: HostId, duration: Duration) {
+        let deadline = self.context.now + duration;
+        for other in 0..self.context.hosts.len() {
+            self.context.network.block_link(host, other, deadline);
+            self.context.network.block_link(other, host, deadline);
+        }
+    }
+
+    fn stop_process(&mut self, host: HostId, downtime: Duration) {
+        if let Some(storage) = self.storage_hosts.get_mut(&host) {
+            return storage.stop_process(&mut self.context, downtime);
+        }
+        if host == CONTROLLER_HOST {
+            self.controller.crash();
+        }
+        self.compute_processes.remove(&host);
+        self.context.end_process(host, downtime);
+    }
+
+    fn execute_admin_command(&mut self, host: HostId, fault: Fault) {
+        let topology = self.controller.topology();
+        let command = if fault == Fault::FalseSuspicion {
+            let slot = self.context.choose(&self.slots);
+            let nodes = Vec::from_iter(topology.compute_nodes.keys().copied());
+            let ranges = topology.slots.iter_range(SlotRange::ALL);
+            ranges.filter(|(range, _)| range.contains(slot)).last().map(|(range, placement)| {
+                let (epoch, node) = (placement.assigned_owner.epoch, self.context.choose(&nodes));
+                Command::Leader(LeaderCommand::Assign { range, epoch, node })
+            })
+        } else {
+            let compute = topology
+                .compute_nodes
+                .iter()
+                .map(|(&id, node)| (id, &node.address, node.is_draining));
+            let storage = topology
+                .storage_nodes
+                .iter()
+                .map(|(&id, node)| (id, &node.address, node.is_draining));
+            compute.chain(storage).rfind(|(_, address, _)| **address == host.to_string()).map(
+                |(node, _, was_draining)| {
+                    Command::Client(ClientCommand::SetDraining {
+                        node,
+                        incarnation: None,
+                        is_draining: !was_draining,
+                    })
+                },
+            )
+        };
+        self.controller.apply_commands(&mut self.context, Vec::from_iter(command));
+    }
+
+    fn inject_disk_fault(&mut self, host: HostId, fault: Fault, duration: Duration) {
+        let context = &mut self.context;
+        let storage = self.storage_hosts.get_mut(&host).expect("only storage hosts have disks");
+        match fault {
+            Fault::DiskStall => return storage.stall_deadline = context.now + duration,
+            Fault::KillDuringDiskOperation => {
+                return storage.disk.schedule_kill(context.random.random_range(0..30));
+            }
+            Fault::FullDisk => {
+                let max_bytes = self.config.node_options.engine.reserved_bytes;
+                storage.disk_fault_deadline = Some(context.now + duration);
+                return storage.disk.set_capacity(
+                    storage.disk.get_used_bytes() + context.random.random_range(0..max_bytes),
+                );
+            }
+            Fault::DiskCopy => return storage.disk_copy = Some(storage.disk.save_image()),
+            Fault::IoErrors => {
+                storage.disk_fault_deadline = Some(context.now + duration);
+                return storage.disk.set_error_probability(0.02);
+            }
+            Fault::Rollback => {
+                let Some(copy) = storage.disk_copy.clone() else { return };
+                storage.stop_process(context, duration);
+                storage.disk.restore_image(copy);
+            }
+            Fault::EmptyDisk => {
+                storage.stop_process(context, duration);
+                storage.disk.restore_image(DiskImage::default());
+            }
+            _ => {
+                let mut files = storage.disk.list_files();
+                files.retain(|(_, length)| *length > 0);
+                let Some((name, length)) =
+                    files.get(context.random.random_range(0..files.len().max(1)))
+                else {
+                    return;
+                };
+                if !name.starts_with("run-") {
+                    storage.stop_process(context, duration);
+                }
+                // Most of a small file is padding.
+                let max_offset = context.choose(&[100, 1000, *length]).min(*length);
+                let offset = context.random.random_range(0..max_offset);
+                if context.random.random_ratio(1, 4) {
+                    storage.disk.truncate_file(name, offset);
+                } else {
+                    storage.disk.corrupt_byte(name, offset);
+                }
+            }
+        }
+        storage.is_damaged = true;
+        self.controller.rolled_back_zone = Some(context.hosts[host].zone);
+    }
+}

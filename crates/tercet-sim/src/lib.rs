@@ -1,0 +1,52 @@
+//! Deterministic simulation of a whole cluster. See `docs/simulation.md`.
+//!
+//! It runs the production writer, lease holder, ownership logic, storage node, engine and planner
+//! on simulated clocks, connections and disks. A seed determines everything, and a violated
+//! invariant panics.
+
+mod checker;
+mod compute;
+mod config;
+mod context;
+mod controller;
+mod fault;
+mod network;
+mod progress;
+mod report;
+mod runner;
+mod simulation;
+mod storage;
+mod workload;
+
+use std::time::Duration;
+
+pub use config::Config;
+pub use context::HostId;
+pub use fault::Fault;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+pub use report::Statistics;
+pub use runner::{Summary, run_seeds};
+pub use simulation::Simulation;
+
+pub const DEFAULT_FAULT_DURATION: Duration = Duration::from_secs(8);
+
+/// Starts a random cluster, injects faults for `fault_duration`, and checks that it recovers.
+pub fn run_seed(seed: u64, fault_duration: Duration) -> Statistics {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let config = Config::generate(&mut random);
+    tracing::info!(seed, ?config);
+    let mut simulation = Simulation::new(config, random);
+    simulation.wait_for_writes();
+    simulation.run_fault_schedule(fault_duration);
+    simulation.run_for(simulation.fault_deadline.duration_since(simulation.context.now));
+    let max_recovery_time = simulation.wait_for_writes();
+    simulation.verify_replicas();
+
+    for storage in simulation.storage_hosts.values() {
+        storage.collect_statistics(&mut simulation.context);
+    }
+    let committed_records =
+        simulation.slots.iter().map(|&slot| simulation.get_commit_lsn(slot)).sum();
+    Statistics { committed_records, max_recovery_time, ..simulation.context.statistics }
+}

@@ -1,0 +1,59 @@
+//! What a run exercised.
+
+use std::fmt;
+use std::time::Duration;
+
+macro_rules! define_statistics {
+    ($($counter:ident),* $(,)?) => {
+        #[derive(Clone, Debug, Default, PartialEq, Eq)]
+        pub struct Statistics {
+            $(pub $counter: u64,)*
+            /// The longest time from the end of the last fault until every slot committed a write.
+            pub max_recovery_time: Duration,
+        }
+
+        impl Statistics {
+            pub fn merge(&mut self, other: &Self) {
+                $(self.$counter += other.$counter;)*
+                self.max_recovery_time = self.max_recovery_time.max(other.max_recovery_time);
+            }
+
+            pub fn list_counters(&self) -> Vec<(&'static str, u64)> {
+                vec![$((stringify!($counter), self.$counter)),*]
+            }
+        }
+    };
+}
+
+define_statistics!(
+    events,
+    faults,
+    committed_records,
+    lease_reads,
+    checked_snapshots,
+    checked_fetches,
+    compared_digests,
+    claims,
+    handoff_releases,
+    replica_changes,
+    commit_timeouts,
+    storage_starts,
+    stale_starts,
+    interrupted_disk_operations,
+    rejected_appends,
+    truncated_records,
+    copied_records,
+    installed_snapshots,
+    repaired_slots,
+    flushes,
+    compactions,
+);
+
+impl fmt::Display for Statistics {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, value) in self.list_counters() {
+            writeln!(formatter, "{name:<28} {value}")?;
+        }
+        write!(formatter, "{:<28} {:.2?}", "max_recovery_time", self.max_recovery_time)
+    }
+}

@@ -1,0 +1,243 @@
+//! Drives a production `StorageNode` as its server's threads do.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use tercet_engine::Result;
+use tercet_log::Time;
+use tercet_log::message::{Hello, LeaseRequest, ReadResponse, WriterMessage};
+use tercet_simdisk::SimulatedFileSystem;
+use tercet_storage::node::{BatchOutcome, BatchWriter, CopyReceiver, StorageNode};
+
+use crate::config::Config;
+use crate::context::{Context, HostId, Timer};
+use crate::controller::Session;
+use crate::network::{Packet, Socket};
+
+const BLOCKED_RETRY_DELAY: Duration = Duration::from_millis(500);
+const COPY_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct StorageProcess {
+    host: HostId,
+    pub node: StorageNode<SimulatedFileSystem>,
+    pub needs_batch: bool,
+    writer: BatchWriter<SimulatedFileSystem>,
+    is_writing: bool,
+    max_disk_latency: Duration,
+
+    lease_sockets: BTreeMap<Socket, Hello>,
+    copies: BTreeMap<Socket, (CopyReceiver<SimulatedFileSystem>, Time)>,
+}
+
+/// The server logs any other error, and retries the work later.
+fn keep_fatal_error<T>(result: Result<T>) -> Result<()> {
+    match result {
+        Err(error) if error.is_fatal() => Err(error),
+        Err(error) => {
+            tracing::info!(%error, "a storage task failed");
+            Ok(())
+        }
+        Ok(_) => Ok(()),
+    }
+}
+
+/// Real responses are split by size. This lets faults interrupt the simulation's small ones.
+fn send_items_separately(context: &mut Context, socket: Socket, mut response: ReadResponse) {
+    let split_count = response.items.len().saturating_sub(1);
+    for item in response.items.drain(..split_count) {
+        let part =
+            ReadResponse { request_id: response.request_id, items: vec![item], is_last: false };
+        context.send(socket, Packet::ReadResponse(part));
+    }
+    context.send(socket, Packet::ReadResponse(response));
+}
+
+impl StorageProcess {
+    pub fn new(
+        host: HostId,
+        config: &Config,
+        node: StorageNode<SimulatedFileSystem>,
+        writer: BatchWriter<SimulatedFileSystem>,
+    ) -> Self {
+        Self {
+            host,
+            node,
+            needs_batch: true,
+            writer,
+            is_writing: false,
+            max_disk_latency: config.max_disk_latency,
+
+            lease_sockets: BTreeMap::new(),
+            copies: BTreeMap::new(),
+        }
+    }
+
+    pub fn handle_timer(
+        &mut self,
+        context: &mut Context,
+        session: &Session,
+        timer: Timer,
+        stall_deadline: Time,
+    ) -> Result<()> {
+        let remaining_stall = stall_deadline.duration_since(context.now);
+        match timer {
+            Timer::DiskWrite if remaining_stall.is_zero() => self.finish_batch(context, session)?,
+            Timer::DiskWrite => context.set_timer(self.host, timer, remaining_stall),
+            Timer::Tick => {
+                if remaining_stall.is_zero() {
+                    self.run_background_work(context)?;
+                }
+                self.send_report(context, session);
+                self.needs_batch = true;
+            }
+            _ => self.needs_batch = true,
+        }
+        Ok(())
+    }
+
+    fn run_background_work(&mut self, context: &mut Context) -> Result<()> {
+        let (engine, now) = (self.node.engine(), context.read_clock(self.host));
+        keep_fatal_error(self.node.run_maintenance(now))?;
+        for _ in 0..3 {
+            keep_fatal_error(match context.random.random_range(0..16) {
+                0 => engine.run_scrub_step(&mut drop),
+                1..5 => engine.run_compaction_step(&mut drop),
+                5..10 => engine.run_flush_step(&mut drop),
+                _ => engine.run_wal_step(),
+            })?;
+        }
+        for (socket, (receiver, _)) in
+            self.copies.extract_if(.., |_, (_, deadline)| *deadline <= now)
+        {
+            context.close(socket);
+            keep_fatal_error(receiver.finish(&self.node, now))?;
+        }
+        Ok(())
+    }
+
+    fn send_report(&self, context: &mut Context, session: &Session) {
+        let report = self.node.build_report(context.read_clock(self.host));
+        session.send(context, Packet::StorageReport(self.node.id(), Arc::new(report)));
+    }
+
+    pub fn handle_packet(
+        &mut self,
+        context: &mut Context,
+        session: &Session,
+        socket: Socket,
+        packet: Packet,
+    ) -> Result<()> {
+        let (node, now) = (&self.node, context.read_clock(self.host));
+        match packet {
+            Packet::Writer(WriterMessage::Hello(hello))
+            | Packet::LeaseRequest(LeaseRequest::Hello(hello))
+                if node.lock_replica().handle_hello(&hello).is_err() =>
+            {
+                context.close(socket)
+            }
+            Packet::Writer(message) => {
+                node.lock_replica()
+                    .handle_message(socket.into(), message, now)
+                    .expect("a valid message");
+                self.needs_batch = true;
+            }
+            Packet::LeaseRequest(LeaseRequest::Hello(hello)) => {
+                node.open_lease_connection(&hello, socket.into(), now).expect("a valid Hello");
+                self.lease_sockets.insert(socket, hello);
+            }
+            Packet::LeaseRequest(request) => {
+                let wall_clock_ms = context.read_clocks(self.host).wall_clock_ms;
+                let grant = node.answer_lease_request(
+                    &self.lease_sockets[&socket],
+                    &request,
+                    now,
+                    wall_clock_ms,
+                );
+                context.send(socket, Packet::LeaseGrant(grant.expect("a valid request")));
+            }
+            Packet::ReadRequest(request) => node.serve_read(&request, &mut |response| {
+                send_items_separately(context, socket, response);
+                ControlFlow::Continue(())
+            }),
+            packet if self.copies.contains_key(&socket) => {
+                self.handle_copy_packet(context, socket, packet)?
+            }
+            Packet::Closed => {
+                node.lock_replica().handle_disconnect(socket.into());
+                if let Some(hello) = self.lease_sockets.remove(&socket) {
+                    node.close_lease_connection(&hello, socket.into());
+                    self.send_report(context, session);
+                }
+            }
+            packet => unreachable!("a storage node received {packet:?}"),
+        }
+        Ok(())
+    }
+
+    fn handle_copy_packet(
+        &mut self,
+        context: &mut Context,
+        socket: Socket,
+        packet: Packet,
+    ) -> Result<()> {
+        let now = context.read_clock(self.host);
+        let (mut receiver, _) = self.copies.remove(&socket).expect("the socket belongs to a copy");
+        self.needs_batch = true;
+        if let Packet::ReadResponse(response) = packet {
+            let result = receiver.handle_items(&self.node, response.items, now);
+            if result.is_ok() && !response.is_last {
+                self.copies.insert(socket, (receiver, now + COPY_TIMEOUT));
+                return Ok(());
+            }
+            keep_fatal_error(result)?;
+        }
+        context.close(socket);
+        keep_fatal_error(receiver.finish(&self.node, now))
+    }
+
+    pub fn start_batch(&mut self, context: &mut Context, session: &Session) -> Result<()> {
+        if self.is_writing || !std::mem::take(&mut self.needs_batch) {
+            return Ok(());
+        }
+        self.is_writing = true;
+        if !self.writer.take_batch(&self.node) {
+            return self.finish_batch(context, session);
+        }
+        let latency = context.draw_duration(self.max_disk_latency);
+        context.set_timer(self.host, Timer::DiskWrite, latency);
+        Ok(())
+    }
+
+    fn finish_batch(&mut self, context: &mut Context, session: &Session) -> Result<()> {
+        let now = context.read_clock(self.host);
+        let BatchOutcome::Durable { wal_position } = self.writer.write_batch(&self.node)? else {
+            context.set_timer(self.host, Timer::DiskWrite, BLOCKED_RETRY_DELAY);
+            return Ok(());
+        };
+        self.is_writing = false;
+        let mut replica = self.node.lock_replica();
+        replica.handle_writes_durable(wal_position, now);
+        while let Some((connection, message)) = replica.poll_message() {
+            context.send(connection.into(), Packet::Replica(message));
+        }
+        for request in replica.poll_copy_requests(now) {
+            match session.connect_to_storage(context, self.host, request.storage_node) {
+                Some(socket) => {
+                    self.copies.insert(
+                        socket,
+                        (CopyReceiver::new(request.request_id), now + COPY_TIMEOUT),
+                    );
+                    context.send(socket, Packet::ReadRequest(Box::new(request)));
+                }
+                None => replica.handle_copy_end(request.request_id, Vec::new(), now),
+            }
+        }
+        if let Some(deadline) = replica.get_copy_deadline() {
+            context.set_deadline(self.host, deadline);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,4 @@
+//! Random seeds, and scripted interleavings that random search is unlikely to reach.
+
+mod recovery;
+mod seeds;

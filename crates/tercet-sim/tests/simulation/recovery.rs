@@ -1,0 +1,232 @@
+//! Takeovers of one slot. Besides each test's assertions, the checker panics if a committed
+//! record is lost, a replica commits a divergent one, or two owners can serve at once.
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tercet_log::writer::{COMMIT_TIMEOUT, SlotStatus};
+use tercet_log::{Lsn, Slot};
+use tercet_sim::{Config, Fault, HostId, Simulation};
+
+const SLOT: Slot = 0;
+const CONTROLLER: HostId = 0;
+const REPLICAS: [HostId; 3] = [A, B, C];
+const A: HostId = 1;
+const B: HostId = 2;
+const C: HostId = 3;
+const COMPUTE_HOSTS: [HostId; 3] = [4, 5, 6];
+const SHORT: Duration = Duration::from_millis(20);
+const SECOND: Duration = Duration::from_secs(1);
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
+const FOREVER: Duration = Duration::from_secs(100);
+
+/// Runs `script` with a serving cluster and its owner, under several message timings.
+fn run_script(script: impl Fn(&mut Simulation, HostId)) {
+    for seed in 0..8 {
+        let mut cluster = Simulation::new(Config::default(), ChaCha8Rng::seed_from_u64(seed));
+        cluster.wait_for_writes();
+        cluster.run_for(SECOND);
+        let owner = cluster.find_owner(SLOT).unwrap();
+        script(&mut cluster, owner);
+    }
+}
+
+fn block_links(
+    cluster: &mut Simulation,
+    senders: &[HostId],
+    receivers: &[HostId],
+    duration: Duration,
+) {
+    for &sender in senders {
+        for &receiver in receivers {
+            cluster.inject_fault(sender, Fault::OneWayPartition { receiver }, duration);
+        }
+    }
+}
+
+/// Executes a write on an idle slot, lets it reach the unblocked replicas, and returns its LSN.
+fn execute_write(cluster: &mut Simulation, owner: HostId) -> Lsn {
+    let lsn = cluster.get_commit_lsn(SLOT) + 1;
+    assert!(cluster.execute_write(owner, SLOT));
+    cluster.run_for(SHORT);
+    lsn
+}
+
+fn get_last_lsn(cluster: &Simulation, replica: HostId) -> Lsn {
+    cluster.get_durable_log(replica, SLOT).map_or(0, |log| log.last_lsn)
+}
+
+fn get_epoch_start_lsn(cluster: &Simulation, replica: HostId) -> Lsn {
+    cluster.get_durable_log(replica, SLOT).unwrap().history.entries().last().unwrap().lsn
+}
+
+#[test]
+fn takeover_does_not_wait_for_hung_replica() {
+    run_script(|cluster, owner| {
+        block_links(cluster, &[owner], &[B], FOREVER);
+        let lsn = execute_write(cluster, owner);
+        cluster.inject_fault(C, Fault::Pause, FOREVER);
+        cluster.inject_fault(owner, Fault::PowerLoss, FOREVER);
+        cluster.wait_for_writes();
+        assert_eq!(get_epoch_start_lsn(cluster, B), lsn + 1);
+    });
+}
+
+/// This is why a fenced write is reported as unknown, not as failed.
+#[test]
+fn takeover_can_commit_write_whose_owner_was_fenced() {
+    run_script(|cluster, owner| {
+        block_links(cluster, &REPLICAS, &[owner], 5 * SECOND);
+        let lsn = execute_write(cluster, owner);
+        assert_eq!(cluster.get_commit_lsn(SLOT), lsn - 1);
+
+        // The new owner answers no read before its `EpochStart` has committed the adopted record.
+        let has_new_owner = |cluster: &Simulation| {
+            COMPUTE_HOSTS.iter().any(|&host| host != owner && cluster.can_serve_read(host, SLOT))
+        };
+        assert!(cluster.run_until(TAKEOVER_TIMEOUT, has_new_owner));
+        assert_eq!(cluster.get_commit_lsn(SLOT), lsn + 1);
+    });
+}
+
+/// The first recovery omits a tail that only A holds. The second sees that longer tail.
+#[test]
+fn later_recovery_does_not_revive_discarded_tail() {
+    run_script(|cluster, owner| {
+        block_links(cluster, &[owner], &[B, C], FOREVER);
+        let first_lsn = execute_write(cluster, owner);
+        for _ in 0..9 {
+            execute_write(cluster, owner);
+        }
+        block_links(cluster, &COMPUTE_HOSTS, &[A], 6 * SECOND);
+        cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        cluster.wait_for_writes();
+        assert_eq!(get_epoch_start_lsn(cluster, B), first_lsn);
+        assert!(get_last_lsn(cluster, A) > get_last_lsn(cluster, B));
+
+        // The restart discards the second owner's messages that still wait for A.
+        cluster.inject_fault(A, Fault::Kill, SHORT);
+        cluster.inject_fault(C, Fault::Kill, FOREVER);
+        cluster.inject_fault(cluster.find_owner(SLOT).unwrap(), Fault::Kill, FOREVER);
+        cluster.wait_for_writes();
+        assert_eq!(get_last_lsn(cluster, A), get_last_lsn(cluster, B));
+    });
+}
+
+#[test]
+fn owner_serves_nothing_until_tail_with_unknown_outcome_commits() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(CONTROLLER, Fault::Kill, FOREVER);
+        for replica in REPLICAS {
+            cluster.inject_fault(replica, Fault::DiskStall, COMMIT_TIMEOUT + 2 * SECOND);
+        }
+        let lsn = execute_write(cluster, owner);
+        cluster.run_for(COMMIT_TIMEOUT + SECOND);
+        assert_eq!(cluster.get_slot_status(owner, SLOT), Some(SlotStatus::Stalled));
+        assert!(cluster.run_until(TAKEOVER_TIMEOUT, |cluster| cluster.can_serve_read(owner, SLOT)));
+        assert_eq!(cluster.get_commit_lsn(SLOT), lsn);
+    });
+}
+
+/// A and B hold an acknowledged write. A loses it before any witness but the owner knows, and the
+/// owner dies. A and C must not form a quorum.
+#[test]
+fn undetected_rollback_cannot_outvote_holder_of_committed_write() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(A, Fault::DiskCopy, Duration::ZERO);
+        block_links(cluster, &[A], &[CONTROLLER], 2 * SHORT);
+        block_links(cluster, &[owner], &[C], FOREVER);
+        let lsn = execute_write(cluster, owner);
+        assert_eq!(cluster.get_commit_lsn(SLOT), lsn);
+
+        cluster.inject_fault(CONTROLLER, Fault::Kill, SHORT);
+        cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        cluster.inject_fault(A, Fault::Rollback, SHORT);
+        cluster.inject_fault(B, Fault::DiskStall, 6 * SECOND);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.get_commit_lsn(SLOT), lsn);
+        cluster.wait_for_writes();
+        cluster.verify_replicas();
+    });
+}
+
+#[test]
+fn known_rollback_during_zone_outage_refuses_service() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(A, Fault::DiskCopy, Duration::ZERO);
+        block_links(cluster, &[owner], &[C], FOREVER);
+        let lsn = execute_write(cluster, owner);
+        cluster.run_for(6 * SECOND);
+
+        cluster.inject_fault(B, Fault::Kill, 20 * SECOND);
+        cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        cluster.inject_fault(A, Fault::Kill, FOREVER);
+        cluster.run_for(4 * SECOND);
+        cluster.inject_fault(A, Fault::Rollback, SHORT);
+        cluster.run_for(15 * SECOND);
+        assert_eq!(cluster.get_commit_lsn(SLOT), lsn);
+        cluster.wait_for_writes();
+    });
+}
+
+#[test]
+fn plain_restart_during_zone_outage_does_not_block_takeover() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(C, Fault::PowerLoss, FOREVER);
+        let lsn = execute_write(cluster, owner);
+        cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        cluster.inject_fault(A, Fault::PowerLoss, SHORT);
+        cluster.wait_for_writes();
+        assert!(get_last_lsn(cluster, A) > lsn);
+    });
+}
+
+/// A record is read back from the page cache after a crash and acknowledged. It must then survive
+/// a power loss.
+#[test]
+fn recovered_record_is_synced_before_it_is_acknowledged() {
+    run_script(|cluster, owner| {
+        for replica in REPLICAS {
+            cluster.get_disk(replica).schedule_kill(0);
+        }
+        let lsn = execute_write(cluster, owner);
+        assert!(cluster.run_until(TAKEOVER_TIMEOUT, |cluster| cluster.get_commit_lsn(SLOT) >= lsn));
+        for host in REPLICAS.into_iter().chain([owner]) {
+            cluster.inject_fault(host, Fault::PowerLoss, SHORT);
+        }
+        cluster.wait_for_writes();
+        cluster.verify_replicas();
+    });
+}
+
+#[test]
+fn service_continues_without_controller_and_stops_without_two_zones() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(CONTROLLER, Fault::Kill, FOREVER);
+        cluster.inject_fault(A, Fault::Kill, FOREVER);
+        cluster.run_for(5 * SECOND);
+        cluster.wait_for_writes();
+        assert!(cluster.can_serve_read(owner, SLOT));
+
+        cluster.inject_fault(B, Fault::Kill, FOREVER);
+        cluster.run_for(SECOND);
+        assert!(!cluster.execute_write(owner, SLOT) && !cluster.can_serve_read(owner, SLOT));
+    });
+}
+
+#[test]
+fn every_disk_can_be_replaced_in_turn() {
+    run_script(|cluster, _| {
+        let get_replicas =
+            |cluster: &Simulation| cluster.topology().slots.get(SLOT).unwrap().replicas;
+        for (host, old_node) in REPLICAS.into_iter().zip(get_replicas(cluster)) {
+            cluster.inject_fault(host, Fault::EmptyDisk, SHORT);
+            assert!(
+                cluster.run_until(FOREVER, |cluster| !get_replicas(cluster).contains(&old_node))
+            );
+            cluster.wait_for_writes();
+        }
+        cluster.verify_replicas();
+    });
+}
