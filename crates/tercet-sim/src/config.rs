@@ -63,7 +63,7 @@ impl Config {
         let limits = ReplicaLimits {
             max_held_bytes: choose(&[16 << 10, 4 << 20]) as usize,
             max_hedged_gap: choose(&[2, 64]),
-            max_copy_slot_count: choose(&[1, 512]) as usize,
+            max_snapshot_slot_count: choose(&[1, 512]) as usize,
         };
         Self {
             storage_node_count: choose(&[3, 3, 4, 6]) as usize,

@@ -120,9 +120,21 @@ impl Simulation {
         for (host, storage) in &self.storage_hosts {
             let Some(node) = storage.get_node() else { continue };
             let (log, status) = (node.engine().get_log_state(slot), node.get_status().replica);
-            let starts = Vec::from_iter(log.history.entries().iter().map(|start| (start.epoch.0, start.lsn)));
-lines.push(format!("host {host}, node {}: promised {}, starts {starts:?}, committed {} of {}; \
-                 {} unverified, {} stale, {} lagging, {} corrupt", node.id(), log.promised_epoch, log.commit_lsn, log.last_lsn, status.unverified_slot_count, status.stale_slot_count, status.lagging_slot_count, status.corrupt_slot_count));
+            let starts = Vec::from_iter(
+                log.history.entries().iter().map(|start| (start.epoch.0, start.lsn)),
+            );
+            lines.push(format!(
+                "host {host}, node {}: promised {}, starts {starts:?}, committed {} of {}; \
+                 {} unverified, {} stale, {} lagging, {} corrupt",
+                node.id(),
+                log.promised_epoch,
+                log.commit_lsn,
+                log.last_lsn,
+                status.unverified_slot_count,
+                status.stale_slot_count,
+                status.lagging_slot_count,
+                status.corrupt_slot_count
+            ));
         }
         for (host, process) in &self.compute_processes {
             lines.push(format!("host {host}: {:?}", process.get_status(slot)));

@@ -156,7 +156,9 @@ impl Replica {
                 let batch = batches.entry((peer, kind)).or_default();
                 if is_hedged {
                     batch.insert(slot);
-                } else if batch.len() < self.limits.max_copy_slot_count {
+                } else if kind != CopyKind::Snapshot
+                    || batch.len() < self.limits.max_snapshot_slot_count
+                {
                     batch.insert(slot);
                     state.catch_up.has_bulk_request = true;
                     state.catch_up.is_receiving_snapshot = kind == CopyKind::Snapshot;
@@ -172,15 +174,19 @@ impl Replica {
     }
 
     fn start_copy(&mut self, copy: ActiveCopy) -> ReadRequest {
-        let log_ends = copy.slots.iter().map(|&slot| {
-            (slot, self.slots.get(slot).expect("a pending slot is hosted").log.last_lsn)
-        });
+        let states =
+            copy.slots.iter().map(|&slot| self.slots.get(slot).expect("a pending slot is hosted"));
         let operation = if copy.kind == CopyKind::Snapshot {
-            let make_target = |(slot, min_lsn)| ReadTarget { slot, owner_epoch: None, min_lsn };
-            let targets = log_ends.map(make_target).collect();
+            // Unless it repairs the slot, a snapshot from an equally lagging peer is no progress.
+            let make_target = |state: &SlotReplica| ReadTarget {
+                slot: state.slot,
+                owner_epoch: None,
+                min_lsn: state.log.last_lsn + u64::from(!state.catch_up.is_corrupt),
+            };
+            let targets = states.map(make_target).collect();
             ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None }
         } else {
-            let starts = log_ends.map(|(slot, last_lsn)| (slot, last_lsn + 1)).collect();
+            let starts = states.map(|state| (state.slot, state.log.last_lsn + 1)).collect();
             ReadOperation::ReadLog { starts, committed_only: copy.kind == CopyKind::Committed }
         };
         self.catch_up.last_copy_id += 1;

@@ -68,13 +68,14 @@ pub struct ReplicaLimits {
     pub max_held_bytes: usize,
     /// A gap of up to this many records is requested from both peers at once.
     pub max_hedged_gap: u64,
-    /// The most slots in one bulk catch-up request.
-    pub max_copy_slot_count: usize,
+    /// The most slots in one snapshot request. Log requests have no such limit, because each one
+    /// makes the peer read its WAL.
+    pub max_snapshot_slot_count: usize,
 }
 
 impl Default for ReplicaLimits {
     fn default() -> Self {
-        Self { max_held_bytes: 256 << 20, max_hedged_gap: 64, max_copy_slot_count: 512 }
+        Self { max_held_bytes: 256 << 20, max_hedged_gap: 64, max_snapshot_slot_count: 512 }
     }
 }
 

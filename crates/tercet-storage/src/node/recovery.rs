@@ -12,7 +12,7 @@ use super::NodeOptions;
 const IDENTITY_FILE_NAME: &str = "identity";
 /// Marks the files of a corrupt engine, which are kept until the node is rebuilt.
 const QUARANTINE_PREFIX: &str = "quarantined-";
-const ENGINE_FILE_PREFIXES: [&str; 4] = ["manifest", "state-", "wal-", "run-"];
+const ENGINE_FILE_PREFIXES: [&str; 4] = ["manifest", "slots-", "wal-", "run-"];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Identity {

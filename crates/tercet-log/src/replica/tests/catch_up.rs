@@ -163,3 +163,14 @@ fn learner_copies_committed_records_and_does_not_vote() {
     harness.end_request(&request, ReadItem::LogEnd { slot: SLOT, commit_lsn: 6 });
     assert_eq!(harness.replica.get_status().ready_learner_slots, [RANGE]);
 }
+
+/// Otherwise two equally lagging replicas exchange snapshots forever.
+#[test]
+fn snapshot_for_gap_must_be_newer_than_log() {
+    let (mut harness, owner) = Harness::with_records(2);
+    harness.attach(owner, 500);
+    let ReadOperation::Scan { targets, .. } = harness.wait_for_snapshot_request().operation else {
+        panic!("expected a Scan");
+    };
+    assert_eq!(targets[0].min_lsn, 3);
+}
