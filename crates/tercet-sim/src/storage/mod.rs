@@ -45,6 +45,7 @@ pub struct StorageHost {
     pub is_damaged: bool,
     state: State,
     session: Session,
+    last_registration: Option<ClientCommand>,
 }
 
 impl StorageHost {
@@ -55,6 +56,7 @@ impl StorageHost {
             host,
             fs: disk.mount(),
             disk_fault_deadline: None,
+            last_registration: None,
             disk,
             disk_copy,
             stall_deadline,
@@ -97,6 +99,11 @@ impl StorageHost {
         if timer == Timer::Tick {
             context.set_timer(self.host, Timer::Tick, STORAGE_REPORT_INTERVAL);
             self.session.reconnect(context, self.host);
+            if self.get_node().is_some_and(|node| node.needs_registration(&self.session.topology))
+                && let Some(command) = self.last_registration.clone()
+            {
+                self.session.submit_command(context, command);
+            }
         }
         let result = match &mut self.state {
             State::Stopped => return self.start_process(context, config),
@@ -172,7 +179,8 @@ impl StorageHost {
         let (zone, address) = (ZONE_NAMES[context.hosts[self.host].zone], self.host.to_string());
         let registration =
             disk.build_registration(zone, &address, Incarnation(context.random.random()));
-        self.session.submit_command(context, ClientCommand::RegisterStorage(registration));
+        let command = self.last_registration.insert(ClientCommand::RegisterStorage(registration));
+        self.session.submit_command(context, command.clone());
         self.state = State::Registering { disk, has_started_boot };
     }
 

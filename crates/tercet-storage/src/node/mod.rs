@@ -128,6 +128,12 @@ impl<F: FileSystem> StorageNode<F> {
         self.status.lock().digest_mismatch_count = slot_count;
     }
 
+    /// Whether the driver must repeat its last registration. The controller removes a node that
+    /// is long unreachable, and a delayed registration of the address's previous disk supersedes it.
+    pub fn needs_registration(&self, topology: &Topology) -> bool {
+        topology.storage_nodes.get(&self.id).is_none_or(|node| node.is_superseded)
+    }
+
     pub fn apply_topology(&self, topology: &Topology, now: Time) {
         let hostings: Vec<Hosting> = (self.options.slot_ranges.iter())
             .flat_map(|&range| topology.slots.iter_range(range))

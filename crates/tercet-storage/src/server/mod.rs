@@ -17,26 +17,29 @@ mod read;
 mod scrub;
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use std::{future, io, thread};
 
 use anyhow::Context;
-use tercet_cluster::STORAGE_REPORT_INTERVAL;
+use tercet_cluster::{STORAGE_REPORT_INTERVAL, StorageRegistration};
 use tercet_controller_client::ControllerClient;
 use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_log::replica::ConnectionId;
-use tercet_log::{Incarnation, Time};
+use tercet_log::{Incarnation, NodeId, Time};
 use tercet_net::{Listener, Network, Service, clock};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::append::AppendState;
 use self::background::BackgroundState;
 use self::metrics::Metrics;
 use self::rate_limiter::RateLimiter;
 use crate::StorageConfig;
-use crate::node::{BatchWriter, RecoveredDisk, StorageNode};
+use crate::node::{RecoveredDisk, StorageNode};
+
+const REGISTRATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 struct Server {
     config: StorageConfig,
@@ -86,16 +89,17 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         let fs = LocalFileSystem::new(&config.data_dir)?;
         RecoveredDisk::open(fs, config.build_node_options(), rand::random())
     };
-    let disk = open_disk()
+    let mut disk = open_disk()
         .with_context(|| format!("cannot open --data-dir {}", config.data_dir.display()))?;
     let mut listener = network.bind(&config.node.listen).await?;
     let started_server = Arc::new(OnceLock::new());
     let metrics = metrics::spawn_endpoints(&config.node, started_server.clone()).await?;
     let controller =
         ControllerClient::spawn(network.clone(), config.node.network.controllers.clone());
-    let (node, writer) = register_node(disk, &config, &controller)
+    let (id, registration) = register_disk(&mut disk, &config, &controller)
         .await
         .context("cannot register with the controllers")?;
+    let (node, writer) = StorageNode::start(disk, id, &controller.get_topology(), read_clock());
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
     let server = Arc::new(Server {
@@ -121,6 +125,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     server.append_runtime.spawn(append::write_batches(server.clone(), writer));
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
+    tokio::spawn(maintain_registration(server.clone(), registration));
     tokio::spawn(send_reports(server.clone()));
     tracing::info!(node = %server.node.id(), address = server.config.node.listen, "storage node started");
 
@@ -128,23 +133,32 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     Err(error).context("stopping, because the state of the disk is unknown")
 }
 
-async fn register_node(
-    mut disk: RecoveredDisk<LocalFileSystem>,
+/// Returns the node's ID and the registration of this boot.
+async fn register_disk(
+    disk: &mut RecoveredDisk<LocalFileSystem>,
     config: &StorageConfig,
     controller: &ControllerClient,
-) -> anyhow::Result<(StorageNode<LocalFileSystem>, BatchWriter<LocalFileSystem>)> {
-    let register = |disk: &RecoveredDisk<_>| {
-        let (zone, address) = (&config.node.zone, config.node.advertised_address());
-        controller.register_storage(disk.build_registration(
-            zone,
-            address,
-            Incarnation(rand::random()),
-        ))
-    };
-    let (_, recorded_mark) = register(&disk).await?;
+) -> anyhow::Result<(NodeId, StorageRegistration)> {
+    let (zone, address) = (&config.node.zone, config.node.advertised_address());
+    let registration = disk.build_registration(zone, address, Incarnation(rand::random()));
+    let (_, recorded_mark) = controller.register_storage(registration).await?;
     disk.start_boot(controller.get_topology().cluster_id, recorded_mark)?;
-    let (id, _) = register(&disk).await?;
-    Ok(StorageNode::start(disk, id, &controller.get_topology(), read_clock()))
+    let registration = disk.build_registration(zone, address, Incarnation(rand::random()));
+    let (id, _) = controller.register_storage(registration.clone()).await?;
+    Ok((id, registration))
+}
+
+async fn maintain_registration(server: Arc<Server>, registration: StorageRegistration) {
+    loop {
+        sleep(REGISTRATION_CHECK_INTERVAL).await;
+        if server.node.needs_registration(&server.controller.get_topology()) {
+            let result = server.controller.register_storage(registration.clone()).await;
+            tracing::warn!(
+                ?result,
+                "registered again, because this node was removed or superseded"
+            );
+        }
+    }
 }
 
 /// Starts an event loop on a thread of its own.
