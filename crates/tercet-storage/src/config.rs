@@ -30,7 +30,7 @@ pub struct StorageConfig {
     #[arg(long, value_name = "SIZE", default_value = "4GiB")]
     pub max_retained_wal: ByteSize,
 
-    /// Size of the data directory at which the disk counts as full [default: no limit]
+    /// Size of the data at which the disk counts as full; a 256 MiB reserve is extra [default: none]
     #[arg(long, value_name = "SIZE", value_parser = parse_positive_size)]
     pub max_disk_usage: Option<ByteSize>,
 
@@ -68,9 +68,11 @@ impl StorageConfig {
                     .saturating_mul(2)
                     .max(defaults.segment_bytes),
                 max_retained_wal_bytes: self.max_retained_wal.as_u64(),
+                max_disk_usage_bytes: self
+                    .max_disk_usage
+                    .map_or(u64::MAX, |size| size.as_u64().saturating_add(defaults.reserved_bytes)),
                 ..defaults
             },
-            max_disk_usage_bytes: self.max_disk_usage.map(|size| size.as_u64()),
             accepts_data_loss: self.accept_data_loss,
             ..NodeOptions::default()
         }

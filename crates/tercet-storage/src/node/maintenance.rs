@@ -85,24 +85,20 @@ impl<F: FileSystem> StorageNode<F> {
 
     fn measure_disk_space(&self) -> Result<DiskSpace> {
         let is_full = self.engine.is_disk_full()?;
-        let available_bytes = self.fs.get_available_bytes().unwrap_or(0);
+        let available_bytes = self.engine.get_available_bytes()?;
+        // Owners get one interval's notice. If a quorum dropped records that were already sent, the
+        // slots would stall, and refuse reads and removals too.
+        let was_full = self.lock_replica().is_disk_full();
         let statistics = self.engine.get_statistics();
-        let used_bytes = statistics.wal_bytes + statistics.run_bytes;
-        let max_bytes = self.options.max_disk_usage_bytes.unwrap_or(u64::MAX);
         let mut status = self.status.lock();
-        status.disk_used_bytes = used_bytes;
-        status.disk_total_bytes = used_bytes.saturating_add(available_bytes).min(max_bytes);
-
-        let margin_bytes = self.options.engine.reserved_bytes / 2;
-        Ok(
-            if available_bytes < margin_bytes || used_bytes > max_bytes.saturating_add(margin_bytes)
-            {
-                DiskSpace::Exhausted
-            } else if is_full || used_bytes > max_bytes {
-                DiskSpace::Low
-            } else {
-                DiskSpace::Available
-            },
-        )
+        status.disk_used_bytes = statistics.wal_bytes + statistics.run_bytes;
+        status.disk_total_bytes = status.disk_used_bytes.saturating_add(available_bytes);
+        Ok(if was_full && available_bytes < self.options.engine.reserved_bytes / 2 {
+            DiskSpace::Exhausted
+        } else if is_full {
+            DiskSpace::Low
+        } else {
+            DiskSpace::Available
+        })
     }
 }

@@ -33,7 +33,6 @@ use self::maintenance::MaintenanceState;
 pub struct NodeOptions {
     pub engine: EngineConfig,
     pub limits: ReplicaLimits,
-    pub max_disk_usage_bytes: Option<u64>,
     pub accepts_data_loss: bool,
     /// The slots that exist, in ascending order. A simulation uses a sample.
     pub slot_ranges: Vec<SlotRange>,
@@ -44,7 +43,6 @@ impl Default for NodeOptions {
         Self {
             engine: EngineConfig::default(),
             limits: ReplicaLimits::default(),
-            max_disk_usage_bytes: None,
             accepts_data_loss: false,
             slot_ranges: vec![SlotRange::ALL],
         }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ClusterId, StorageRegistration};
 use tercet_engine::fs::{FileSystem, read_checked_file, write_checked_file};
-use tercet_engine::{Engine, EngineError, LogWriter, Result};
+use tercet_engine::{Engine, EngineError, LogWriter, Result, is_engine_file};
 use tercet_log::replica::BootHistory;
 use tercet_log::{DiskMark, Incarnation};
 
@@ -12,7 +12,6 @@ use super::NodeOptions;
 const IDENTITY_FILE_NAME: &str = "identity";
 /// Marks the files of a corrupt engine, which are kept until the node is rebuilt.
 const QUARANTINE_PREFIX: &str = "quarantined-";
-const ENGINE_FILE_PREFIXES: [&str; 4] = ["manifest", "slots-", "wal-", "run-"];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Identity {
@@ -131,7 +130,7 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
 fn quarantine_files(fs: &impl FileSystem, identity: &mut Identity) -> anyhow::Result<()> {
     let boot_count = identity.boots.start_mark().boot_count;
     for name in fs.list()? {
-        if ENGINE_FILE_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) {
+        if is_engine_file(&name) {
             fs.rename(&name, &format!("{QUARANTINE_PREFIX}{boot_count}-{name}"))?;
         }
     }
