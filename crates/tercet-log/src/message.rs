@@ -204,6 +204,8 @@ pub enum ReadOperation {
     /// Each slot's durable records from the given LSN on: `Records` items, in which slots may
     /// interleave, and one `LogEnd` or `Failed` per slot after its records.
     ReadLog { starts: Vec<(Slot, Lsn)>, committed_only: bool },
+    /// Like `Scan`, but only the keys whose estimated size exceeds `min_key_bytes`.
+    ScanLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

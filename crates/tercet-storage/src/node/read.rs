@@ -16,6 +16,13 @@ use super::StorageNode;
 const RESPONSE_BYTES: usize = 128 << 10;
 const ITEM_OVERHEAD_BYTES: usize = 32;
 
+/// Selects keys by their size in bytes.
+#[derive(Clone, Copy)]
+enum SizeFilter {
+    AtMost(Option<u64>),
+    Above(u64),
+}
+
 /// Groups items into responses.
 struct ResponseWriter<'a> {
     request_id: u64,
@@ -81,11 +88,27 @@ impl<F: FileSystem> StorageNode<F> {
             ReadOperation::Fetch { target, ref key, member_range, max_key_bytes } => {
                 let selection =
                     Selection::Key { key_hash: self.hasher.hash_key(key), key, member_range };
-                self.scan_slots(node_check, &[target], selection, max_key_bytes, &mut writer);
+                self.scan_slots(
+                    node_check,
+                    &[target],
+                    selection,
+                    SizeFilter::AtMost(max_key_bytes),
+                    &mut writer,
+                );
             }
             ReadOperation::Scan { ref targets, hash_range, max_key_bytes } => {
                 let selection = Selection::Range(hash_range);
-                self.scan_slots(node_check, targets, selection, max_key_bytes, &mut writer);
+                self.scan_slots(
+                    node_check,
+                    targets,
+                    selection,
+                    SizeFilter::AtMost(max_key_bytes),
+                    &mut writer,
+                );
+            }
+            ReadOperation::ScanLargeKeys { ref targets, min_key_bytes } => {
+                let filter = SizeFilter::Above(min_key_bytes);
+                self.scan_slots(node_check, targets, Selection::ALL, filter, &mut writer);
             }
             ReadOperation::ReadLog { ref starts, committed_only } => {
                 self.read_logs(node_check, starts, committed_only, &mut writer);
@@ -99,7 +122,7 @@ impl<F: FileSystem> StorageNode<F> {
         node_check: Result<(), ReadError>,
         targets: &[ReadTarget],
         selection: Selection<'_>,
-        max_key_bytes: Option<u64>,
+        filter: SizeFilter,
         writer: &mut ResponseWriter<'_>,
     ) {
         let mut scanner = self.engine.create_scanner();
@@ -108,8 +131,18 @@ impl<F: FileSystem> StorageNode<F> {
             let result = admission.and_then(|commit_lsn| {
                 // Requiring `commit_lsn` detects a slot that was dropped since the admission.
                 let min_lsn = min_lsn.max(commit_lsn);
-                let request = ScanRequest { slot, commit_lsn, min_lsn, selection, max_key_bytes };
-                scanner.scan(request, &mut |item| writer.add_item(item)).map_err(convert_error)
+                let request =
+                    ScanRequest { slot, commit_lsn, min_lsn, selection, max_key_bytes: None };
+                let emit = &mut |item| writer.add_item(item);
+                match filter {
+                    SizeFilter::AtMost(max_key_bytes) => {
+                        scanner.scan(ScanRequest { max_key_bytes, ..request }, emit)
+                    }
+                    SizeFilter::Above(min_key_bytes) => {
+                        scanner.scan_large_keys(request, min_key_bytes, emit)
+                    }
+                }
+                .map_err(convert_error)
             });
             if let Err(error) = result {
                 writer.add_failure(slot, error);
