@@ -1,0 +1,89 @@
+//! Blocking list, sorted-set and stream commands.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tercet_testkit::Cluster;
+
+use crate::support::{Client, drain_owner, start_single_node};
+
+#[test]
+fn waiters_are_served_in_order_before_any_later_command() {
+    let cluster = start_single_node();
+    let [mut writer, mut first, mut second, mut third] =
+        [(); 4].map(|()| Client::connect_to_first(&cluster));
+    first.send("BLPOP {q}other {q}a 0\nPING");
+    writer.wait_for_blocked_clients(1);
+    second.send("BLMOVE {q}a {q}b LEFT LEFT 0");
+    third.send("BRPOP {q}b 0");
+    writer.wait_for_blocked_clients(3);
+    writer
+        .assert_replies("MULTI\nRPUSH {q}a 0\nDEL {q}a\nEXEC", "+OK | +QUEUED | +QUEUED | [1, 1]");
+    writer.assert_replies("RPUSH {q}a 1 2 3\nLPOP {q}a\nEXISTS {q}b", "3 | '3' | 0");
+    first.assert_received("['{q}a', '1'] | +PONG");
+    second.assert_received("'2'");
+    third.assert_received("['{q}b', '2']");
+
+    first.send("XREAD BLOCK 0 STREAMS s $");
+    second.send("XREAD BLOCK 0 STREAMS s $");
+    third.send("BZPOPMIN z 0");
+    writer.wait_for_blocked_clients(3);
+    writer.assert_replies("XADD s 1-1 f v\nZADD z 5 m", "'1-1' | 1");
+    for reader in [&mut first, &mut second] {
+        reader.assert_received("[['s', [['1-1', ['f', 'v']]]]]");
+    }
+    third.assert_received("['z', 'm', '5']");
+}
+
+#[test]
+fn ended_wait_consumes_nothing() {
+    let cluster = start_single_node();
+    let [mut waiter, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    waiter.assert_replies("BLPOP q 0.01", "null");
+    let id = waiter.call("CLIENT ID");
+    waiter.send("BLPOP q 0\nBLPOP q 0");
+    other.wait_for_blocked_clients(1);
+    other.assert_replies(&format!("CLIENT UNBLOCK {id:?} ERROR"), "1");
+    waiter.assert_received("-UNBLOCKED...");
+    other.wait_for_blocked_clients(1);
+    drop(waiter);
+    other.wait_for_blocked_clients(0);
+    other.assert_replies("RPUSH q 1\nLLEN q", "1 | 1");
+}
+
+/// The timeout is about as long as a commit, so it often fires after the pop has executed.
+#[test]
+fn racing_timeouts_neither_lose_nor_repeat_elements() {
+    let cluster = start_single_node();
+    let is_finished = AtomicBool::new(false);
+    let consume_elements = |mut client: Client| {
+        let mut elements = Vec::new();
+        loop {
+            let was_finished = is_finished.load(Ordering::SeqCst);
+            match client.call("BLPOP q 0.001").as_array() {
+                Some(reply) => elements.push(reply[1].as_integer().unwrap()),
+                None if was_finished => return elements,
+                None => {}
+            }
+        }
+    };
+    let mut elements: Vec<_> = std::thread::scope(|scope| {
+        let clients = [(); 4].map(|()| Client::connect_to_first(&cluster));
+        let consumers = clients.map(|client| scope.spawn(|| consume_elements(client)));
+        let mut producer = Client::connect_to_first(&cluster);
+        (0..500).for_each(|element| drop(producer.call(&format!("RPUSH q {element}"))));
+        is_finished.store(true, Ordering::SeqCst);
+        consumers.into_iter().flat_map(|consumer| consumer.join().unwrap()).collect()
+    });
+    elements.sort_unstable();
+    assert_eq!(elements, Vec::from_iter(0..500));
+}
+
+#[test]
+fn waiter_is_redirected_when_its_slot_moves() {
+    let cluster = Cluster::start();
+    let mut waiter = Client::connect_to_owner(&cluster, "q");
+    waiter.send("BLPOP q 0");
+    Client::connect_to_owner(&cluster, "q").wait_for_blocked_clients(1);
+    drain_owner(&cluster, "q");
+    waiter.assert_received("-MOVED 11958 ...");
+}

@@ -1,0 +1,97 @@
+//! INFO, CLIENT, CONFIG, SLOWLOG, LATENCY, MONITOR and metrics.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use tercet_testkit::Role;
+
+use crate::support::{Client, start_single_node};
+
+#[test]
+fn statistics_count_what_clients_did() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies(
+        "CONFIG RESETSTAT\nSET a 1 EX 1000\nSET {a}b 1\nLPUSH a x\nGET",
+        "+OK | +OK | +OK | -WRONGTYPE... | -ERR...",
+    );
+    assert_eq!(client.read_info_counter("total_error_replies"), 2);
+    let info = client.call_for_text("INFO all");
+    for expected in [
+        "db0:keys=2,expires=1",
+        "cmdstat_set:calls=2,",
+        "errorstat_WRONGTYPE:count=1\r",
+        "rejected_calls=1,",
+    ] {
+        assert!(info.contains(expected), "{info} lacks {expected}");
+    }
+    client.assert_replies(
+        "CLUSTER SLOT-STATS ORDERBY key-count LIMIT 1",
+        "[[15495, ['key-count', 2,...",
+    );
+
+    let node = cluster.node(cluster.find_nodes(Role::Compute)[0]);
+    let mut stream = TcpStream::connect(node.get_flag("--metrics-listen").unwrap()).unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let mut metrics = String::new();
+    stream.read_to_string(&mut metrics).unwrap();
+    for expected in [
+        "tercet_compute_keys 2\n",
+        "tercet_compute_command_duration_seconds_count{command=\"set\"} 2\n",
+        "tercet_compute_errors_total{code=\"WRONGTYPE\"} 1\n",
+    ] {
+        assert!(metrics.contains(expected), "{metrics} lacks {expected}");
+    }
+}
+
+#[test]
+fn monitor_and_slow_log_show_commands_without_passwords() {
+    let cluster = start_single_node();
+    let [mut client, mut monitor] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    client
+        .assert_replies("CONFIG SET slowlog-log-slower-than 0 latency-monitor-threshold 5", "+OK");
+    monitor.assert_replies("MONITOR", "+OK");
+    client.assert_replies(
+        "SET k \"a\\nb\"\nAUTH default secret\nACL SETUSER alice >secret\nDEBUG SLEEP 0.02",
+        "+OK | +OK | +OK | +OK",
+    );
+    for expected in [r#"] "SET" "k" "a\nb""#, r#"] "AUTH" "(redacted)" "(redacted)""#] {
+        let line = monitor.receive();
+        assert!(line.as_str().unwrap().ends_with(expected), "{line:?}");
+    }
+    let slow_log = format!("{:?}", client.call("SLOWLOG GET"));
+    assert!(slow_log.contains("SETUSER") && !slow_log.contains("secret"), "{slow_log}");
+    client.assert_replies("LATENCY LATEST", "[['command', ...");
+}
+
+#[test]
+fn client_commands_name_list_silence_and_kill_connections() {
+    let cluster = start_single_node();
+    let [mut client, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    client.assert_replies(
+        "CLIENT SETNAME 'a b'\nCLIENT SETNAME worker",
+        "-ERR Client names... | +OK",
+    );
+    client.assert_replies(
+        "CLIENT REPLY SKIP\nINCR n\nCLIENT REPLY OFF\nINCR n\nCLIENT REPLY ON\nGET n",
+        "+OK | '2'",
+    );
+    let id = client.call("CLIENT ID");
+    let line = other.call_for_text(&format!("CLIENT LIST ID {id:?}"));
+    assert!(line.contains(" name=worker ") && line.contains(" cmd=client|id "), "{line}");
+    other.assert_replies(&format!("CLIENT KILL ID {id:?}"), "1");
+    client.assert_closed();
+}
+
+#[test]
+fn invalid_config_set_changes_nothing() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    for (setting, expected) in
+        [("hz x", "integer"), ("maxmemory 1", "--max-memory"), ("unknown 1", "'unknown'")]
+    {
+        let reply = client.call(&format!("CONFIG SET slowlog-max-len 5 {setting}"));
+        assert!(reply.as_error().unwrap().contains(expected), "{reply:?}");
+    }
+    client.assert_replies("CONFIG GET slowlog-max*", "['slowlog-max-len', '128']");
+}

@@ -1,0 +1,75 @@
+//! Commands on all of a node's slots, and expiry.
+
+use std::collections::BTreeSet;
+
+use tercet_testkit::{Cluster, Value};
+
+use crate::support::{Client, start_single_node};
+
+fn collect_strings(array: &Value) -> Vec<String> {
+    array.as_array().unwrap().iter().map(|key| key.as_str().unwrap().to_owned()).collect()
+}
+
+pub fn scan_keys(client: &mut Client, options: &str) -> Vec<String> {
+    let (mut keys, mut cursor) = (Vec::new(), 0);
+    loop {
+        let reply = client.call(&format!("SCAN {cursor} {options}"));
+        let Some([next_cursor, batch]) = reply.as_array() else {
+            panic!("SCAN returned {reply:?}")
+        };
+        keys.extend(collect_strings(batch));
+        cursor = next_cursor.as_integer().unwrap();
+        assert!(cursor < 1 << 53, "a double cannot hold cursor {cursor}");
+        if cursor == 0 {
+            keys.sort();
+            return keys;
+        }
+    }
+}
+
+#[test]
+fn nodes_together_list_each_key_once() {
+    let cluster = Cluster::start();
+    let mut cluster_client = cluster.connect();
+    let mut expected: BTreeSet<_> = (0..3000).map(|index| format!("{{dense}}{index}")).collect();
+    let pairs = expected.iter().flat_map(|key| [key.as_str(), "v"]);
+    assert!(cluster_client.call(Vec::from_iter(["MSET"].into_iter().chain(pairs))).is_ok());
+    for key in (0..100).map(|index| format!("sparse{index}")) {
+        cluster_client.call(["SADD", &key, "m"]);
+        expected.insert(key);
+    }
+    let (mut all_keys, mut set_count, mut match_count) = (Vec::new(), 0, 0);
+    for mut client in Client::connect_to_all(&cluster) {
+        let keys = scan_keys(&mut client, "COUNT 37");
+        let mut listed_keys = collect_strings(&client.call("KEYS *"));
+        listed_keys.sort();
+        assert_eq!(listed_keys, keys);
+        client.assert_replies("DBSIZE", &keys.len().to_string());
+        assert!(keys.contains(&client.call_for_text("RANDOMKEY")));
+        set_count += scan_keys(&mut client, "TYPE set COUNT 5000").len();
+        match_count += scan_keys(&mut client, "MATCH {dense}1? COUNT 100").len();
+        all_keys.extend(keys);
+        client.assert_replies("FLUSHALL\nDBSIZE\nRANDOMKEY\nSCAN 0", "+OK | 0 | null | ['0', []]");
+    }
+    all_keys.sort();
+    assert_eq!(all_keys, Vec::from_iter(expected));
+    assert_eq!((set_count, match_count), (100, 10));
+
+    cluster.kill(cluster.find_owner("dense"));
+    assert_eq!(cluster_client.call_until_success(["EXISTS", "{dense}1"]).as_integer(), Some(0));
+}
+
+#[test]
+fn keys_expire_without_being_accessed() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.send(
+        &(0..5000)
+            .map(|index| format!("SET {{{}}}{index} v PX 50\n", index % 5))
+            .collect::<String>(),
+    );
+    (0..5000).for_each(|_| client.assert_received("+OK"));
+    client.assert_replies("SET persistent v", "+OK");
+    client.wait_for_reply("INFO stats", "expired_keys:5000\\r");
+    client.assert_replies("DBSIZE", "1");
+}

@@ -1,0 +1,13 @@
+//! The compute node's front end, as clients of a real cluster see it.
+
+mod blocking;
+mod introspection;
+mod keyspace;
+mod protocol;
+mod pubsub;
+mod scripts;
+mod security;
+mod support;
+mod tracking;
+mod transactions;
+mod uncommitted_writes;

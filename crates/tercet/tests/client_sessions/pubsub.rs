@@ -1,0 +1,70 @@
+//! Pub/Sub and keyspace notifications.
+
+use tercet_testkit::Cluster;
+
+use crate::support::{Client, configure_single_node, drain_owner};
+
+#[test]
+fn messages_reach_every_node_in_order() {
+    let cluster = Cluster::start();
+    let mut subscribers = Client::connect_to_all(&cluster);
+    for subscriber in &mut subscribers {
+        subscriber.assert_replies(
+            "SUBSCRIBE news\nPSUBSCRIBE n*",
+            "['subscribe', 'news', 1] | ['psubscribe', 'n*', 2]",
+        );
+    }
+    let mut publisher = Client::connect_to_first(&cluster);
+    (0..100).for_each(|index| publisher.assert_replies(&format!("PUBLISH news {index}"), "2"));
+    for subscriber in &mut subscribers {
+        for index in 0..100 {
+            subscriber.assert_received(&format!(
+                "['message', 'news', '{index}'] | ['pmessage', 'n*', 'news', '{index}']"
+            ));
+        }
+        subscriber.assert_replies("PING\nTIME", "['pong', ''] | -ERR Can't execute 'time'...");
+        subscriber.assert_replies(
+            "UNSUBSCRIBE\nRESET\nPING",
+            "['unsubscribe', 'news', 1] | +RESET | +PONG",
+        );
+    }
+    publisher.assert_replies("PUBSUB CHANNELS\nPUBSUB NUMPAT", "[] | 0");
+}
+
+#[test]
+fn shard_subscription_ends_when_its_slot_moves() {
+    let cluster = Cluster::start();
+    let mut subscriber = Client::connect_to_owner(&cluster, "c");
+    subscriber.assert_replies("SSUBSCRIBE c", "['ssubscribe', 'c', 1]");
+    Client::connect_to_owner(&cluster, "c").assert_replies("SPUBLISH c hello", "1");
+    drain_owner(&cluster, "c");
+    subscriber.assert_received("['smessage', 'c', 'hello'] | ['sunsubscribe', 'c', 0]");
+    subscriber.assert_replies("SSUBSCRIBE c", "-MOVED ...");
+}
+
+#[test]
+fn keyspace_events_are_configured_cluster_wide_and_follow_log_order() {
+    let cluster = Cluster::start();
+    Client::connect_to_first(&cluster)
+        .assert_replies("CONFIG SET notify-keyspace-events KA", "+OK");
+    let [mut subscriber, mut writer] = [(); 2].map(|()| Client::connect_to_owner(&cluster, "a"));
+    writer.wait_for_reply("CONFIG GET notify-keyspace-events", "AK");
+    subscriber.call("SUBSCRIBE __keyspace@0__:a");
+    writer.send("MULTI\nSET a 1\nPUBLISH __keyspace@0__:a marker\nEXEC\nINCR a\nPEXPIRE a 20");
+    for event in ["set", "marker", "incrby", "expire", "expired"] {
+        subscriber.assert_received(&format!("['message', '__keyspace@0__:a', '{event}']"));
+    }
+}
+
+#[test]
+fn subscriber_that_does_not_read_is_disconnected() {
+    let cluster = configure_single_node()
+        .env("TERCET_MAX_PUSH_BUFFER", "1MiB")
+        .env("TERCET_MAX_REPLY_BUFFER", "1MiB")
+        .start();
+    let [mut subscriber, mut publisher] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    subscriber.call("SUBSCRIBE c");
+    let payload = "x".repeat(1 << 20);
+    let mut receiver_counts = (0..100).map(|_| publisher.0.call(["PUBLISH", "c", &payload]));
+    assert!(receiver_counts.any(|count| count.as_integer() == Some(0)));
+}

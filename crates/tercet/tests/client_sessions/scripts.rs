@@ -1,0 +1,69 @@
+//! EVAL, SCRIPT and FUNCTION on a cluster.
+
+use tercet_testkit::Cluster;
+
+use crate::support::{Client, configure_single_node, drain_owner, start_single_node};
+
+const ENDLESS_WRITER: &str = "EVAL 'redis.call(\"SET\", KEYS[1], \"torn\") while true do end' 1 k";
+
+#[test]
+fn script_may_use_undeclared_keys_of_one_slot() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let digest = client.call_for_text(
+        "SCRIPT LOAD 'return {redis.call(\"INCR\", ARGV[1]), redis.call(\"INCR\", ARGV[2])}'",
+    );
+    client.assert_replies(&format!("EVALSHA {digest} 1 a {{a}}x {{a}}y"), "[1, 1]");
+    client.assert_replies(&format!("EVALSHA {digest} 0 {{a}}x {{a}}y"), "[2, 2]");
+    client.assert_replies(
+        &format!("EVALSHA {digest} 0 {{a}}x b"),
+        "-ERR Script attempted to access keys that do not hash to the same slot...",
+    );
+    client.assert_replies(&format!("SCRIPT FLUSH\nEVALSHA {digest} 0"), "+OK | -NOSCRIPT...");
+}
+
+#[test]
+fn endless_script_blocks_only_its_slot_and_is_undone_when_killed() {
+    let cluster = configure_single_node().threads(1).start();
+    let [mut runner, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    other.assert_replies("SET k old\nCONFIG SET busy-reply-threshold 10", "+OK | +OK");
+    runner.send(&format!("MULTI\nSET {{k}}2 torn\n{ENDLESS_WRITER}\nEXEC"));
+    other.wait_for_reply("GET k", "BUSY");
+    other.assert_replies("INCR unrelated\nSCRIPT KILL", "1 | +OK");
+    runner.assert_received("+OK | +QUEUED | +QUEUED | -ERR Script killed by user...");
+    other.wait_for_reply("MGET k {k}2", "[");
+    other.assert_replies("MGET k {k}2\nSCRIPT KILL", "['old', null] | -NOTBUSY...");
+
+    other.assert_replies("CONFIG SET script-time-limit 20", "+OK");
+    runner.assert_replies(
+        "EVAL 'while true do end' 0",
+        "-ERR Script killed after script-time-limit...",
+    );
+}
+
+#[test]
+fn endless_script_does_not_prevent_a_handoff() {
+    let cluster = Cluster::start();
+    let [mut runner, mut other] = [(); 2].map(|()| Client::connect_to_owner(&cluster, "k"));
+    runner.send(ENDLESS_WRITER);
+    other.wait_for_reply("INFO commandstats", "cmdstat_set");
+    drain_owner(&cluster, "k");
+    runner.assert_received("-TRYAGAIN...");
+    assert_eq!(cluster.connect().call_until_success(["EXISTS", "k"]).as_integer(), Some(0));
+}
+
+#[test]
+fn functions_reach_every_node_and_survive_a_restart() {
+    let mut cluster = Cluster::start();
+    let library = "#!lua name=counter\nredis.register_function('increment', function(keys) return redis.call('INCR', keys[1]) end)";
+    let reply = Client::connect_to_first(&cluster).0.call(["FUNCTION", "LOAD", library]);
+    assert_eq!(reply.as_str(), Some("counter"));
+    for expected in ["1", "2"] {
+        for key in ["a", "b", "c"] {
+            Client::connect_to_owner(&cluster, key)
+                .assert_replies(&format!("FCALL increment 1 {key}"), expected);
+        }
+        cluster.stop_supervisor();
+        cluster.start_supervisor();
+    }
+}

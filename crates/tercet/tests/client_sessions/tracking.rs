@@ -1,0 +1,49 @@
+//! CLIENT TRACKING.
+
+use tercet_testkit::Cluster;
+
+use crate::support::{Client, drain_owner, start_single_node};
+
+#[test]
+fn each_mode_invalidates_exactly_its_keys() {
+    let cluster = start_single_node();
+    let [mut cache, mut writer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    cache.call("HELLO 3");
+    for commands in [
+        "CLIENT TRACKING ON\nGET b",
+        "CLIENT TRACKING ON OPTIN\nCLIENT CACHING YES\nGET b\nGET a",
+        "CLIENT TRACKING ON OPTOUT\nCLIENT CACHING NO\nGET a\nGET b",
+        "CLIENT TRACKING ON NOLOOP\nGET a\nSET a 0\nEVAL 'redis.call(\"GET\", KEYS[1])' 1 b",
+        "CLIENT TRACKING ON BCAST PREFIX b",
+    ] {
+        commands.lines().for_each(|command| assert_eq!(cache.call(command).as_error(), None));
+        writer.assert_replies("SET a 1\nSET b 1\nFLUSHALL", "+OK | +OK | +OK");
+        cache.assert_received(">['invalidate', ['b']] | >['invalidate', null]");
+        cache.assert_replies("CLIENT TRACKING OFF", "+OK");
+    }
+}
+
+#[test]
+fn moved_slot_invalidates_its_keys_through_a_redirection() {
+    let cluster = Cluster::start();
+    let [mut cache, mut receiver] = [(); 2].map(|()| Client::connect_to_owner(&cluster, "k"));
+    let id = receiver.call("CLIENT ID");
+    receiver.call("SUBSCRIBE __redis__:invalidate");
+    cache.assert_replies(&format!("CLIENT TRACKING ON REDIRECT {id:?}\nGET k"), "+OK | null");
+    drain_owner(&cluster, "k");
+    receiver.assert_received("['message', '__redis__:invalidate', ['k']]");
+}
+
+/// The invalidation precedes the commit, so a read of the committed version would cache a stale value.
+#[test]
+fn read_after_an_invalidation_sees_the_write() {
+    let cluster = start_single_node();
+    let [mut cache, mut writer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    cache.call("HELLO 3");
+    cache.assert_replies("CLIENT TRACKING ON\nGET k", "+OK | null");
+    for value in 0..200 {
+        writer.send(&format!("SET k {value}"));
+        cache.assert_received(">['invalidate', ['k']]");
+        cache.assert_replies("GET k", &format!("'{value}'"));
+    }
+}
