@@ -47,7 +47,7 @@ impl Entry {
         Self(ThinBytes::from_parts(&[&header[..length], key, payload], 0))
     }
 
-    #[inline]
+    #[inline(always)]
     fn has_flag(&self, flag: u8) -> bool {
         self.0[0] & flag != 0
     }
@@ -65,7 +65,7 @@ impl Entry {
         1 + if self.has_flag(HAS_DEADLINE) { DEADLINE_BYTES } else { 0 }
     }
 
-    #[inline]
+    #[inline(always)]
     fn split_key_and_payload(&self) -> (&[u8], &[u8]) {
         let mut rest = &self.0[self.key_offset()..];
         (varint::read_bytes(&mut rest).expect("entry contains its key"), rest)
@@ -103,10 +103,10 @@ impl Entry {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_large_address(&self) -> Option<*mut LargeValue> {
         self.is_large().then(|| {
-            let bytes = self.split_key_and_payload().1.try_into().expect("payload is an address");
+            let bytes = *self.0.last_chunk().expect("payload is an address");
             std::ptr::with_exposed_provenance_mut(usize::from_ne_bytes(bytes))
         })
     }
@@ -194,7 +194,7 @@ impl Entry {
 
 /// The inline payload. Every method panics if the value is large.
 impl Buffer for Entry {
-    #[inline]
+    #[inline(always)]
     fn bytes(&self) -> &[u8] {
         assert!(!self.is_large(), "payload is not inline");
         self.split_key_and_payload().1

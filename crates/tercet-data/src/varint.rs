@@ -51,31 +51,39 @@ pub(crate) fn write_bytes<'a>(output: &'a mut [u8], bytes: &[u8]) -> &'a mut [u8
     rest
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn read(input: &mut &[u8]) -> Option<u64> {
     let first = *input.split_off_first()?;
     if first < 0x80 {
         return Some(u64::from(first));
     }
+    let (value, rest) = read_continuation(first, input)?;
+    *input = rest;
+    Some(value)
+}
+
+/// Out of line, so that the one-byte case is small enough to inline everywhere.
+#[inline(never)]
+fn read_continuation(first: u8, mut input: &[u8]) -> Option<(u64, &[u8])> {
     let mut value = u64::from(first & 0x7f);
     let mut shift = 7;
     while shift < 64 {
         let byte = *input.split_off_first()?;
         value |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return Some(value);
+            return Some((value, input));
         }
         shift += 7;
     }
     None
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn read_usize(input: &mut &[u8]) -> Option<usize> {
     usize::try_from(read(input)?).ok()
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn read_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = read_usize(input)?;
     let (bytes, rest) = input.split_at_checked(length)?;

@@ -22,6 +22,8 @@ pub(crate) const MAX_UNDO_COUNT: usize = 512;
 const UNSEALED_LSN: u64 = u64::MAX;
 
 /// How to revert one change to a key.
+// An explicit tag is cheaper to test than a niche, and reads test every record.
+#[repr(u8)]
 pub(crate) enum Undo {
     /// The whole entry before the change, or `None` if the key was absent.
     PreImage(Option<Entry>),
@@ -38,6 +40,16 @@ pub(crate) enum Undo {
 }
 
 impl Undo {
+    /// Whether this affects which entry is the committed version, or whether that has expired.
+    #[inline]
+    fn is_key_level(&self) -> bool {
+        match self {
+            Self::PreImage(_) | Self::Unavailable | Self::Deadline(_) => true,
+            Self::Field(undo) => undo.old_deadline_ms.is_some(),
+            _ => false,
+        }
+    }
+
     #[inline]
     fn discard(self, garbage: &mut Garbage) {
         if let Self::PreImage(Some(entry)) = self {
@@ -89,6 +101,7 @@ pub(crate) struct KeyHistory {
     /// The first `committed_count` elements are spent.
     undo_log: SmallVec<[Undo; 1]>,
     committed_count: usize,
+    key_level_count: usize,
 }
 
 impl KeyHistory {
@@ -99,6 +112,11 @@ impl KeyHistory {
         now_ms: u64,
     ) -> Option<Option<Version<'a>>> {
         let undo_log = &self.undo_log[self.committed_count..];
+        if self.key_level_count == 0 {
+            let entry =
+                get_latest().filter(|entry| Version::from_entry(entry).is_readable(now_ms))?;
+            return Some(Some(Version { entry, undo_log }));
+        }
         let length = undo_log
             .iter()
             .take_while(|undo| !matches!(undo, Undo::PreImage(_) | Undo::Unavailable))
@@ -163,6 +181,7 @@ impl Versions {
                 last_record_number: 0,
                 undo_log: SmallVec::new(),
                 committed_count: 0,
+                key_level_count: 0,
             }
         };
         let slot = self.histories.entry(
@@ -183,6 +202,7 @@ impl Versions {
             undo = Undo::Unavailable;
         }
         history.last_record_number = self.record_number;
+        history.key_level_count += usize::from(undo.is_key_level());
         history.undo_log.push(undo);
         self.pending.push_back(PendingUndo {
             lsn: UNSEALED_LSN,
@@ -222,6 +242,8 @@ impl Versions {
                 unreachable!("history {id} has a pending undo record");
             };
             let history = slot.get_mut();
+            history.key_level_count -=
+                usize::from(history.undo_log[history.committed_count].is_key_level());
             std::mem::replace(&mut history.undo_log[history.committed_count], Undo::Unavailable)
                 .discard(garbage);
             history.committed_count += 1;

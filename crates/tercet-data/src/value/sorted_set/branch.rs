@@ -82,6 +82,16 @@ impl Branch {
                 .partition_point(|other| **other <= *member)
     }
 
+    /// The index of the child that contains `rank`, and the rank within that child.
+    #[inline]
+    pub fn route_rank(&self, mut rank: u32) -> (usize, u32) {
+        let mut skip = |count: u32| rank.checked_sub(count).map(|rest| rank = rest);
+        let groups = self.element_counts[..self.len()].as_chunks::<8>().0;
+        let start = 8 * groups.iter().map(|group| group.iter().sum()).map_while(&mut skip).count();
+        let index = start + self.element_counts[start..].iter().copied().map_while(skip).count();
+        (index, rank)
+    }
+
     /// The number of elements under the children before `index`.
     #[inline]
     pub fn count_elements_before(&self, index: usize) -> usize {

@@ -154,11 +154,8 @@ impl Tree {
         let (mut id, mut offset) = (self.root_id, rank as u32);
         for _ in 0..self.height {
             let branch = &self.branches[id];
-            let mut index = 0;
-            while offset >= branch.element_counts[index] {
-                offset -= branch.element_counts[index];
-                index += 1;
-            }
+            let index;
+            (index, offset) = branch.route_rank(offset);
             id = branch.ids[index];
         }
         let leaf = &self.leaves[id];
