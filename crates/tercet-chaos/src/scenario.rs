@@ -40,6 +40,7 @@ pub struct Scenario {
 use Expectation::*;
 
 /// Faults are separated by spaces, and episodes by semicolons. Node `i` of a role is in zone `i % 3`.
+#[rustfmt::skip]
 pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("healthy", Available, ""),
     ("kill-compute", Available, "kill:compute-0@0s"),
@@ -47,17 +48,15 @@ pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("kill-leader", Available, "kill:leader@0s; kill:leader@0s kill:compute-0@0s"),
     ("kill-zone", Available, "kill:leader-zone@0s"),
     ("pause-compute", Available, "pause:compute-0@0s+15s"),
+    // Appends are in flight when the pause starts, and reach storage after the takeover.
+    ("late-appends", Available, "one-way:compute-0@0s+15s pause:compute-0@200ms+15s"),
     ("kill-all", NoQuorum, "kill:all@0s+1s"),
     ("kill-two-zones", NoQuorum, "kill:zone-a@0s kill:zone-b@0s+11s"),
     ("pause-zone", Available, "pause:leader-zone@0s"),
     ("repeated-takeover", Available, "pause:compute-0@0s kill:compute-1@1600ms"),
     ("restart-during-zone-loss", MayBeUnavailable, "kill:zone-a@0s kill:storage-1@4s+200ms"),
     ("controllers-down", Available, "kill:controller@0s+12s"),
-    (
-        "rolling-restart",
-        Available,
-        "terminate:zone-a@0s+0s; terminate:zone-b@0s+0s; terminate:zone-c@0s+0s",
-    ),
+    ("rolling-restart", Available, "terminate:zone-a@0s+0s; terminate:zone-b@0s+0s; terminate:zone-c@0s+0s"),
     ("partition-compute", Available, "partition:compute-0@0s"),
     ("partition-zone", Available, "partition:leader-zone@0s"),
     ("partition-zone-pair", Available, "partition:zone-a/zone-b@0s kill:compute-2@2s"),
@@ -67,37 +66,13 @@ pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("slow-zone", Available, "delay:zone-a@0s+5s; lossy-delay:zone-b@0s+5s"),
     ("reset-connections", Available, "reset:all/all@0s reset:all/all@300ms reset:all/all@350ms"),
     ("wipe-storage", Available, "wipe:storage-0@0s+200ms kill:compute-0@0s; kill:zone-b@0s"),
-    (
-        "rollback-storage",
-        Available,
-        "snapshot:storage-0@0s partition:storage-2@1s+2s rollback:storage-0@3s+0s kill:compute-0@3s; kill:zone-b@0s",
-    ),
-    (
-        "rollback-without-witness",
-        MayBeUnavailable,
-        "snapshot:storage-0@0s kill:storage-2@1s+2200ms pause:storage-1@3s+5s kill:compute@3s+500ms rollback:storage-0@3s+0s",
-    ),
-    (
-        "truncate-storage",
-        Available,
-        "truncate:storage-0@0s+200ms kill:compute-0@0s; kill:compute@0s+200ms",
-    ),
-    (
-        "corrupt-storage",
-        Available,
-        "corrupt:storage-0@0s+200ms kill:compute-0@0s; kill:compute@0s+200ms",
-    ),
+    ("rollback-storage", Available, "snapshot:storage-0@0s partition:storage-2@1s+2s rollback:storage-0@3s+0s kill:compute-0@3s; kill:zone-b@0s"),
+    ("rollback-without-witness", MayBeUnavailable, "snapshot:storage-0@0s kill:storage-2@1s+2200ms pause:storage-1@3s+5s kill:compute@3s+500ms rollback:storage-0@3s+0s"),
+    ("truncate-storage", Available, "truncate:storage-0@0s+200ms kill:compute-0@0s; kill:compute@0s+200ms"),
+    ("corrupt-storage", Available, "corrupt:storage-0@0s+200ms kill:compute-0@0s; kill:compute@0s+200ms"),
     ("wipe-controller", Available, "wipe:controller-0@0s+200ms; kill:zone-b@0s"),
-    (
-        "rollback-controller",
-        Available,
-        "snapshot:controller-0@0s kill:compute-0@500ms; rollback:controller-0@0s+200ms; kill:zone-b@0s",
-    ),
-    (
-        "corrupt-controller",
-        Available,
-        "corrupt:controller-0@0s+200ms; truncate:controller-1@0s+200ms; kill:zone-c@0s",
-    ),
+    ("rollback-controller", Available, "snapshot:controller-0@0s kill:compute-0@500ms; rollback:controller-0@0s+200ms; kill:zone-b@0s"),
+    ("corrupt-controller", Available, "corrupt:controller-0@0s+200ms; truncate:controller-1@0s+200ms; kill:zone-c@0s"),
     ("stall-disk", Available, "stall-disk:zone-a@0s+11s kill:storage-1@11100ms"),
     ("stall-two-disks", NoQuorum, "stall-disk:zone-a,zone-b@0s+5s"),
     ("fill-disk", Available, "fill-disk:zone-a@0s+11s; kill:zone-b@0s"),

@@ -43,6 +43,7 @@ pub(super) fn send_load(recorder: &Recorder, mut session: Session) -> std::io::R
                 groups = choose_slot(recorder, &owned_slots, rng);
             }
         }
+        enqueue_probe(recorder, &mut session, &owned_slots, rng);
         // A silent node is sent further pipelines. If it is paused, it finds on waking requests
         // that were made after its successor's writes.
         is_idle = session.exchange()?;
@@ -56,7 +57,8 @@ pub(super) fn send_load(recorder: &Recorder, mut session: Session) -> std::io::R
             std::thread::sleep(RETRY_DELAY);
         }
         std::thread::sleep(
-            (recorder.operation_interval * pipeline_length).saturating_sub(start_time.elapsed()),
+            (recorder.operation_interval * (pipeline_length + 1))
+                .saturating_sub(start_time.elapsed()),
         );
     }
     Ok(())
@@ -76,6 +78,30 @@ fn choose_slot<'a>(
     match slot {
         Some(&slot) => &recorder.slots[recorder.get_slot_index(slot)],
         None => recorder.slots.choose(rng).expect("there is at least one slot"),
+    }
+}
+
+/// Writes to the owned slot that was probed longest ago, so that a gap between a slot's
+/// acknowledged writes measures the server and not the random choice of slots.
+fn enqueue_probe(
+    recorder: &Recorder,
+    session: &mut Session,
+    owned_slots: &[u16],
+    rng: &mut SmallRng,
+) {
+    let owned_groups =
+        owned_slots.iter().map(|&slot| &recorder.slots[recorder.get_slot_index(slot)]);
+    let Some(groups) = owned_groups.min_by_key(|groups| groups.last_probe_time.load(Relaxed))
+    else {
+        return;
+    };
+    groups.last_probe_time.store(recorder.get_time(), Relaxed);
+    if let Some(group) = groups.reserve_write() {
+        session.enqueue(
+            group,
+            Method::Direct,
+            smallvec![Command::IncrementCounter(generate_number(rng))],
+        );
     }
 }
 

@@ -8,7 +8,7 @@ mod workload;
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::{Duration, Instant, SystemTime};
 
 use tercet_bench::generator::Endpoint;
@@ -63,8 +63,7 @@ pub struct Recorder {
     /// The minimum time that one client spends on each operation.
     operation_interval: Duration,
     slots: Vec<SlotGroups>,
-    /// For each entry of `slots`, the latest call time of an acknowledged write.
-    last_write_times: Vec<AtomicI64>,
+
     next_connection_id: AtomicU32,
     is_stopping: AtomicBool,
     /// The operations of each closed connection.
@@ -107,7 +106,7 @@ pub fn record_history<T>(
         start_time: Instant::now(),
         operation_interval: Duration::from_secs(client_count as u64) / config.max_rate,
         slots: history.slots.iter().copied().map(SlotGroups::new).collect(),
-        last_write_times: history.slots.iter().map(|_| AtomicI64::new(-1)).collect(),
+
         next_connection_id: 0.into(),
         is_stopping: false.into(),
         operations: Mutex::default(),
@@ -142,11 +141,11 @@ impl Recorder {
     pub fn wait_for_service(&self, timeout: Duration) -> anyhow::Result<()> {
         let (start_time, deadline) = (self.get_time(), Instant::now() + timeout);
         loop {
-            let entries = self.slots.iter().zip(&self.last_write_times);
-            let waiting_slots: Vec<u16> = entries
-                .filter(|entry| entry.1.load(Relaxed) < start_time)
-                .map(|entry| entry.0.slot)
-                .collect();
+            let waiting = self
+                .slots
+                .iter()
+                .filter(|groups| groups.last_write_time.load(Relaxed) < start_time);
+            let waiting_slots: Vec<u16> = waiting.map(|groups| groups.slot).collect();
             let (Some(first_slot), Some(last_slot)) = (waiting_slots.first(), waiting_slots.last())
             else {
                 return Ok(());
@@ -166,10 +165,10 @@ impl Recorder {
     }
 
     fn record_outcome(&self, operation: &Operation) {
-        let slot_index = self.get_slot_index(operation.group.slot);
-        self.slots[slot_index].record_outcome(operation);
+        let groups = &self.slots[self.get_slot_index(operation.group.slot)];
+        groups.record_outcome(operation);
         if operation.is_committed_write() {
-            self.last_write_times[slot_index].fetch_max(operation.call_time, Relaxed);
+            groups.last_write_time.fetch_max(operation.call_time, Relaxed);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Random operations, and the key groups that they use.
 
 use std::sync::Mutex;
+use std::sync::atomic::AtomicI64;
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
@@ -90,12 +91,20 @@ impl CurrentGroup {
 /// The succession of key groups in one slot.
 pub(super) struct SlotGroups {
     pub slot: u16,
+    pub last_probe_time: AtomicI64,
+    /// The latest call time of an acknowledged write.
+    pub last_write_time: AtomicI64,
     current: Mutex<CurrentGroup>,
 }
 
 impl SlotGroups {
     pub fn new(slot: u16) -> Self {
-        Self { slot, current: Mutex::default() }
+        Self {
+            slot,
+            last_probe_time: 0.into(),
+            last_write_time: AtomicI64::new(-1),
+            current: Mutex::default(),
+        }
     }
 
     pub fn get_current_group(&self) -> GroupId {

@@ -1,6 +1,7 @@
 //! The promises under faults: real processes, recorded load and a checked history.
 //! `tercet-chaos list` prints the schedule of each scenario.
 
+use tercet_bench::experiment::{Experiment, System};
 use tercet_chaos::history::Outcome;
 use tercet_chaos::record::RecordConfig;
 use tercet_chaos::runner::{RunResult, run_scenario};
@@ -30,8 +31,41 @@ define_scenario_tests! {
     kill_storage,
     kill_leader,
     kill_zone,
-    kill_all,
     pause_compute,
+    kill_all,
+    pause_zone,
+    repeated_takeover,
+    restart_during_zone_loss,
+    controllers_down,
+    rolling_restart,
+    partition_compute,
+    partition_zone,
+    partition_zone_pair,
+    partition_all_zones,
+    one_way_compute,
+    one_way_zone,
+    slow_zone,
+    reset_connections,
+    wipe_storage,
+    rollback_storage,
+    rollback_without_witness,
+    truncate_storage,
+    corrupt_storage,
+    wipe_controller,
+    rollback_controller,
+    corrupt_controller,
+    #[ignore = "requires root"]
+    stall_disk,
+    #[ignore = "requires root"]
+    stall_two_disks,
+    #[ignore = "requires root"]
+    fill_disk,
+    #[ignore = "requires root"]
+    fill_all_disks,
+    #[ignore = "requires root"]
+    fail_disk,
+    #[ignore = "requires root"]
+    power_loss,
 }
 
 /// P6. The checker rejects any acknowledged write; this also requires errors instead of silence.
@@ -50,4 +84,24 @@ fn writes_are_refused_with_two_zones_down() {
         .expect("no write was refused");
     println!("first refusal after {} ms", (first_refusal_time - quorum_loss.start) / 1000);
     assert!(first_refusal_time - quorum_loss.start < 10_000_000);
+}
+
+/// P3: storage itself refuses a deposed owner.
+#[test]
+fn storage_rejects_the_appends_of_a_paused_owner() {
+    assert!(run_passing_scenario("late-appends").rejected_append_count > 0);
+}
+
+/// P5, under the `game` workload.
+#[test]
+fn takeover_fails_no_operation_on_other_slots() {
+    let flags = "--compute-nodes 3 --storage-nodes 3 --players 5000 --leaderboard-members 5000 \
+        --rate 2000 --threads 1 --connections 60 --no-busy-poll --timeout 10s --warmup 0s \
+        --duration 4s --fault kill:compute-0@1s";
+    let report = Experiment::parse_flags(flags).unwrap().run(System::Tercet).unwrap();
+    println!("{}", report.format_details());
+    assert_eq!(report.summary.wrong_answer_count, 0);
+    assert!(report.max_unavailability_seconds < 10.0);
+    assert!(report.unaffected_outcomes.success_count > 0);
+    assert!(report.unaffected_outcomes.failure_counts.is_empty());
 }
