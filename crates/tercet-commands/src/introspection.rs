@@ -232,7 +232,8 @@ fn write_key_spec(reply: &mut ReplyWriter, key_spec: &KeySpec) {
     let (begin_search, find_keys) = match key_spec.locator {
         KeyLocator::Index(index) => (build_index(index), build_range(0, 1, 0)),
         KeyLocator::Range { first, last, step } => {
-            (build_index(first), build_range(last as i64, step, 0))
+            let relative_last = if last < 0 { last } else { last - first as isize };
+            (build_index(first), build_range(relative_last as i64, step, 0))
         }
         KeyLocator::Counted(index) => {
             let fields =

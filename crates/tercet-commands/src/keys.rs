@@ -46,6 +46,7 @@ impl KeyLocator {
     fn find_range(self, arguments: &[&[u8]]) -> Option<Range<usize>> {
         let (first, count) = match self {
             Self::Index(index) => (index, 1),
+            Self::Range { first, last: last @ 0.., .. } => return Some(first..last as usize + 1),
             Self::Range { first, last, .. } => {
                 return Some(first..arguments.len().checked_add_signed(last + 1)?);
             }

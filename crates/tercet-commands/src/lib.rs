@@ -12,6 +12,7 @@
 
 mod arguments;
 mod context;
+mod documentation;
 mod error;
 mod events;
 mod flags;
@@ -26,6 +27,7 @@ mod spec;
 mod table;
 
 pub use context::{BlockRequest, Context, Outcome};
+pub use documentation::render_documentation;
 pub use error::{CommandError, CommandResult};
 pub use events::{EventClasses, EventSink, KeyspaceEvent};
 pub use flags::{AclCategories, CommandFlags, KeyFlags};

@@ -44,7 +44,8 @@ pub struct CommandSpec {
     pub(crate) tips: &'static str,
     /// How the command differs from Redis 7.2; empty if it does not.
     pub(crate) difference: &'static str,
-    pub(crate) is_refused: bool,
+    /// Whether the command has no meaning in Tercet and always fails.
+    pub is_refused: bool,
 }
 
 impl CommandSpec {

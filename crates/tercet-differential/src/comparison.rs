@@ -3,10 +3,13 @@
 use tercet_commands::{CommandFlags, find_command};
 use tercet_resp::Value;
 
+use crate::{Mode, Request};
+
 /// The largest difference between the times at which the two servers execute a request.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 120_000;
 
-pub(crate) fn are_replies_equivalent(command_name: &str, expected: &[u8], actual: &[u8]) -> bool {
+pub(crate) fn are_replies_equivalent(request: &Request, expected: &[u8], actual: &[u8]) -> bool {
+    let command_name = request.get_name();
     if expected == actual {
         return true;
     }
@@ -19,7 +22,11 @@ pub(crate) fn are_replies_equivalent(command_name: &str, expected: &[u8], actual
             .is_some_and(|spec| spec.flags.contains(CommandFlags::MOVABLEKEYS))
             && actual.starts_with(b"-ERR");
     }
-    let (expected, actual) = (parse_reply(expected), parse_reply(actual));
+    let (mut expected, mut actual) = (parse_reply(expected), parse_reply(actual));
+    if request.mode == Mode::Script {
+        sort_maps(&mut expected);
+        sort_maps(&mut actual);
+    }
     let are_times_close = |tolerance| {
         compare_leaves(&expected, &actual, &|left, right| match (left, right) {
             (Value::Integer(left @ 0..), Value::Integer(right @ 0..)) => {
@@ -30,6 +37,9 @@ pub(crate) fn are_replies_equivalent(command_name: &str, expected: &[u8], actual
     };
     match command_name {
         "smembers" | "sunion" | "sinter" | "sdiff" | "sscan" | "hkeys" | "hvals" => {
+            sort_elements(expected, 1) == sort_elements(actual, 1)
+        }
+        "hscan" if request.has_argument("NOVALUES") => {
             sort_elements(expected, 1) == sort_elements(actual, 1)
         }
         "hgetall" | "hscan" | "zscan" => compare_leaves(
@@ -110,6 +120,18 @@ fn compare_leaves(
             }
             None => left == right || is_acceptable(left, right),
         }
+}
+
+/// A map that has passed through a Lua table has no defined order.
+fn sort_maps(value: &mut Value) {
+    match value {
+        Value::Array(elements) => elements.iter_mut().for_each(sort_maps),
+        Value::Map(pairs) => {
+            pairs.sort_by(|left, right| left.0.as_bytes().cmp(&right.0.as_bytes()));
+            pairs.iter_mut().for_each(|(_, value)| sort_maps(value));
+        }
+        _ => {}
+    }
 }
 
 /// Sorts the innermost aggregate in groups of `group_size` elements.

@@ -38,6 +38,10 @@ impl Request {
         self.command.iter().map(Vec::as_slice).collect()
     }
 
+    pub(crate) fn has_argument(&self, text: &str) -> bool {
+        self.command.iter().any(|bytes| bytes == text.as_bytes())
+    }
+
     /// Returns the name in the command table, or an empty string if the request does not resolve.
     pub(crate) fn get_name(&self) -> &'static str {
         resolve_command(&self.get_arguments()).map_or("", |spec| spec.name)
@@ -47,7 +51,6 @@ impl Request {
     /// a documented difference.
     fn is_incomparable(&self) -> bool {
         let is_short_time = |bytes: &[u8]| matches!(parse_integer(bytes), Some(1..10_000_000));
-        let has_argument = |text: &str| self.command.iter().any(|bytes| bytes == text.as_bytes());
         let has_short_option = self.command.windows(2).any(|pair| {
             matches!(&pair[0].to_ascii_uppercase()[..], b"EX" | b"PX" | b"EXAT" | b"PXAT" | b"IDLE")
                 && is_short_time(&pair[1])
@@ -66,13 +69,19 @@ impl Request {
                     self.command[2] != b"FIELDS"
                 }
                 "sort" | "sort_ro" => {
-                    has_argument("BY") && !has_argument("nosort") && !has_argument("w_*")
+                    self.has_argument("BY")
+                        && !self.has_argument("nosort")
+                        && !self.has_argument("w_*")
                 }
                 "hpexpireat" => parse_integer(&self.command[2]) >= Some(1 << 53),
-                "hsetex" | "hgetex" => has_argument("PXAT") && has_argument("9223372036854775807"),
-                "xadd" => has_argument("*"),
+                "hsetex" | "hgetex" => {
+                    self.has_argument("PXAT") && self.has_argument("9223372036854775807")
+                }
+                "xadd" => self.has_argument("*"),
                 "hscan" | "sscan" | "zscan" => {
-                    self.command[2] != b"0" || !has_argument("COUNT") || !has_argument("100000")
+                    self.command[2] != b"0"
+                        || !self.has_argument("COUNT")
+                        || !self.has_argument("100000")
                 }
                 _ => false,
             }

@@ -87,10 +87,7 @@ impl Session {
             requests.iter().zip(&expected_replies).zip(&actual_replies)
         {
             let name = request.get_name();
-            let omits_values =
-                name == "hscan" && request.command.iter().any(|argument| argument == b"NOVALUES");
-            if !are_replies_equivalent(if omits_values { "sscan" } else { name }, expected, actual)
-            {
+            if !are_replies_equivalent(request, expected, actual) {
                 let offset = expected
                     .iter()
                     .zip(actual)
@@ -183,6 +180,7 @@ impl Session {
         let mut replies = comparison.reference.execute_batch(self.build_batch(to_reference)).0;
         replies.extend(comparison.server.execute_batch(self.build_batch(to_tercet)));
         comparison.server.take_events();
+        comparison.report.succeeded_commands.extend(to_tercet.iter().map(Request::get_name));
         match to_reference
             .iter()
             .chain(to_tercet)

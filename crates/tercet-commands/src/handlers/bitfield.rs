@@ -1,6 +1,7 @@
 //! BITFIELD and BITFIELD_RO.
 
 use super::bitmap::parse_bit_offset;
+use super::string::check_string_length;
 use crate::arguments::{Keyword, Options, parse_integer};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
@@ -118,6 +119,7 @@ pub(crate) fn execute_bitfield(
     if required_length > 0 && !allows_writes {
         return Err("BITFIELD_RO only supports the GET subcommand".into());
     }
+    check_string_length(required_length)?;
     // The string grows even if every write fails with an overflow.
     let is_extended = context.transaction.get_string(key)?.map_or(0, <[u8]>::len) < required_length;
     if is_extended {

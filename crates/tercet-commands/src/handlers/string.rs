@@ -196,6 +196,13 @@ pub(crate) fn execute_getrange(context: &mut Context, arguments: &[&[u8]]) -> Co
     Ok(())
 }
 
+pub(super) fn check_string_length(length: usize) -> CommandResult {
+    if length > MAX_STRING_BYTES {
+        return Err("string exceeds maximum allowed size (proto-max-bulk-len)".into());
+    }
+    Ok(())
+}
+
 fn write_range(
     context: &mut Context,
     key: &[u8],
@@ -203,9 +210,7 @@ fn write_range(
     bytes: &[u8],
     event: &'static str,
 ) -> CommandResult {
-    if offset + bytes.len() > MAX_STRING_BYTES {
-        return Err("string exceeds maximum allowed size (proto-max-bulk-len)".into());
-    }
+    check_string_length(offset + bytes.len())?;
     context.reply.write_count(context.transaction.set_range(key, offset, bytes)?);
     context.emit_event(EventClasses::STRING, event, key);
     Ok(())

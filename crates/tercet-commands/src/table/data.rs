@@ -154,8 +154,7 @@ fn define_string_commands() -> Vec<CommandSpec> {
         define_data("incrby", 3, "write denyoom fast @string", string::execute_incrby).with_key("RW access update"),
         define_data("incrbyfloat", 3, "write denyoom fast @string", string::execute_incrbyfloat)
             .with_key("RW access update"),
-        define_data("lcs", -3, "readonly @string", lcs::execute_lcs)
-            .with_key("RO access").with_keys(Index(2), "RO access"),
+        define_data("lcs", -3, "readonly @string", lcs::execute_lcs).with_keys(Range { first: 1, last: 2, step: 1 }, "RO access"),
         define_data("mget", -2, "readonly fast @string", string::execute_mget)
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RO access").with_tips("request_policy:multi_shard"),
         define_data("mset", -3, "write denyoom @string", string::execute_mset)

@@ -1,19 +1,29 @@
-//! A real Tercet cluster.
+//! A real Tercet cluster, with limits so low that storage flushes and checkpoints continuously.
 
-use tercet_testkit::{Cluster, Role};
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, wait_until};
 
 use super::{Batch, Event, Server, execute_on_connection};
 use crate::Mode;
 
 pub struct ClusterServer {
     cluster: Cluster,
+    client: ClusterClient,
     recovery_count: usize,
 }
 
 impl ClusterServer {
     pub fn start() -> Self {
-        Self { cluster: Cluster::builder().compute_nodes(1).start(), recovery_count: 0 }
+        let cluster = Cluster::builder()
+            .env("TERCET_MEMTABLE_SIZE", "1MiB")
+            .env("TERCET_CHECKPOINT_MIN_TAIL", "16KiB")
+            .start();
+        Self { client: cluster.connect(), cluster, recovery_count: 0 }
     }
+}
+
+/// Returns whether `reply` says that the request was not executed and may be sent again.
+fn is_refusal(reply: &[u8]) -> bool {
+    ["-MOVED", "-TRYAGAIN", "-CLUSTERDOWN"].iter().any(|code| reply.starts_with(code.as_bytes()))
 }
 
 impl Server for ClusterServer {
@@ -21,21 +31,46 @@ impl Server for ClusterServer {
         &[Mode::Direct, Mode::Direct, Mode::Multi, Mode::Script]
     }
 
+    /// Resends from the first refused request. If the server executed a later one nevertheless, it
+    /// is executed twice, which the comparison reports.
     fn execute_batch(&mut self, batch: Batch) -> Vec<Vec<u8>> {
-        let mut client = self.cluster.connect();
-        client.call_until_success(["EXISTS", batch.hash_tag]);
-        execute_on_connection(
-            &mut client.connect_to_owner(batch.hash_tag).expect("cannot connect to the owner"),
-            batch,
-        )
+        let mut replies = Vec::new();
+        wait_until("the batch is executed", DEFAULT_TIMEOUT, || {
+            self.client.call_until_success(["EXISTS", batch.hash_tag]);
+            let mut connection =
+                self.client.connect_to_owner(batch.hash_tag).expect("cannot connect to the owner");
+            let remainder = Batch { requests: &batch.requests[replies.len()..], ..batch };
+            replies.extend(
+                execute_on_connection(&mut connection, remainder)
+                    .into_iter()
+                    .take_while(|reply| !is_refusal(reply)),
+            );
+            replies.len() == batch.requests.len()
+        });
+        replies
     }
 
     fn take_events(&mut self) -> Option<Vec<Event>> {
         None
     }
 
+    /// Alternates between a takeover of one node's slots by the survivors, followed by handoffs back
+    /// to it, and a restart of all compute nodes.
     fn force_recovery(&mut self) {
-        self.cluster.restart(self.cluster.find_nodes(Role::Compute)[0]);
+        let mut nodes = self.cluster.find_nodes(Role::Compute);
+        if self.recovery_count.is_multiple_of(2) {
+            nodes = vec![nodes[self.recovery_count / 2 % nodes.len()]];
+            self.cluster.kill(nodes[0]);
+            let address = &self.cluster.node(nodes[0]).address;
+            wait_until("the survivors own every slot", DEFAULT_TIMEOUT, || {
+                self.client
+                    .refresh_slot_map()
+                    .is_ok_and(|owners| owners.iter().all(|owner| owner.address != *address))
+            });
+        } else {
+            self.cluster.kill_nodes(&nodes);
+        }
+        nodes.into_iter().for_each(|node| self.cluster.restart(node));
         self.recovery_count += 1;
     }
 }

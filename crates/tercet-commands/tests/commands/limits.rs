@@ -1,0 +1,80 @@
+use tercet_commands::{Outcome, matches_glob};
+
+use crate::TestSlot;
+
+#[test]
+fn refuses_requests_past_a_limit_without_effects() {
+    let mut slot = TestSlot::new();
+    slot.assert_reply("SADD set a", "1");
+    slot.assert_reply("SETRANGE long 20000 a", "20001");
+    for command in [
+        "SETRANGE key 536870912 a",
+        "SETRANGE key 9223372036854775807 a",
+        "SETBIT key 4294967296 1",
+        "BITFIELD key SET i64 #9223372036854775807 1",
+        "BITFIELD key SET i64 4294967295 1",
+        "SRANDMEMBER set -16777217",
+        "LCS long long",
+        "HSETEX hash PXAT 9007199254740992 FIELDS 1 a b",
+    ] {
+        assert_eq!(slot.execute_command(command).0, Outcome::Failed, "{command}");
+        assert_eq!(slot.effects, b"", "{command}");
+    }
+}
+
+#[test]
+fn geo_commands_accept_any_sorted_set() {
+    let mut slot = TestSlot::new();
+    slot.assert_reply("ZADD key inf a -inf b -5 c 1e300 d", "4");
+    for command in [
+        "GEOPOS key a b c d",
+        "GEOHASH key a b c d",
+        "GEODIST key a c",
+        "GEOSEARCH key FROMMEMBER a BYRADIUS inf m",
+    ] {
+        assert_eq!(slot.execute_command(command).0, Outcome::Succeeded, "{command}");
+    }
+}
+
+#[test]
+fn glob_with_many_wildcards_does_not_backtrack_exponentially() {
+    let (pattern, text) = ("a*".repeat(1000) + "b", "a".repeat(5000));
+    assert!(!matches_glob(pattern.as_bytes(), text.as_bytes()));
+    assert!(matches_glob(pattern.as_bytes(), (text + "b").as_bytes()));
+}
+
+#[test]
+fn float_parsers_survive_arbitrary_text() {
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    let fragments = [
+        "0x",
+        "0",
+        "1",
+        "f",
+        ".",
+        "e",
+        "p",
+        "-",
+        "+",
+        "inf",
+        "99999999999999999999",
+        "4932",
+        "32767",
+        "00000000000000000000",
+    ];
+    let (mut slot, mut rng) = (TestSlot::new(), rand::rngs::StdRng::seed_from_u64(1));
+    for _ in 0..50_000 {
+        let text: String =
+            (0..rng.random_range(1..7)).map(|_| *fragments.choose(&mut rng).unwrap()).collect();
+        for command in [format!("INCRBYFLOAT key {text}"), format!("ZINCRBY key {text} member")] {
+            let reply = slot.get_reply(&command);
+            assert!(
+                reply.as_error().is_some() || reply.as_str().unwrap().parse::<f64>().is_ok(),
+                "{command}"
+            );
+            slot.get_reply("DEL key");
+        }
+    }
+}

@@ -1,0 +1,58 @@
+use tercet_commands::{
+    EventClasses, Requirement, find_command, get_all_commands, render_documentation,
+    resolve_command,
+};
+
+use crate::split_arguments;
+
+#[test]
+fn documentation_is_current() {
+    assert!(
+        render_documentation() == include_str!("../../../../docs/commands.md"),
+        "run `cargo run -q -p tercet-commands --example documentation > docs/commands.md`"
+    );
+}
+
+#[test]
+fn finds_every_command_by_its_uppercase_name() {
+    for (index, spec) in get_all_commands().iter().enumerate() {
+        let name = spec.name.to_uppercase();
+        assert_eq!(find_command(name.as_bytes()).map(|spec| spec.index), Some(index), "{name}");
+        assert!(find_command(format!("\0{name}").as_bytes()).is_none());
+    }
+}
+
+#[test]
+fn lists_only_the_parts_of_a_key_that_a_command_reads() {
+    use Requirement::*;
+
+    for (command, expected) in [
+        ("SET k v EX 5", &[][..]),
+        ("SET k v nx", &[WholeKey]),
+        ("EXISTS k k", &[Metadata, Metadata]),
+        ("HSET k a 1 b 2", &[Member(b"a"), Member(b"b")]),
+        ("ZADD k XX CH 1 a 2 b", &[Member(b"a"), Member(b"b")]),
+        ("ZINCRBY k 1 a", &[Member(b"a")]),
+        ("ZREVRANK k a", &[WholeKey]),
+    ] {
+        let (arguments, mut actual) = (split_arguments(command), Vec::new());
+        resolve_command(&arguments)
+            .unwrap()
+            .visit_requirements(&arguments, |_, requirement| actual.push(requirement));
+        assert_eq!(actual, expected, "{command}");
+    }
+}
+
+#[test]
+fn formats_event_settings_canonically() {
+    for (setting, expected) in [
+        ("", ""),
+        ("KA", "AK"),
+        ("gKE", "gKE"),
+        ("$lshzxeKE", "$lshzxeKE"),
+        ("g$lshzxetdEm", "AEm"),
+    ] {
+        assert_eq!(EventClasses::parse_setting(setting.as_bytes()).unwrap().to_string(), expected);
+    }
+    assert_eq!(EventClasses::parse_setting(b"K?"), None);
+}

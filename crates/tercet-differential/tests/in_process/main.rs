@@ -1,0 +1,64 @@
+//! Compares the command handlers and the command table with real servers, without a cluster.
+
+use tercet_commands::{Handler, get_all_commands};
+use tercet_differential::{
+    Batch, InProcessServer, Reference, ReferenceProgram, Request, Server, Settings, run_comparison,
+};
+use tercet_resp::{Protocol, Value};
+
+#[test]
+fn every_data_command_matches_its_reference() {
+    let reports = [(ReferenceProgram::Redis, 250), (ReferenceProgram::Valkey, 50)].map(
+        |(reference, session_count)| {
+            let settings = Settings { reference, seed: 1, command_count: 1, session_count };
+            let report = run_comparison(&mut InProcessServer::default(), settings);
+            assert!(report.differences.is_empty(), "{}", report.differences.join("\n"));
+            report
+        },
+    );
+    for spec in get_all_commands().iter().filter(|spec| matches!(spec.handler, Handler::Data(_))) {
+        assert!(
+            reports.iter().any(|report| report.succeeded_commands.contains(spec.name)),
+            "{} never succeeded",
+            spec.name
+        );
+    }
+}
+
+/// Removes the subcommands, which are compared separately, and the notes of key specifications.
+fn parse_command_info(reply: &[u8]) -> Option<Vec<Value>> {
+    let reply = Value::parse(reply).unwrap()?.0;
+    let mut fields = reply.as_array()?[0].as_array()?[..9].to_vec();
+    let Value::Set(key_specs) = &mut fields[8] else {
+        panic!("no key specifications in {reply:?}")
+    };
+    for key_spec in key_specs {
+        let Value::Map(pairs) = key_spec else { panic!("{key_spec:?} is not a map") };
+        pairs.retain(|(name, _)| name.as_str() != Some("notes"));
+    }
+    Some(fields)
+}
+
+#[test]
+fn command_info_matches_redis() {
+    let requests: Vec<_> = get_all_commands()
+        .iter()
+        .filter(|spec| !spec.is_refused)
+        .map(|spec| Request::new(&["COMMAND", "INFO", spec.name]))
+        .collect();
+    let batch = Batch { hash_tag: "", protocol: Protocol::Resp3, requests: &requests };
+    let expected_replies = Reference::start(ReferenceProgram::Redis).execute_batch(batch).0;
+    let actual_replies = InProcessServer::default().execute_batch(batch);
+    let pairs: Vec<_> = expected_replies
+        .iter()
+        .zip(&actual_replies)
+        .filter_map(|(expected, actual)| {
+            Some((parse_command_info(expected)?, parse_command_info(actual).unwrap()))
+        })
+        .collect();
+    assert!(pairs.len() > 300);
+    assert_eq!(
+        Vec::from_iter(pairs.into_iter().filter(|(expected, actual)| expected != actual)),
+        []
+    );
+}

@@ -1,0 +1,171 @@
+//! Each fixture is the snapshot of a real server after `redis-cli < fixtures/populate.txt`, with
+//! packed hashes, sets and sorted sets limited to 2 entries. A server refuses the commands it lacks.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tercet_data::stream::StreamId;
+use tercet_data::{KeyHasher, SlotTable};
+use tercet_rdb::{
+    FileEntry, FileReader, RdbError, RdbValue, decode_library_payload, decode_payload,
+    encode_library_payload,
+};
+
+/// The file, its number of function libraries, and whether it has field deadlines.
+const FIXTURES: [(&[u8], usize, bool); 4] = [
+    (include_bytes!("fixtures/redis-6.2.rdb"), 0, false),
+    (include_bytes!("fixtures/redis-7.2.rdb"), 1, false),
+    (include_bytes!("fixtures/redis-8.8.rdb"), 1, true),
+    (include_bytes!("fixtures/valkey-9.1.rdb"), 1, true),
+];
+
+const EXPECTED_KEYS: &str = "\
+compressed@9000000000000 aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa
+integer -70000
+integer-set -70000 1
+large-hash a=1@9000000000001 b=2 c=3
+large-set a b c
+large-sorted-set a=1 b=2 c=inf
+list a 5 -100 -4000 30000 8000000 -2000000000 9000000000000 \
+0123456789012345678901234567890123456789012345678901234567890123456789
+small-hash a=1@9000000000001
+small-set a b
+small-sorted-set a=1.5 b=-inf
+stream 1-5:a=1 3-0:b=3 3-0:c=4 group:2";
+
+fn read_entries(file: &[u8]) -> Result<Vec<FileEntry>, RdbError> {
+    let mut reader = FileReader::new(file)?;
+    std::iter::from_fn(|| reader.read_entry().transpose()).collect()
+}
+
+fn format_deadline(deadline_ms: Option<u64>) -> String {
+    deadline_ms.map(|deadline_ms| format!("@{deadline_ms}")).unwrap_or_default()
+}
+
+fn format_value(value: &RdbValue) -> String {
+    let escape = |bytes: &[u8]| bytes.escape_ascii().to_string();
+    let mut parts: Vec<_> = match value {
+        RdbValue::String(bytes) => return escape(bytes),
+        RdbValue::List(elements) => return escape(&elements.join(&b' ')),
+        RdbValue::Set(members) => members.iter().map(|member| escape(member)).collect(),
+        RdbValue::SortedSet(entries) => {
+            entries.iter().map(|(member, score)| format!("{}={score}", escape(member))).collect()
+        }
+        RdbValue::Hash(fields) => fields
+            .iter()
+            .map(|field| {
+                escape(&field.name)
+                    + "="
+                    + &escape(&field.value)
+                    + &format_deadline(field.deadline_ms)
+            })
+            .collect(),
+        RdbValue::Stream(stream) => {
+            let fields = stream.iter_from(StreamId::MIN).flat_map(|entry| {
+                let StreamId { milliseconds, sequence } = entry.id;
+                entry.iter_fields().map(move |(name, value)| {
+                    format!("{milliseconds}-{sequence}:{}={}", escape(name), escape(value))
+                })
+            });
+            let groups = stream
+                .get_groups()
+                .iter()
+                .map(|(name, group)| format!("{}:{}", escape(name), group.pending_entries.len()));
+            fields.chain(groups).collect()
+        }
+    };
+    parts.sort();
+    parts.join(" ")
+}
+
+#[test]
+fn reads_and_reencodes_the_snapshots_of_each_server() {
+    for (file, library_count, has_field_deadlines) in FIXTURES {
+        let (mut lines, mut libraries) = (Vec::new(), Vec::new());
+        for entry in read_entries(file).unwrap() {
+            match entry {
+                FileEntry::FunctionLibrary(source) => libraries.push(source),
+                FileEntry::Key { key, deadline_ms, value, .. } => {
+                    let text = format_value(&value);
+                    assert_eq!(
+                        format_value(&decode_payload(&value.encode_payload()).unwrap()),
+                        text
+                    );
+                    lines.push(format!(
+                        "{}{} {text}",
+                        key.escape_ascii(),
+                        format_deadline(deadline_ms)
+                    ));
+                }
+            }
+        }
+        lines.sort();
+        let expected = if has_field_deadlines {
+            EXPECTED_KEYS.into()
+        } else {
+            EXPECTED_KEYS.replace("@9000000000001", "")
+        };
+        assert_eq!((lines.join("\n"), libraries.len()), (expected, library_count));
+        let payload = encode_library_payload(libraries.iter().map(Vec::as_slice));
+        assert_eq!(decode_library_payload(&payload).unwrap(), libraries);
+    }
+}
+
+#[test]
+fn detects_every_truncation_and_changed_byte_of_a_file() {
+    for (file, ..) in FIXTURES {
+        for index in 0..file.len() {
+            let mut changed_file = file.to_vec();
+            changed_file[index] ^= 0x10;
+            assert!(
+                read_entries(&file[..index]).is_err() && read_entries(&changed_file).is_err(),
+                "index {index}"
+            );
+        }
+    }
+}
+
+/// A client can send any payload with a valid checksum.
+#[test]
+fn mutated_payload_is_refused_or_replays_to_the_stored_value() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let [mut table, mut replayed_table] =
+        std::array::from_fn(|_| SlotTable::new(KeyHasher::new(1)));
+    let mut accepted_count = 0;
+    for _ in 0..200_000 {
+        let file = FIXTURES[rng.random_range(..FIXTURES.len())].0;
+        let line =
+            EXPECTED_KEYS.lines().nth(rng.random_range(..EXPECTED_KEYS.lines().count())).unwrap();
+        let key = line.split([' ', '@']).next().unwrap().as_bytes();
+        // A file has the type, the key's length, the key and the value. A payload omits the key.
+        let offset = file
+            .windows(key.len() + 1)
+            .position(|bytes| usize::from(bytes[0]) == key.len() && bytes[1..] == *key)
+            .unwrap();
+        let mut payload = [&file[offset - 1..offset], &file[offset + 1 + key.len()..]].concat();
+        for _ in 0..rng.random_range(1..4) {
+            let index = rng.random_range(..payload.len().min(250));
+            payload[index] =
+                [0, 0xff, payload[index].wrapping_add(1), rng.random()][rng.random_range(..4usize)];
+        }
+        payload.extend([11, 0]);
+        payload
+            .extend(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Redis, &payload).to_le_bytes());
+
+        let Ok(value) = decode_payload(&payload) else { continue };
+        let mut effects = Vec::new();
+        value.store(&mut table.begin(1, &mut effects), key).unwrap();
+        replayed_table.apply_effects(&effects).unwrap();
+        let [stored, replayed] = [&mut table, &mut replayed_table].map(|table| {
+            table
+                .begin(1, &mut effects)
+                .get_value(key)
+                .unwrap()
+                .map(|view| RdbValue::from(view).encode_payload())
+        });
+        let [stored, replayed] = [stored, replayed]
+            .map(|payload| Some(format_value(&decode_payload(&payload?).unwrap())));
+        assert_eq!(stored, replayed);
+        accepted_count += 1;
+    }
+    assert!(accepted_count > 1000, "only {accepted_count} payloads were accepted");
+}
