@@ -18,6 +18,8 @@ const MAX_OPEN_CHUNK_BYTES: usize = 256 << 10;
 pub struct Memtable {
     sealed: Vec<Arc<Chunk>>,
     open: Vec<u8>,
+    /// The size of the last sealed chunk, which predicts that of the next.
+    capacity_hint: usize,
     /// The LSN before the first record.
     base_lsn: Lsn,
     last_lsn: Lsn,
@@ -25,12 +27,19 @@ pub struct Memtable {
 
 impl Memtable {
     pub fn new(base_lsn: Lsn) -> Self {
-        Self { sealed: Vec::new(), open: Vec::new(), base_lsn, last_lsn: base_lsn }
+        Self {
+            sealed: Vec::new(),
+            capacity_hint: 0,
+            open: Vec::new(),
+            base_lsn,
+            last_lsn: base_lsn,
+        }
     }
 
     /// `records` are the encoded records after `base_lsn`, up to `last_lsn`.
     pub fn from_records(base_lsn: Lsn, last_lsn: Lsn, records: Vec<u8>) -> Self {
-        let mut memtable = Self { sealed: Vec::new(), open: records, base_lsn, last_lsn };
+        let mut memtable =
+            Self { sealed: Vec::new(), capacity_hint: 0, open: records, base_lsn, last_lsn };
         memtable.seal();
         memtable
     }
@@ -43,7 +52,10 @@ impl Memtable {
     pub fn append(&mut self, record: &[u8]) {
         if self.open.len() + record.len() > MAX_OPEN_CHUNK_BYTES {
             self.seal();
-            self.open.reserve(record.len().max(MAX_OPEN_CHUNK_BYTES));
+        }
+        if self.open.is_empty() {
+            let capacity = (self.capacity_hint + self.capacity_hint / 4).min(MAX_OPEN_CHUNK_BYTES);
+            self.open.reserve(capacity.max(record.len()));
         }
         self.open.extend_from_slice(record);
         self.last_lsn += 1;
@@ -56,6 +68,7 @@ impl Memtable {
     pub fn seal(&mut self) {
         if !self.open.is_empty() {
             let records = std::mem::take(&mut self.open);
+            self.capacity_hint = records.len();
             self.sealed.push(Arc::new(Chunk::new(
                 self.get_open_base_lsn(),
                 self.last_lsn,

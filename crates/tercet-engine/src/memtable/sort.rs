@@ -8,6 +8,8 @@ use tercet_log::Lsn;
 use super::MemtableSnapshot;
 use crate::selection::{IndexKey, Selection};
 
+const PREFETCH_COUNT: usize = 32;
+
 struct SortEntry<'a> {
     index_key: IndexKey,
     /// The chunk index in the high half, and the offset in the low half.
@@ -20,6 +22,20 @@ impl<'a> SortEntry<'a> {
     fn decode(&self) -> Effect<'a> {
         Effect::decode(self.encoded).expect("the effect was decoded before")
     }
+}
+
+/// Sorted order is random order in memory. These loads are independent, so their misses overlap.
+#[inline]
+fn prefetch_entries(entries: &[SortEntry<'_>]) {
+    let load_ends = |entry: &SortEntry| entry.encoded[0] ^ entry.encoded[entry.encoded.len() - 1];
+    std::hint::black_box(entries.iter().map(load_ends).fold(0, u8::wrapping_add));
+}
+
+#[inline]
+fn iterate_entries<'a, 'b>(
+    entries: &'a [SortEntry<'b>],
+) -> impl Iterator<Item = &'a SortEntry<'b>> {
+    entries.chunks(PREFETCH_COUNT).inspect(|chunk| prefetch_entries(chunk)).flatten()
 }
 
 pub struct SortedEffects<'a> {
@@ -72,14 +88,23 @@ impl SortedEffects<'_> {
     /// Emits the reduced effects. Deletes are dropped if `is_complete` is set.
     pub fn reduce(mut self, emit: &mut impl FnMut(Effect<'_>)) -> Result<(), EffectError> {
         let mut reducer = Reducer::new(self.is_complete);
-        let has_same_hash =
-            |a: &SortEntry, b: &SortEntry| a.index_key.key_hash == b.index_key.key_hash;
-        for group in self.entries.chunk_by_mut(has_same_hash) {
+        let mut rest = &mut self.entries[..];
+        let mut prefetched_count = 0;
+        while let Some(first) = rest.first() {
+            if prefetched_count == 0 {
+                prefetched_count = rest.len().min(PREFETCH_COUNT);
+                prefetch_entries(&rest[..prefetched_count]);
+            }
+            let key_hash = first.index_key.key_hash;
+            let length =
+                rest.iter().take_while(|entry| entry.index_key.key_hash == key_hash).count();
+            let group = rest.split_off_mut(..length).expect("length is within the slice");
+            prefetched_count = prefetched_count.saturating_sub(length);
             let min_sequence = find_min_live_sequence(group).unwrap_or_else(|| {
                 group.sort_unstable_by_key(|entry| (entry.decode().sort_key(), entry.sequence));
                 0
             });
-            for entry in group.iter().filter(|entry| entry.sequence >= min_sequence) {
+            for entry in iterate_entries(group).filter(|entry| entry.sequence >= min_sequence) {
                 reducer.push(entry.decode(), entry.sequence, emit)?;
             }
         }
@@ -93,7 +118,7 @@ fn find_min_live_sequence(group: &[SortEntry<'_>]) -> Option<u64> {
     let mut min_sequence = 0;
     if group.len() > 1 {
         let mut previous = (group[0].index_key, group[0].decode());
-        for entry in group {
+        for entry in iterate_entries(group) {
             let effect = entry.decode();
             if effect.key != previous.1.key
                 || (entry.index_key == previous.0 && effect.member != previous.1.member)

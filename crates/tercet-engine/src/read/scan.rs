@@ -152,7 +152,7 @@ impl<F: FileSystem> Scanner<F> {
                     self.read_snapshot(&snapshot, selection, &mut output)?;
                 }
             }
-        } else {
+        } else if !self.report_large_key(&snapshot, selection, &mut output)? {
             self.read_snapshot(&snapshot, selection, &mut output)?;
         }
         output.emit_effects();
@@ -162,6 +162,36 @@ impl<F: FileSystem> Scanner<F> {
             history: snapshot.history,
         });
         Ok(())
+    }
+
+    /// Answers a fetch with `LargeKey` if the sections alone exceed `max_key_bytes`, without
+    /// sorting the key's unflushed member updates. Returns whether it did.
+    fn report_large_key(
+        &mut self,
+        snapshot: &SlotSnapshot<F>,
+        selection: Selection<'_>,
+        output: &mut ItemOutput<'_>,
+    ) -> Result<bool> {
+        let Selection::Key { key_hash, key, .. } = selection else { return Ok(false) };
+        let sizes = snapshot
+            .sections
+            .iter()
+            .filter_map(|section| section.contents().find_large_key_bytes(key_hash));
+        if output
+            .max_key_bytes
+            .is_none_or(|max_key_bytes| output.scale_estimate(sizes.sum()) <= max_key_bytes)
+        {
+            return Ok(false);
+        }
+        // The key-level effects determine which of those sections a replacement supersedes.
+        let member_range = HashRange { first: 0, last: 0 };
+        let mut estimate = SizeEstimate(0);
+        self.read_snapshot(
+            snapshot,
+            Selection::Key { key_hash, key, member_range },
+            &mut estimate,
+        )?;
+        Ok(!output.start_key(key, estimate.0))
     }
 
     fn read_snapshot(
@@ -213,6 +243,22 @@ impl<F: FileSystem> Scanner<F> {
     }
 }
 
+/// Records a key's estimated size and reads none of its effects.
+struct SizeEstimate(u64);
+
+impl MergeOutput for SizeEstimate {
+    fn start_key(&mut self, _key: &[u8], estimated_bytes: u64) -> bool {
+        self.0 = estimated_bytes;
+        false
+    }
+
+    fn add_effect(&mut self, _effect: Effect<'_>) {}
+
+    fn drain(&mut self) -> Result<ControlFlow<()>> {
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
 struct ItemOutput<'a> {
     slot: Slot,
     max_key_bytes: Option<u64>,
@@ -226,6 +272,10 @@ struct ItemOutput<'a> {
 }
 
 impl ItemOutput<'_> {
+    fn scale_estimate(&self, key_bytes: u64) -> u64 {
+        (key_bytes as f64 * self.member_fraction) as u64
+    }
+
     fn emit_item(&mut self, item: ReadItem) {
         if self.flow.is_continue() {
             self.flow = (self.emit)(item);
@@ -250,7 +300,7 @@ impl MergeOutput for ItemOutput<'_> {
     #[inline]
     fn start_key(&mut self, key: &[u8], estimated_bytes: u64) -> bool {
         let Some(max_key_bytes) = self.max_key_bytes else { return true };
-        let estimated_bytes = (estimated_bytes as f64 * self.member_fraction) as u64;
+        let estimated_bytes = self.scale_estimate(estimated_bytes);
         if estimated_bytes > max_key_bytes {
             self.emit_large_key(key, estimated_bytes);
             return false;
