@@ -107,7 +107,8 @@ pub enum LeaderCommand {
         target: NodeId,
         preload: Preload,
     },
-    /// Has an effect only while the target preloads.
+    /// Has an effect only while the target preloads. The owner gets a new epoch, so that a target
+    /// that skips topology versions can tell a later handoff from this one.
     CancelHandoff {
         range: SlotRange,
         epoch: Epoch,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tercet_log::{NodeId, Slot, SlotRange};
+use tercet_log::{NodeId, SLOT_COUNT, Slot, SlotRange};
 
 use super::weights::SlotWeights;
 use crate::push_range;
@@ -12,6 +12,8 @@ use crate::push_range;
 const MAX_RECIPIENTS_PER_SOURCE: usize = 8;
 /// A transfer of the whole difference between two nodes would only exchange their loads.
 const MAX_TRANSFER_FRACTION: f64 = 0.75;
+/// A slot is hot if it outweighs this many average slots, and this many of it exceed a mean load.
+const HOT_SLOT_FACTOR: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tolerance {
@@ -135,6 +137,7 @@ pub fn balance_ranges(
     let max_deviation = mean * tolerance.get_fraction();
     let mut balancer =
         Balancer { weights, shares, by_load, mean, max_deviation, transfers: Vec::new() };
+    balancer.separate_hot_slots();
     for (_, node) in balancer.by_load.clone() {
         balancer.correct_node(node);
     }
@@ -167,6 +170,29 @@ struct Balancer<'a> {
 impl Balancer<'_> {
     fn get_deviation(&self, node: NodeId) -> f64 {
         self.shares[&node].load - self.mean
+    }
+
+    /// Leaves each overloaded node one hot slot. Such a transfer overloads its recipient until that
+    /// has given away other slots, so `transfer_range` would refuse it.
+    fn separate_hot_slots(&mut self) {
+        let weights = self.weights;
+        let mean_slot_weight = weights.get_weight(SlotRange::ALL) / SLOT_COUNT as f64;
+        let threshold = (self.mean / HOT_SLOT_FACTOR).max(mean_slot_weight * HOT_SLOT_FACTOR);
+        let (mut recipients, mut surplus) = (Vec::new(), Vec::new());
+        for &(_, node) in &self.by_load {
+            let slots = self.shares[&node].ranges.iter().flat_map(|(range, _)| range.iter());
+            let mut hot_slots = slots
+                .map(|slot| SlotRange::new(slot, slot))
+                .filter(|&slot| weights.get_weight(slot) > threshold);
+            if hot_slots.next().is_none() {
+                recipients.push(node);
+            } else if self.get_deviation(node) > self.max_deviation {
+                surplus.extend(hot_slots.map(|slot| (slot, node)));
+            }
+        }
+        for ((slot, donor), recipient) in surplus.into_iter().rev().zip(recipients) {
+            self.record_transfer(slot, donor, recipient);
+        }
     }
 
     fn correct_node(&mut self, node: NodeId) {
@@ -207,7 +233,7 @@ impl Balancer<'_> {
         }
         let weight = weight.min(difference / 2.0);
         let mut options = Vec::new();
-        for (index, &(range, is_temporary)) in self.shares[&donor].ranges.iter().enumerate() {
+        for &(range, is_temporary) in &self.shares[&donor].ranges {
             // Moving slightly too much is better than leaving a small remainder.
             let is_whole = self.weights.get_weight(range) <= weight + self.max_deviation / 8.0;
             let weight = if is_whole { f64::INFINITY } else { weight };
@@ -222,15 +248,25 @@ impl Balancer<'_> {
                         self.shares[&recipient].ranges.iter().filter(is_adjacent).count();
                     let added_range_count = isize::from(remainder.is_some()) - merge_count as isize;
                     let cost = (!is_temporary, added_range_count, range.slot_count(), end);
-                    options.push((cost, index, part, remainder));
+                    options.push((cost, part));
                 }
             }
         }
-        let Some((_, index, part, remainder)) = options.into_iter().min() else { return false };
+        let Some((_, part)) = options.into_iter().min() else { return false };
+        self.record_transfer(part, donor, recipient);
+        true
+    }
+
+    fn record_transfer(&mut self, part: SlotRange, donor: NodeId, recipient: NodeId) {
         let part_weight = self.weights.get_weight(part);
         self.update_share(donor, |share| {
-            let (_, is_temporary) = share.ranges.swap_remove(index);
-            share.ranges.extend(remainder.map(|remainder| (remainder, is_temporary)));
+            let index = share.ranges.iter().position(|(range, _)| range.contains(part.first));
+            let (range, is_temporary) =
+                share.ranges.swap_remove(index.expect("the donor has `part`"));
+            let before =
+                (range.first < part.first).then(|| SlotRange::new(range.first, part.first - 1));
+            let after = (part.last < range.last).then(|| SlotRange::new(part.last + 1, range.last));
+            share.ranges.extend(before.into_iter().chain(after).map(|range| (range, is_temporary)));
             share.load -= part_weight;
         });
         self.update_share(recipient, |share| {
@@ -238,7 +274,6 @@ impl Balancer<'_> {
             share.load += part_weight;
         });
         self.transfers.push((part, recipient));
-        true
     }
 
     fn update_share(&mut self, node: NodeId, update: impl FnOnce(&mut Share)) {

@@ -185,7 +185,12 @@ impl Batch<'_> {
             }
             LeaderCommand::CancelHandoff { range, epoch } => {
                 for placement in self.slots.iter_epoch_mut(range, epoch) {
-                    placement.handoff.take_if(|handoff| handoff.phase == HandoffPhase::Preloading);
+                    if placement
+                        .handoff
+                        .is_some_and(|handoff| handoff.phase == HandoffPhase::Preloading)
+                    {
+                        epochs.renew_epoch(placement);
+                    }
                 }
             }
             LeaderCommand::StartReplicaChange { range, removed, learner } => {

@@ -1,0 +1,128 @@
+//! Adding, draining and replacing compute and storage nodes under load.
+
+use tercet_cluster::ClusterStatus;
+use tercet_log::SLOT_COUNT;
+use tercet_testkit::{Cluster, Role};
+
+use crate::support::{CounterWorkload, run_failing_command, wait_for_status, wait_until_healthy};
+
+fn get_compute_slot_counts(status: &ClusterStatus) -> Vec<usize> {
+    status.compute_nodes.iter().map(|node| node.slot_count).collect()
+}
+
+/// Makes every slot reload its data and commit with the replica in zone `a`.
+fn force_recovery_through_zone_a(cluster: &mut Cluster) {
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("b"));
+    for node in cluster.find_nodes(Role::Compute) {
+        cluster.restart(node);
+    }
+    let mut client = cluster.connect();
+    for index in 0..100 {
+        assert!(client.call_until_success(["SET", &format!("key:{index}"), "value"]).is_ok());
+    }
+}
+
+#[test]
+fn adds_and_drains_compute_nodes_without_errors() {
+    let mut cluster = Cluster::start();
+    let workload = CounterWorkload::start(&cluster);
+    cluster.add_node(Role::Compute, "c");
+    wait_for_status(&cluster, "the added node has its share", |status| {
+        status.is_stable
+            && status.compute_nodes.iter().filter(|node| node.slot_count > 3000).count() == 4
+    });
+
+    let address = &cluster.get_addresses(Role::Compute)[0];
+    assert_eq!(
+        cluster.run_command(&["drain", address]),
+        format!("{address} is drained and can be stopped.\n")
+    );
+    assert_eq!(get_compute_slot_counts(&wait_until_healthy(&cluster))[0], 0);
+
+    cluster.run_command(&["drain", address, "--cancel"]);
+    assert_eq!(cluster.run_command(&["rebalance"]), "The slots are balanced.\n");
+    let slot_counts = get_compute_slot_counts(&wait_until_healthy(&cluster));
+    assert!(slot_counts.iter().all(|&slot_count| slot_count > 3000), "{slot_counts:?}");
+    assert_eq!(workload.finish(&cluster), [""; 0]);
+}
+
+#[test]
+fn refuses_to_drain_last_or_unknown_node() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    for (name, expected_message) in [
+        (cluster.get_addresses(Role::Compute)[0].as_str(), "no other compute node"),
+        (
+            cluster.get_addresses(Role::Storage)[0].as_str(),
+            "zone a has no other usable storage node",
+        ),
+        ("999", "no compute or storage node has the address or ID \"999\""),
+    ] {
+        let error = run_failing_command(&cluster, &["drain", name]);
+        assert!(error.contains(expected_message), "{error}");
+    }
+    assert_eq!(get_compute_slot_counts(&wait_until_healthy(&cluster)), [SLOT_COUNT]);
+}
+
+#[test]
+fn adds_and_drains_storage_nodes_without_errors() {
+    let mut cluster = Cluster::start();
+    let workload = CounterWorkload::start(&cluster);
+    let old_nodes = cluster.find_nodes(Role::Storage);
+    for zone in ["a", "b", "c"] {
+        cluster.add_node(Role::Storage, zone);
+    }
+    wait_for_status(&cluster, "the added nodes have half of the replicas", |status| {
+        status.storage_nodes.iter().map(|node| node.slot_count).eq([SLOT_COUNT / 2; 6])
+    });
+    for node in old_nodes {
+        cluster.run_command(&["drain", &cluster.node(node).address]);
+        cluster.kill(node);
+    }
+    assert_eq!(workload.finish(&cluster), [""; 0]);
+
+    // Only copies made by learners are left.
+    let read_counters = |cluster: &Cluster| {
+        let mut client = cluster.connect();
+        Vec::from_iter(
+            (0..64).map(|index| client.call_until_success(["GET", &format!("counter:{index}")])),
+        )
+    };
+    let expected = read_counters(&cluster);
+    cluster.find_nodes(Role::Compute).into_iter().for_each(|node| cluster.restart(node));
+    assert_eq!(read_counters(&cluster), expected);
+}
+
+#[test]
+fn replaces_storage_node_that_stays_down() {
+    let mut cluster =
+        Cluster::builder().storage_nodes(9).env("TERCET_STORAGE_REPLACEMENT_DELAY", "2s").start();
+    let workload = CounterWorkload::start(&cluster);
+    cluster.kill(cluster.find_nodes(Role::Storage)[0]);
+    wait_for_status(&cluster, "the other nodes of the zone share the replicas", |status| {
+        let slot_counts = status.storage_nodes[..3].iter().map(|node| node.slot_count);
+        slot_counts.eq([0, SLOT_COUNT / 2, SLOT_COUNT / 2])
+            && status.slot_counts.under_replicated == 0
+    });
+    force_recovery_through_zone_a(&mut cluster);
+    workload.finish(&cluster);
+}
+
+#[test]
+fn replaces_wiped_disk_although_owner_fails() {
+    let mut cluster = Cluster::start();
+    let workload = CounterWorkload::start(&cluster);
+    let old_id = wait_until_healthy(&cluster).storage_nodes[0].id;
+    let node = cluster.find_nodes(Role::Storage)[0];
+    cluster.kill(node);
+    std::fs::remove_dir_all(cluster.node(node).data_dir.as_ref().unwrap()).unwrap();
+    cluster.restart(node);
+    wait_for_status(&cluster, "the empty disk registers", |status| {
+        status.storage_nodes.iter().any(|node| node.zone == "a" && node.id != old_id)
+    });
+    cluster.kill(cluster.find_nodes(Role::Compute)[2]);
+    wait_for_status(&cluster, "the old disk is removed", |status| {
+        status.is_stable && status.storage_nodes.iter().all(|node| node.id != old_id)
+    });
+    force_recovery_through_zone_a(&mut cluster);
+    workload.finish(&cluster);
+}

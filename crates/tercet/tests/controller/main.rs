@@ -1,0 +1,6 @@
+//! The controllers and the admin commands, on real processes.
+
+mod capacity;
+mod recovery;
+mod status;
+mod support;

@@ -1,0 +1,193 @@
+//! Controllers that fail, lose their disks or are replaced.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use tercet_cluster::status::NodeState;
+use tercet_testkit::{Cluster, NodeIndex, Role};
+
+use crate::support::{
+    CounterWorkload, find_controllers, read_status, run_failing_command, wait_for_status,
+    wait_until_healthy,
+};
+
+fn get_database_path(cluster: &Cluster, controller: NodeIndex) -> PathBuf {
+    cluster.node(controller).data_dir.as_ref().unwrap().join("controller.redb")
+}
+
+/// Commits a change that only the Raft log remembers.
+fn drain_compute_node(cluster: &Cluster) {
+    cluster.run_command(&[
+        "drain",
+        &cluster.get_addresses(Role::Compute)[0],
+        "--controller-timeout",
+        "60s",
+    ]);
+}
+
+#[track_caller]
+fn assert_drain_is_recorded(cluster: &Cluster) {
+    let status = wait_for_status(cluster, "a leader sees every compute node", |status| {
+        status.is_serving && status.compute_nodes.iter().all(|node| node.state != NodeState::Down)
+    });
+    assert_eq!(status.compute_nodes[0].state, NodeState::Drained);
+}
+
+#[test]
+fn takes_over_zone_of_leader_within_ten_seconds() {
+    let mut cluster = Cluster::start();
+    let workload = CounterWorkload::start(&cluster);
+    for (name, inject_fault) in
+        [("kill", Cluster::kill as fn(&Cluster, NodeIndex)), ("pause", Cluster::pause)]
+    {
+        let [leader, ..] = find_controllers(&cluster);
+        let zone = cluster.node(leader).zone.clone();
+        let nodes = cluster.find_nodes_in_zone(&zone);
+        let start_time = Instant::now();
+        nodes.iter().for_each(|&node| inject_fault(&cluster, node));
+        wait_for_status(&cluster, "the other zones serve every slot", |status| {
+            status.is_serving
+                && status.compute_nodes.iter().all(|node| node.zone != zone || node.slot_count == 0)
+        });
+        println!("{name} of the leader's zone: serving after {:.2?}", start_time.elapsed());
+        assert!(start_time.elapsed() < Duration::from_secs(10));
+        nodes.iter().for_each(|&node| cluster.restart(node));
+    }
+    workload.finish(&cluster);
+}
+
+#[test]
+fn serves_without_errors_while_all_controllers_are_down() {
+    let mut cluster = Cluster::start();
+    let controllers = find_controllers(&cluster);
+    let expected_ranges = wait_until_healthy(&cluster).ranges;
+    let workload = CounterWorkload::start(&cluster);
+    cluster.kill_nodes(&controllers);
+    let error = run_failing_command(&cluster, &["status", "--controller-timeout", "3s"]);
+    assert!(error.contains("no controller leader answered within 3s"), "{error}");
+    controllers.into_iter().for_each(|controller| cluster.restart(controller));
+    assert_eq!(wait_until_healthy(&cluster).ranges, expected_ranges);
+    assert_eq!(workload.finish(&cluster), [""; 0]);
+}
+
+/// Commits an entry on the leader and one follower only, kills every controller, and replaces that
+/// follower's file by the result of `damage_file` for an earlier copy. Returns the former leader,
+/// the damaged follower and the lagging follower.
+fn damage_follower(cluster: &Cluster, damage_file: fn(Vec<u8>) -> Vec<u8>) -> [NodeIndex; 3] {
+    let controllers @ [leader, damaged, lagging] = find_controllers(cluster);
+    let path = get_database_path(cluster, damaged);
+    cluster.pause(damaged);
+    let old_contents = fs::read(&path).unwrap();
+    cluster.resume(damaged);
+    cluster.kill(lagging);
+    drain_compute_node(cluster);
+    cluster.kill_nodes(&[leader, damaged]);
+    fs::write(path, damage_file(old_contents)).unwrap();
+    controllers
+}
+
+fn check_lost_disk_does_not_vote(damage_file: fn(Vec<u8>) -> Vec<u8>) {
+    let mut cluster = Cluster::start();
+    let [leader, damaged, lagging] = damage_follower(&cluster, damage_file);
+    cluster.restart(damaged);
+    cluster.restart(lagging);
+    assert_eq!(read_status(&cluster), None, "a leader without the committed entry was elected");
+
+    cluster.restart(leader);
+    wait_until_healthy(&cluster);
+    cluster.kill(leader);
+    assert_drain_is_recorded(&cluster);
+}
+
+#[test]
+fn empty_disk_does_not_vote_before_catching_up() {
+    check_lost_disk_does_not_vote(|_| Vec::new());
+}
+
+#[test]
+fn corrupt_disk_does_not_vote_before_catching_up() {
+    check_lost_disk_does_not_vote(|mut contents| {
+        contents[4096..].iter_mut().step_by(7).for_each(|byte| *byte ^= 0x55);
+        contents
+    });
+}
+
+#[test]
+fn rolled_back_disk_loses_no_committed_entry() {
+    let mut cluster = Cluster::start();
+    let controllers = damage_follower(&cluster, |old_contents| old_contents);
+    controllers.into_iter().for_each(|controller| cluster.restart(controller));
+    wait_until_healthy(&cluster);
+    cluster.kill(controllers[0]);
+    assert_drain_is_recorded(&cluster);
+}
+
+#[test]
+fn survives_wiping_each_leader_in_turn() {
+    let mut cluster = Cluster::start();
+    drain_compute_node(&cluster);
+    for controller in find_controllers(&cluster) {
+        cluster.kill(controller);
+        wait_for_status(&cluster, "the controller is reported down", |status| {
+            !status.problems.is_empty()
+        });
+        fs::remove_file(get_database_path(&cluster, controller)).unwrap();
+        cluster.restart(controller);
+        wait_until_healthy(&cluster);
+    }
+    assert_drain_is_recorded(&cluster);
+}
+
+#[test]
+fn restarts_while_another_controller_is_down() {
+    let mut cluster = Cluster::start();
+    let [leader, follower, _] = find_controllers(&cluster);
+    cluster.kill(follower);
+    drain_compute_node(&cluster);
+    cluster.restart(leader);
+    assert_drain_is_recorded(&cluster);
+}
+
+#[test]
+fn replaces_controller_from_snapshot() {
+    let mut cluster = Cluster::start();
+    drain_compute_node(&cluster);
+    // Each change is a log entry, and 500 entries cause a snapshot.
+    let mut connection = cluster.connect().connect_to_owner("key").unwrap();
+    for index in 0..700 {
+        assert!(
+            connection.call(["ACL", "SETUSER", "reader", "reset", &format!("~{index}")]).is_ok()
+        );
+    }
+
+    let [replaced, retained, _] = find_controllers(&cluster);
+    let old_address = cluster.node(replaced).address.clone();
+    let new_address = format!("127.0.0.1:{}", cluster.allocate_port());
+    let error = run_failing_command(
+        &cluster,
+        &["replace-controller", &old_address, &cluster.node(retained).address],
+    );
+    assert!(error.contains("is already a controller"), "{error}");
+
+    cluster.kill(replaced);
+    fs::remove_file(get_database_path(&cluster, replaced)).unwrap();
+    let node = cluster.node_mut(replaced);
+    node.address.clone_from(&new_address);
+    node.argv
+        .iter_mut()
+        .for_each(|argument| *argument = argument.replace(&old_address, &new_address));
+    cluster.restart(replaced);
+    cluster.run_command(&[
+        "replace-controller",
+        &old_address,
+        &new_address,
+        "--controller-timeout",
+        "60s",
+    ]);
+    assert!(find_controllers(&cluster).contains(&replaced));
+
+    cluster.kill(retained);
+    cluster.restart(replaced);
+    assert_drain_is_recorded(&cluster);
+}

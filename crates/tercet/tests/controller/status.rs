@@ -1,0 +1,144 @@
+//! `tercet status`, the controller's metrics and the status page.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until};
+
+use crate::support::{find_controllers, wait_for_status, wait_until_healthy};
+
+fn fetch_path(cluster: &Cluster, node: NodeIndex, path: &str) -> String {
+    let mut stream =
+        TcpStream::connect(cluster.node(node).get_flag("--metrics-listen").unwrap()).unwrap();
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+fn kill_zone_c(cluster: &Cluster) {
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    wait_for_status(cluster, "zone c is reported down", |status| {
+        status.is_stable && status.problems.iter().any(|problem| problem == "Zone c is down.")
+    });
+}
+
+#[track_caller]
+fn assert_contains(text: &str, expected_parts: &[&str]) {
+    for expected in expected_parts {
+        assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
+    }
+}
+
+#[test]
+fn describes_zone_loss() {
+    let cluster = Cluster::start();
+    wait_until_healthy(&cluster);
+    assert_contains(
+        &cluster.run_command(&["status"]),
+        &["is healthy: 16384 of 16384 slots are served."],
+    );
+    kill_zone_c(&cluster);
+    let storage_problem =
+        format!("Storage nodes down: {}.", cluster.get_addresses(Role::Storage)[2]);
+    assert_contains(
+        &cluster.run_command(&["status"]),
+        &[
+            "is degraded: 16384 of 16384",
+            "16384 slots are under-replicated",
+            "Zone c is down.",
+            &storage_problem,
+        ],
+    );
+    cluster.kill(cluster.find_nodes(Role::Storage)[0]);
+    let status = wait_for_status(&cluster, "no slot has a quorum", |status| {
+        status.slot_counts.without_quorum > 0
+    });
+    assert_eq!(status.condition, "unavailable");
+    assert_eq!(
+        status.problems[0],
+        "16384 slots are unavailable, with fewer than two reachable replicas."
+    );
+}
+
+#[test]
+fn serves_metrics_readiness_and_status_over_http() {
+    let cluster = Cluster::start();
+    let [leader, follower, other_follower] = find_controllers(&cluster);
+    cluster.kill(cluster.find_nodes(Role::Compute)[1]);
+    wait_for_status(&cluster, "the takeover completes", |status| {
+        status.is_stable && status.compute_nodes[1].slot_count == 0
+    });
+    assert_contains(
+        &fetch_path(&cluster, leader, "/metrics"),
+        &[
+            "tercet_controller_is_leader 1",
+            "tercet_controller_takeover_slots_total 5461",
+            "tercet_controller_slots{state=\"serving\"} 16384",
+            "tercet_controller_nodes{node_role=\"compute\",state=\"down\"} 1",
+        ],
+    );
+    assert_contains(
+        &fetch_path(&cluster, follower, "/metrics"),
+        &["tercet_controller_is_leader 0"],
+    );
+    assert_contains(&fetch_path(&cluster, follower, "/status.json"), &["\"is_serving\":true"]);
+    assert_contains(&fetch_path(&cluster, follower, "/ready"), &["200 OK"]);
+
+    cluster.kill_nodes(&[follower, other_follower]);
+    wait_until("the leader reports that it has no quorum", DEFAULT_TIMEOUT, || {
+        ["/ready", "/status.json"]
+            .iter()
+            .all(|path| fetch_path(&cluster, leader, path).contains("503 Service"))
+    });
+}
+
+/// Returns the document after its scripts have run.
+fn render_status_page(cluster: &Cluster, controller: NodeIndex) -> String {
+    let output = Command::new("chromium")
+        .args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"])
+        .args([
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--no-proxy-server",
+        ])
+        .arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+        .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
+        .arg(format!("--user-data-dir={}", cluster.directory().join("browser").display()))
+        .args(["--virtual-time-budget=500", "--dump-dom"])
+        .arg(format!("http://{}/", cluster.node(controller).get_flag("--metrics-listen").unwrap()))
+        .output()
+        .expect("cannot start chromium");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+#[ignore = "needs chromium on PATH"]
+fn renders_status_page_in_browser() {
+    let cluster = Cluster::start();
+    let controllers = cluster.find_nodes(Role::Controller);
+    let wait_for_page = |condition: &str| {
+        let title = format!("<title>Tercet: {condition}</title>");
+        wait_for_value(&title, DEFAULT_TIMEOUT, || {
+            Some(render_status_page(&cluster, controllers[0])).filter(|page| page.contains(&title))
+        })
+    };
+    let first_range =
+        format!("Slots 0-5461: serving, owner {}", cluster.get_addresses(Role::Compute)[0]);
+    assert_contains(
+        &wait_for_page("healthy"),
+        &[&first_range, "<h3>Zone c</h3>", "<td>5,462</td>", ">leader<"],
+    );
+    kill_zone_c(&cluster);
+    assert_contains(
+        &wait_for_page("degraded"),
+        &["<li>Zone c is down.</li>", "Up: 0/1 compute, 0/1 storage"],
+    );
+    cluster.kill(controllers[1]);
+    assert_contains(
+        &wait_for_page("unknown"),
+        &["Cannot get the status: the controllers have no leader."],
+    );
+}
