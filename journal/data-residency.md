@@ -1,0 +1,25 @@
+# Partly resident tables
+
+**Problem.** A slot serves before it is loaded, and evicts at the memory limit. SCAN, DBSIZE,
+RANDOMKEY and expiry must stay exact, and a late reply from storage must not overwrite a write.
+
+**What eviction leaves behind.** These were compared by reasoning; only the last was built.
+
+| Option | Bytes per evicted key | Consequence |
+|---|---|---|
+| Nothing; a count and an earliest deadline per segment | 0 | every absent key needs a fetch; a plain SET makes the count unknown; SCAN and expiry reload segments |
+| 63 hash bits | 10 | a hash collision gives a wrong answer; SCAN and expiry still read storage |
+| **Key, type and deadline** | 58 with a 20 B key | all keyspace commands are local; key names must fit in memory |
+
+That is 18% of a 256 B session and 7% of a 30-field hash, which is enough when survivors hold 70% of
+the data. It gains nothing for tiny values. Because a known key never becomes unknown, a scan may
+overlap evictions and other scans, and no per-segment LSN is needed.
+
+**Installing a scan.** Loader threads allocate and fill entries; the slot lock covers only index
+inserts, 512 keys at a time. With 4M keys of 100 B (`cargo bench -p tercet-data --bench structures --
+load-keys`, one run on a loaded machine) building took 464 CPU ns per key and installing 279 ns, or
+143 µs per batch. For one slot of 14M keys that extrapolates to 3.9 s under the lock.
+
+**Lists without their base.** A pop effect records the remaining length. From that the reducer knows
+whether a pop removed an original or a pushed element, and cancels pushes against pops in every run.
+In the test, 10,000 pushes and pops on a queue of 50 reduce to two effects.
