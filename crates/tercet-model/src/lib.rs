@@ -1,0 +1,79 @@
+//! Models of one slot's protocol, which stateright checks in every interleaving.
+//!
+//! [`LogModel`] covers fencing, tail recovery, disk rollback and replica change. [`LeaseModel`]
+//! covers read leases. They check the rules, not the code, and share no code with the product.
+//!
+//! A request and its durable effect on a replica are one step, which can happen at any time after
+//! the sender is able to send it, any number of times, or never. That stands for delay,
+//! duplication and loss. A crash or a pause is a node that takes no steps.
+
+mod controller;
+mod lease;
+mod log;
+#[cfg(test)]
+mod tests;
+
+pub use lease::LeaseModel;
+pub use log::LogModel;
+
+/// Epochs count from 0, and each has its own owner.
+type Epoch = u8;
+type ReplicaIndex = u8;
+
+const MAX_EPOCH_COUNT: usize = 4;
+/// Three members and one learner.
+const REPLICA_COUNT: usize = 4;
+const QUORUM_SIZE: usize = 2;
+
+/// A rule of the protocol. Removing any one of them must produce a counterexample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guard {
+    /// A replica rejects appends and renewals below its promised epoch (I3).
+    RejectStaleEpoch,
+    /// A claimant compares logs by the epoch of their last record before their length.
+    CompareEpochs,
+    /// That epoch is the one of a record, not of a history that the replica was only told.
+    CompareRecords,
+    /// A replica truncates its log where it diverges from the owner's (I4).
+    TruncateDivergentTail,
+    /// A replica counts for a commit only once it holds the owner's `EpochStart`.
+    RequireEpochStart,
+    /// The owner of a switching epoch counts only the two retained replicas.
+    CountRetainedReplicas,
+    /// A replica change completes only if its epoch is still the assigned one.
+    CompareEpochOnCompletion,
+    /// A restarted replica is unverified until it has caught up with an owner (I9).
+    VerifyRestartedReplica,
+    /// A restarted replica takes its promise from the controller (I9).
+    RestorePromise,
+    /// An owner forgets a replica's acknowledgements when it attaches it again.
+    ResetAcknowledgements,
+    /// A claimant waits for the lease barriers of its promises (I5).
+    WaitForLeaseBarrier,
+    /// A barrier covers the leases of all earlier epochs, not only the outgoing one.
+    RetainEarlierLeases,
+    /// A restarted replica assumes that a full lease is outstanding.
+    AssumeLeaseAfterRestart,
+    /// A holder counts a lease from its request, not from the reply.
+    CountLeaseFromRequest,
+    /// A release ends the leases of one epoch only.
+    ReleaseOneEpoch,
+}
+
+/// The size of a model, and the rule that it lacks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Parameters {
+    pub epoch_count: Epoch,
+    /// Records besides `EpochStart`, over all epochs.
+    pub write_count: u8,
+    pub has_replica_change: bool,
+    /// One replica may restart once. In the log model its disk is also rolled back.
+    pub has_restart: bool,
+    pub removed_guard: Option<Guard>,
+}
+
+impl Parameters {
+    fn has_guard(&self, guard: Guard) -> bool {
+        self.removed_guard != Some(guard)
+    }
+}

@@ -1,0 +1,120 @@
+//! Run with `--nocapture` to see state counts and counterexamples.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+use crate::{Guard, LeaseModel, LogModel, Parameters};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    ReplicaChange,
+    Restart,
+}
+use Fault::{ReplicaChange, Restart};
+
+fn build_parameters(epoch_count: u8, write_count: u8, faults: &[Fault]) -> Parameters {
+    Parameters {
+        epoch_count,
+        write_count,
+        has_replica_change: faults.contains(&ReplicaChange),
+        has_restart: faults.contains(&Restart),
+        removed_guard: None,
+    }
+}
+
+/// Asserts that the model has a counterexample if and only if a guard is removed.
+fn check_model<M>(model: M, parameters: Parameters)
+where
+    M: Model<
+            State: Clone + Debug + Hash + PartialEq + Send + Sync,
+            Action: Clone + Debug + PartialEq,
+        > + Send
+        + Sync
+        + 'static,
+{
+    let properties = model.properties();
+    let builder = model.checker().finish_when(HasDiscoveries::AnyFailures);
+    let Some(guard) = parameters.removed_guard else {
+        let checker = builder.threads(4).spawn_bfs().join();
+        checker.assert_properties();
+        return println!("{} states: {parameters:?}", checker.unique_state_count());
+    };
+    // With one thread the counterexample is a shortest one.
+    let checker = builder.spawn_bfs().join();
+    let mut invariants =
+        properties.iter().filter(|property| property.expectation == Expectation::Always);
+    let discovery =
+        invariants.find_map(|property| Some((property.name, checker.discovery(property.name)?)));
+    let (name, path) = discovery.unwrap_or_else(|| panic!("no counterexample without {guard:?}"));
+    let actions = path.into_actions();
+    println!("without {guard:?}, {name:?} fails in {} steps: {actions:?}", actions.len());
+}
+
+fn check_log(parameters: Parameters) {
+    check_model(LogModel(parameters), parameters);
+}
+
+fn check_leases(parameters: Parameters, lease_ticks: u8) {
+    check_model(LeaseModel { parameters, lease_ticks }, parameters);
+}
+
+#[test]
+fn log_is_safe() {
+    check_log(build_parameters(3, 1, &[ReplicaChange]));
+    check_log(build_parameters(2, 2, &[ReplicaChange, Restart]));
+}
+
+#[test]
+fn leases_are_safe() {
+    check_leases(build_parameters(3, 0, &[ReplicaChange, Restart]), 1);
+    check_leases(build_parameters(2, 0, &[ReplicaChange, Restart]), 3);
+}
+
+#[test]
+#[ignore = "takes minutes and several GB of memory"]
+fn larger_models_are_safe() {
+    check_leases(build_parameters(3, 0, &[ReplicaChange, Restart]), 2);
+    check_log(build_parameters(3, 1, &[ReplicaChange, Restart]));
+    check_log(build_parameters(4, 0, &[]));
+}
+
+#[test]
+fn log_needs_each_guard() {
+    for (guard, parameters) in [
+        (Guard::RejectStaleEpoch, build_parameters(2, 0, &[])),
+        (Guard::CompareEpochs, build_parameters(3, 1, &[])),
+        (Guard::CompareRecords, build_parameters(3, 0, &[])),
+        (Guard::TruncateDivergentTail, build_parameters(2, 1, &[])),
+        (Guard::RequireEpochStart, build_parameters(4, 0, &[])),
+        (Guard::CountRetainedReplicas, build_parameters(3, 0, &[ReplicaChange])),
+        (Guard::CompareEpochOnCompletion, build_parameters(3, 1, &[ReplicaChange])),
+        (Guard::VerifyRestartedReplica, build_parameters(2, 0, &[Restart])),
+        (Guard::RestorePromise, build_parameters(2, 0, &[Restart])),
+        (Guard::ResetAcknowledgements, build_parameters(2, 1, &[Restart])),
+    ] {
+        check_log(Parameters { removed_guard: Some(guard), ..parameters });
+    }
+}
+
+#[test]
+fn leases_need_each_guard() {
+    for guard in [
+        Guard::RejectStaleEpoch,
+        Guard::WaitForLeaseBarrier,
+        Guard::RetainEarlierLeases,
+        Guard::AssumeLeaseAfterRestart,
+        Guard::CountLeaseFromRequest,
+        Guard::ReleaseOneEpoch,
+        Guard::CountRetainedReplicas,
+    ] {
+        check_leases(
+            Parameters {
+                removed_guard: Some(guard),
+                ..build_parameters(3, 0, &[ReplicaChange, Restart])
+            },
+            1,
+        );
+    }
+}
