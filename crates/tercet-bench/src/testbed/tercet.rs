@@ -118,23 +118,36 @@ impl TercetCluster {
     }
 
     /// Waits until every slot is served, and no claim, handoff or replica change is pending.
-    pub fn wait_until_stable(&self, timeout: Duration) -> anyhow::Result<()> {
+    fn wait_until_stable(&self, timeout: Duration) -> anyhow::Result<()> {
+        self.wait_for_status("stable", timeout, |status| status["is_stable"] == true)
+    }
+
+    fn wait_for_status(
+        &self,
+        description: &str,
+        timeout: Duration,
+        condition: fn(&serde_json::Value) -> bool,
+    ) -> anyhow::Result<()> {
         let deadline = Instant::now() + timeout;
-        while !self.read_status().is_ok_and(|status| status["is_stable"] == true) {
+        while !self.read_status().is_ok_and(|status| condition(&status)) {
             self.check_for_crashes()?;
             if Instant::now() > deadline {
                 let output = self.cluster.build_command(&["status"]).output()?;
                 let status =
                     String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-                bail!("the cluster is not stable after {timeout:?}:\n{status}");
+                bail!("the cluster is not {description} after {timeout:?}:\n{status}");
             }
             std::thread::sleep(POLL_INTERVAL);
         }
         Ok(())
     }
 
-    /// Waits until every node reports that it has caught up.
+    /// Waits until every slot has three live replicas and every node reports that it has caught up.
     pub fn wait_until_ready(&self, timeout: Duration) -> anyhow::Result<()> {
+        self.wait_for_status("fully replicated", timeout, |status| {
+            let mut nodes = status["storage_nodes"].as_array().into_iter().flatten();
+            nodes.all(|node| node["state"] == "up" || node["slot_count"] == 0)
+        })?;
         let deadline = Instant::now() + timeout;
         for (index, node) in self.get_nodes().iter().enumerate() {
             while !request_http(node, "/ready")

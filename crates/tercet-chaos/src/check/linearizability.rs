@@ -166,15 +166,32 @@ pub(super) fn check_group(operations: &[&Operation], config: SearchConfig) -> Ch
         for command in &operation.commands {
             if let Command::SetSession { value, ttl_ms } = *command {
                 let ttl = Timestamp::from(ttl_ms) * 1000;
+                let deadline = return_time.saturating_add(ttl + tolerance);
+                if operations
+                    .iter()
+                    .any(|read| read.call_time > deadline && has_read_session(read, value))
+                {
+                    return CheckResult::Illegal;
+                }
+                // A read sent before the deadline may be ordered after it, behind a slow write.
                 add_event(
                     call_time + (ttl - tolerance).max(0),
-                    return_time.saturating_add(ttl + tolerance),
+                    Timestamp::MAX,
                     Event::ExpireSession { value },
                 );
             }
         }
     }
     check_operations_timeout(&events, config.timeout)
+}
+
+fn has_read_session(operation: &Operation, value: i64) -> bool {
+    let Outcome::Success(replies) = &operation.outcome else { return false };
+    operation
+        .commands
+        .iter()
+        .zip(replies)
+        .any(|(command, reply)| *command == Command::GetSession && reply[..] == [Some(value)])
 }
 
 /// Returns the operation whose reply first made the illegal history `operations` illegal.

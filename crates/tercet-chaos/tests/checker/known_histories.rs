@@ -157,6 +157,18 @@ fn key_expires_once_and_on_time() {
 }
 
 #[test]
+fn read_before_the_deadline_may_be_answered_after_it() {
+    let mut operations = [
+        build_success(0..1, SetSession { value: 1, ttl_ms: 100 }, OK),
+        build_success(10..900, IncrementCounter(5), &[Some(5)]),
+        build_success(11..900, GetSession, &[Some(1)]),
+        build_success(500..501, GetCounter, &[None]),
+    ];
+    operations[2].connection_id = operations[1].connection_id;
+    assert_eq!(find_violations(&operations), []);
+}
+
+#[test]
 fn unavailability_is_limited_outside_outages() {
     let operations = [
         build_success(0..1, SetRegister(1), OK),
