@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crossbeam_utils::CachePadded;
 use tercet_commands::CommandError;
 use tercet_controller_client::ControllerClient;
 use tercet_log::{Slot, Time};
@@ -33,8 +34,9 @@ pub(crate) struct Node {
     pub slots: Arc<Slots>,
     pub metadata: MetadataCache,
     pub statistics: Statistics,
-    pub pause: ClientPause,
-    pub monitors: Monitors,
+    /// Every command reads these two.
+    pub pause: CachePadded<ClientPause>,
+    pub monitors: CachePadded<Monitors>,
     pub clients: Clients,
     pub bus: Bus,
     pub outbox: Outbox,
@@ -66,8 +68,8 @@ impl Node {
             ownership,
             slots,
             metadata,
-            pause: ClientPause::default(),
-            monitors: Monitors::default(),
+            pause: Default::default(),
+            monitors: Default::default(),
             clients: Clients::default(),
             bus: Bus::default(),
             outbox: Outbox::default(),

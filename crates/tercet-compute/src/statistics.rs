@@ -107,13 +107,15 @@ pub(crate) enum Total {
     ErrorReplies,
     ExpiredKeys,
     Commands,
+    KeyspaceHits,
+    KeyspaceMisses,
     DelayedReads,
 }
 
 impl Total {
     /// Each total with its INFO field, its metric and its help text.
     #[rustfmt::skip]
-    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 10] = [
+    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 12] = [
         (Self::AcceptedConnections, "total_connections_received", "accepted_connections", "Client connections accepted"),
         (Self::RejectedConnections, "rejected_connections", "rejected_connections", "Connections refused at --max-clients"),
         (Self::Reads, "total_reads_processed", "socket_reads", "Reads from client sockets"),
@@ -123,6 +125,8 @@ impl Total {
         (Self::ErrorReplies, "total_error_replies", "error_replies", "Error replies"),
         (Self::ExpiredKeys, "expired_keys", "expired_keys", "Keys deleted at their deadline"),
         (Self::Commands, "total_commands_processed", "commands", "Commands executed"),
+        (Self::KeyspaceHits, "keyspace_hits", "keyspace_hits", "Lookups by read commands that found a key"),
+        (Self::KeyspaceMisses, "keyspace_misses", "keyspace_misses", "Lookups by read commands that found no key"),
         (Self::DelayedReads, "delayed_reads", "delayed_reads", "Replies that waited for another command's commit"),
     ];
 }

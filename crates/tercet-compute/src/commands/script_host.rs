@@ -87,12 +87,8 @@ impl<'a> Host<'a> {
         const OTHER_NODE: &str = "Script attempted to access a non local key in a cluster node";
         let node = self.session.node;
         self.session.check_permissions(spec, arguments, Origin::Script)?;
-        let slot = spec.get_slot(arguments).map_err(|_| {
-            format!(
-                "Command '{}' in script attempted to access keys that don't hash to the same slot",
-                spec.name
-            )
-        })?;
+        let slot = spec.get_slot(arguments).map_err(|_| OTHER_NODE)?;
+        spec.check_script_arguments(arguments)?;
         match (slot, self.execution.get_slot()) {
             (None, _) => return Ok(()),
             (slot, locked_slot) if slot == locked_slot => {}
@@ -105,16 +101,19 @@ impl<'a> Host<'a> {
                 })?;
             }
         }
-        if spec.flags.contains(CommandFlags::DENYOOM) {
-            // As in Redis, a script that has written is not stopped halfway for lack of memory.
-            if !self.execution.has_written() && !self.script.flags.contains(ScriptFlags::ALLOW_OOM)
-            {
-                self.session.check_memory()?;
-            }
-            let locked = self.execution.get_locked_slot();
-            if locked.log.status() == SlotStatus::DiskFull {
-                return Err(make_disk_full_error(locked.slot));
-            }
+        // A script that has written is never stopped halfway for lack of space.
+        if self.execution.has_written() || !spec.is_write() {
+            return Ok(());
+        }
+        let adds_data = spec.flags.contains(CommandFlags::DENYOOM);
+        let allows_oom = self.script.flags.contains(ScriptFlags::ALLOW_OOM);
+        if adds_data && !allows_oom {
+            self.session.check_memory()?;
+        }
+        // A full disk would refuse the whole record, and a deletion may be followed by insertions.
+        let locked = self.execution.get_locked_slot();
+        if (adds_data || !allows_oom) && locked.log.status() == SlotStatus::DiskFull {
+            return Err(make_disk_full_error(locked.slot));
         }
         Ok(())
     }

@@ -180,6 +180,7 @@ impl Execution {
             && spec.get_keys(arguments).all(|key| table.can_read_committed(key, self.now_ms));
         let (uses_committed_view, is_retry) = (self.uses_committed_view, self.is_serving_waiters);
         self.flags |= spec.flags;
+        let statistics = self.worker.statistics;
         let outcome;
         (outcome, self.missed_key) = self.access_table(|transaction, events, _| {
             transaction.allow_partial_keys(uses_partial_key);
@@ -190,7 +191,12 @@ impl Execution {
                 Context::new(transaction, ReplyWriter::new(reply.buffer, reply.protocol));
             context.events = events;
             context.is_retry = is_retry;
-            (spec.execute(&mut context, arguments), None)
+            let outcome = spec.execute(&mut context, arguments);
+            if !spec.is_write() {
+                statistics.add(Total::KeyspaceHits, transaction.hit_count());
+                statistics.add(Total::KeyspaceMisses, transaction.miss_count());
+            }
+            (outcome, transaction.take_missed_key())
         });
         outcome
     }
