@@ -117,34 +117,31 @@ fn convert_to_decimal(value: f64) -> (u64, i32) {
     let lower = center - (1 << (shift - if mantissa == HIDDEN_BIT { 2 } else { 1 }));
 
     let (power, decimal_exponent, fraction_bits) = select_power_of_ten(exponent);
-    let scale = |bound: u64| (u128::from(bound) * u128::from(power) + (1 << 63)) >> 64;
+    let scale = |bound: u64| ((u128::from(bound) * u128::from(power) + (1 << 63)) >> 64) as u64;
     let upper = scale(upper) - 1;
     let mut interval = upper - (scale(lower) + 1);
     let mut distance = upper - scale(center);
 
-    // Truncate `upper` to the fewest digits that stay within the interval.
-    let mut exponent = 9 - decimal_exponent;
-    let one = 1u128 << fraction_bits;
-    let mut unit = one * 1_000_000_000;
-    let (mut significand, mut remainder) = (0, upper);
-    loop {
-        let digit = if unit == one { remainder >> fraction_bits } else { remainder / unit };
-        significand = significand * 10 + digit as u64;
-        remainder -= digit * unit;
-        let is_integer_digit = exponent + decimal_exponent >= 0;
-        if remainder < interval + u128::from(is_integer_digit) {
-            break;
+    // Truncate `upper` to the fewest digits that stay within the interval: starting from its
+    // integer part, either drop digits or append fraction digits.
+    let mut unit = 1u64 << fraction_bits;
+    let (mut significand, mut remainder) = (upper >> fraction_bits, upper & (unit - 1));
+    let mut exponent = -decimal_exponent;
+    if remainder <= interval {
+        while remainder + significand % 10 * unit <= interval {
+            remainder += significand % 10 * unit;
+            (significand, unit, exponent) = (significand / 10, unit * 10, exponent + 1);
         }
-        exponent -= 1;
-        if unit > one {
-            unit /= 10;
-        } else {
-            (remainder, interval, distance) = (remainder * 10, interval * 10, distance * 10);
+    } else {
+        while remainder >= interval {
+            significand = significand * 10 + ((remainder * 10) >> fraction_bits);
+            remainder = (remainder * 10) & (unit - 1);
+            (interval, distance, exponent) = (interval * 10, distance * 10, exponent - 1);
         }
     }
 
     // Decrement the last digit while that moves the result closer to `value`.
-    while interval - remainder >= unit && 2 * remainder + unit < 2 * distance {
+    while interval - remainder >= unit && remainder + unit / 2 < distance {
         significand -= 1;
         remainder += unit;
     }

@@ -86,6 +86,14 @@ impl BitInterval {
     }
 }
 
+/// The baseline x86-64 instruction set has no population count.
+#[multiversion::multiversion(targets("x86_64+avx2+popcnt"))]
+fn count_ones(bytes: &[u8]) -> usize {
+    let (words, remainder) = bytes.as_chunks();
+    words.iter().map(|word| u64::from_ne_bytes(*word).count_ones() as usize).sum::<usize>()
+        + remainder.iter().map(|byte| byte.count_ones() as usize).sum::<usize>()
+}
+
 fn count_bits(bytes: &[u8], operands: &[&[u8]]) -> CommandResult<usize> {
     match operands {
         [_] => return Err(CommandError::Syntax),
@@ -99,9 +107,7 @@ fn count_bits(bytes: &[u8], operands: &[&[u8]]) -> CommandResult<usize> {
     }
     let [leading_bits, whole_bytes, trailing_bits] =
         BitInterval::parse(operands)?.split_range(bytes);
-    let (words, remainder) = bytes[whole_bytes].as_chunks();
-    Ok(words.iter().map(|word| u64::from_ne_bytes(*word).count_ones() as usize).sum::<usize>()
-        + remainder.iter().map(|byte| byte.count_ones() as usize).sum::<usize>()
+    Ok(count_ones(&bytes[whole_bytes])
         + leading_bits.chain(trailing_bits).filter(|&offset| get_bit(bytes, offset)).count())
 }
 

@@ -1,5 +1,7 @@
 //! What the multi-key and blocking pops of lists and sorted sets have in common.
 
+use std::ops::Range;
+
 use tercet_data::{End, ValueType};
 
 use crate::arguments::{Options, is_keyword, parse_count, parse_timeout_seconds};
@@ -96,14 +98,23 @@ pub(super) fn iterate_from<I: DoubleEndedIterator>(
 }
 
 /// Returns the indexes of up to `count` elements at `end` of `range`.
-pub(super) fn take_from_end(
-    range: std::ops::Range<usize>,
-    end: End,
-    count: usize,
-) -> std::ops::Range<usize> {
+pub(super) fn take_from_end(range: Range<usize>, end: End, count: usize) -> Range<usize> {
     let count = count.min(range.len());
     match end {
         End::Front => range.start..range.start + count,
         End::Back => range.end - count..range.end,
     }
+}
+
+/// Skips `offset` elements at `end` of `range`, and returns the indexes of up to `count` more.
+pub(super) fn apply_limit(
+    range: Range<usize>,
+    end: End,
+    offset: usize,
+    count: usize,
+) -> Range<usize> {
+    let skipped = take_from_end(range.clone(), end, offset);
+    let remaining =
+        if end == End::Front { skipped.end..range.end } else { range.start..skipped.start };
+    take_from_end(remaining, end, count)
 }

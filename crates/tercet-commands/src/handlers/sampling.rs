@@ -1,7 +1,6 @@
 //! Random selection for HRANDFIELD, SRANDMEMBER, SPOP and ZRANDMEMBER.
 
-use std::collections::HashSet;
-
+use ahash::{HashSet, HashSetExt};
 use rand::seq::SliceRandom;
 use tercet_data::{HashView, MAX_STRING_BYTES, SetView, SortedSetView};
 use tercet_resp::ReplyWriter;

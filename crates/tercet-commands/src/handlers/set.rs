@@ -1,7 +1,6 @@
 //! Set commands.
 
-use std::collections::HashSet;
-
+use ahash::{HashSet, HashSetExt};
 use tercet_data::{SetView, Transaction, ValueView};
 
 use super::sampling::{Population, SampleRequest};
@@ -140,19 +139,22 @@ fn intersect_sets<'a>(sets: Vec<Option<SetView<'a>>>) -> impl Iterator<Item = &'
 }
 
 fn combine_sets<'a>(sets: Vec<Option<SetView<'a>>>, operation: SetOperation) -> Vec<&'a [u8]> {
-    let iterate_members =
-        |set: &Option<SetView<'a>>| set.map(|set| set.iter()).into_iter().flatten();
     match operation {
         SetOperation::Intersection => intersect_sets(sets).collect(),
         SetOperation::Union => {
-            let mut seen_members = HashSet::new();
-            sets.iter()
-                .flat_map(iterate_members)
-                .filter(|&member| seen_members.insert(member))
-                .collect()
+            // The largest set needs no deduplication, so only the others are hashed.
+            let mut sets: Vec<_> = sets.into_iter().flatten().collect();
+            sets.sort_by_key(|set| set.len());
+            let Some(largest) = sets.pop() else { return Vec::new() };
+            let mut seen_members = HashSet::with_capacity(sets.last().map_or(0, |set| set.len()));
+            let others = sets
+                .iter()
+                .flat_map(|set| set.iter())
+                .filter(|&member| !largest.contains(member) && seen_members.insert(member));
+            largest.iter().chain(others).collect()
         }
         SetOperation::Difference => {
-            let mut members: Vec<_> = iterate_members(&sets[0]).collect();
+            let mut members: Vec<_> = sets[0].iter().flat_map(|set| set.iter()).collect();
             // Each subtrahend costs the smaller of its length and the minuend's.
             let (large_sets, small_sets): (Vec<SetView>, _) =
                 sets[1..].iter().flatten().partition(|set| set.len() * 4 >= members.len());

@@ -1,7 +1,10 @@
 //! SORT and SORT_RO, with the restrictions of a Redis 7.2 cluster.
 
+use std::ops::Range;
+
 use tercet_data::{End, ValueView};
 
+use super::pop::apply_limit;
 use super::store_collection;
 use crate::arguments::{Options, parse_double};
 use crate::{CommandError, CommandResult, Context, EventClasses};
@@ -44,6 +47,20 @@ impl<'a> SortOptions<'a> {
         }
         Ok(parsed)
     }
+
+    /// Returns the indexes to read. If nothing is sorted, this applies and clears the offset.
+    fn take_input_range(&mut self, length: usize) -> Range<usize> {
+        if !self.keeps_order {
+            return 0..length;
+        }
+        let origin = if self.is_descending { End::Back } else { End::Front };
+        apply_limit(
+            0..length,
+            origin,
+            std::mem::take(&mut self.offset),
+            self.limit.unwrap_or(length),
+        )
+    }
 }
 
 fn sort_numerically(elements: &mut Vec<&[u8]>) -> CommandResult {
@@ -72,8 +89,10 @@ pub(crate) fn execute_sort(
     let mut options = SortOptions::parse(Options::new(&arguments[2..]), allows_store)?;
     let mut elements: Vec<_> = match context.transaction.get_value(arguments[1])? {
         None => Vec::new(),
-        Some(ValueView::List(list)) => list.iter().collect(),
-        Some(ValueView::SortedSet(set)) => set.iter().map(|(member, _)| member).collect(),
+        Some(ValueView::List(list)) => list.range(options.take_input_range(list.len())).collect(),
+        Some(ValueView::SortedSet(set)) => {
+            set.range(options.take_input_range(set.len())).map(|(member, _)| member).collect()
+        }
         Some(ValueView::Set(set)) => {
             // A set has no order to keep, so a defined order is used instead.
             options.is_alphabetic |= std::mem::take(&mut options.keeps_order);

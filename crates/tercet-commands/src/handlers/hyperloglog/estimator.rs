@@ -15,9 +15,16 @@ pub(super) fn hash_element(element: &[u8]) -> (usize, u8) {
 
 /// The estimator of Ertl, "New cardinality estimation algorithms for HyperLogLog sketches" (2017).
 pub(super) fn estimate_cardinality(registers: &Registers) -> i64 {
-    let mut histogram = [0u32; 64];
-    registers.iter().for_each(|&value| histogram[usize::from(value % 64)] += 1);
-    let histogram = histogram.map(f64::from);
+    // Adjacent registers are often equal, so separate counters avoid a store-to-load dependency.
+    let mut counters = [[0u32; 64]; 8];
+    for values in registers.as_chunks::<8>().0 {
+        counters
+            .iter_mut()
+            .zip(values)
+            .for_each(|(lane, value)| lane[usize::from(value % 64)] += 1);
+    }
+    let histogram: [f64; 64] =
+        std::array::from_fn(|value| counters.iter().map(|lane| lane[value]).sum::<u32>().into());
     let count = REGISTER_COUNT as f64;
     let saturated_term = count * compute_tau((count - histogram[RANK_BITS + 1]) / count);
     let denominator = histogram[1..=RANK_BITS]

@@ -56,6 +56,31 @@ impl Run {
     }
 }
 
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn merge_dense_registers(packed: &[u8], registers: &mut Registers) {
+    // Unpacking a block and then merging it gives two loops that the compiler vectorizes.
+    for (block, targets) in
+        packed.as_chunks::<768>().0.iter().zip(registers.as_chunks_mut::<1024>().0)
+    {
+        let mut unpacked = [[0; 4]; 256];
+        for (&[low, middle, high], values) in block.as_chunks().0.iter().zip(&mut unpacked) {
+            *values = [low, low >> 6 | middle << 2, middle >> 4 | high << 4, high >> 2];
+        }
+        for (target, value) in targets.iter_mut().zip(unpacked.as_flattened()) {
+            *target = (*target).max(value & 0x3f);
+        }
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn pack_registers(registers: &Registers, packed: &mut [u8]) {
+    for (&[first, second, third, fourth], target) in
+        registers.as_chunks().0.iter().zip(packed.as_chunks_mut().0)
+    {
+        *target = [first | second << 6, second >> 2 | third << 4, third >> 4 | fourth << 2];
+    }
+}
+
 /// A string with a valid header. Sparse registers are validated as they are read.
 #[derive(Clone, Copy)]
 pub(super) struct Sketch<B>(pub(super) B);
@@ -83,14 +108,7 @@ impl<B: AsRef<[u8]>> Sketch<B> {
     pub(super) fn merge_into(&self, registers: &mut Registers) -> CommandResult {
         let mut body = &self.0.as_ref()[HEADER_BYTES..];
         if self.is_dense() {
-            for (&[low, middle, high], targets) in
-                body.as_chunks().0.iter().zip(registers.as_chunks_mut::<4>().0)
-            {
-                let word = u32::from_le_bytes([low, middle, high, 0]);
-                *targets = std::array::from_fn(|index| {
-                    targets[index].max((word >> (6 * index)) as u8 & 0x3f)
-                });
-            }
+            merge_dense_registers(body, registers);
             return Ok(());
         }
         let mut remaining = &mut registers[..];
@@ -125,15 +143,7 @@ impl Sketch<Vec<u8>> {
     pub(super) fn store_dense(&mut self, registers: &Registers) {
         self.0[ENCODING_OFFSET] = 0;
         self.0.resize(DENSE_BYTES, 0);
-        for (target, values) in self.0[HEADER_BYTES..]
-            .as_chunks_mut::<3>()
-            .0
-            .iter_mut()
-            .zip(registers.as_chunks::<4>().0)
-        {
-            let word = values.iter().rfold(0, |word, &value| word << 6 | u32::from(value));
-            target.copy_from_slice(&word.to_le_bytes()[..3]);
-        }
+        pack_registers(registers, &mut self.0[HEADER_BYTES..]);
     }
 
     /// Raises register `index` to `value`. Returns whether it was lower.

@@ -1,7 +1,6 @@
 //! Union, intersection and difference of sorted sets. A plain set is an input with all scores 1.
 
-use std::collections::HashMap;
-
+use ahash::{HashMap, HashMapExt};
 use tercet_data::{Transaction, ValueView};
 
 use super::{Layout, copy_entries, normalize_score, store_entries};

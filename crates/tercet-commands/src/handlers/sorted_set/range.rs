@@ -7,7 +7,7 @@ use tercet_data::{End, SortedSetView};
 use super::{Layout, copy_entries, store_entries};
 use crate::arguments::{Options, parse_integer, parse_lenient_double, resolve_index_range};
 use crate::handlers::finish_counted_change;
-use crate::handlers::pop::{iterate_from, take_from_end};
+use crate::handlers::pop::{apply_limit, iterate_from};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -152,14 +152,7 @@ impl<'a> RangeQuery<'a> {
     }
 
     fn find_ranks(&self, set: SortedSetView) -> Range<usize> {
-        let ranks = self.interval.find_ranks(set);
-        let skipped = take_from_end(ranks.clone(), self.origin, self.offset);
-        let remaining = if self.origin == End::Front {
-            skipped.end..ranks.end
-        } else {
-            ranks.start..skipped.start
-        };
-        take_from_end(remaining, self.origin, self.limit)
+        apply_limit(self.interval.find_ranks(set), self.origin, self.offset, self.limit)
     }
 }
 
