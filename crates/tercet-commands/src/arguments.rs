@@ -82,6 +82,15 @@ pub(crate) fn is_keyword(argument: &[u8], keyword: &str) -> bool {
     argument.eq_ignore_ascii_case(keyword.as_bytes())
 }
 
+pub(crate) fn check_length(description: &str, argument: &[u8], max_bytes: usize) -> CommandResult {
+    match argument.len() {
+        length if length > max_bytes => {
+            Err(format!("{description} has {length} bytes, but the limit is {max_bytes}").into())
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Returns the lowercase command name, for error messages.
 pub(crate) fn get_command_name(arguments: &[&[u8]]) -> String {
     String::from_utf8_lossy(arguments[0]).to_ascii_lowercase()

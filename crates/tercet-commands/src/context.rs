@@ -99,7 +99,7 @@ impl CommandSpec {
                 sink.record_misses(context.transaction, self.get_keys(arguments));
             }
         }
-        let result = handler(context, arguments);
+        let result = self.check_key_lengths(arguments).and_then(|()| handler(context, arguments));
         if let Some(sink) = &mut context.events {
             sink.collect_events(context.transaction);
         }

@@ -5,7 +5,10 @@ use std::ops::Range;
 
 use tercet_resp::{hash_slot, parse_integer};
 
+use crate::arguments::check_length;
 use crate::{CommandError, CommandResult, CommandSpec, KeyFlags};
+
+const MAX_COLLECTION_KEY_BYTES: usize = 4096;
 
 /// Where a group of keys is in the arguments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,6 +138,26 @@ impl CommandSpec {
         specs.flat_map(|spec| {
             spec.locator.find_indexes(arguments).map(|index| (arguments[index], spec.flags))
         })
+    }
+
+    /// Refuses a long key in a command that can log many effects, each of which repeats the key.
+    #[inline]
+    pub(crate) fn check_key_lengths(&self, arguments: &[&[u8]]) -> CommandResult {
+        if !self.is_write()
+            || (self.has_single_key && arguments[1].len() <= MAX_COLLECTION_KEY_BYTES)
+        {
+            return Ok(());
+        }
+        let stores_collection =
+            matches!(self.name, "copy" | "rename" | "renamenx" | "restore" | "sort");
+        if matches!(self.group, "string" | "generic") && !stores_collection {
+            return Ok(());
+        }
+        self.get_keys_with_static_flags(arguments)
+            .filter(|(_, flags)| flags.intersects(KeyFlags::INSERT | KeyFlags::UPDATE))
+            .try_for_each(|(key, _)| {
+                check_length("key of this command", key, MAX_COLLECTION_KEY_BYTES)
+            })
     }
 
     /// Returns the key flags of SET or BITFIELD, which depend on the options.

@@ -112,6 +112,8 @@ impl<R: Read> Decoder<R> {
         let mut position = GroupPosition { last_delivered_id: self.read_id()?, read_count: None };
         if type_byte >= format::STREAM_WITH_COUNTERS {
             position.read_count = Some(self.read_length()?).filter(|&count| count != u64::MAX);
+        } else {
+            position.read_count = stream.estimate_read_count(position.last_delivered_id);
         }
         apply_delta(stream, StreamDelta::SetGroup { group, position })?;
         let mut deliveries = BTreeMap::from_iter(self.read_sequence(|decoder| {

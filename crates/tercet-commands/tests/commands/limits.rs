@@ -78,3 +78,18 @@ fn float_parsers_survive_arbitrary_text() {
         }
     }
 }
+
+#[test]
+fn limits_names_that_many_effects_repeat() {
+    let (mut slot, name) = (TestSlot::new(), "k".repeat(4097));
+    slot.assert_reply(&format!("SET {name} a"), "+OK");
+    slot.assert_reply(&format!("RENAME {name} short"), "+OK");
+    slot.assert_reply(&format!("SADD {} a", &name[1..]), "1");
+    slot.assert_reply("XGROUP CREATE s g 0 MKSTREAM", "+OK");
+    for template in ["SADD # a", "COPY short #", "XGROUP CREATE s # 0", "XCLAIM s g # 0 1 LASTID 5"]
+    {
+        let reply = slot.get_reply(&template.replace('#', &name));
+        assert!(reply.as_error().unwrap().ends_with("4097 bytes, but the limit is 4096"));
+        assert_eq!(slot.effects, b"", "{template}");
+    }
+}

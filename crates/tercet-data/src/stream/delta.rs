@@ -9,6 +9,8 @@ use super::{
 
 /// The most IDs to put in one delta, which keeps its effect small.
 pub const MAX_DELTA_ID_COUNT: usize = 1024;
+/// The longest name of a group or consumer. The delta of each pending entry repeats both names.
+pub const MAX_NAME_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum StreamDelta<'a> {
@@ -108,6 +110,11 @@ impl Stream {
             SetMetadata(metadata) => {
                 self.metadata = Some(metadata)
                     .filter(|_| Some(metadata.last_id) >= self.get_last_entry_id())?;
+            }
+            SetGroup { group: name, .. } | SetConsumer { consumer: name, .. }
+                if name.len() > MAX_NAME_BYTES =>
+            {
+                return None;
             }
             SetGroup { group, position } => {
                 if !self.groups.contains_key(group) {

@@ -8,11 +8,12 @@ mod delta;
 mod group;
 mod id;
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 
 use self::chunk::Chunk;
 pub use self::chunk::{MAX_CHUNK_ENTRY_COUNT, StreamEntry, encode_items};
-pub use self::delta::{MAX_DELTA_ID_COUNT, StreamDelta};
+pub use self::delta::{MAX_DELTA_ID_COUNT, MAX_NAME_BYTES, StreamDelta};
 pub use self::group::{
     Consumer, ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, PendingEntry,
 };
@@ -95,6 +96,35 @@ impl Stream {
     /// Returns the entry count and last ID of each chunk: the units of approximate trimming.
     pub fn iter_chunk_bounds(&self) -> impl ExactSizeIterator<Item = (usize, StreamId)> {
         self.chunks.iter().map(|chunk| (chunk.length, chunk.last_appended_id))
+    }
+
+    /// Returns how many entries were added up to `id`, if that is known without counting.
+    pub fn estimate_read_count(&self, id: StreamId) -> Option<u64> {
+        let (metadata, first_id) = (self.get_metadata(), self.get_first_id());
+        if metadata.added_count == 0
+            || id == metadata.last_id
+            || (self.is_empty() && id < metadata.last_id)
+        {
+            return Some(metadata.added_count);
+        }
+        if id > metadata.last_id || self.has_deletion_from(StreamId::MIN) {
+            return None;
+        }
+        let trimmed_count = metadata.added_count.saturating_sub(self.len() as u64);
+        match id.cmp(&first_id) {
+            Ordering::Less => Some(trimmed_count),
+            Ordering::Equal => Some(trimmed_count + 1),
+            Ordering::Greater => None,
+        }
+    }
+
+    /// Returns whether XDEL left a gap at or after `start` that has not been trimmed away.
+    pub fn has_deletion_from(&self, start: StreamId) -> bool {
+        let deleted_id = self.get_metadata().max_deleted_id;
+        !self.is_empty()
+            && deleted_id != StreamId::MIN
+            && deleted_id >= start
+            && deleted_id >= self.get_first_id()
     }
 
     /// Returns the index of the first chunk that has an ID of at least `id`.

@@ -1,49 +1,22 @@
 //! XGROUP, and the operations on consumer groups that other commands share.
 
-use std::cmp::Ordering;
-
 use tercet_data::Transaction;
 use tercet_data::stream::{
-    ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, MAX_DELTA_ID_COUNT, Stream,
-    StreamDelta, StreamId,
+    ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, MAX_DELTA_ID_COUNT, MAX_NAME_BYTES,
+    Stream, StreamDelta, StreamId,
 };
 
 use super::apply_delta;
 use super::id::{parse_id, parse_id_or_extreme};
-use crate::arguments::Options;
+use crate::arguments::{Options, check_length};
 use crate::handlers::finish_counted_change;
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 const MISSING_KEY_MESSAGE: &str = "The XGROUP subcommand requires the key to exist. Note that for \
     CREATE you may want to use the MKSTREAM option to create an empty stream automatically.";
 
-/// Returns how many entries were added up to `id`, if that is known without counting.
-pub(super) fn estimate_read_count(stream: &Stream, id: StreamId) -> Option<u64> {
-    let (metadata, first_id) = (stream.get_metadata(), stream.get_first_id());
-    if metadata.added_count == 0
-        || id == metadata.last_id
-        || (stream.is_empty() && id < metadata.last_id)
-    {
-        return Some(metadata.added_count);
-    }
-    if id > metadata.last_id || has_deletion_from(stream, StreamId::MIN) {
-        return None;
-    }
-    let trimmed_count = metadata.added_count.saturating_sub(stream.len() as u64);
-    match id.cmp(&first_id) {
-        Ordering::Less => Some(trimmed_count),
-        Ordering::Equal => Some(trimmed_count + 1),
-        Ordering::Greater => None,
-    }
-}
-
-/// Returns whether XDEL left a gap at or after `start` that has not been trimmed away.
-pub(super) fn has_deletion_from(stream: &Stream, start: StreamId) -> bool {
-    let deleted_id = stream.get_metadata().max_deleted_id;
-    !stream.is_empty()
-        && deleted_id != StreamId::MIN
-        && deleted_id >= start
-        && deleted_id >= stream.get_first_id()
+fn check_name_length(name: &[u8]) -> CommandResult {
+    check_length("group or consumer name", name, MAX_NAME_BYTES)
 }
 
 /// The key of a stream and the name of one of its groups.
@@ -94,6 +67,7 @@ impl GroupPath<'_> {
         consumer: &[u8],
         is_successful: bool,
     ) -> CommandResult {
+        check_name_length(consumer)?;
         let seen_ms = context.transaction.now_ms();
         let (_, group) = self.require_group(context.transaction, "")?;
         let old_activity = group.consumers.get(consumer).map(|consumer| consumer.activity);
@@ -121,6 +95,7 @@ impl GroupPath<'_> {
         context: &mut Context,
         position: GroupPosition,
     ) -> CommandResult {
+        check_name_length(self.group)?;
         apply_delta(context, self.key, StreamDelta::SetGroup { group: self.group, position })
     }
 

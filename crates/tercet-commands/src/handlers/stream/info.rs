@@ -3,7 +3,7 @@
 use tercet_data::stream::{Consumer, ConsumerGroup, Delivery, Stream, StreamId};
 use tercet_resp::ReplyWriter;
 
-use super::group::{GroupPath, estimate_read_count, has_deletion_from};
+use super::group::GroupPath;
 use super::id::write_id;
 use super::{write_array, write_entry};
 use crate::arguments::{is_keyword, parse_integer};
@@ -22,10 +22,10 @@ fn write_position_fields(reply: &mut ReplyWriter, stream: &Stream, group: &Consu
     let (position, added_count) = (group.position, stream.get_metadata().added_count);
     let exact_read_count = position
         .read_count
-        .filter(|_| !has_deletion_from(stream, position.last_delivered_id))
-        .or_else(|| estimate_read_count(stream, position.last_delivered_id));
+        .filter(|_| !stream.has_deletion_from(position.last_delivered_id))
+        .or_else(|| stream.estimate_read_count(position.last_delivered_id));
     let is_all_unread = position.last_delivered_id < stream.get_first_id()
-        && !has_deletion_from(stream, StreamId::MIN);
+        && !stream.has_deletion_from(StreamId::MIN);
     let lag = if stream.is_empty() || is_all_unread {
         Some(stream.len() as u64)
     } else {

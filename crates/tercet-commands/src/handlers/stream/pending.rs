@@ -187,13 +187,13 @@ pub(crate) fn execute_xclaim(context: &mut Context, arguments: &[&[u8]]) -> Comm
     let ids: Vec<_> = arguments[5..].iter().map_while(|argument| parse_id(argument).ok()).collect();
     options.parse_xclaim_options(Options::new(&arguments[5 + ids.len()..]))?;
 
+    path.touch_consumer(context, consumer, false)?;
     if options.last_id > position.last_delivered_id {
         path.set_position(
             context,
             GroupPosition { last_delivered_id: options.last_id, ..position },
         )?;
     }
-    path.touch_consumer(context, consumer, false)?;
     let (offset, mut claimed_count) = (context.reply.get_offset(), 0);
     // Each claim is applied at once, because an ID may be repeated.
     for id in ids {

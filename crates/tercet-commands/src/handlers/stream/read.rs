@@ -5,7 +5,7 @@ use std::ops::Bound;
 use tercet_data::AccessError;
 use tercet_data::stream::{Delivery, Stream, StreamEntry, StreamId};
 
-use super::group::{GroupPath, estimate_read_count, has_deletion_from};
+use super::group::GroupPath;
 use super::id::{parse_id, write_id};
 use super::{write_array, write_entry};
 use crate::arguments::{Options, check_timeout, get_command_name, parse_integer};
@@ -173,10 +173,10 @@ impl<'a> ReadRequest<'a> {
             |reply, entry| {
                 let previous_id = std::mem::replace(&mut position.last_delivered_id, entry.id);
                 let is_contiguous =
-                    previous_id >= first_id && !has_deletion_from(stream, previous_id);
+                    previous_id >= first_id && !stream.has_deletion_from(previous_id);
                 position.read_count = match position.read_count {
                     Some(count) if is_contiguous => Some(count.wrapping_add(1)),
-                    _ => estimate_read_count(stream, entry.id),
+                    _ => stream.estimate_read_count(entry.id),
                 };
                 deliveries.extend((!self.skips_acknowledgement).then_some((entry.id, delivery)));
                 write_entry(reply, entry);
