@@ -25,6 +25,8 @@ enum Task {
         /// Run only the tests whose names contain one of these
         filters: Vec<String>,
     },
+    /// Test the status page in headless Chromium, which must be on PATH
+    Browser,
     /// Check the formatting, lints and types of the Rust, Python and JavaScript code
     Lint,
     /// Build a release archive and its checksum in target/dist
@@ -53,10 +55,14 @@ fn main() -> anyhow::Result<()> {
             prepare_tests(shell)?;
             tools::install_conformance_suites(shell)?;
             let runner = "target.'cfg(unix)'.runner = 'unshare --map-root-user --net'";
-            cmd!(shell, "cargo test --locked --config {runner} -p tercet-compatibility")
+            cmd!(shell, "cargo test --locked --config {runner} --workspace --test compatibility")
                 .args(["--", "--ignored", "--show-output"])
                 .args(filters)
                 .run()?;
+        }
+        Task::Browser => {
+            tools::require_program(shell, "chromium", "install your distribution's package")?;
+            cmd!(shell, "cargo test --locked --workspace --test controller -- --ignored").run()?;
         }
         Task::Lint => run_linters(shell)?,
         Task::Dist => build_archive(shell)?,

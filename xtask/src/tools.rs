@@ -17,7 +17,9 @@ pub fn install_test_tools(shell: &Shell) -> anyhow::Result<()> {
     install_python_packages(shell)?;
     install_node_packages(shell)?;
     // Valkey also installs a `redis-server`, so Redis is added last and precedes it on PATH.
-    for (name, package) in [("valkey", "valkey-server=9.1"), ("redis", "redis-server=7.2")] {
+    for (name, package) in
+        [("seaweedfs", "seaweedfs"), ("valkey", "valkey-server=9.1"), ("redis", "redis-server=7.2")]
+    {
         let directory = install_once(
             shell,
             &format!("target/tools/{name}"),
@@ -131,7 +133,7 @@ fn install_once(
     Ok(directory)
 }
 
-fn require_program(shell: &Shell, name: &str, advice: &str) -> anyhow::Result<()> {
+pub fn require_program(shell: &Shell, name: &str, advice: &str) -> anyhow::Result<()> {
     let is_found =
         env::split_paths(&shell.var("PATH")?).any(|directory| directory.join(name).is_file());
     ensure!(is_found, "`{name}` is not on PATH: {advice}");

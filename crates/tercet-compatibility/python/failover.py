@@ -40,10 +40,21 @@ async def connect_redis_py_asyncio(ports: list[int]) -> AddMember:
 async def connect_glide(ports: list[int]) -> AddMember:
     configuration = glide.GlideClusterClientConfiguration(
         [glide.NodeAddress(HOST, port) for port in ports],
-        periodic_checks=glide.PeriodicChecksManualInterval(duration_in_sec=1),
+        advanced_config=glide.AdvancedGlideClusterClientConfiguration(connection_timeout=1000),
     )
     client = await glide.GlideClusterClient.create(configuration)
-    return lambda key, member: client.sadd(key, [member])
+
+    async def add_member(key: str, member: str) -> None:
+        nonlocal client
+        try:
+            await client.sadd(key, [member])
+        except glide.TimeoutError:
+            # GLIDE keeps routing to a node that is silent but connected.
+            old_client, client = client, await glide.GlideClusterClient.create(configuration)
+            await old_client.close()
+            raise
+
+    return add_member
 
 
 async def main() -> None:

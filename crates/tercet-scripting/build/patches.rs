@@ -50,6 +50,12 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
            api_check(L, ttistable(index2adr(L, index)));
            hvalue(index2adr(L, index))->readonly = is_read_only;
          }
+         void lua_reserve (lua_State *L) {
+           if (L->top + 4 < L->ci->top) return;
+           if (L->top - L->base > 2 * LUAI_MAXCSTACK) luaG_runerror(L, \"stack overflow\");
+           luaD_checkstack(L, LUA_MINSTACK);
+           L->ci->top = L->top + LUA_MINSTACK;
+         }
          void lua_pollinterrupt (lua_State *L, size_t size) { tercet_charge(L, size); tercet_poll(L); }
          $0"),
 
@@ -66,7 +72,7 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
     ("ltablib.c", "static int sort_comp (lua_State *L, int a, int b) {", "$0 lua_pollinterrupt(L, 0);"),
     ("ltablib.c", "if (lua_type(L, -1) == LUA_TNUMBER) {", "lua_pollinterrupt(L, 0); $0"),
 
-    // String hashing.
+    // Strings under 32 bytes keep their hash, so `pairs` and `cjson.encode` order them as in Redis.
     ("lstring.c", "for (l1=l; l1>=step; l1-=step)  /* compute hash */\n    h = h ^ ((h<<5)+(h>>2)+cast(unsigned char, str[l1-1]));",
-        "h = tercet_hash_string(str, l); tercet_charge(L, l);"),
+        "if (step > 1) { h = tercet_hash_string(str, l); tercet_charge(L, l); } else $0"),
 ];

@@ -1,6 +1,7 @@
 //! The subcommands of FUNCTION.
 
 use tercet_commands::matches_glob;
+use tercet_rdb::{RdbError, decode_library_payload, encode_library_payload};
 use tercet_resp::ReplyWriter;
 
 use crate::interpreter::is_flush_mode;
@@ -37,6 +38,14 @@ impl Libraries {
                 self.write_statistics(reply);
                 return Ok(None);
             }
+            (b"dump", []) => {
+                reply.write_bulk(encode_library_payload(
+                    self.iter().map(|library| library.source.as_slice()),
+                ));
+                return Ok(None);
+            }
+            (b"restore", [payload]) => self.restore_libraries(payload, b"append")?,
+            (b"restore", [payload, policy]) => self.restore_libraries(payload, policy)?,
             (b"delete", [name]) => self.delete_library(&String::from_utf8_lossy(name))?,
             (b"flush", options) if is_flush_mode(options) => {
                 (self.get_library_count() > 0).then(Self::default)
@@ -53,6 +62,42 @@ impl Libraries {
         };
         reply.write_ok();
         Ok(updated)
+    }
+
+    fn restore_libraries(
+        &self,
+        payload: &[u8],
+        policy: &[u8],
+    ) -> Result<Option<Self>, ScriptError> {
+        let (is_flush, may_replace) = match policy.to_ascii_lowercase().as_slice() {
+            b"append" => (false, false),
+            b"replace" => (false, true),
+            b"flush" => (true, false),
+            _ => {
+                return Err(ScriptError::new(
+                    "Wrong restore policy given, value should be either FLUSH, APPEND or REPLACE.",
+                ));
+            }
+        };
+        let sources = decode_library_payload(payload).map_err(|error| match error {
+            RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {
+                ScriptError::new("DUMP payload version or checksum are wrong")
+            }
+            RdbError::UnsupportedType(_) => ScriptError::new("given type is not a function"),
+            error => ScriptError::new(error),
+        })?;
+        let sources: Vec<_> = sources.iter().map(Vec::as_slice).collect();
+        if is_flush {
+            return Ok(Some(Self::default().add_libraries(&sources, false)?.unwrap_or_default()));
+        }
+        // Unlike LOAD, RESTORE does not quote the name of an existing library.
+        self.add_libraries(&sources, may_replace).map_err(|ScriptError(message)| {
+            ScriptError(if message.ends_with("' already exists") {
+                message.replace('\'', "")
+            } else {
+                message
+            })
+        })
     }
 
     fn write_list(

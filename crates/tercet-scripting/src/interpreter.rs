@@ -100,7 +100,7 @@ impl Interpreter {
             }
             Invocation::FunctionCall => None,
         };
-        let key_count = parse_key_count(arguments);
+        let key_count = parse_key_count(invocation, arguments);
         let code = match digest {
             Some(digest) => {
                 key_count.clone()?;
@@ -300,11 +300,12 @@ fn execute_script(lua: Lua, script: &PreparedScript, arguments: &[&[u8]], reply:
     }
 }
 
-fn parse_key_count(arguments: &[&[u8]]) -> Result<usize, ScriptError> {
+fn parse_key_count(invocation: Invocation, arguments: &[&[u8]]) -> Result<usize, ScriptError> {
     let message = match parse_integer(arguments[2]).map(usize::try_from) {
         Some(Ok(key_count)) if key_count <= arguments.len() - 3 => return Ok(key_count),
         Some(Ok(_)) => "Number of keys can't be greater than number of args",
         Some(Err(_)) => "Number of keys can't be negative",
+        None if invocation == Invocation::FunctionCall => "Bad number of keys provided",
         None => "value is not an integer or out of range",
     };
     Err(ScriptError::new(message))

@@ -6,11 +6,13 @@
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use fred::prelude::{ClientLike, ReconnectPolicy, ServerConfig, SetsInterface};
 use redis::AsyncCommands;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Value, wait_until};
+use tokio::sync::Mutex;
 
 use crate::{build_script_command, get_client_ports, wait_for_success};
 
@@ -122,10 +124,18 @@ async fn start_redis_rs(ports: &[u16], directory: &Path) {
         .connection_timeout(Duration::from_secs(1))
         .build()
         .unwrap();
-    let connection = client.get_async_connection().await.unwrap();
+    let connection = Arc::new(Mutex::new(client.get_async_connection().await.unwrap()));
     spawn_writer("redis-rs", directory, move |key, sequence| {
-        let mut connection = connection.clone();
-        async move { connection.sadd(key, sequence).await }
+        let (client, connection) = (client.clone(), Arc::clone(&connection));
+        async move {
+            let mut connection = connection.lock().await;
+            let result = connection.sadd(key, sequence).await;
+            // redis-rs keeps routing to a node that is silent but connected.
+            if result.as_ref().is_err_and(redis::RedisError::is_timeout) {
+                *connection = client.get_async_connection().await?;
+            }
+            result
+        }
     });
 }
 

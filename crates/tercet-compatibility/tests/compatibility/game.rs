@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::process::{Command, Stdio};
 
-use redis::Commands;
+use redis::AsyncCommands;
 use tercet_testkit::{Cluster, Value};
 
 use crate::{build_script_command, run_program};
@@ -63,46 +63,48 @@ fn serves_redis_rs() {
     check_game(|port| run_redis_rs(port).unwrap());
 }
 
-fn run_redis_rs(port: &str) -> redis::RedisResult<()> {
+#[tokio::main(flavor = "current_thread")]
+async fn run_redis_rs(port: &str) -> redis::RedisResult<()> {
     let client = redis::cluster::ClusterClient::new([format!("redis://127.0.0.1:{port}")])?;
     let (connection, other_connection) =
-        (&mut client.get_connection()?, &mut client.get_connection()?);
+        (&mut client.get_async_connection().await?, &mut client.get_async_connection().await?);
     let script = redis::Script::new(PURCHASE_SCRIPT);
     for (player, score) in list_players() {
         let [session, balance, inventory, receipts] = &get_keys(&player);
-        () = connection.set_ex(session, &player, 600)?;
-        assert!(connection.expire::<_, bool>(session, 6000)?);
-        assert!(connection.ttl::<_, i64>(session)? > 600);
+        () = connection.set_ex(session, &player, 600).await?;
+        assert!(connection.expire::<_, bool>(session, 6000).await?);
+        assert!(connection.ttl::<_, i64>(session).await? > 600);
 
-        let commit_purchase = |connection: &mut redis::cluster::ClusterConnection,
-                               receipt_id: &str| {
+        let commit_purchase = async |connection: &mut redis::cluster_async::ClusterConnection,
+                                     receipt_id: &str| {
             let mut transaction = redis::pipe();
             transaction
                 .atomic()
                 .decr(balance, 10)
                 .hincr(inventory, "sword", 1)
                 .rpush(receipts, receipt_id);
-            transaction.query::<Option<(i64, i64, i64)>>(connection)
+            transaction.query_async::<Option<(i64, i64, i64)>>(connection).await
         };
-        () = connection.set(balance, 100)?;
-        assert_eq!(commit_purchase(connection, "multi")?, Some((90, 1, 1)));
-        redis::cmd("WATCH").arg(balance).exec(connection)?;
-        assert_eq!(connection.get::<_, i64>(balance)?, 90);
-        assert_eq!(commit_purchase(connection, "watch")?, Some((80, 2, 2)));
-        redis::cmd("WATCH").arg(balance).exec(connection)?;
-        () = other_connection.incr(balance, 5)?;
-        assert_eq!(commit_purchase(connection, "conflict")?, None);
+        () = connection.set(balance, 100).await?;
+        assert_eq!(commit_purchase(connection, "multi").await?, Some((90, 1, 1)));
+        redis::cmd("WATCH").arg(balance).exec_async(connection).await?;
+        assert_eq!(connection.get::<_, i64>(balance).await?, 90);
+        assert_eq!(commit_purchase(connection, "watch").await?, Some((80, 2, 2)));
+        redis::cmd("WATCH").arg(balance).exec_async(connection).await?;
+        () = other_connection.incr(balance, 5).await?;
+        assert_eq!(commit_purchase(connection, "conflict").await?, None);
         let new_balance: i64 = script
             .key(&[balance, inventory, receipts])
             .arg((10, "sword", "script"))
-            .invoke(connection)?;
+            .invoke_async(connection)
+            .await?;
         assert_eq!(new_balance, 75);
 
-        assert_eq!(connection.zincr::<_, _, _, f64>("leaderboard", &player, score)?, score);
-        assert_eq!(connection.zrevrank::<_, _, i64>("leaderboard", &player)?, 0);
+        assert_eq!(connection.zincr::<_, _, _, f64>("leaderboard", &player, score).await?, score);
+        assert_eq!(connection.zrevrank::<_, _, i64>("leaderboard", &player).await?, 0);
     }
     assert_eq!(
-        connection.zrevrange::<_, Vec<String>>("leaderboard", 0, 1)?,
+        connection.zrevrange::<_, Vec<String>>("leaderboard", 0, 1).await?,
         ["player19", "player18"]
     );
     Ok(())

@@ -12,6 +12,8 @@ pub(crate) const REGISTRY: c_int = ffi::LUA_REGISTRYINDEX;
 pub(crate) type NativeFunction = extern "C-unwind" fn(Lua) -> c_int;
 
 unsafe extern "C-unwind" {
+    /// Makes room for one value, and for those that raising an error pushes.
+    fn lua_reserve(state: *mut ffi::lua_State);
     fn lua_setreadonly(state: *mut ffi::lua_State, index: c_int, is_read_only: c_int);
     fn lua_pollinterrupt(state: *mut ffi::lua_State, size: usize);
 }
@@ -50,7 +52,7 @@ macro_rules! call_api {
 /// Calls a C API function that pushes one value.
 macro_rules! push_value {
     ($lua:ident, $($call:tt)*) => {{
-        $lua.reserve(1);
+        call_api!($lua, lua_reserve);
         call_api!($lua, $($call)*)
     }};
 }
@@ -86,11 +88,6 @@ impl<'a> Lua<'a> {
     /// Pops the top value into `index`.
     pub(crate) fn replace(self, index: c_int) {
         call_api!(self, ffi::lua_replace, index);
-    }
-
-    fn reserve(self, count: c_int) {
-        // The margin is for the values that raising an error pushes.
-        call_api!(self, ffi::luaL_checkstack, count + 4, c"too many values".as_ptr());
     }
 
     pub(crate) fn get_type(self, index: c_int) -> Type {

@@ -97,6 +97,9 @@ async fn run_cluster(
         description = supervisor.wait_for_exit() => bail!("start-up failed: {description}"),
     }
     write_json(&config.data_dir.join(CLUSTER_FILE_NAME), &json!({ "processes": processes }))?;
+    if let Some(controller) = layout.nodes.iter().find(|node| node.role == "controller") {
+        tracing::info!("status page: http://{}/", controller.metrics_address);
+    }
     tracing::info!("ready: connect with `redis-cli -c -p {}`, stop with Ctrl-C", config.port);
     loop {
         let description = supervisor.wait_for_exit().await;
