@@ -17,9 +17,11 @@ pub fn install_test_tools(shell: &Shell) -> anyhow::Result<()> {
     install_python_packages(shell)?;
     install_node_packages(shell)?;
     // Valkey also installs a `redis-server`, so Redis is added last and precedes it on PATH.
-    for (name, package) in
-        [("seaweedfs", "seaweedfs"), ("valkey", "valkey-server=9.1"), ("redis", "redis-server=7.2")]
-    {
+    for (name, package) in [
+        ("seaweedfs", "seaweedfs=4.18"),
+        ("valkey", "valkey-server=9.1"),
+        ("redis", "redis-server=7.2"),
+    ] {
         let directory = install_once(
             shell,
             &format!("target/tools/{name}"),
