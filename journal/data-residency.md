@@ -18,7 +18,10 @@ overlap evictions and other scans, and no per-segment LSN is needed.
 **Installing a scan.** Loader threads allocate and fill entries; the slot lock covers only index
 inserts, 512 keys at a time. With 4M keys of 100 B (`cargo bench -p tercet-data --bench structures --
 load-keys`, one run on a loaded machine) building took 464 CPU ns per key and installing 279 ns, or
-143 µs per batch. For one slot of 14M keys that extrapolates to 3.9 s under the lock.
+143 µs per batch. For one slot of 14M keys that extrapolates to 3.9 s under the lock, most of the 5 s
+target. The profile showed long probes and segment rebuilds, both caused by inserting in hash order.
+Each batch now sizes its segments first, from its key density. Alternating runs with 14M keys, at a
+load average above 100, in CPU ns per key: 119, 211 and 241 before; 99, 97 and 65 after.
 
 **Lists without their base.** A pop effect records the remaining length. From that the reducer knows
 whether a pop removed an original or a pushed element, and cancels pushes against pops in every run.

@@ -5,7 +5,7 @@
 
 mod segment;
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, RangeInclusive};
 
 use rayon::prelude::*;
 use smallvec::SmallVec;
@@ -15,6 +15,8 @@ use segment::Segment;
 
 /// A full segment has 1,024 buckets.
 const MAX_SEGMENT_ITEMS: u32 = 880;
+/// The highest mean item count of segments that are sized in advance.
+const BULK_SEGMENT_ITEMS: usize = MAX_SEGMENT_ITEMS as usize * 7 / 8;
 const MAX_MERGED_ITEMS: u32 = MAX_SEGMENT_ITEMS / 3;
 /// Bounds the directory. Segments at this depth grow instead of splitting.
 const MAX_DEPTH: u8 = 22;
@@ -68,7 +70,7 @@ impl<T: Item> HashIndex<T> {
     where
         T: Send,
     {
-        let segment_count = sources.len().div_ceil(MAX_SEGMENT_ITEMS as usize * 7 / 8);
+        let segment_count = sources.len().div_ceil(BULK_SEGMENT_ITEMS);
         let depth = (segment_count.next_power_of_two().ilog2() as u8).min(MAX_DEPTH);
         let build_segment = |prefix: u32| {
             let first_hash = u64::from(prefix).rotate_right(depth.into());
@@ -150,6 +152,35 @@ impl<T: Item> HashIndex<T> {
         segment.insert(with_tag(item, segment.get_tag(hash)));
         self.bucket_count += segment.buckets.len();
         self.item_count += 1;
+    }
+
+    /// Sizes the segments that overlap `hash_range` for `item_count` items in that range, so that
+    /// inserting them in hash order causes no rebuild and no long probe.
+    pub fn reserve_range(
+        &mut self,
+        hash_range: &RangeInclusive<u64>,
+        item_count: usize,
+        rehash: impl Fn(&T, u64) -> u64,
+    ) {
+        let width = u128::from(hash_range.end() - hash_range.start()) + 1;
+        let count_at_depth_zero = ((item_count as u128) << u64::BITS) / width;
+        let mut hash = *hash_range.start();
+        loop {
+            let index = self.find_segment(hash);
+            let segment = &mut self.segments[index];
+            let expected_count = count_at_depth_zero >> segment.depth;
+            if expected_count > BULK_SEGMENT_ITEMS as u128 && segment.depth < MAX_DEPTH {
+                self.split_segment(index, &rehash);
+                continue;
+            }
+            self.bucket_count -= segment.buckets.len();
+            segment.reserve(expected_count.min(BULK_SEGMENT_ITEMS as u128) as usize);
+            self.bucket_count += segment.buckets.len();
+            if segment.last_hash() >= *hash_range.end() {
+                return;
+            }
+            hash = segment.last_hash() + 1;
+        }
     }
 
     /// Replaces an item with one of equal hash.

@@ -72,6 +72,14 @@ impl<T: Item> Segment<T> {
             Self::build(self.first_hash, self.depth, self.item_count as usize, self.take_items());
     }
 
+    pub fn reserve(&mut self, expected_count: usize) {
+        if expected_count > usize::from(self.home_count) * 7 / 8 {
+            let segment =
+                Self::build(self.first_hash, self.depth, expected_count, self.take_items());
+            *self = Self { item_count: self.item_count, ..segment };
+        }
+    }
+
     pub fn last_hash(&self) -> u64 {
         self.first_hash | u64::MAX >> self.depth
     }

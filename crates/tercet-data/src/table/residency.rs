@@ -13,7 +13,7 @@ use hashbrown::HashTable;
 use super::{LoadedKey, LoadedSegment, SlotTable};
 use crate::effect::{Effect, EffectError, Opcode};
 use crate::entry::Entry;
-use crate::hash_index::Position;
+use crate::hash_index::{Item, Position};
 use crate::value::map::{self, LargeMap};
 use crate::value::sorted_set;
 use crate::{KeyHasher, ValueType, ValueView};
@@ -304,6 +304,11 @@ impl SlotTable {
         let Some(mut unloaded) = self.unloaded.take() else {
             return self.garbage.add(usize::MAX, segment);
         };
+        self.entries.reserve_range(&segment.hash_range, segment.entries.len(), |entry, _| {
+            self.hasher.hash_key(entry.key())
+        });
+        // Another core built these entries.
+        segment.entries.iter().for_each(|(_, entry)| entry.prefetch_key());
         for (key_hash, entry) in segment.entries {
             if !unloaded.contains(key_hash, entry.key())
                 || self.find(key_hash, entry.key()).is_some()
