@@ -1,0 +1,119 @@
+//! `tercet backup`.
+
+mod increment;
+mod object_writer;
+mod source;
+
+use std::cell::Cell;
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use increment::BackupWriter;
+use source::Source;
+use tercet_net::NetworkConfig;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
+
+use crate::connect_to_cluster;
+use crate::location::{Location, LocationArgs};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct BackupArgs {
+    #[command(flatten)]
+    location: LocationArgs,
+
+    /// After the snapshot, archive the log until SIGINT or SIGTERM, for point-in-time restore
+    #[arg(long)]
+    continuous: bool,
+
+    /// Time between uploads of the log
+    #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_interval)]
+    archive_interval: Duration,
+
+    /// Time after which continuous archiving starts a new backup, with a new snapshot
+    #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = parse_interval)]
+    snapshot_interval: Duration,
+
+    /// How long to retry a slot that no replica serves
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_interval)]
+    storage_timeout: Duration,
+
+    #[command(flatten)]
+    network: NetworkConfig,
+}
+
+fn parse_interval(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    anyhow::ensure!(!duration.is_zero(), "the duration must be positive");
+    Ok(duration)
+}
+
+pub fn run_backup(args: BackupArgs) -> Result<()> {
+    let location = Location::open(&args.location, true)?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let (network, controller) = connect_to_cluster(&args.network).await?;
+        let source = Source { network, controller, retry_timeout: args.storage_timeout };
+        let backup = create_backup(&source, &location).await?;
+        if args.continuous {
+            archive_continuously(&args, &source, &location, backup).await?;
+        }
+        Ok(())
+    })
+}
+
+async fn create_backup(source: &Source, location: &Location) -> Result<BackupWriter> {
+    let mut backup = BackupWriter::new(source.clone(), location.clone());
+    let size = ByteSize(backup.write_increment().await?.count_stored_bytes());
+    writeln!(std::io::stdout(), "Created backup {} ({size}) in {}.", backup.name, location.name)?;
+    Ok(backup)
+}
+
+async fn archive_continuously(
+    args: &BackupArgs,
+    source: &Source,
+    location: &Location,
+    mut backup: BackupWriter,
+) -> Result<()> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let archive = async {
+        loop {
+            let start = Instant::now();
+            archive_until(args, &mut backup, || start.elapsed() >= args.snapshot_interval).await;
+            // The old backup continues past the end of the new snapshot, which leaves no gap.
+            let is_created = Cell::new(false);
+            let create_next = async {
+                let result = create_backup(source, location).await;
+                is_created.set(true);
+                result
+            };
+            match tokio::join!(create_next, archive_until(args, &mut backup, || is_created.get())).0
+            {
+                Ok(next) => backup = next,
+                Err(error) => tracing::error!("cannot start a new backup: {error:#}"),
+            }
+        }
+    };
+    let mut wait_for_signal =
+        async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
+    tokio::select! { () = archive => {}, () = wait_for_signal() => {} }
+    tokio::select! {
+        result = backup.write_increment() => result.map(drop),
+        () = wait_for_signal() => anyhow::bail!("stopped before the last increment was complete"),
+    }
+}
+
+/// Returns after an increment that started while `is_done` held.
+async fn archive_until(args: &BackupArgs, backup: &mut BackupWriter, is_done: impl Fn() -> bool) {
+    loop {
+        let (is_last, start) = (is_done(), Instant::now());
+        match backup.write_increment().await {
+            Ok(_) if is_last => return,
+            Ok(_) => {}
+            Err(error) => tracing::error!("cannot archive the log; retrying: {error:#}"),
+        }
+        sleep(args.archive_interval.saturating_sub(start.elapsed())).await;
+    }
+}

@@ -1,0 +1,103 @@
+//! Packs items into data objects and uploads them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use anyhow::Result;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::format::{Frame, Item, SlotGroup, format_data_path, get_slot_group};
+use crate::location::Location;
+
+const OBJECT_BYTES: usize = 16 << 20;
+const MAX_CONCURRENT_UPLOADS: usize = 3;
+
+/// Where the objects of one increment go.
+#[derive(Clone)]
+pub struct Destination {
+    pub location: Location,
+    pub backup_name: String,
+    pub increment: usize,
+    /// Never reset, so that a late upload of a failed attempt cannot replace a later object.
+    pub next_object_index: Arc<AtomicU32>,
+}
+
+pub struct ObjectWriter {
+    destination: Destination,
+    items_by_group: BTreeMap<SlotGroup, Vec<u8>>,
+    buffered_bytes: usize,
+    uploads: VecDeque<JoinHandle<Result<Vec<Frame>>>>,
+    frames: Vec<Frame>,
+}
+
+impl ObjectWriter {
+    pub fn new(destination: Destination) -> Self {
+        Self {
+            destination,
+            items_by_group: BTreeMap::new(),
+            buffered_bytes: 0,
+            uploads: VecDeque::new(),
+            frames: Vec::new(),
+        }
+    }
+
+    pub fn add_item(&mut self, item: &Item) {
+        let items = self.items_by_group.entry(get_slot_group(item.slot())).or_default();
+        let previous_length = items.len();
+        postcard::to_io(item, &mut *items).expect("serialization to a Vec cannot fail");
+        self.buffered_bytes += items.len() - previous_length;
+    }
+
+    /// Starts an upload once the buffered items fill an object.
+    pub async fn upload_if_full(&mut self) -> Result<()> {
+        if self.buffered_bytes >= OBJECT_BYTES {
+            self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1).await?;
+            self.start_upload();
+        }
+        Ok(())
+    }
+
+    /// Returns the frames, in order, once all are stored.
+    pub async fn finish(mut self) -> Result<Vec<Frame>> {
+        if self.buffered_bytes > 0 {
+            self.start_upload();
+        }
+        self.wait_for_uploads(0).await?;
+        Ok(self.frames)
+    }
+
+    async fn wait_for_uploads(&mut self, max_remaining_count: usize) -> Result<()> {
+        while self.uploads.len() > max_remaining_count
+            && let Some(upload) = self.uploads.pop_front()
+        {
+            self.frames.extend(upload.await??);
+        }
+        Ok(())
+    }
+
+    fn start_upload(&mut self) {
+        self.buffered_bytes = 0;
+        let items_by_group = std::mem::take(&mut self.items_by_group);
+        self.uploads
+            .push_back(tokio::spawn(upload_object(self.destination.clone(), items_by_group)));
+    }
+}
+
+async fn upload_object(
+    destination: Destination,
+    items_by_group: BTreeMap<SlotGroup, Vec<u8>>,
+) -> Result<Vec<Frame>> {
+    let object_index = destination.next_object_index.fetch_add(1, Ordering::Relaxed);
+    let compress = move || {
+        let mut object = Vec::new();
+        let encode =
+            |(group, items): (_, Vec<u8>)| Frame::encode(group, &items, object_index, &mut object);
+        let frames: Result<Vec<_>> = items_by_group.into_iter().map(encode).collect();
+        frames.map(|frames| (frames, object))
+    };
+    let (frames, object) = spawn_blocking(compress).await??;
+    let path = format_data_path(&destination.backup_name, destination.increment, object_index);
+    destination.location.write_object(&path, object).await?;
+    Ok(frames)
+}

@@ -1,0 +1,191 @@
+//! The objects of a backup.
+//!
+//! A data object is a concatenation of *frames*, each a zstd-compressed sequence of postcard-encoded
+//! [`Item`]s of one slot group. An increment's [`Manifest`] lists its frames and their checksums.
+//! It is written last, so an increment exists completely or not at all.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tercet_log::{Lsn, SLOT_COUNT, Slot};
+
+const MAGIC: [u8; 4] = *b"TCTB";
+const FORMAT_VERSION: u32 = 1;
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// The index of 64 consecutive slots, the smallest unit that a restore reads.
+pub type SlotGroup = u8;
+pub const GROUP_COUNT: usize = 256;
+pub const SLOTS_PER_GROUP: usize = SLOT_COUNT / GROUP_COUNT;
+
+pub fn get_slot_group(slot: Slot) -> SlotGroup {
+    (usize::from(slot) / SLOTS_PER_GROUP) as SlotGroup
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    /// Discards the effects of an earlier snapshot attempt that did not end.
+    SnapshotStart {
+        slot: Slot,
+    },
+    Effects {
+        slot: Slot,
+        effects: Bytes,
+    },
+    /// The effects since `SnapshotStart` replace the slot's state.
+    SnapshotEnd {
+        slot: Slot,
+        lsn: Lsn,
+    },
+    /// The slot's next committed record.
+    Record {
+        slot: Slot,
+        lsn: Lsn,
+        timestamp_ms: u64,
+        effects: Bytes,
+    },
+}
+
+impl Item {
+    pub fn slot(&self) -> Slot {
+        match *self {
+            Self::SnapshotStart { slot }
+            | Self::Effects { slot, .. }
+            | Self::SnapshotEnd { slot, .. }
+            | Self::Record { slot, .. } => slot,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Frame {
+    pub group: SlotGroup,
+    pub object_index: u32,
+    pub offset: u64,
+    pub length: u32,
+    pub uncompressed_length: u32,
+    pub checksum: u32,
+}
+
+impl Frame {
+    /// Appends the compressed `items` to `object`.
+    pub fn encode(
+        group: SlotGroup,
+        items: &[u8],
+        object_index: u32,
+        object: &mut Vec<u8>,
+    ) -> Result<Self> {
+        let compressed = zstd::bulk::compress(items, COMPRESSION_LEVEL)?;
+        let frame = Self {
+            group,
+            object_index,
+            offset: object.len() as u64,
+            length: compressed.len().try_into()?,
+            uncompressed_length: items.len().try_into()?,
+            checksum: crc_fast::crc32_iscsi(&compressed),
+        };
+        object.extend_from_slice(&compressed);
+        Ok(frame)
+    }
+
+    pub fn decode(&self, compressed: &[u8]) -> Result<Vec<Item>> {
+        ensure!(
+            crc_fast::crc32_iscsi(compressed) == self.checksum,
+            "checksum mismatch in the frame at offset {}",
+            self.offset
+        );
+        let encoded = zstd::bulk::decompress(compressed, self.uncompressed_length as usize)?;
+        let (mut input, mut items) = (&encoded[..], Vec::new());
+        while !input.is_empty() {
+            let (item, rest) = postcard::take_from_bytes(input)?;
+            items.push(item);
+            input = rest;
+        }
+        Ok(items)
+    }
+
+    pub fn end_offset(&self) -> u64 {
+        self.offset + u64::from(self.length)
+    }
+}
+
+/// Layout, little-endian: magic (4 bytes), format version (4), CRC-32C of the rest (4), postcard.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub cluster_id: u64,
+    /// The increments up to this one hold every write acknowledged before this time.
+    pub start_ms: u64,
+    /// They hold no write made after this time.
+    pub end_ms: u64,
+    /// Some slot has a snapshot instead of its records, so its intermediate states are missing.
+    pub has_snapshots: bool,
+    /// The controller's key-value map: functions, users and settings.
+    pub metadata: BTreeMap<String, Bytes>,
+    /// Each slot's items are in this order.
+    pub frames: Vec<Frame>,
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        let body = postcard::to_stdvec(self)?;
+        let checksum = crc_fast::crc32_iscsi(&body);
+        Ok([&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &checksum.to_le_bytes(), &body].concat())
+    }
+
+    pub fn decode(input: &[u8]) -> Result<Self> {
+        let &[magic, version, checksum] =
+            input.as_chunks().0.first_chunk().context("manifest is truncated")?;
+        let (version, body) = (u32::from_le_bytes(version), &input[12..]);
+        ensure!(magic == MAGIC, "invalid magic number");
+        ensure!(
+            version == FORMAT_VERSION,
+            "backup has format version {version}, but this release supports only version {FORMAT_VERSION}"
+        );
+        ensure!(crc_fast::crc32_iscsi(body) == u32::from_le_bytes(checksum), "checksum mismatch");
+        Ok(postcard::from_bytes(body)?)
+    }
+
+    pub fn count_stored_bytes(&self) -> u64 {
+        self.frames.iter().map(|frame| u64::from(frame.length)).sum()
+    }
+}
+
+/// Names sort by time, such as `20270108T043300.123Z`.
+pub fn format_backup_name(start_ms: u64) -> String {
+    format_time(start_ms).to_string().replace(['-', ':'], "")
+}
+
+pub fn format_manifest_path(backup_name: &str, increment: usize) -> String {
+    format!("{backup_name}/manifests/{increment:08}")
+}
+
+pub fn format_data_path(backup_name: &str, increment: usize, object_index: u32) -> String {
+    format!("{backup_name}/data/{increment:08}-{object_index:06}")
+}
+
+pub fn format_time(time_ms: u64) -> impl Display {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn manifest_rejects_every_bit_flip_and_truncation() {
+        let manifest =
+            Manifest { start_ms: 5, frames: vec![Frame::default()], ..Manifest::default() };
+        let encoded = manifest.encode().unwrap();
+        assert_eq!(Manifest::decode(&encoded).unwrap(), manifest);
+        for bit_index in 0..encoded.len() * 8 {
+            let mut corrupt = encoded.clone();
+            corrupt[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(Manifest::decode(&corrupt).is_err(), "bit_index {bit_index}");
+            assert!(Manifest::decode(&encoded[..bit_index / 8]).is_err());
+        }
+    }
+}

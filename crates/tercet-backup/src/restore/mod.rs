@@ -1,0 +1,240 @@
+//! `tercet restore` and `tercet list-backups`.
+
+mod catalog;
+mod replay;
+
+use std::io::Write;
+use std::ops::RangeInclusive;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use catalog::{Backup, list_backup_names};
+use rand::seq::SliceRandom;
+use replay::{plan_batches, replay_batch};
+use tercet_cluster::ClusterId;
+use tercet_controller_client::ControllerClient;
+use tercet_data::{KeyHasher, SlotTable};
+use tercet_loader::{ClientArgs, Connector, Loader};
+use tercet_net::NetworkConfig;
+use tercet_net::clock::read_wall_clock_ms;
+use tokio::runtime::Runtime;
+
+use crate::format::{Manifest, SlotGroup, format_time};
+use crate::location::{Location, LocationArgs};
+use crate::{CONTROLLER_TIMEOUT, connect_to_cluster};
+
+const FUNCTIONS_KEY: &str = "compute/functions";
+const USERS_AND_SETTINGS_KEYS: [&str; 2] = ["compute/settings", "compute/users"];
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct RestoreArgs {
+    #[command(flatten)]
+    location: LocationArgs,
+
+    /// Backup to restore, as `tercet list-backups` shows it [default: the newest that covers --time]
+    #[arg(long, value_name = "NAME")]
+    backup_name: Option<String>,
+
+    /// Restore the state at this UTC time, such as 2027-01-08T12:30:00.250Z [default: the latest]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    time: Option<u64>,
+
+    /// Allow a cluster that has keys. Keys in the backup replace those of the same name
+    #[arg(long)]
+    overwrite: bool,
+
+    /// Also replace the ACL users and CONFIG settings
+    #[arg(long)]
+    users_and_settings: bool,
+
+    /// Slot ranges to restore concurrently
+    #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
+    jobs: u8,
+
+    #[command(flatten)]
+    network: NetworkConfig,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ListBackupsArgs {
+    #[command(flatten)]
+    location: LocationArgs,
+}
+
+fn parse_time(text: &str) -> Result<u64> {
+    Ok(humantime::parse_rfc3339(text)?.duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
+}
+
+pub fn run_list_backups(args: ListBackupsArgs) -> Result<()> {
+    let location = Location::open(&args.location, false)?;
+    Runtime::new()?.block_on(async {
+        let mut output = std::io::stdout();
+        let names = list_backup_names(&location).await?;
+        if names.is_empty() {
+            writeln!(output, "{} has no backups.", location.name)?;
+        }
+        for name in names {
+            write!(output, "{}  ", name.escape_debug())?;
+            match Backup::load(&location, name).await {
+                Ok(Some(backup)) => {
+                    let size =
+                        ByteSize(backup.manifests.iter().map(Manifest::count_stored_bytes).sum());
+                    let Manifest { cluster_id, start_ms, .. } = *backup.get_last_manifest();
+                    writeln!(
+                        output,
+                        "{size}, cluster {}, all writes before {}",
+                        ClusterId(cluster_id),
+                        format_time(start_ms)
+                    )?;
+                    for times in backup.get_restorable_times() {
+                        writeln!(
+                            output,
+                            "  --time {} to {}",
+                            format_time(*times.start()),
+                            format_time(*times.end())
+                        )?;
+                    }
+                }
+                Ok(None) => writeln!(output, "incomplete")?,
+                Err(error) => writeln!(output, "unreadable: {error:#}")?,
+            }
+        }
+        Ok(())
+    })
+}
+
+pub fn run_restore(args: RestoreArgs) -> Result<()> {
+    let runtime = Runtime::new()?;
+    let location = Location::open(&args.location, false)?;
+    let backup =
+        runtime.block_on(Backup::find(&location, args.backup_name.as_deref(), args.time))?;
+    let (network, controller) = runtime.block_on(connect_to_cluster(&args.network))?;
+    let connector = Connector::new(&args.client, &network)?;
+    let create_loader = || Loader::new(controller.clone(), connector.clone());
+    if !args.overwrite {
+        let key_count = runtime.block_on(create_loader().count_keys())?;
+        ensure!(
+            key_count == 0,
+            "the cluster has {key_count} keys; restore into an empty cluster, or pass --overwrite"
+        );
+    }
+
+    let mut batches = plan_batches(&backup, args.jobs.into());
+    // Neighboring slots have the same owner, so this spreads the jobs over the compute nodes.
+    batches.shuffle(&mut rand::rng());
+    let restore = Restore {
+        location,
+        backup,
+        time_ms: args.time.unwrap_or(u64::MAX),
+        batches: Mutex::new(batches),
+        key_count: AtomicU64::new(0),
+    };
+    let run_job = || {
+        runtime
+            .block_on(restore.run_job(create_loader()))
+            .inspect_err(|_| while restore.take_batch().is_some() {})
+    };
+    std::thread::scope(|scope| {
+        let jobs: Vec<_> = (0..args.jobs).map(|_| scope.spawn(run_job)).collect();
+        jobs.into_iter().try_for_each(|job| job.join().expect("a panic aborts the process"))
+    })
+    .and_then(|()| runtime.block_on(restore_metadata(&controller, &restore.backup, &args)))
+    .context("the restore is incomplete")?;
+
+    let time =
+        args.time.map(|time_ms| format!(" as of {}", format_time(time_ms))).unwrap_or_default();
+    Ok(writeln!(
+        std::io::stdout(),
+        "Restored {} keys from backup {}{time}.",
+        restore.key_count.into_inner(),
+        restore.backup.name
+    )?)
+}
+
+struct Restore {
+    location: Location,
+    backup: Backup,
+    time_ms: u64,
+    batches: Mutex<Vec<RangeInclusive<SlotGroup>>>,
+    key_count: AtomicU64,
+}
+
+impl Restore {
+    fn take_batch(&self) -> Option<RangeInclusive<SlotGroup>> {
+        self.batches.lock().expect("a panic aborts the process").pop()
+    }
+
+    async fn run_job(&self, mut loader: Loader) -> Result<()> {
+        let hasher = KeyHasher::new(rand::random());
+        while let Some(groups) = self.take_batch() {
+            for table in
+                replay_batch(&self.location, &self.backup, groups, self.time_ms, hasher).await?
+            {
+                self.key_count.fetch_add(write_table(table, &mut loader).await?, Ordering::Relaxed);
+            }
+            loader.flush().await?;
+            tracing::info!(key_count = self.key_count.load(Ordering::Relaxed), "restoring");
+        }
+        Ok(())
+    }
+}
+
+/// Writes the keys that have not expired, and returns their number.
+async fn write_table(mut table: SlotTable, loader: &mut Loader) -> Result<u64> {
+    let (mut expiry_effects, mut keys) = (Vec::new(), Vec::new());
+    let mut transaction = table.begin(read_wall_clock_ms(), &mut expiry_effects);
+    let (mut cursor, mut key_count) = (0, 0);
+    loop {
+        cursor = transaction.scan(cursor, 1024, |key, _| keys.push(key.to_vec()))?;
+        for key in keys.drain(..) {
+            if let Some(metadata) = transaction.get_metadata(&key)?
+                && let Some(value) = transaction.get_value(&key)?
+            {
+                loader.write_key(&key, value.into(), metadata.deadline_ms).await?;
+                key_count += 1;
+            }
+        }
+        if cursor == 0 {
+            return Ok(key_count);
+        }
+    }
+}
+
+/// Metadata is sampled at the end of each increment. This takes the last sample before `--time`.
+async fn restore_metadata(
+    controller: &ControllerClient,
+    backup: &Backup,
+    args: &RestoreArgs,
+) -> Result<()> {
+    let is_early_enough =
+        |manifest: &&Manifest| args.time.is_none_or(|time_ms| manifest.end_ms <= time_ms);
+    let manifest = backup.manifests.iter().rfind(is_early_enough).unwrap_or(&backup.manifests[0]);
+    for (key, value) in &manifest.metadata {
+        let current = controller.get_topology().metadata.get(key).cloned();
+        let is_selected = match key == FUNCTIONS_KEY {
+            true => args.overwrite || current.is_none(),
+            false => args.users_and_settings && USERS_AND_SETTINGS_KEYS.contains(&key.as_str()),
+        };
+        if is_selected {
+            let swap = controller.swap_metadata(
+                key.clone(),
+                current.map(|entry| entry.revision),
+                Some(value.clone()),
+            );
+            let result =
+                async { anyhow::Ok(tokio::time::timeout(CONTROLLER_TIMEOUT, swap).await??) };
+            result.await.with_context(|| format!("cannot store {key} in the controller"))?;
+        } else if key == FUNCTIONS_KEY && current.is_some_and(|entry| entry.value != value) {
+            tracing::warn!(
+                "the cluster keeps its own function libraries; --overwrite replaces them"
+            );
+        }
+    }
+    Ok(())
+}

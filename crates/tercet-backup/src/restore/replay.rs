@@ -1,0 +1,188 @@
+//! Rebuilds slots in memory from their snapshots and records.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tercet_data::effect::{Effect, decode_effects};
+use tercet_data::{KeyHasher, SlotTable};
+use tercet_log::{Lsn, Slot};
+
+use super::catalog::Backup;
+use crate::format::{Frame, GROUP_COUNT, Item, SLOTS_PER_GROUP, SlotGroup, format_data_path};
+use crate::location::Location;
+
+/// The items of a batch, unless a single group has more. This bounds the memory of a restore.
+const BATCH_BYTES: u64 = 128 << 20;
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// Partitions the slot groups. Larger batches need fewer, larger reads.
+pub fn plan_batches(backup: &Backup, job_count: u64) -> Vec<RangeInclusive<SlotGroup>> {
+    let mut group_sizes = [0; GROUP_COUNT];
+    for frame in backup.manifests.iter().flat_map(|manifest| &manifest.frames) {
+        group_sizes[usize::from(frame.group)] += u64::from(frame.uncompressed_length);
+    }
+    let max_batch_bytes = BATCH_BYTES.min(group_sizes.iter().sum::<u64>() / (2 * job_count));
+    let (mut batches, mut first_group, mut batch_bytes) = (Vec::new(), 0, 0);
+    for (group, group_bytes) in (0..=SlotGroup::MAX).zip(group_sizes) {
+        if group > first_group && batch_bytes + group_bytes > max_batch_bytes {
+            batches.push(first_group..=group - 1);
+            (first_group, batch_bytes) = (group, 0);
+        }
+        batch_bytes += group_bytes;
+    }
+    batches.push(first_group..=SlotGroup::MAX);
+    batches
+}
+
+/// Returns the state of each slot of `groups` at `time_ms`.
+pub async fn replay_batch(
+    location: &Location,
+    backup: &Backup,
+    groups: RangeInclusive<SlotGroup>,
+    time_ms: u64,
+    hasher: KeyHasher,
+) -> Result<Vec<SlotTable>> {
+    let are_adjacent = |a: &Frame, b: &Frame| {
+        a.object_index == b.object_index && groups.contains(&a.group) == groups.contains(&b.group)
+    };
+    let mut extents = Vec::new();
+    for (increment, manifest) in backup.manifests.iter().enumerate() {
+        for frames in manifest
+            .frames
+            .chunk_by(are_adjacent)
+            .filter(|frames| groups.contains(&frames[0].group))
+        {
+            let path = format_data_path(&backup.name, increment, frames[0].object_index);
+            extents.push(async move {
+                let range = frames[0].offset..frames[frames.len() - 1].end_offset();
+                location.read_range(&path, range).await.map(|contents| (path, frames, contents))
+            });
+        }
+    }
+
+    let mut replay = Replay { time_ms, hasher, slots: BTreeMap::new(), snapshots: BTreeMap::new() };
+    let mut reads = stream::iter(extents).buffered(MAX_CONCURRENT_READS);
+    while let Some((path, frames, mut contents)) = reads.try_next().await? {
+        for frame in frames {
+            frame
+                .decode(&contents.split_to(contents.len().min(frame.length as usize)))
+                .and_then(|items| items.into_iter().try_for_each(|item| replay.apply_item(item)))
+                .with_context(|| format!("{}/{path} is damaged", location.name))?;
+        }
+    }
+    let (actual_count, expected_count) = (replay.slots.len(), groups.len() * SLOTS_PER_GROUP);
+    ensure!(
+        actual_count == expected_count,
+        "slot groups {groups:?} have {actual_count} snapshots instead of {expected_count}"
+    );
+    Ok(replay.slots.into_values().map(|state| state.table).collect())
+}
+
+struct SlotState {
+    table: SlotTable,
+    lsn: Lsn,
+    /// A record was later than `time_ms`. Its successors are skipped whatever their timestamps,
+    /// since a new owner's clock can be behind, and the result must be a prefix of the log.
+    is_past_time: bool,
+}
+
+struct Replay {
+    time_ms: u64,
+    hasher: KeyHasher,
+    slots: BTreeMap<Slot, SlotState>,
+    /// Snapshots that have not ended.
+    snapshots: BTreeMap<Slot, SlotTable>,
+}
+
+impl Replay {
+    fn apply_item(&mut self, item: Item) -> Result<()> {
+        let slot = item.slot();
+        let describe_missing = || format!("slot {slot} has no snapshot");
+        match item {
+            Item::SnapshotStart { .. } => {
+                _ = self.snapshots.insert(slot, SlotTable::new(self.hasher))
+            }
+            Item::Effects { effects, .. } => apply_effects(
+                self.snapshots.get_mut(&slot).with_context(describe_missing)?,
+                &effects,
+            )?,
+            Item::SnapshotEnd { lsn, .. } => {
+                let table = self.snapshots.remove(&slot).with_context(describe_missing)?;
+                self.slots.insert(slot, SlotState { table, lsn, is_past_time: false });
+            }
+            Item::Record { lsn, timestamp_ms, effects, .. } => {
+                let state = self.slots.get_mut(&slot).with_context(describe_missing)?;
+                ensure!(
+                    lsn == state.lsn + 1,
+                    "LSN {lsn} of slot {slot} does not follow LSN {}",
+                    state.lsn
+                );
+                state.lsn = lsn;
+                state.is_past_time |= timestamp_ms > self.time_ms;
+                if !state.is_past_time {
+                    apply_effects(&mut state.table, &effects)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Keys are hashed again, because a backup does not contain its cluster's secret hash seed.
+fn apply_effects(table: &mut SlotTable, effects: &[u8]) -> Result<()> {
+    for effect in decode_effects(effects) {
+        let effect = effect?;
+        table.apply_effect(Effect { key_hash: table.hasher().hash_key(effect.key), ..effect })?;
+    }
+    drop(table.take_garbage());
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet_data::effect::EffectEncoder;
+
+    use super::*;
+
+    fn encode_set(key: &str) -> bytes::Bytes {
+        let mut effects = Vec::new();
+        EffectEncoder::new(&mut effects, 1, key.as_bytes()).put_string(b"value", None);
+        effects.into()
+    }
+
+    #[test]
+    fn replays_a_gap_free_prefix_after_the_completed_snapshot() {
+        let mut replay = Replay {
+            time_ms: 100,
+            hasher: KeyHasher::new(2),
+            slots: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
+        };
+        let create_record = |lsn, timestamp_ms, key| Item::Record {
+            slot: 1,
+            lsn,
+            timestamp_ms,
+            effects: encode_set(key),
+        };
+        let items = [
+            Item::SnapshotStart { slot: 1 },
+            Item::Effects { slot: 1, effects: encode_set("interrupted") },
+            Item::SnapshotStart { slot: 1 },
+            Item::Effects { slot: 1, effects: encode_set("snapshot") },
+            Item::SnapshotEnd { slot: 1, lsn: 7 },
+            create_record(8, 100, "on time"),
+            create_record(9, 101, "late"),
+            create_record(10, 99, "skewed"),
+        ];
+        items.into_iter().try_for_each(|item| replay.apply_item(item)).unwrap();
+        assert!(replay.apply_item(create_record(12, 99, "after a gap")).is_err());
+
+        let (mut table, mut effects) = (replay.slots.remove(&1).unwrap().table, Vec::new());
+        assert_eq!(table.key_count(), 2);
+        for key in ["snapshot", "on time"] {
+            assert_eq!(table.begin(0, &mut effects).contains_key(key.as_bytes()), Ok(true));
+        }
+    }
+}

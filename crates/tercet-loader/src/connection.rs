@@ -1,0 +1,170 @@
+//! Client connections to compute nodes.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tercet_net::Network;
+use tercet_resp::{Value, encode_request};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// How to authenticate to compute nodes.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct ClientArgs {
+    /// ACL user on the compute nodes
+    #[arg(long, value_name = "NAME", requires = "compute_password_file")]
+    pub compute_user: Option<String>,
+
+    /// File with the user's password [default: the password in --credentials]
+    #[arg(long, value_name = "FILE")]
+    pub compute_password_file: Option<PathBuf>,
+
+    /// PEM authority of the compute nodes' certificates; enables TLS
+    #[arg(long, value_name = "FILE")]
+    pub compute_tls_authority: Option<PathBuf>,
+
+    /// PEM client certificate chain and private key, if the compute nodes require them
+    #[arg(long, value_name = "FILE", requires = "compute_tls_authority")]
+    pub compute_tls_identity: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+pub struct Connector {
+    user: String,
+    password: Option<String>,
+    tls: Option<TlsConnector>,
+}
+
+fn parse_file<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
+    let result = std::fs::read(path).map_err(Into::into).and_then(|contents| parse(&contents));
+    result.with_context(|| format!("cannot use {}", path.display()))
+}
+
+fn load_tls_connector(authority_path: &Path, identity_path: Option<&Path>) -> Result<TlsConnector> {
+    let mut authorities = RootCertStore::empty();
+    parse_file(authority_path, |pem| {
+        for certificate in CertificateDer::pem_slice_iter(pem) {
+            authorities.add(certificate?)?;
+        }
+        ensure!(!authorities.is_empty(), "the file holds no PEM certificate");
+        Ok(())
+    })?;
+    let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(authorities);
+    let config = match identity_path {
+        Some(path) => parse_file(path, |pem| {
+            let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
+            Ok(builder.with_client_auth_cert(chain, PrivateKeyDer::from_pem_slice(pem)?)?)
+        })?,
+        None => builder.with_no_client_auth(),
+    };
+    Ok(Arc::new(config).into())
+}
+
+impl Connector {
+    pub fn new(args: &ClientArgs, network: &Network) -> Result<Self> {
+        let password = match &args.compute_password_file {
+            Some(path) => Some(parse_file(path, |contents| {
+                Ok(str::from_utf8(contents)?.trim_end_matches(['\r', '\n']).to_owned())
+            })?),
+            None => network.default_password().map(String::from),
+        };
+        let load_tls = |path| load_tls_connector(path, args.compute_tls_identity.as_deref());
+        let tls = args.compute_tls_authority.as_deref().map(load_tls).transpose()?;
+        Ok(Self { user: args.compute_user.clone().unwrap_or("default".into()), password, tls })
+    }
+
+    /// Only an error that wraps an `io::Error` is worth retrying.
+    pub(crate) async fn connect(&self, address: &str) -> Result<Connection> {
+        let stream = timeout(CONNECT_TIMEOUT, self.open_stream(address))
+            .await
+            .unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into()))
+            .with_context(|| format!("cannot connect to compute node {address}"))?;
+        let mut connection = Connection { stream };
+        if let Some(password) = &self.password {
+            let reply = connection.call(&["AUTH", &self.user, password]).await?;
+            ensure!(
+                reply.is_ok(),
+                "{address} refused user {}: {}",
+                self.user,
+                reply.as_error().unwrap_or_default()
+            );
+        }
+        Ok(connection)
+    }
+
+    async fn open_stream(&self, address: &str) -> Result<Box<dyn Stream>> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
+        let host =
+            address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+        match tls.connect(ServerName::try_from(host.to_owned())?, stream).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Err(anyhow!("TLS handshake failed: {error}"))
+            }
+            result => Ok(Box::new(result?)),
+        }
+    }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
+
+pub(crate) struct Connection {
+    stream: Box<dyn Stream>,
+}
+
+impl Connection {
+    pub async fn call(&mut self, arguments: &[&str]) -> io::Result<Value> {
+        let mut request = Vec::new();
+        encode_request(&mut request, arguments);
+        Ok(self.exchange([&request[..]], 1).await?.remove(0))
+    }
+
+    /// Sends and receives concurrently, so that neither side's buffers can block the other.
+    pub async fn exchange(
+        &mut self,
+        requests: impl IntoIterator<Item = &[u8]>,
+        reply_count: usize,
+    ) -> io::Result<Vec<Value>> {
+        let (mut reader, writer) = tokio::io::split(&mut self.stream);
+        let send = async {
+            let mut writer = BufWriter::with_capacity(64 << 10, writer);
+            for request in requests {
+                writer.write_all(request).await?;
+            }
+            writer.flush().await
+        };
+        let receive = async {
+            let (mut input, mut offset, mut replies) =
+                (Vec::new(), 0, Vec::with_capacity(reply_count));
+            while replies.len() < reply_count {
+                if let Some((reply, length)) =
+                    Value::parse(&input[offset..]).map_err(io::Error::other)?
+                {
+                    replies.push(reply);
+                    offset += length;
+                } else if timeout(REPLY_TIMEOUT, reader.read_buf(&mut input)).await?? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+            Ok(replies)
+        };
+        Ok(tokio::try_join!(send, receive)?.1)
+    }
+}
