@@ -7,13 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Incarnation, NodeId};
 
-use crate::{
-    ClientCommand, ClusterId, ClusterStatus, CommandResult, ComputeReport, StorageReport, Topology,
-    TopologyDelta,
-};
+use crate::{ClientCommand, ClusterId, ClusterStatus, CommandResult, ComputeReport, StorageReport};
 
 /// The longest time for which the leader sends nothing on a session.
 pub const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
@@ -77,8 +75,10 @@ pub enum ServerMessage {
     Members(Vec<String>),
     WrongCluster(ClusterId),
     Heartbeat,
-    Snapshot(Arc<Topology>),
-    Delta(Arc<TopologyDelta>),
+    /// A postcard-encoded `Topology`. The leader encodes it once for all sessions.
+    Snapshot(Bytes),
+    /// A postcard-encoded `TopologyDelta`.
+    Delta(Bytes),
     /// Follows the deltas that the request caused.
     Response {
         request_id: u64,

@@ -228,8 +228,11 @@ impl SessionDriver {
     fn handle_message(&mut self, message: ServerMessage, sender: &mut Sender) -> io::Result<()> {
         match message {
             ServerMessage::Heartbeat => {}
-            ServerMessage::Snapshot(topology) => _ = self.topology.send_replace(topology),
-            ServerMessage::Delta(delta) => {
+            ServerMessage::Snapshot(bytes) => {
+                self.topology.send_replace(postcard::from_bytes(&bytes).map_err(io::Error::other)?);
+            }
+            ServerMessage::Delta(bytes) => {
+                let delta = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
                 // Updating a copy keeps the channel's lock free for serving threads.
                 let mut topology = Topology::clone(&self.topology.borrow());
                 topology.apply_delta(&delta).map_err(io::Error::other)?;

@@ -17,6 +17,7 @@ use tercet_cluster::{
     ClusterId, ClusterStatus, Command, CommandOutput, CommandResult, ControllerError, LeaderCommand,
 };
 use tercet_log::Time;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -26,9 +27,8 @@ use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, compute_member_i
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROPOSAL_QUEUE_CAPACITY: usize = 16_384;
 const MAX_BATCH_LENGTH: usize = 4096;
-/// Each entry causes one write per session. Spacing entries by this much per session makes batches
-/// grow with the cluster: 0.2 ms for 10 nodes, 100 ms for 5,000.
-const COMMIT_SPACING_PER_SESSION: Duration = Duration::from_micros(20);
+/// Timers have this resolution, so a shorter pause is skipped.
+const MIN_PAUSE: Duration = Duration::from_millis(1);
 /// Rounds that events trigger are this many round durations apart, which bounds their CPU share.
 const PLAN_SPACING_FACTOR: u32 = 4;
 const MAX_LOGGED_DECISION_COUNT: usize = 32;
@@ -122,7 +122,19 @@ async fn lead_cluster(
     });
     controller.leader.send_replace(Some(leader.clone()));
     tracing::info!(term, "elected leader");
-    leader.commit_batches(receiver).await
+    leader.commit_batches(receiver, &controller.session_runtime).await
+}
+
+/// Each topology version costs one write per session. Waiting for those writes, and as long again,
+/// makes batches grow with the cluster and leaves the sessions time to read reports.
+async fn wait_for_broadcast(session_runtime: &Handle) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    // This task is queued behind the sessions that the new version has woken.
+    session_runtime.spawn(async {}).await?;
+    if start_time.elapsed() > MIN_PAUSE {
+        sleep(start_time.elapsed().min(PLAN_INTERVAL)).await;
+    }
+    Ok(())
 }
 
 impl Leader {
@@ -131,6 +143,7 @@ impl Leader {
     async fn commit_batches(
         &self,
         mut receiver: mpsc::Receiver<Proposal>,
+        session_runtime: &Handle,
     ) -> anyhow::Result<Infallible> {
         let mut earliest_plan_time = Instant::now();
         let mut next_plan_time = earliest_plan_time;
@@ -169,10 +182,7 @@ impl Leader {
             }
             if self.node.history.borrow().topology.version != old_version {
                 next_plan_time = earliest_plan_time;
-                let spacing = COMMIT_SPACING_PER_SESSION * self.get_session_count() as u32;
-                if start_time.elapsed() < spacing {
-                    sleep_until(start_time + spacing).await;
-                }
+                wait_for_broadcast(session_runtime).await?;
             }
         }
     }

@@ -12,16 +12,21 @@ mod session;
 use std::sync::Arc;
 
 use tercet_net::{Listener, Network, Service};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 
 pub use crate::config::ControllerConfig;
 use crate::leader::Leader;
 use crate::raft::RaftNode;
 
+const MAX_SESSION_THREAD_COUNT: usize = 4;
+
 /// The state that the tasks of a controller share.
 struct Controller {
     config: ControllerConfig,
     node: Arc<RaftNode>,
+    /// Serves clients, so that thousands of them cannot delay Raft on the main thread.
+    session_runtime: Handle,
     /// Set while this controller is the leader and has a quorum.
     leader: watch::Sender<Option<Arc<Leader>>>,
 }
@@ -29,29 +34,52 @@ struct Controller {
 /// Runs a controller. It returns only on an error.
 pub fn run(config: ControllerConfig) -> anyhow::Result<()> {
     config.validate()?;
-    build_runtime()?.block_on(run_controller(config))
+    let thread_count = std::thread::available_parallelism()?.get().min(MAX_SESSION_THREAD_COUNT);
+    let session_runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("sessions")
+        .enable_all()
+        .build()?;
+    build_runtime()?.block_on(run_controller(config, session_runtime.handle().clone()))
 }
 
-fn build_runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()
+fn build_runtime() -> std::io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().build()
 }
 
-async fn run_controller(config: ControllerConfig) -> anyhow::Result<()> {
+async fn run_controller(config: ControllerConfig, session_runtime: Handle) -> anyhow::Result<()> {
     let network = Network::for_node(&config.node)?;
-    let listener = network.bind(&config.node.listen).await?;
+    let (listener_network, address) = (network.clone(), config.node.listen.clone());
+    let mut listener =
+        session_runtime.spawn(async move { listener_network.bind(&address).await }).await??;
+    listener.set_runtime(Service::Raft, Handle::current());
     let node = Arc::new(RaftNode::open(&config, network.clone())?);
-    let controller = Arc::new(Controller { config, node, leader: watch::Sender::new(None) });
+    let controller =
+        Arc::new(Controller { config, node, session_runtime, leader: watch::Sender::new(None) });
     monitoring::spawn_server(&controller, network).await?;
-    tokio::spawn(accept_connections(controller.clone(), listener));
+    controller.session_runtime.spawn(accept_connections(
+        controller.clone(),
+        listener,
+        Handle::current(),
+    ));
     let raft = controller.node.start_raft().await?;
     leader::run_leader_terms(&controller, &raft).await
 }
 
-async fn accept_connections(controller: Arc<Controller>, mut listener: Listener) {
+async fn accept_connections(
+    controller: Arc<Controller>,
+    mut listener: Listener,
+    raft_runtime: Handle,
+) {
     loop {
         let (preamble, connection) = listener.accept().await;
         let controller = controller.clone();
-        tokio::spawn(async move {
+        let runtime = if preamble.service == Service::Raft {
+            raft_runtime.clone()
+        } else {
+            Handle::current()
+        };
+        runtime.spawn(async move {
             let result = match preamble.service {
                 Service::Controller => session::serve_client(&controller, connection).await,
                 Service::Raft => controller.node.serve_peer(connection).await,

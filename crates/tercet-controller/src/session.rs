@@ -130,9 +130,9 @@ impl Session {
         let sender = &mut self.connection.sender;
         match history.iter_deltas_since(sent_version).filter(|_| sent_version > 0) {
             Some(mut deltas) => {
-                deltas.try_for_each(|delta| sender.enqueue(&ServerMessage::Delta(delta.clone())))?
+                deltas.try_for_each(|delta| sender.enqueue(&ServerMessage::Delta(delta)))?
             }
-            None => sender.enqueue(&ServerMessage::Snapshot(history.topology.clone()))?,
+            None => sender.enqueue(&ServerMessage::Snapshot(history.get_encoded_topology()))?,
         }
         self.sent_version = version;
         Ok(())

@@ -13,6 +13,10 @@ use crate::LeaderCommand;
 
 /// Counted from the expiry of the node's last report.
 const STORAGE_DOWN_TIMEOUT: Duration = Duration::from_millis(1250);
+/// A report that ends a silence suggests that the leader is overloaded or still accepting
+/// connections. For this long after one, silence must last `MAX_SILENCE` to count as down.
+const LATE_REPORT_GRACE_PERIOD: Duration = Duration::from_millis(1100);
+const MAX_SILENCE: Duration = Duration::from_secs(5);
 /// A compute node that returns sooner gets its own slots back.
 const REMOVAL_DELAY: Duration = Duration::from_secs(600);
 /// Each removal scans the slot map, so this bounds the time to apply a batch.
@@ -24,6 +28,8 @@ pub struct MembershipPlanner {
     silent_compute_nodes: ConditionTimers<Process>,
     silent_storage_nodes: ConditionTimers<NodeId>,
     down_nodes: ConditionTimers<NodeId>,
+    /// See `LATE_REPORT_GRACE_PERIOD`.
+    grace_deadline: Time,
     recorded_marks: BTreeMap<NodeId, DiskMark>,
     next_mark_time: Time,
 }
@@ -35,10 +41,14 @@ impl MembershipPlanner {
     }
 
     pub fn plan_commands(&mut self, round: &mut Round) {
-        self.update_compute_nodes(round);
         self.update_storage_nodes(round);
+        self.update_compute_nodes(round);
         self.remove_nodes(round);
         self.record_marks(round);
+    }
+
+    fn select_timeout(&self, normal_timeout: Duration, now: Time) -> Duration {
+        if now < self.grace_deadline { MAX_SILENCE } else { normal_timeout }
     }
 
     fn update_compute_nodes(&mut self, round: &mut Round) {
@@ -49,7 +59,9 @@ impl MembershipPlanner {
                 !health.is_renewing() && (liveness.has_witness_quorum() || !health.is_connected);
             let is_down = if is_silent {
                 let silence = self.silent_compute_nodes.observe_key((node, entry.incarnation), now);
-                entry.is_down || health.has_exited() || silence >= SUSPICION_TIMEOUT
+                entry.is_down
+                    || health.has_exited()
+                    || silence >= self.select_timeout(SUSPICION_TIMEOUT, now)
             } else {
                 // There are no leases to renew before bootstrap.
                 entry.is_down && !health.is_renewing() && !topology.slots.is_empty()
@@ -65,9 +77,14 @@ impl MembershipPlanner {
         let Round { now, topology, liveness, .. } = *round;
         for (&node, entry) in topology.storage_nodes.iter().filter(|(_, node)| !node.is_superseded)
         {
-            let is_down = liveness.get_storage_report(node).is_none()
+            let is_silent = liveness.get_storage_report(node).is_none();
+            if !is_silent && self.silent_storage_nodes.contains_key(&node) {
+                self.grace_deadline = now + LATE_REPORT_GRACE_PERIOD;
+            }
+            let is_down = is_silent
                 && (entry.is_down
-                    || self.silent_storage_nodes.observe_key(node, now) >= STORAGE_DOWN_TIMEOUT);
+                    || self.silent_storage_nodes.observe_key(node, now)
+                        >= self.select_timeout(STORAGE_DOWN_TIMEOUT, now));
             if is_down != entry.is_down {
                 round.push_command(LeaderCommand::SetDown { node, is_down });
             }

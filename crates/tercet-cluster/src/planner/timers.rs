@@ -29,4 +29,9 @@ impl<K: Ord> ConditionTimers<K> {
     pub fn finish_round(&mut self, now: Time) {
         self.observations.retain(|_, (_, last_time)| *last_time == now);
     }
+
+    /// Whether the condition held for `key` in the previous round.
+    pub fn contains_key(&self, key: &K) -> bool {
+        self.observations.contains_key(key)
+    }
 }

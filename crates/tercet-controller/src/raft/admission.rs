@@ -40,8 +40,7 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
     let mut warning_time = start_time + WARNING_INTERVAL;
     let peers = loop {
         let peers = join_all(addresses.iter().map(async |address| {
-            let mut client = node.create_peer_client(address);
-            client.call_peer(PeerRequest::GetLogSummary, ALL_PEERS_TIMEOUT).await.ok()
+            node.pool.call_peer(address, PeerRequest::GetLogSummary, ALL_PEERS_TIMEOUT).await.ok()
         }))
         .await;
         if is_admissible(&local, &peers, start_time.elapsed()) {

@@ -26,7 +26,7 @@ use tokio::sync::watch;
 
 use self::log_store::LogStore;
 use self::peers::{PeerHealth, PeerSample};
-use self::rpc::{PeerClient, PeerClientFactory, PeerRequest};
+use self::rpc::{ConnectionPool, PeerClientFactory, PeerRequest};
 use self::state_machine::StateMachine;
 pub use self::state_machine::TopologyHistory;
 use crate::ControllerConfig;
@@ -67,7 +67,7 @@ pub struct RaftNode {
     pub address: String,
     zone: String,
     configured_members: BTreeSet<String>,
-    network: Network,
+    pool: ConnectionPool,
     store: LogStore,
     pub history: watch::Sender<TopologyHistory>,
     /// Set after admission.
@@ -89,7 +89,7 @@ impl RaftNode {
             address: config.node.advertised_address().to_owned(),
             zone: config.node.zone.clone(),
             configured_members: config.node.network.controllers.iter().cloned().collect(),
-            network,
+            pool: ConnectionPool::new(network),
             store,
             history: watch::Sender::default(),
             member: OnceLock::new(),
@@ -104,10 +104,6 @@ impl RaftNode {
 
     fn get_peer_addresses(&self) -> Vec<String> {
         self.get_members().into_iter().filter(|address| *address != self.address).collect()
-    }
-
-    fn create_peer_client(&self, address: &str) -> PeerClient {
-        PeerClient::new(self.network.clone(), address.to_owned(), None)
     }
 
     /// Waits for admission, then joins the Raft group.
@@ -129,7 +125,7 @@ impl RaftNode {
             allow_log_reversion: Some(true),
             ..Default::default()
         };
-        let clients = PeerClientFactory { network: self.network.clone(), min_candidate_log_id };
+        let clients = PeerClientFactory { pool: self.pool.clone(), min_candidate_log_id };
         let state_machine = StateMachine::new(self.store.clone(), self.history.clone());
         let config = Arc::new(config.validate()?);
         let raft = Raft::new(

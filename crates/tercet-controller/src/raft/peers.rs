@@ -126,13 +126,15 @@ pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
 }
 
 async fn sample_peer(node: Arc<RaftNode>, address: String) {
-    let mut client = node.create_peer_client(&address);
     loop {
         let start_time = Instant::now();
-        if let Ok(health) = client.call_peer(PeerRequest::GetHealth, SAMPLE_TIMEOUT).await {
+        if let Ok(health) =
+            node.pool.call_peer(&address, PeerRequest::GetHealth, SAMPLE_TIMEOUT).await
+        {
             let sample =
                 PeerSample { health, round_trip: start_time.elapsed(), time: Instant::now() };
             node.peers.lock().insert(address.clone(), sample);
+            node.pool.add_spare_connection(&address).await;
         }
         sleep(SAMPLE_INTERVAL).await;
     }

@@ -1,6 +1,8 @@
 //! Requests between controllers, one at a time per connection.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -10,6 +12,7 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tercet_net::{Connection, Network, Service};
@@ -19,6 +22,8 @@ use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, TypeConfig, Vote};
 /// Longer than the deadlines that openraft suggests, which one slow sync would exceed.
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
+/// For votes, heartbeats, replication and health samples.
+const SPARE_CONNECTION_COUNT: usize = 4;
 
 /// The type of the response depends on the variant. Add new variants at the end.
 #[derive(Serialize, Deserialize)]
@@ -31,8 +36,70 @@ pub enum PeerRequest {
     TransferLeader(TransferLeaderRequest<TypeConfig>),
 }
 
+/// Idle connections to the other controllers. When a leader fails, every node connects to the
+/// followers, and a vote that needed a new connection would wait in the same accept queue.
+#[derive(Clone)]
+pub struct ConnectionPool {
+    network: Network,
+    idle_connections: Arc<Mutex<BTreeMap<String, VecDeque<Connection>>>>,
+}
+
+impl ConnectionPool {
+    pub fn new(network: Network) -> Self {
+        Self { network, idle_connections: Arc::default() }
+    }
+
+    /// Opens one more connection to `address` if too few are idle.
+    pub async fn add_spare_connection(&self, address: &str) {
+        if self.with_connections(address, |idle| idle.len()) < SPARE_CONNECTION_COUNT
+            && let Ok(connection) = self.network.connect(address, Service::Raft).await
+        {
+            self.return_connection(address, connection);
+        }
+    }
+
+    fn return_connection(&self, address: &str, connection: Connection) {
+        self.with_connections(address, |idle| {
+            idle.truncate(2 * SPARE_CONNECTION_COUNT);
+            idle.push_back(connection);
+        });
+    }
+
+    fn with_connections<T>(
+        &self,
+        address: &str,
+        access: impl FnOnce(&mut VecDeque<Connection>) -> T,
+    ) -> T {
+        access(self.idle_connections.lock().entry(address.to_owned()).or_default())
+    }
+
+    pub async fn call_peer<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: PeerRequest,
+        timeout: Duration,
+    ) -> Result<T, Unreachable<TypeConfig>> {
+        // A failed or cancelled call drops the connection, so no later call reads its response.
+        let call = async {
+            let mut connection = match self.with_connections(address, VecDeque::pop_front) {
+                Some(connection) => connection,
+                None => self.network.connect(address, Service::Raft).await?,
+            };
+            connection.send(&request).await?;
+            let response = connection.receive().await?;
+            self.return_connection(address, connection);
+            Ok(response)
+        };
+        let result = tokio::time::timeout(timeout, call).await.map_err(io::Error::from).flatten();
+        result.map_err(|error| {
+            self.with_connections(address, VecDeque::clear);
+            Unreachable::new(&error)
+        })
+    }
+}
+
 pub struct PeerClientFactory {
-    pub network: Network,
+    pub pool: ConnectionPool,
     pub min_candidate_log_id: Option<LogId>,
 }
 
@@ -40,44 +107,23 @@ impl RaftNetworkFactory<TypeConfig> for PeerClientFactory {
     type Network = PeerClient;
 
     async fn new_client(&mut self, _target: u64, node: &BasicNode) -> PeerClient {
-        PeerClient::new(self.network.clone(), node.addr.clone(), self.min_candidate_log_id)
+        PeerClient {
+            pool: self.pool.clone(),
+            address: node.addr.clone(),
+            min_candidate_log_id: self.min_candidate_log_id,
+        }
     }
 }
 
 pub struct PeerClient {
-    network: Network,
+    pool: ConnectionPool,
     address: String,
     min_candidate_log_id: Option<LogId>,
-    connection: Option<Connection>,
 }
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
 impl PeerClient {
-    pub fn new(network: Network, address: String, min_candidate_log_id: Option<LogId>) -> Self {
-        Self { network, address, min_candidate_log_id, connection: None }
-    }
-
-    pub async fn call_peer<T: DeserializeOwned>(
-        &mut self,
-        request: PeerRequest,
-        timeout: Duration,
-    ) -> Result<T, Unreachable<TypeConfig>> {
-        // A failed or cancelled call drops the connection, so no later call reads its response.
-        let call = async {
-            let mut connection = match self.connection.take() {
-                Some(connection) => connection,
-                None => self.network.connect(&self.address, Service::Raft).await?,
-            };
-            connection.send(&request).await?;
-            let response = connection.receive().await?;
-            self.connection = Some(connection);
-            Ok(response)
-        };
-        let result = tokio::time::timeout(timeout, call).await.map_err(io::Error::from).flatten();
-        result.map_err(|error| Unreachable::new(&error))
-    }
-
     async fn request_vote(
         &mut self,
         request: VoteRequest<TypeConfig>,
@@ -89,7 +135,10 @@ impl PeerClient {
                 Unreachable::new(&io::Error::other("the local log has not caught up")).into()
             );
         }
-        Ok(self.call_peer(PeerRequest::Vote { request, is_pre_vote }, RPC_TIMEOUT).await?)
+        Ok(self
+            .pool
+            .call_peer(&self.address, PeerRequest::Vote { request, is_pre_vote }, RPC_TIMEOUT)
+            .await?)
     }
 }
 
@@ -101,8 +150,10 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         request: AppendEntriesRequest<TypeConfig>,
         _option: RPCOption,
     ) -> RpcResult<AppendResult<TypeConfig>> {
-        let result: StreamAppendResult<TypeConfig> =
-            self.call_peer(PeerRequest::AppendEntries(request), RPC_TIMEOUT).await?;
+        let result: StreamAppendResult<TypeConfig> = self
+            .pool
+            .call_peer(&self.address, PeerRequest::AppendEntries(request), RPC_TIMEOUT)
+            .await?;
         Ok(result.map_err(Into::into))
     }
 
@@ -131,7 +182,7 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
     ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
         let request = PeerRequest::InstallSnapshot { vote, meta, snapshot };
         tokio::select! {
-            result = self.call_peer(request, SNAPSHOT_TIMEOUT) => Ok(result?),
+            result = self.pool.call_peer(&self.address, request, SNAPSHOT_TIMEOUT) => Ok(result?),
             reason = cancel => Err(reason.into()),
         }
     }
@@ -141,6 +192,9 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         request: TransferLeaderRequest<TypeConfig>,
         _option: RPCOption,
     ) -> RpcResult<TransferLeaderResponse<TypeConfig>> {
-        Ok(self.call_peer(PeerRequest::TransferLeader(request), RPC_TIMEOUT).await?)
+        Ok(self
+            .pool
+            .call_peer(&self.address, PeerRequest::TransferLeader(request), RPC_TIMEOUT)
+            .await?)
     }
 }

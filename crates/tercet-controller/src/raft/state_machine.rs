@@ -3,13 +3,14 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
-use tercet_cluster::{ClusterState, Topology, TopologyDelta};
+use tercet_cluster::{ClusterState, Topology};
 use tokio::sync::watch;
 
 use super::log_store::LogStore;
@@ -21,17 +22,20 @@ const MAX_DELTA_COUNT: usize = 64;
 #[derive(Default)]
 pub struct TopologyHistory {
     pub topology: Arc<Topology>,
-    deltas: VecDeque<Arc<TopologyDelta>>,
+    encoded_topology: OnceLock<Bytes>,
+    /// Each encoded delta with its base version.
+    deltas: VecDeque<(u64, Bytes)>,
 }
 
 impl TopologyHistory {
     /// `None` if `version` is not the base of a retained delta.
-    pub fn iter_deltas_since(
-        &self,
-        version: u64,
-    ) -> Option<impl Iterator<Item = &Arc<TopologyDelta>>> {
-        let index = self.deltas.iter().rposition(|delta| delta.base_version == version)?;
-        Some(self.deltas.range(index..))
+    pub fn iter_deltas_since(&self, version: u64) -> Option<impl Iterator<Item = Bytes>> {
+        let index = self.deltas.iter().rposition(|&(base_version, _)| base_version == version)?;
+        Some(self.deltas.range(index..).map(|(_, delta)| delta.clone()))
+    }
+
+    pub fn get_encoded_topology(&self) -> Bytes {
+        self.encoded_topology.get_or_init(|| encode_value(&self.topology)).clone()
     }
 
     /// Returns whether `topology` is a new version.
@@ -42,10 +46,16 @@ impl TopologyHistory {
         if self.deltas.len() == MAX_DELTA_COUNT {
             self.deltas.pop_front();
         }
-        self.deltas.push_back(Arc::new(topology.compute_delta(&self.topology)));
+        let delta = topology.compute_delta(&self.topology);
+        self.deltas.push_back((delta.base_version, encode_value(&delta)));
+        self.encoded_topology.take();
         self.topology = topology.clone();
         true
     }
+}
+
+fn encode_value(value: &impl serde::Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("the topology is serializable").into()
 }
 
 /// A clone serves as the snapshot builder.

@@ -2,5 +2,6 @@
 
 mod capacity;
 mod recovery;
+mod scale;
 mod status;
 mod support;
