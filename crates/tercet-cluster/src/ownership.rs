@@ -52,6 +52,9 @@ pub struct OwnershipActions {
     pub commands: Vec<ClientCommand>,
 }
 
+/// A claim's epoch, replicas and learner.
+type ClaimParameters = (Epoch, ReplicaSet, Option<NodeId>);
+
 #[derive(Clone, Debug, Default)]
 struct PendingActions {
     releases: BTreeSet<(Slot, Epoch)>,
@@ -59,7 +62,7 @@ struct PendingActions {
     drains: Vec<(Slot, Epoch)>,
     cancelled_preloads: Vec<Slot>,
     preloads: Vec<(Slot, (ReplicaSet, Preload))>,
-    claims: Vec<(Slot, (Epoch, ReplicaSet, Option<NodeId>))>,
+    claims: Vec<(Slot, ClaimParameters)>,
     has_promotion: bool,
     serving_reports: BTreeSet<(Slot, Epoch)>,
     release_reports: BTreeSet<(Slot, Epoch)>,

@@ -18,6 +18,7 @@ mod node;
 pub mod ownership;
 mod pubsub;
 pub mod replication;
+pub mod residency;
 mod server;
 mod session;
 mod settings;

@@ -153,6 +153,16 @@ impl HashRange {
         Self { first, last: first | u64::MAX.unbounded_shr(bit_count) }
     }
 
+    /// Cuts the range into at most `count` nearly equal parts.
+    pub fn split(self, count: u64) -> impl Iterator<Item = Self> {
+        let width = (self.last - self.first) / count;
+        let create_part =
+            move |first: u64| Self { first, last: first.saturating_add(width).min(self.last) };
+        std::iter::successors(Some(create_part(self.first)), move |part| {
+            (part.last < self.last).then(|| create_part(part.last + 1))
+        })
+    }
+
     pub fn contains(self, hash: u64) -> bool {
         (self.first..=self.last).contains(&hash)
     }

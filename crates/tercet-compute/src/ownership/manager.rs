@@ -2,26 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tercet_cluster::ownership::{Ownership, OwnershipActions};
-use tercet_cluster::{ClientCommand, ReplicaSet, Topology};
+use tercet_cluster::{ClientCommand, Preload, ReplicaSet, Topology};
 use tercet_controller_client::ControllerClient;
-use tercet_log::message::ReadTarget;
+use tercet_data::SlotTable;
 use tercet_log::writer::Claim;
-use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange};
-use tokio::runtime::Handle;
+use tercet_log::{Epoch, Incarnation, LogPosition, Lsn, NodeId, Slot, SlotRange};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
-use super::loader::{LoadBatch, LoadJob, Loader, Snapshot};
-use crate::replication::{ClaimEvent, Replicator, SlotLog};
+use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog};
+use crate::residency::{ResidencyManager, Snapshot, Snapshots};
 use crate::slots::Slots;
 
-/// Slots load, and are handed off, in batches of this size.
-const LOAD_BATCH_SIZE: usize = 256;
+/// Slots are preloaded and handed off in batches of this size, which bounds each batch's pause.
+const HANDOFF_BATCH_SIZE: usize = 256;
 /// Writes that have not committed by then get an unknown outcome.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -30,22 +29,39 @@ struct PendingClaim {
     log: Arc<SlotLog>,
     replicas: ReplicaSet,
     start_time: Instant,
+    recovery_time: Duration,
+    /// Earlier leases have ended.
     is_ready: bool,
-    is_loaded: bool,
-    /// `None` once loaded means that the table that the front end holds is current.
-    snapshot: Option<Snapshot>,
-    token: Arc<()>,
+    data: ClaimData,
+}
+
+enum ClaimData {
+    /// The log's end is not known yet, or the preloaded snapshot is catching up with it.
+    Pending(Option<Snapshot>),
+    /// `None` means that the table that the front end still holds is current.
+    Complete(Option<SlotTable>),
 }
 
 #[derive(Default)]
-struct Preload {
+struct PendingPreload {
     snapshot: Option<Snapshot>,
+    /// Dropping it cancels the preload.
     token: Arc<()>,
 }
 
+/// Snapshots of one claim, and the LSNs that they must reach.
+#[derive(Default)]
+struct CatchUp {
+    snapshots: Snapshots,
+    target_lsns: BTreeMap<Slot, Lsn>,
+}
+
 enum TaskResult {
-    Loaded(LoadBatch),
+    Preloaded(BTreeMap<Slot, Weak<()>>, Snapshots),
+    CaughtUp(Epoch, CatchUp),
     Drained(Vec<Arc<SlotLog>>),
+    /// The last record of an abandoned table has committed, or failed to.
+    Settled(Arc<SlotLog>, Result<(), CommitError>),
 }
 
 pub(super) struct Manager {
@@ -53,42 +69,38 @@ pub(super) struct Manager {
     ownership: Ownership,
     controller: ControllerClient,
     replicator: Arc<Replicator>,
+    residency: Arc<ResidencyManager>,
     slots: Arc<Slots>,
-    loader: Arc<Loader>,
-    loader_runtime: Handle,
     tasks: JoinSet<TaskResult>,
-    claims: BTreeMap<Slot, PendingClaim>,
-    preloads: BTreeMap<Slot, Preload>,
+    claims: BTreeMap<Slot, Box<PendingClaim>>,
+    preloads: BTreeMap<Slot, PendingPreload>,
+    catch_ups: BTreeMap<(Epoch, ReplicaSet), CatchUp>,
     served_logs: BTreeMap<Slot, Arc<SlotLog>>,
     /// The last record of each drained slot whose table the front end still holds.
     held_positions: BTreeMap<Slot, LogPosition>,
-    queued_jobs: BTreeMap<ReplicaSet, LoadBatch>,
 }
 
 impl Manager {
     pub fn new(
         identity: (NodeId, Incarnation),
+        controller: ControllerClient,
         replicator: Arc<Replicator>,
+        residency: Arc<ResidencyManager>,
         slots: Arc<Slots>,
-        loader: Loader,
-        loader_runtime: Handle,
     ) -> Self {
-        let (tasks, claims, preloads, served_logs, held_positions, queued_jobs) =
-            Default::default();
         Self {
             identity,
             ownership: Ownership::new(identity.0, identity.1),
-            controller: loader.reader.controller.clone(),
+            controller,
             replicator,
+            residency,
             slots,
-            loader: Arc::new(loader),
-            loader_runtime,
-            tasks,
-            claims,
-            preloads,
-            served_logs,
-            held_positions,
-            queued_jobs,
+            tasks: JoinSet::new(),
+            claims: BTreeMap::new(),
+            preloads: BTreeMap::new(),
+            catch_ups: BTreeMap::new(),
+            served_logs: BTreeMap::new(),
+            held_positions: BTreeMap::new(),
         }
     }
 
@@ -105,16 +117,19 @@ impl Manager {
                 _ = claim_events.recv_many(&mut events, usize::MAX) => {
                     events.drain(..).for_each(|event| self.handle_claim_event(event));
                     self.replicator.renew_leases();
+                    self.spawn_catch_ups();
                 }
                 Some(result) = self.tasks.join_next() => match result.expect("a panic aborts") {
-                    TaskResult::Loaded(batch) => self.handle_loaded(batch),
+                    TaskResult::Preloaded(tokens, snapshots) => self.handle_preloaded(&tokens, snapshots),
+                    TaskResult::CaughtUp(epoch, catch_up) => self.handle_caught_up(epoch, catch_up),
                     TaskResult::Drained(logs) => self.handle_drained(&logs),
+                    TaskResult::Settled(log, Ok(())) => self.reload_slot(log).await,
+                    TaskResult::Settled(log, Err(_)) => self.ownership.handle_fenced(log.slot(), log.epoch()),
                 },
             }
             self.serve_completed_claims().await;
             let actions = self.ownership.take_actions();
             self.execute_actions(actions).await;
-            self.spawn_queued_jobs();
         }
     }
 
@@ -128,53 +143,91 @@ impl Manager {
         self.ownership.handle_placements(topology.slots.clone());
     }
 
+    fn find_claim(&mut self, slot: Slot, epoch: Epoch) -> Option<&mut PendingClaim> {
+        self.claims.get_mut(&slot).map(Box::as_mut).filter(|claim| claim.log.epoch() == epoch)
+    }
+
+    fn find_served_log(&self, slot: Slot, epoch: Epoch) -> Option<Arc<SlotLog>> {
+        self.served_logs.get(&slot).filter(|log| log.epoch() == epoch).cloned()
+    }
+
     fn handle_claim_event(&mut self, event: ClaimEvent) {
         match event {
-            ClaimEvent::Recovered { slot, epoch, adopted } => self.start_load(slot, epoch, adopted),
+            ClaimEvent::Recovered { slot, epoch, adopted } => {
+                self.select_data(slot, epoch, adopted)
+            }
             ClaimEvent::Ready { slot, epoch } => {
-                self.claims
-                    .entry(slot)
-                    .and_modify(|claim| claim.is_ready |= claim.log.epoch() == epoch);
+                if let Some(claim) = self.find_claim(slot, epoch) {
+                    claim.is_ready = true;
+                }
             }
-            ClaimEvent::Fenced { slot, epoch } | ClaimEvent::Abandoned { slot, epoch } => {
-                self.ownership.handle_fenced(slot, epoch)
+            ClaimEvent::Abandoned { slot, epoch } => {
+                if let Some(log) = self.find_served_log(slot, epoch) {
+                    self.tasks.spawn(async {
+                        let result = wait_for_last_commit(&log).await;
+                        TaskResult::Settled(log, result)
+                    });
+                }
             }
+            ClaimEvent::Fenced { slot, epoch } => self.ownership.handle_fenced(slot, epoch),
         }
     }
 
-    fn start_load(&mut self, slot: Slot, epoch: Epoch, adopted: LogPosition) {
-        let claim = self.claims.get_mut(&slot).filter(|claim| claim.log.epoch() == epoch);
-        let Some(claim) = claim else { return };
-        if self.held_positions.get(&slot) == Some(&adopted) {
-            (claim.is_loaded, claim.snapshot) = (true, None);
-        } else if adopted.lsn == 0 {
-            let snapshot = Snapshot { table: self.loader.create_table(), lsn: 0 };
-            (claim.is_loaded, claim.snapshot) = (true, Some(snapshot));
-        } else {
-            let target = ReadTarget { slot, owner_epoch: Some(epoch), min_lsn: adopted.lsn };
-            let job = LoadJob {
-                target,
-                snapshot: claim.snapshot.take(),
-                token: Arc::downgrade(&claim.token),
+    fn select_data(&mut self, slot: Slot, epoch: Epoch, adopted: LogPosition) {
+        let is_held = self.held_positions.get(&slot) == Some(&adopted);
+        let residency = self.residency.clone();
+        let Some(claim) = self.find_claim(slot, epoch) else { return };
+        let ClaimData::Pending(snapshot) = &mut claim.data else { return };
+        claim.recovery_time = claim.start_time.elapsed();
+        claim.data = ClaimData::Complete(match snapshot.take() {
+            None if is_held => None,
+            None => Some(residency.create_table(adopted.lsn)),
+            Some(snapshot) if snapshot.lsn >= adopted.lsn => Some(snapshot.table),
+            Some(snapshot) => {
+                let replicas = claim.replicas;
+                let catch_up = self.catch_ups.entry((epoch, replicas)).or_default();
+                catch_up.snapshots.insert(slot, snapshot);
+                catch_up.target_lsns.insert(slot, adopted.lsn);
+                return;
+            }
+        });
+    }
+
+    fn spawn_catch_ups(&mut self) {
+        for ((epoch, _), mut catch_up) in std::mem::take(&mut self.catch_ups) {
+            let residency = self.residency.clone();
+            let task = async move {
+                residency.catch_up(&mut catch_up.snapshots, &catch_up.target_lsns).await;
+                TaskResult::CaughtUp(epoch, catch_up)
             };
-            self.queued_jobs.entry(claim.replicas).or_default().insert(slot, job);
+            self.tasks.spawn_on(task, &self.residency.fetch_runtime);
         }
     }
 
-    fn handle_loaded(&mut self, mut batch: LoadBatch) {
-        let mut preloaded_slots = Vec::new();
-        for (&slot, job) in batch.iter_mut().filter(|(_, job)| job.token.strong_count() > 0) {
-            if let Some(claim) = self.claims.get_mut(&slot) {
-                (claim.is_loaded, claim.snapshot) = (true, job.snapshot.take());
-            } else if let Some(preload) = self.preloads.get_mut(&slot) {
-                preload.snapshot = job.snapshot.take();
-                preloaded_slots.push((slot, ()));
+    fn handle_caught_up(&mut self, epoch: Epoch, mut catch_up: CatchUp) {
+        let residency = self.residency.clone();
+        for (slot, lsn) in catch_up.target_lsns {
+            if let Some(claim) = self.find_claim(slot, epoch) {
+                let mut current =
+                    catch_up.snapshots.extract_if(slot..=slot, |_, old| old.lsn >= lsn);
+                let table = current.next().map(|(_, snapshot)| snapshot.table);
+                claim.data =
+                    ClaimData::Complete(table.or_else(|| Some(residency.create_table(lsn))));
             }
         }
-        self.slots.drop_in_background(batch);
-        if !preloaded_slots.is_empty() {
+        self.slots.drop_in_background(catch_up.snapshots);
+    }
+
+    fn handle_preloaded(&mut self, tokens: &BTreeMap<Slot, Weak<()>>, mut snapshots: Snapshots) {
+        let mut ready_slots = Vec::new();
+        for (&slot, _) in tokens.iter().filter(|(_, token)| token.strong_count() > 0) {
+            self.preloads.entry(slot).or_default().snapshot = snapshots.remove(&slot);
+            ready_slots.push((slot, ()));
+        }
+        self.slots.drop_in_background(snapshots);
+        if !ready_slots.is_empty() {
             let (target, incarnation) = self.identity;
-            let ranges = SlotRange::coalesce(preloaded_slots).iter().map(|entry| entry.0).collect();
+            let ranges = SlotRange::coalesce(ready_slots).iter().map(|entry| entry.0).collect();
             self.controller.submit_command(ClientCommand::HandoffReady {
                 target,
                 incarnation,
@@ -191,19 +244,38 @@ impl Manager {
         }
     }
 
-    async fn serve_completed_claims(&mut self) {
-        let completed: Vec<_> =
-            self.claims.extract_if(.., |_, claim| claim.is_ready && claim.is_loaded).collect();
-        if let Some((first_slot, claim)) = completed.first() {
-            let claim_time = claim.start_time.elapsed();
-            tracing::info!(first_slot, slot_count = completed.len(), ?claim_time, "serving slots");
+    /// The log holds exactly what clients were told, so the slot continues in the same epoch.
+    async fn reload_slot(&mut self, log: Arc<SlotLog>) {
+        let slot = log.slot();
+        if self.find_served_log(slot, log.epoch()).is_some() {
+            self.residency.serve_slot(Some(self.residency.create_table(log.last_lsn())), log).await;
+            self.residency.load_in_background(&[slot]);
         }
-        for (slot, PendingClaim { log, snapshot, .. }) in completed {
-            self.held_positions.remove(&slot);
-            self.slots.serve(slot, snapshot.map(|snapshot| snapshot.table), log.clone()).await;
+    }
+
+    async fn serve_completed_claims(&mut self) {
+        let is_complete =
+            |claim: &PendingClaim| claim.is_ready && matches!(claim.data, ClaimData::Complete(_));
+        let completed: Vec<_> = self.claims.extract_if(.., |_, claim| is_complete(claim)).collect();
+        if let Some((first_slot, claim)) = completed.first() {
+            let (recovery_time, claim_time) = (claim.recovery_time, claim.start_time.elapsed());
+            let slot_count = completed.len();
+            tracing::info!(first_slot, slot_count, ?recovery_time, ?claim_time, "serving slots");
+        }
+        let mut unloaded_slots = BTreeMap::<ReplicaSet, Vec<Slot>>::new();
+        for (slot, claim) in completed {
+            let PendingClaim { log, replicas, data: ClaimData::Complete(table), .. } = *claim
+            else {
+                unreachable!("the claim is complete");
+            };
+            if table.as_ref().is_some_and(|table| !table.is_loaded()) {
+                unloaded_slots.entry(replicas).or_default().push(slot);
+            }
+            self.residency.serve_slot(table, log.clone()).await;
             self.ownership.handle_serving(slot, log.epoch());
             self.served_logs.insert(slot, log);
         }
+        unloaded_slots.values().for_each(|slots| self.residency.load_in_background(slots));
     }
 
     async fn execute_actions(&mut self, actions: OwnershipActions) {
@@ -211,13 +283,12 @@ impl Manager {
         for (range, epoch) in actions.releases {
             tracing::warn!(slots = %range, %epoch, "lost slots to a later epoch");
             self.served_logs.extract_if(range.iter(), |_, _| true).for_each(drop);
-            self.slots.drop_in_background(Vec::from_iter(
-                self.claims.extract_if(range.iter(), |_, _| true),
-            ));
+            let claims = Vec::from_iter(self.claims.extract_if(range.iter(), |_, _| true));
+            self.slots.drop_in_background(claims);
         }
         for slot in actions.discards {
             self.held_positions.remove(&slot);
-            self.slots.drop_in_background(self.slots.discard(slot).await);
+            self.residency.discard_slot(slot).await;
         }
         for (range, epoch) in actions.drains {
             let logs = self.served_logs.extract_if(range.iter(), |_, _| true).map(|entry| entry.1);
@@ -227,24 +298,31 @@ impl Manager {
         for slot in actions.cancelled_preloads {
             self.slots.drop_in_background(self.preloads.remove(&slot));
         }
-        for (range, (replicas, _)) in actions.preloads {
-            range.iter().for_each(|slot| self.start_preload(slot, replicas));
+        for (range, (_, preload)) in actions.preloads {
+            for batch in Vec::from_iter(range.iter()).chunks(HANDOFF_BATCH_SIZE) {
+                self.start_preload(batch, preload);
+            }
         }
         actions.claims.iter().for_each(|claim| self.start_claim(claim));
         self.replicator.promote_learners(&actions.promotions);
         actions.commands.into_iter().for_each(|command| self.controller.submit_command(command));
     }
 
-    fn start_preload(&mut self, slot: Slot, replicas: ReplicaSet) {
-        let preload = self.preloads.entry(slot).or_default();
-        preload.token = Arc::default();
-        let target = ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
-        let job = LoadJob {
-            target,
-            snapshot: preload.snapshot.take(),
-            token: Arc::downgrade(&preload.token),
+    fn start_preload(&mut self, slots: &[Slot], preload: Preload) {
+        let mut tokens = BTreeMap::new();
+        for &slot in slots {
+            let pending = PendingPreload::default();
+            tokens.insert(slot, Arc::downgrade(&pending.token));
+            if let Some(replaced) = self.preloads.insert(slot, pending) {
+                self.slots.drop_in_background(replaced);
+            }
+        }
+        let residency = self.residency.clone();
+        let task = async move {
+            let snapshots = residency.preload_slots(&tokens, preload).await;
+            TaskResult::Preloaded(tokens, snapshots)
         };
-        self.queued_jobs.entry(replicas).or_default().insert(slot, job);
+        self.tasks.spawn_on(task, &self.residency.loader_runtime);
     }
 
     fn start_claim(&mut self, claim: &Claim) {
@@ -252,41 +330,22 @@ impl Manager {
         let start_time = Instant::now();
         for log in self.replicator.claim(claim) {
             let slot = log.slot();
+            let snapshot = self.preloads.remove(&slot).and_then(|preload| preload.snapshot);
             let pending_claim = PendingClaim {
                 log,
                 replicas: claim.replicas,
                 start_time,
+                recovery_time: Duration::ZERO,
                 is_ready: false,
-                is_loaded: false,
-                snapshot: self.preloads.remove(&slot).and_then(|preload| preload.snapshot),
-                token: Arc::default(),
+                data: ClaimData::Pending(snapshot),
             };
-            self.claims.insert(slot, pending_claim);
+            self.claims.insert(slot, Box::new(pending_claim));
         }
     }
+}
 
-    fn spawn_queued_jobs(&mut self) {
-        for mut jobs in std::mem::take(&mut self.queued_jobs).into_values() {
-            while !jobs.is_empty() {
-                let batch: LoadBatch =
-                    std::iter::from_fn(|| jobs.pop_first()).take(LOAD_BATCH_SIZE).collect();
-                let (mut preloads, mut loads): (LoadBatch, LoadBatch) =
-                    batch.into_iter().partition(|(_, job)| job.target.owner_epoch.is_none());
-                let loader = self.loader.clone();
-                let load = async move {
-                    loader.load_batch(&mut loads).await;
-                    TaskResult::Loaded(loads)
-                };
-                self.tasks.spawn_on(load, &self.loader_runtime);
-                let loader = self.loader.clone();
-                let preload = async move {
-                    loader.preload_batch(&mut preloads).await;
-                    TaskResult::Loaded(preloads)
-                };
-                self.tasks.spawn_on(preload, &self.loader_runtime);
-            }
-        }
-    }
+async fn wait_for_last_commit(log: &SlotLog) -> Result<(), CommitError> {
+    poll_fn(|context| log.poll_commit(log.last_lsn(), context.waker())).await
 }
 
 async fn drain_slots(
@@ -300,11 +359,7 @@ async fn drain_slots(
     }
     let deadline = Instant::now() + DRAIN_TIMEOUT;
     for log in &logs {
-        _ = timeout_at(
-            deadline,
-            poll_fn(|context| log.poll_commit(log.last_lsn(), context.waker())),
-        )
-        .await;
+        _ = timeout_at(deadline, wait_for_last_commit(log)).await;
     }
     replicator.release(&[(range, epoch)]);
     tracing::info!(slots = %range, %epoch, "released slots");

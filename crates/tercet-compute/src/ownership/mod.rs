@@ -1,38 +1,53 @@
-//! Claims, loads and hands off slots.
+//! Claims and hands off slots.
 
-mod loader;
 mod manager;
-mod reader;
+mod report;
+mod shutdown;
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use prometheus_client::registry::Registry;
 use tercet_cluster::ComputeRegistration;
 use tercet_controller_client::ControllerClient;
 use tercet_log::{Incarnation, NodeId};
 use tercet_net::Network;
-use tokio::sync::Semaphore;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-use self::loader::Loader;
 use self::manager::Manager;
-use self::reader::StorageReader;
+use self::report::Reporter;
 use crate::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::replication::{ReadMode, Replicator};
+use crate::residency::ResidencyManager;
 use crate::slots::Slots;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than a script may run, and short enough for a takeover within 10 s (P5).
 const EVENT_LOOP_TIMEOUT: Duration = Duration::from_secs(6);
-const MAX_LOADER_THREAD_COUNT: usize = 4;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct OwnershipConfig {
     /// How reads are shown to be current
     #[arg(long, value_enum, default_value_t)]
     pub read_mode: ReadMode,
+
+    /// Size of keys and values above which cold values are evicted, to be fetched again on demand
+    /// [default: 70% of the cgroup's or machine's memory]
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit)]
+    pub max_memory: Option<ByteSize>,
+
+    /// Number of low-priority threads that load slots [default: one per core, at most 8]
+    #[arg(long, value_name = "COUNT")]
+    pub loader_threads: Option<NonZeroUsize>,
+}
+
+fn parse_memory_limit(text: &str) -> Result<ByteSize, String> {
+    let size: ByteSize = text.parse()?;
+    if size < ByteSize::mb(1) { Err("expected at least 1MB".to_owned()) } else { Ok(size) }
 }
 
 /// What the front end creates before the node registers.
@@ -47,17 +62,17 @@ pub struct Dependencies {
 pub struct Ownership {
     pub node_id: NodeId,
     pub incarnation: Incarnation,
+    pub residency: Arc<ResidencyManager>,
 }
 
 impl Ownership {
-    /// 0 if unlimited.
     pub fn max_memory_bytes(&self) -> u64 {
-        0
+        self.residency.memory.limit_bytes
     }
 
     /// Whether commands that add data are refused. Called for each write.
     pub fn is_out_of_memory(&self) -> bool {
-        false
+        self.residency.memory.is_exhausted()
     }
 }
 
@@ -65,14 +80,13 @@ impl Ownership {
 pub async fn start(
     config: &ComputeConfig,
     dependencies: Dependencies,
-    _registry: &mut Registry,
+    registry: &mut Registry,
 ) -> anyhow::Result<Arc<Ownership>> {
     let Dependencies { network, controller, bus_address, slots, event_loops } = dependencies;
     let zone = config.node.zone.clone();
     let incarnation = Incarnation(rand::random());
     let address = config.node.advertised_address().to_owned();
-    let registration =
-        ComputeRegistration { zone: zone.clone(), address, bus_address, incarnation };
+    let registration = ComputeRegistration { zone, address, bus_address, incarnation };
     let node_id = controller.register_compute(registration).await?;
     tracing::info!(%node_id, "registered");
 
@@ -82,17 +96,25 @@ pub async fn start(
         Replicator::start(network.clone(), identity, config.ownership.read_mode, handles);
     tokio::spawn(watch_event_loops(event_loops, replicator.clone()));
 
-    let thread_count = std::thread::available_parallelism()?.get().min(MAX_LOADER_THREAD_COUNT);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name("loader")
-        .enable_all()
-        .build()?;
-    let runtime = Box::leak(Box::new(runtime)).handle().clone();
-    let reader = StorageReader { network, controller, zone };
-    let loader = Loader { reader, scan_permits: Arc::new(Semaphore::new(thread_count)) };
-    tokio::spawn(Manager::new(identity, replicator, slots, loader, runtime).run(claim_events));
-    Ok(Arc::new(Ownership { node_id, incarnation }))
+    let residency =
+        ResidencyManager::start(config, network, controller.clone(), slots.clone(), registry)?;
+    let manager = Manager::new(
+        identity,
+        controller.clone(),
+        replicator.clone(),
+        residency.clone(),
+        slots.clone(),
+    );
+    tokio::spawn(manager.run(claim_events));
+    tokio::spawn(shutdown::drain_on_signal(
+        signal(SignalKind::terminate())?,
+        controller.clone(),
+        identity,
+    ));
+    let thread_count = config.thread_count() as u32;
+    Reporter { node_id, thread_count, controller, slots, replicator, residency: residency.clone() }
+        .spawn(registry);
+    Ok(Arc::new(Ownership { node_id, incarnation, residency }))
 }
 
 async fn watch_event_loops(event_loops: Arc<EventLoops>, replicator: Arc<Replicator>) {

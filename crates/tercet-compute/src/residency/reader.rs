@@ -3,27 +3,37 @@
 use std::io;
 use std::time::Duration;
 
+use prometheus_client::metrics::counter::Counter;
 use tercet_controller_client::ControllerClient;
+use tercet_data::KeyHasher;
 use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse};
-use tercet_log::{NodeId, Slot};
+use tercet_log::{NodeId, REPLICA_COUNT, Slot};
 use tercet_net::{Connection, Network, Service};
 use tokio::time::timeout;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The limit on the wait for a response, until every replica has been tried. It then grows,
+/// because folding a long list can precede its first byte.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone)]
 pub(super) struct StorageReader {
     pub network: Network,
     pub controller: ControllerClient,
     pub zone: String,
+    pub received_bytes: Counter,
 }
 
 impl StorageReader {
+    pub fn get_hasher(&self) -> KeyHasher {
+        KeyHasher::new(self.controller.get_topology().hash_seed)
+    }
+
     /// The slot's replicas: those recorded as up first, and among them this zone's.
-    pub fn rank_replicas(&self, slot: Slot) -> Vec<NodeId> {
+    pub fn rank_replicas(&self, slot: Slot) -> [NodeId; REPLICA_COUNT] {
         let topology = self.controller.get_topology();
-        let placement = topology.slots.get(slot).expect("slots are read only after bootstrap");
-        let mut replicas = placement.replicas.to_vec();
+        let mut replicas =
+            topology.slots.get(slot).expect("slots are read only after bootstrap").replicas;
         replicas.sort_by_key(|id| {
             let node = &topology.storage_nodes[id];
             (node.is_down, node.zone != self.zone)
@@ -37,18 +47,27 @@ impl StorageReader {
         timeout(CONNECT_TIMEOUT, self.network.connect(&node.address, Service::Read)).await?
     }
 
-    /// `idle_timeout` limits the wait for each response.
+    /// Sends `operation` to a replica of `slot`. Parallel streams pass different values of
+    /// `replica_offset`, which spreads them over the replicas that are up, and each further
+    /// `attempt` tries the next replica.
     pub async fn open_stream(
         &self,
-        storage_node: NodeId,
+        slot: Slot,
         operation: ReadOperation,
-        idle_timeout: Duration,
+        replica_offset: usize,
+        attempt: u32,
     ) -> io::Result<ReadStream> {
+        let (replicas, topology) = (self.rank_replicas(slot), self.controller.get_topology());
+        let is_up =
+            |node: &&NodeId| topology.storage_nodes.get(node).is_some_and(|node| !node.is_down);
+        let first_index = replica_offset % replicas.iter().filter(is_up).count().max(1);
+        let storage_node = replicas[(first_index + attempt as usize) % REPLICA_COUNT];
         let mut connection = self.connect(storage_node).await?;
         connection.send(&ReadRequest { request_id: 0, storage_node, operation }).await?;
         Ok(ReadStream {
             connection,
-            idle_timeout,
+            idle_timeout: IDLE_TIMEOUT * (1 + attempt / REPLICA_COUNT as u32),
+            received_bytes: self.received_bytes.clone(),
             items: Vec::new().into_iter(),
             is_complete: false,
         })
@@ -58,6 +77,7 @@ impl StorageReader {
 pub(super) struct ReadStream {
     connection: Connection,
     idle_timeout: Duration,
+    received_bytes: Counter,
     items: std::vec::IntoIter<ReadItem>,
     is_complete: bool,
 }
@@ -65,10 +85,16 @@ pub(super) struct ReadStream {
 impl ReadStream {
     pub async fn next_item(&mut self) -> io::Result<Option<ReadItem>> {
         while self.items.len() == 0 && !self.is_complete {
+            // A stream that always has data would otherwise keep its thread from short requests.
+            tokio::task::yield_now().await;
             let response: ReadResponse =
                 timeout(self.idle_timeout, self.connection.receive()).await??;
             (self.items, self.is_complete) = (response.items.into_iter(), response.is_last);
         }
-        Ok(self.items.next())
+        let item = self.items.next();
+        if let Some(ReadItem::Effects { effects, .. }) = &item {
+            self.received_bytes.inc_by(effects.len() as u64);
+        }
+        Ok(item)
     }
 }

@@ -1,0 +1,97 @@
+//! Reports load, memory and latency to the controller and to Prometheus.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tercet_cluster::{COMPUTE_REPORT_INTERVAL, ComputeReport, SlotLoad};
+use tercet_controller_client::ControllerClient;
+use tercet_log::{NodeId, SLOT_COUNT};
+
+use crate::replication::Replicator;
+use crate::residency::ResidencyManager;
+use crate::slots::Slots;
+
+pub(super) struct Reporter {
+    pub node_id: NodeId,
+    pub thread_count: u32,
+    pub controller: ControllerClient,
+    pub slots: Arc<Slots>,
+    pub replicator: Arc<Replicator>,
+    pub residency: Arc<ResidencyManager>,
+}
+
+impl Reporter {
+    pub fn spawn(self, registry: &mut Registry) {
+        let commit_duration = Histogram::new(exponential_buckets(0.000_187_5, 2.0, 15));
+        let help = "Time from append to commit, for a sample of the records";
+        registry.register("commit_duration_seconds", help, commit_duration.clone());
+        let (served_slots, max_memory) = <(Gauge, Gauge)>::default();
+        max_memory.set(self.residency.memory.limit_bytes as i64);
+        registry.register("served_slots", "Slots that this node serves", served_slots.clone());
+        registry.register("max_memory_bytes", "The limit on keys and values in memory", max_memory);
+        tokio::spawn(self.run(commit_duration, served_slots));
+    }
+
+    async fn run(self, commit_duration: Histogram, served_slots: Gauge) {
+        let mut operation_counts = vec![0; SLOT_COUNT];
+        loop {
+            let start = Instant::now();
+            tokio::time::sleep(COMPUTE_REPORT_INTERVAL).await;
+            let elapsed_seconds = start.elapsed().as_secs_f64();
+            let mut slots = Vec::new();
+            let ranges = self.controller.get_topology().get_advertised_ranges();
+            for (range, _) in ranges.iter().filter(|(_, node)| *node == self.node_id) {
+                slots.extend(range.iter().map(|slot| {
+                    let statistics = self.slots.get_statistics(slot);
+                    let count = statistics.operation_count.get();
+                    let old_count =
+                        std::mem::replace(&mut operation_counts[usize::from(slot)], count);
+                    let operations_per_second =
+                        (count.saturating_sub(old_count) as f64 / elapsed_seconds) as u32;
+                    SlotLoad {
+                        slot,
+                        operations_per_second,
+                        memory_bytes: statistics.memory_bytes.get(),
+                    }
+                }));
+            }
+            served_slots.set(slots.len() as i64);
+            slots.retain(|load| load.operations_per_second > 0 || load.memory_bytes > 0);
+
+            let latencies = self.replicator.take_commit_latencies();
+            latencies.iter().for_each(|latency| commit_duration.observe(latency.as_secs_f64()));
+            self.controller.send_compute_report(ComputeReport {
+                thread_count: self.thread_count,
+                used_memory_bytes: self.residency.memory.used_bytes(),
+                max_memory_bytes: self.residency.memory.limit_bytes,
+                partly_resident_slot_count: self.residency.count_loading_slots(),
+                slots,
+                zone_round_trips: self.collect_zone_round_trips(),
+                commit_latency: latencies
+                    .iter()
+                    .sum::<Duration>()
+                    .checked_div(latencies.len() as u32),
+                ..ComputeReport::default()
+            });
+        }
+    }
+
+    fn collect_zone_round_trips(&self) -> Vec<(String, Duration)> {
+        let topology = self.controller.get_topology();
+        let mut by_zone = BTreeMap::<String, Vec<Duration>>::new();
+        for (node, round_trip) in self.replicator.collect_round_trips() {
+            if let Some(node) = topology.storage_nodes.get(&node) {
+                by_zone.entry(node.zone.clone()).or_default().push(round_trip);
+            }
+        }
+        let find_median = |(zone, mut round_trips): (String, Vec<Duration>)| {
+            round_trips.sort_unstable();
+            (zone, round_trips[(round_trips.len() - 1) / 2])
+        };
+        by_zone.into_iter().map(find_median).collect()
+    }
+}

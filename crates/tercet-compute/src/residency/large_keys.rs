@@ -1,0 +1,115 @@
+//! Loads one large key, in parallel member ranges if it has members.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tercet_data::{KeyBuilder, LoadedKey, ValueType};
+use tercet_log::message::{ReadItem, ReadOperation};
+use tercet_log::{HashRange, Slot};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::{FetchError, ResidencyManager};
+
+const MIN_BYTES_PER_RANGE: u64 = 4 << 20;
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// One member range of a key.
+struct RangeJob {
+    slot: Slot,
+    key: Bytes,
+    range_index: usize,
+    member_range: HashRange,
+    type_sender: Option<oneshot::Sender<ValueType>>,
+}
+
+impl ResidencyManager {
+    /// Retries until it succeeds or the slot is lost. Dropping the future cancels the load.
+    pub(super) async fn load_large_key(
+        self: &Arc<Self>,
+        slot: Slot,
+        key: &Bytes,
+        estimated_bytes: u64,
+    ) -> Result<LoadedKey, FetchError> {
+        let _permit = self.large_key_permits.acquire().await;
+        let start = Instant::now();
+        let range_count =
+            (estimated_bytes / MIN_BYTES_PER_RANGE).clamp(1, self.thread_count as u64);
+        let mut ranges = HashRange::ALL.split(range_count).enumerate();
+        let mut tasks = JoinSet::new();
+        let mut spawn_range = |(range_index, member_range), type_sender| {
+            let job = RangeJob { slot, key: key.clone(), range_index, member_range, type_sender };
+            tasks.spawn_on(self.clone().load_member_range(job), &self.loader_runtime);
+        };
+        // Any range of a string, list or stream is the whole value, so the type decides.
+        let (type_sender, value_type) = oneshot::channel();
+        spawn_range(ranges.next().expect("range_count is positive"), Some(type_sender));
+        let has_members =
+            matches!(value_type.await, Ok(ValueType::Hash | ValueType::Set | ValueType::SortedSet));
+        ranges.filter(|_| has_members).for_each(|range| spawn_range(range, None));
+
+        let mut parts = tasks.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let transfer_time = start.elapsed();
+        let (sender, loaded) = oneshot::channel();
+        rayon::spawn(move || {
+            _ = sender.send(match parts.len() {
+                1 => parts.pop().map(KeyBuilder::finish),
+                _ => LoadedKey::from_member_ranges(parts),
+            });
+        });
+        let loaded = loaded.await.expect("a panic aborts");
+        tracing::info!(slot, estimated_bytes, ?transfer_time, total_time = ?start.elapsed(), "loaded a large key");
+        loaded.ok_or(FetchError::Loading)
+    }
+
+    async fn load_member_range(
+        self: Arc<Self>,
+        mut job: RangeJob,
+    ) -> Result<KeyBuilder, FetchError> {
+        let mut attempt = 0;
+        loop {
+            let target = self.get_read_target(job.slot).ok_or(FetchError::Unavailable)?;
+            let RangeJob { slot, member_range, .. } = job;
+            let operation = ReadOperation::Fetch {
+                target,
+                key: job.key.clone(),
+                member_range,
+                max_key_bytes: None,
+            };
+            match self.stream_member_range(&mut job, operation, attempt).await {
+                Ok(builder) => return Ok(builder),
+                Err(error) => tracing::debug!(slot, %error, "cannot load a large key"),
+            }
+            sleep(RETRY_DELAY * attempt.min(50)).await;
+            attempt += 1;
+        }
+    }
+
+    async fn stream_member_range(
+        &self,
+        job: &mut RangeJob,
+        operation: ReadOperation,
+        attempt: u32,
+    ) -> io::Result<KeyBuilder> {
+        let mut stream =
+            self.reader.open_stream(job.slot, operation, job.range_index, attempt).await?;
+        let mut builder = KeyBuilder::new(job.member_range.first..=job.member_range.last);
+        loop {
+            match stream.next_item().await? {
+                Some(ReadItem::Effects { effects, .. }) => {
+                    builder.push_effects(&effects).map_err(io::Error::other)?;
+                    if let Some(value_type) = builder.value_type()
+                        && let Some(sender) = job.type_sender.take()
+                    {
+                        _ = sender.send(value_type);
+                    }
+                }
+                Some(ReadItem::SnapshotEnd { .. }) => return Ok(builder),
+                other => return Err(io::Error::other(format!("the replica answered {other:?}"))),
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Which keys of the served slots are in memory.
+//!
+//! A claimed slot is served with no key resident. A command fetches the keys that it needs, while
+//! background threads load the rest. At the memory limit, cold values are evicted and fetched
+//! again on demand. A key that is not resident has no uncommitted write, so any replica that has
+//! reached the slot's commit LSN has its current value.
+
+mod fetch_client;
+mod keys;
+mod large_keys;
+mod memory;
+mod metrics;
+mod preload;
+mod reader;
+mod scans;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use prometheus_client::registry::Registry;
+use tercet_controller_client::ControllerClient;
+use tercet_data::SlotTable;
+use tercet_log::message::ReadTarget;
+use tercet_log::{Lsn, Slot};
+use tercet_net::Network;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::Semaphore;
+
+use self::fetch_client::FetchClient;
+pub use self::keys::FetchError;
+pub(crate) use self::memory::MemoryBudget;
+use self::metrics::Metrics;
+pub(crate) use self::preload::{Snapshot, Snapshots};
+use self::reader::StorageReader;
+use crate::ComputeConfig;
+use crate::event_loops::spawn_runtime;
+use crate::replication::SlotLog;
+use crate::slots::Slots;
+
+/// A larger key is loaded on the background threads, by member range.
+const LARGE_KEY_BYTES: u64 = 1 << 20;
+const MAX_CONCURRENT_LARGE_KEYS: usize = 8;
+const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+const LOADER_NICENESS: i32 = 10;
+const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// One table of a slot. A slot that is lost and claimed again has another generation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct TableId {
+    slot: Slot,
+    generation: u64,
+}
+
+pub struct ResidencyManager {
+    slots: Arc<Slots>,
+    reader: StorageReader,
+    fetch_client: FetchClient,
+    tables: RwLock<BTreeMap<Slot, (TableId, Arc<SlotLog>)>>,
+    next_generation: AtomicU64,
+    pending_fetches: Mutex<keys::PendingFetches>,
+    /// Has its own thread, so that fetches do not queue behind bulk loading.
+    pub(crate) fetch_runtime: Handle,
+    pub(crate) loader_runtime: Handle,
+    thread_count: usize,
+    scan_permits: Semaphore,
+    large_key_permits: Semaphore,
+    background_large_key: tokio::sync::Mutex<()>,
+    pub(crate) memory: MemoryBudget,
+    metrics: Metrics,
+}
+
+impl ResidencyManager {
+    pub(crate) fn start(
+        config: &ComputeConfig,
+        network: Network,
+        controller: ControllerClient,
+        slots: Arc<Slots>,
+        registry: &mut Registry,
+    ) -> anyhow::Result<Arc<Self>> {
+        let default_thread_count =
+            std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT);
+        let thread_count =
+            config.ownership.loader_threads.map_or(default_thread_count, usize::from);
+        rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .thread_name(|_| "key-builder".to_owned())
+            .start_handler(|_| lower_thread_priority())
+            .build_global()?;
+        let loader_runtime = Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .thread_name("loader")
+            .on_thread_start(lower_thread_priority)
+            .enable_all()
+            .build()?;
+        let metrics = Metrics::register(registry);
+        let (zone, received_bytes) = (config.node.zone.clone(), metrics.loaded_bytes.clone());
+        let reader = StorageReader { network, controller, zone, received_bytes };
+        let manager = Arc::new(Self {
+            slots,
+            fetch_client: FetchClient::new(reader.clone()),
+            reader,
+            tables: RwLock::default(),
+            next_generation: AtomicU64::new(0),
+            pending_fetches: Mutex::default(),
+            fetch_runtime: spawn_runtime("fetcher".to_owned())?,
+            loader_runtime: Box::leak(Box::new(loader_runtime)).handle().clone(),
+            thread_count,
+            scan_permits: Semaphore::new(thread_count),
+            large_key_permits: Semaphore::new(MAX_CONCURRENT_LARGE_KEYS),
+            background_large_key: tokio::sync::Mutex::default(),
+            memory: MemoryBudget::new(config.ownership.max_memory.map(|size| size.as_u64()))?,
+            metrics,
+        });
+        let evictor = manager.clone();
+        std::thread::Builder::new().name("evictor".to_owned()).spawn(|| evictor.run_eviction())?;
+        Ok(manager)
+    }
+
+    /// Completes once all of the slot's keys are known, or the slot is lost.
+    pub async fn wait_until_loaded(&self, slot: Slot) {
+        while self.slots.with_table(slot, |table| table.is_loaded()).await == Some(false) {
+            tokio::time::sleep(LOAD_POLL_INTERVAL).await;
+        }
+    }
+
+    pub(crate) fn count_loading_slots(&self) -> u32 {
+        self.metrics.loading_slots.get() as u32
+    }
+
+    /// The table of a slot whose log ends at `last_lsn`, with no key resident.
+    pub(crate) fn create_table(&self, last_lsn: Lsn) -> SlotTable {
+        let hasher = self.reader.get_hasher();
+        if last_lsn == 0 { SlotTable::new(hasher) } else { SlotTable::new_unloaded(hasher) }
+    }
+
+    /// Serves the slot of `log` from `table`, or from the table that the front end holds.
+    pub(crate) async fn serve_slot(&self, table: Option<SlotTable>, log: Arc<SlotLog>) {
+        let slot = log.slot();
+        let id = self.get_table_id(slot).filter(|_| table.is_none());
+        let id = id.unwrap_or_else(|| TableId {
+            slot,
+            generation: self.next_generation.fetch_add(1, Relaxed),
+        });
+        self.tables.write().insert(slot, (id, log.clone()));
+        self.slots.serve(slot, table, log).await;
+    }
+
+    pub(crate) async fn discard_slot(&self, slot: Slot) {
+        self.slots.drop_in_background(self.slots.discard(slot).await);
+        self.tables.write().remove(&slot);
+    }
+
+    fn get_table_id(&self, slot: Slot) -> Option<TableId> {
+        Some(self.tables.read().get(&slot)?.0)
+    }
+
+    fn is_current(&self, table: TableId) -> bool {
+        self.get_table_id(table.slot) == Some(table)
+    }
+
+    /// Call it after the fetch's ticket is issued, so that `min_lsn` covers the key's last write.
+    fn get_read_target(&self, slot: Slot) -> Option<ReadTarget> {
+        let tables = self.tables.read();
+        let (_, log) = tables.get(&slot)?;
+        Some(ReadTarget { slot, owner_epoch: Some(log.epoch()), min_lsn: log.commit_lsn() })
+    }
+}
+
+fn lower_thread_priority() {
+    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOADER_NICENESS);
+}
