@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use tercet_log::Slot;
+use tercet_log::{Slot, Time};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
+use crate::clients::BlockState;
 use crate::event_loops::EventLoops;
 use crate::execution::Execution;
 use crate::node::Node;
@@ -39,9 +40,9 @@ pub(crate) fn spawn_tasks(
     spawn_local(client_listener.run(worker, event_loops));
     spawn_local(expire_keys(worker));
     spawn_local(measure_command_rate(node));
-    spawn_local(free_undo_records(node));
+    spawn_local(trim_slots(node));
     spawn_local(close_connections_when_isolated(node));
-    spawn_local(close_unauthenticated_connections(node));
+    spawn_local(close_idle_connections(node));
 }
 
 async fn follow_topology(node: &'static Node) {
@@ -58,10 +59,15 @@ async fn follow_topology(node: &'static Node) {
     }
 }
 
-async fn free_undo_records(node: &'static Node) {
+async fn trim_slots(node: &'static Node) {
     loop {
         sleep(Duration::from_secs(1)).await;
         node.slots.free_undo_records();
+        let max_key_count = node.metadata.get_current().settings.tracking_max_key_count;
+        while (1..node.slots.tracking.get_key_count()).contains(&max_key_count) {
+            node.slots.trim_tracked_keys(max_key_count);
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 }
 
@@ -134,16 +140,22 @@ async fn close_connections_when_isolated(node: &'static Node) {
     }
 }
 
-/// Keeps clients without credentials from occupying `--max-clients`.
-async fn close_unauthenticated_connections(node: &'static Node) {
+/// Applies the `timeout` parameter, and keeps clients without credentials from occupying
+/// `--max-clients`.
+async fn close_idle_connections(node: &'static Node) {
     loop {
-        sleep(AUTHENTICATION_TIMEOUT / 2).await;
-        let now = read_time();
+        sleep(Duration::from_secs(1)).await;
+        let (now, idle_timeout) = (read_time(), node.metadata.get_current().settings.idle_timeout);
         for client in node.clients.collect_all() {
-            if now > client.creation_time + AUTHENTICATION_TIMEOUT
-                && !client.details.lock().has_authenticated
-            {
+            let details = client.details.lock();
+            let is_idle = now > Time(client.activity.last_input_ns.get()) + idle_timeout
+                && !client.is_subscribed()
+                && !details.flags.contains(&'O')
+                && client.block_state.load() == BlockState::NotBlocked;
+            if !details.has_authenticated && now > client.creation_time + AUTHENTICATION_TIMEOUT {
                 client.kill();
+            } else if is_idle {
+                client.request_close();
             }
         }
     }

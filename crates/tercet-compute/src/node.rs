@@ -16,7 +16,7 @@ use crate::acl::AclLog;
 use crate::clients::Clients;
 use crate::commands::{RunningScripts, TopologyReplies};
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
-use crate::execution::{FetchesInFlight, Outbox};
+use crate::execution::Outbox;
 use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
 use crate::pubsub::Bus;
@@ -40,7 +40,6 @@ pub(crate) struct Node {
     pub clients: Clients,
     pub bus: Bus,
     pub outbox: Outbox,
-    pub fetches: FetchesInFlight,
     pub script_cache: ScriptCache,
     pub running_scripts: RunningScripts,
     pub topology_replies: TopologyReplies,
@@ -73,7 +72,6 @@ impl Node {
             clients: Clients::default(),
             bus: Bus::default(),
             outbox: Outbox::default(),
-            fetches: FetchesInFlight::default(),
             script_cache: ScriptCache::default(),
             running_scripts: RunningScripts::default(),
             topology_replies: TopologyReplies::default(),

@@ -50,6 +50,7 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["busy-reply-threshold", "lua-time-limit"], "5000", Integer(0)),
     define(&["script-time-limit"], "60000", Integer(0)),
     define(&["tracking-table-max-keys"], "1000000", Integer(0)),
+    define(&["timeout"], "0", Integer(0)),
     define(&["acllog-max-len"], "128", Integer(0)),
 
     define(&["maxmemory"], "", Flag("--max-memory", |node| node.ownership.max_memory_bytes().to_string())),
@@ -63,7 +64,6 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["cluster-enabled"], "yes", Constant("a node is always part of a cluster")),
     define(&["cluster-require-full-coverage"], "no", Constant("each slot is served independently")),
     define(&["databases"], "1", Constant("a cluster has only database 0")),
-    define(&["timeout"], "0", Constant("idle connections are kept open")),
     define(&["tcp-keepalive"], "300", Constant("the value is fixed")),
     define(&["proto-max-bulk-len"], "536870912", Constant("use --max-request-buffer")),
     define(&["acl-pubsub-default"], "resetchannels", Constant("give the user the rule allchannels")),
@@ -165,6 +165,7 @@ pub(crate) struct Settings {
     pub latency_threshold: Duration,
     pub busy_reply_threshold: Duration,
     pub script_time_limit: Duration,
+    pub idle_timeout: Duration,
     pub tracking_max_key_count: usize,
     pub acl_log_max_length: usize,
 }
@@ -187,6 +188,7 @@ impl Settings {
             latency_threshold: get_limit("latency-monitor-threshold"),
             busy_reply_threshold: get_limit("busy-reply-threshold"),
             script_time_limit: get_limit("script-time-limit"),
+            idle_timeout: get_limit("timeout").saturating_mul(1000),
             tracking_max_key_count: get_count("tracking-table-max-keys"),
             acl_log_max_length: get_count("acllog-max-len"),
             overrides,

@@ -3,18 +3,19 @@
 //! A key is invalidated when a write to it executes, before the commit. That is safe because
 //! tracking connections read the latest view: a repeated read waits for the write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
+use crossbeam_utils::CachePadded;
 use indexmap::IndexMap;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 
 use crate::clients::{Client, ClientId};
 
-/// A slot keeps this many keys even if the node is at its limit, so that no slot is starved.
+/// At the node's limit, a slot with fewer keys still grows, and the maintenance thread makes room.
 const MIN_KEYS_PER_SLOT: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,9 +41,9 @@ pub(crate) struct Tracker {
 }
 
 impl Tracker {
-    /// `None` for `key` invalidates every key.
-    fn send_invalidation(&self, key: Option<&[u8]>, writer: Option<ClientId>) {
-        let options = self.options.read();
+    /// `None` for `keys` invalidates every key.
+    fn send_invalidation(&self, keys: Option<&[&[u8]]>, writer: Option<ClientId>) {
+        let options = self.options.read_recursive();
         if options.skips_own_writes && writer == Some(self.client.id) {
             return;
         }
@@ -67,8 +68,8 @@ impl Tracker {
             } else {
                 return;
             }
-            match key {
-                Some(key) => push.write_bulk_array([key]),
+            match keys {
+                Some(keys) => push.write_bulk_array(keys),
                 None => push.write_null(),
             }
         });
@@ -81,7 +82,9 @@ pub(crate) struct Tracking {
     key_trackers: RwLock<BTreeMap<ClientId, Arc<Tracker>>>,
     broadcast_trackers: RwLock<BTreeMap<ClientId, Arc<Tracker>>>,
     has_broadcast_trackers: AtomicBool,
-    key_count: crossbeam_utils::CachePadded<AtomicUsize>,
+    key_count: CachePadded<AtomicUsize>,
+    /// Pairs of a key and a client.
+    item_count: CachePadded<AtomicUsize>,
 }
 
 impl Tracking {
@@ -106,6 +109,17 @@ impl Tracking {
         self.key_trackers.read().len() + self.broadcast_trackers.read().len()
     }
 
+    pub fn get_item_count(&self) -> usize {
+        self.item_count.load(Relaxed)
+    }
+
+    pub fn count_prefixes(&self) -> usize {
+        let trackers = self.broadcast_trackers.read();
+        let prefixes =
+            trackers.values().flat_map(|tracker| tracker.options.read().prefixes.clone());
+        prefixes.collect::<BTreeSet<_>>().len()
+    }
+
     pub fn get_key_count(&self) -> usize {
         self.key_count.load(Relaxed)
     }
@@ -115,10 +129,16 @@ impl Tracking {
         self.has_broadcast_trackers.load(Relaxed)
     }
 
-    pub fn broadcast_invalidation(&self, key: &[u8], writer: Option<ClientId>) {
+    /// Sends one message for each prefix that any of `keys` has.
+    pub fn broadcast_invalidations(&self, keys: &BTreeSet<&[u8]>, writer: Option<ClientId>) {
         for tracker in self.broadcast_trackers.read().values() {
-            if tracker.options.read().prefixes.iter().any(|prefix| key.starts_with(prefix)) {
-                tracker.send_invalidation(Some(key), writer);
+            let options = tracker.options.read();
+            for prefix in &options.prefixes {
+                let matches: SmallVec<[_; 4]> =
+                    keys.iter().copied().filter(|key| key.starts_with(prefix)).collect();
+                if !matches.is_empty() {
+                    tracker.send_invalidation(Some(&matches), writer);
+                }
             }
         }
     }
@@ -158,15 +178,18 @@ impl TrackedKeys {
         let index = self.0.get_index_of(key).unwrap_or_else(|| {
             let key_count = tracking.key_count.fetch_add(1, Relaxed);
             if (1..=key_count).contains(&max_key_count) && self.0.len() >= MIN_KEYS_PER_SLOT {
-                self.invalidate_index(rand::random_range(0..self.0.len()), None, tracking);
+                self.invalidate_random_key(tracking);
             }
             self.0.insert_full(key.into(), TrackerSet::new()).0
         });
         let trackers = &mut self.0[index];
         if let Err(index) = trackers.binary_search_by_key(&Arc::as_ptr(tracker), Weak::as_ptr) {
             trackers.insert(index, Arc::downgrade(tracker));
-            if trackers.len().is_power_of_two() {
+            tracking.item_count.fetch_add(1, Relaxed);
+            let length = trackers.len();
+            if length.is_power_of_two() {
                 trackers.retain(|tracker| tracker.strong_count() > 0);
+                tracking.item_count.fetch_sub(length - trackers.len(), Relaxed);
             }
         }
     }
@@ -177,20 +200,28 @@ impl TrackedKeys {
         }
     }
 
+    pub fn invalidate_random_key(&mut self, tracking: &Tracking) {
+        if !self.is_empty() {
+            self.invalidate_index(rand::random_range(0..self.0.len()), None, tracking);
+        }
+    }
+
     pub fn invalidate_all(&mut self, tracking: &Tracking) {
         (0..self.0.len()).rev().for_each(|index| self.invalidate_index(index, None, tracking));
     }
 
     /// Forgets every key without sending messages.
     pub fn clear(&mut self, tracking: &Tracking) {
+        tracking.item_count.fetch_sub(self.0.values().map(TrackerSet::len).sum(), Relaxed);
         tracking.key_count.fetch_sub(std::mem::take(&mut self.0).len(), Relaxed);
     }
 
     fn invalidate_index(&mut self, index: usize, writer: Option<ClientId>, tracking: &Tracking) {
         let (key, trackers) = self.0.swap_remove_index(index).expect("the index is in bounds");
         tracking.key_count.fetch_sub(1, Relaxed);
+        tracking.item_count.fetch_sub(trackers.len(), Relaxed);
         for tracker in trackers.iter().filter_map(Weak::upgrade) {
-            tracker.send_invalidation(Some(&key), writer);
+            tracker.send_invalidation(Some(&[&key]), writer);
         }
     }
 }

@@ -8,19 +8,22 @@ use super::{ServerContext, parse_integer, parse_keyword, parse_switch, quote_arg
 use crate::tracking::{Tracker, TrackingMode, TrackingOptions};
 
 /// Sorts and deduplicates `prefixes`. Fails if one starts with another.
-fn normalize_prefixes(prefixes: &mut Vec<Vec<u8>>) -> CommandResult {
-    prefixes.sort();
-    prefixes.dedup();
-    match prefixes.array_windows().find(|[shorter, longer]| longer.starts_with(shorter)) {
-        None => Ok(()),
-        Some([shorter, longer]) => Err(format!(
-            "Prefix '{}' overlaps with another provided prefix '{}'. Prefixes for a single client \
-             must not overlap.",
-            quote_argument(longer),
-            quote_argument(shorter)
-        )
-        .into()),
-    }
+fn normalize_prefixes(prefixes: &[Vec<u8>]) -> CommandResult<Vec<Vec<u8>>> {
+    let mut sorted = prefixes.to_vec();
+    sorted.sort();
+    sorted.dedup();
+    let Some(pair) = sorted.array_windows().find(|[shorter, longer]| longer.starts_with(shorter))
+    else {
+        return Ok(sorted);
+    };
+    let mut pair = pair.each_ref();
+    pair.sort_by_key(|&prefix| prefixes.iter().position(|other| other == prefix));
+    let [first, second] = pair.map(|prefix| quote_argument(prefix));
+    Err(format!(
+        "Prefix '{first}' overlaps with another provided prefix '{second}'. Prefixes for a single \
+         client must not overlap."
+    )
+    .into())
 }
 
 fn select_mode(
@@ -100,7 +103,7 @@ impl ServerContext<'_> {
             Arc::new(Tracker { client: client.clone(), options: Default::default() })
         });
         options.prefixes.extend_from_slice(&tracker.options.read().prefixes);
-        normalize_prefixes(&mut options.prefixes)?;
+        options.prefixes = normalize_prefixes(&options.prefixes)?;
 
         let redirect_id = options.redirect.as_ref().map_or(0, |receiver| receiver.id);
         client.details.lock().tracking_redirect = Some(redirect_id);

@@ -1,13 +1,14 @@
 //! Execution of a command that may wait, from a client, a transaction or a script.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quanta::Instant;
 use tercet_commands::{BlockRequest, CommandError, CommandResult, CommandSpec, Handler, Outcome};
 use tercet_log::Slot;
 use tercet_resp::ReplyWriter;
 
-use crate::execution::{Execution, Fetches, OwnedCommand};
+use crate::execution::{Execution, MissingKeys, OwnedCommand};
 use crate::metadata::{Metadata, MetadataKey};
 use crate::node::Node;
 use crate::replication::read_clocks;
@@ -60,31 +61,29 @@ impl ServerContext<'_> {
     ) -> CommandResult<LockedSlot> {
         let slot = locked.slot;
         for _ in 0..MAX_FETCH_ROUNDS {
-            let mut fetches = Fetches::new(&locked, false);
+            let mut missing_keys = MissingKeys::default();
             for command in commands.iter().copied().flatten() {
                 if command.slot == Some(slot) {
-                    fetches.add_command(&mut locked, command.spec, &command.get_arguments());
+                    missing_keys.add_command(&locked.table, command.spec, &command.get_arguments());
                 }
             }
-            if fetches.is_empty() {
+            if missing_keys.is_empty() {
                 break;
             }
             drop(locked);
-            let results = fetches.run(self.node, false).await;
+            self.session.fetch_keys(slot, missing_keys).await?;
             locked = self.session.acquire_slot(slot, access, false).await?;
-            let result = results.install(self.node, &mut locked);
-            result.map_err(|error| self.session.refuse_slot(slot, error))?;
-            self.session.check_connected_after_delay()?;
         }
         Ok(locked)
     }
 
     /// Executes any command but EXEC and writes its reply. Its slot, if any, is attached.
+    /// If the command must block, returns its request and its execution time so far.
     pub async fn execute_command(
         &mut self,
         spec: &'static CommandSpec,
         arguments: &[&[u8]],
-    ) -> Option<Box<BlockRequest>> {
+    ) -> Option<(Box<BlockRequest>, Duration)> {
         let (offset, start) = self.start_call(spec, arguments);
         let result = match spec.handler {
             Handler::Server(command) => {
@@ -97,8 +96,11 @@ impl ServerContext<'_> {
             error.write_to(&mut self.reply);
             None
         });
+        if let (Some(request), Origin::Client) = (block_request, self.origin) {
+            return Some((request, start.elapsed()));
+        }
         self.record_call(spec, arguments, offset, start);
-        block_request
+        None
     }
 
     /// A failed fetch rolls the execution back.
@@ -144,7 +146,13 @@ impl ServerContext<'_> {
         start: Instant,
     ) {
         let (call, reply) = ((spec, arguments), &self.reply.buffer[offset..]);
-        self.session.record_call(self.execution, call, reply, start.elapsed(), self.origin);
+        self.session.record_call(
+            self.execution.get_slot(),
+            call,
+            reply,
+            start.elapsed(),
+            self.origin,
+        );
     }
 
     /// See [`Node::update_metadata`]. The rest of a transaction sees the change.

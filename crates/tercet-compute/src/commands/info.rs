@@ -102,6 +102,7 @@ fn write_memory(node: &Node, report: &mut Report) {
     let ratio = usage.get_fragmentation_ratio();
     report.add_field("mem_fragmentation_ratio", format_args!("{ratio:.2}"));
     report.add_field("mem_allocator", "jemalloc");
+    report.add_field("lazyfree_pending_objects", node.slots.get_garbage_count());
 }
 
 fn write_persistence(_: &Node, report: &mut Report) {
@@ -130,6 +131,8 @@ fn write_stats(node: &Node, report: &mut Report) {
     report.add_field("pubsubshard_channels", subscriptions.count_channels(ChannelKind::Shard));
     report.add_field("pubsub_dropped_messages", node.bus.dropped_message_count.load(Relaxed));
     report.add_field("tracking_total_keys", node.slots.tracking.get_key_count());
+    report.add_field("tracking_total_items", node.slots.tracking.get_item_count());
+    report.add_field("tracking_total_prefixes", node.slots.tracking.count_prefixes());
     let reasons = ["auth", "cmd", "key", "channel"];
     for (reason, count) in reasons.into_iter().zip(node.acl_log.get_denial_counts()) {
         report.add_field(format_args!("acl_access_denied_{reason}"), count);

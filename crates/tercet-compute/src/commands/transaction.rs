@@ -136,10 +136,11 @@ impl ServerContext<'_> {
             tokio::spawn(watches.unregister(&self.node.slots));
         }
         let (offset, start) = (self.reply.get_offset(), Instant::now());
-        if result? {
-            self.execute_queued_commands(&transaction.commands).await;
-        } else {
-            self.reply.write_null_array();
+        match result {
+            Ok(true) => self.execute_queued_commands(&transaction.commands).await,
+            Ok(false) => self.reply.write_null_array(),
+            Err(error) if transaction.has_error => error.write_to(&mut self.reply),
+            Err(error) => return Err(error),
         }
         self.start_call(spec, arguments);
         self.record_call(spec, arguments, offset, start);

@@ -20,7 +20,7 @@ use tercet_resp::ReplyWriter;
 
 pub(crate) use self::outbox::{Audience, Message, Outbox};
 pub(crate) use self::owned_command::OwnedCommand;
-pub(crate) use self::residency::{Fetches, FetchesInFlight};
+pub(crate) use self::residency::MissingKeys;
 pub(crate) use self::waiter::{Waiter, WaiterState};
 use crate::clients::ClientId;
 use crate::node::Node;
@@ -96,6 +96,8 @@ pub(crate) struct Execution {
     is_rolled_back: bool,
     /// The undeclared key that the last command found not to be resident.
     missed_key: Option<Vec<u8>>,
+    /// Set if the execution stopped before any write, and can start over once these are fetched.
+    pub keys_for_restart: Option<Box<MissingKeys>>,
 }
 
 impl Execution {
@@ -121,6 +123,7 @@ impl Execution {
             is_serving_waiters: false,
             is_rolled_back: false,
             missed_key: None,
+            keys_for_restart: None,
         }
     }
 
@@ -336,11 +339,12 @@ impl Execution {
             }
         }
         if tracking.has_broadcast_trackers() {
-            for modification in decode_modified_keys(&self.effects) {
-                if let Modification::Key(key) = modification {
-                    tracking.broadcast_invalidation(key, writer);
-                }
-            }
+            let keys =
+                decode_modified_keys(&self.effects).filter_map(|modification| match modification {
+                    Modification::Key(key) => Some(key),
+                    Modification::AllKeys => None,
+                });
+            tracking.broadcast_invalidations(&keys.collect(), writer);
         }
     }
 

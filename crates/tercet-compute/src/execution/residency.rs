@@ -1,70 +1,17 @@
 //! Fetches the keys that a command needs and that are not in memory.
 
-use std::collections::hash_map::{Entry, HashMap};
-use std::sync::Arc;
+use std::collections::HashMap;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use parking_lot::Mutex;
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, Requirement};
-use tercet_data::{FetchTicket, Residency, SlotTable};
+use tercet_data::{Residency, SlotTable};
 use tercet_log::Slot;
-use tokio::sync::watch;
 
 use super::Execution;
 use crate::node::Node;
-use crate::replication::SlotLog;
-use crate::slots::LockedSlot;
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
-
-#[derive(Clone, PartialEq, Eq, Hash)]
-enum FetchScope {
-    SmallKey,
-    Member(Vec<u8>),
-    AnyKey,
-}
-
-#[expect(dead_code, reason = "slots are loaded whole before they are served")]
-enum Fetched {
-    Key(tercet_data::LoadedKey),
-    Member(tercet_data::LoadedKey),
-}
-
-struct FetchError;
-
-async fn fetch_from_storage(
-    _: &SlotLog,
-    _: &FetchTicket,
-    _: &FetchScope,
-) -> Result<Fetched, FetchError> {
-    Err(FetchError)
-}
-
-type FetchId = (Slot, Vec<u8>, FetchScope);
-
-/// Lets the commands that need one hot key share one fetch.
-#[derive(Default)]
-pub(crate) struct FetchesInFlight(Mutex<HashMap<FetchId, watch::Sender<()>>>);
-
-/// Wakes the commands that wait for a fetch when it is dropped, after the result is installed.
-struct FetchGuard(&'static FetchesInFlight, FetchId);
-
-impl Drop for FetchGuard {
-    fn drop(&mut self) {
-        self.0.0.lock().remove(&self.1);
-    }
-}
-
-impl FetchesInFlight {
-    /// Returns the completion signal of an equal fetch, if one is in flight.
-    fn try_start(&'static self, id: &FetchId) -> Result<FetchGuard, watch::Receiver<()>> {
-        match self.0.lock().entry(id.clone()) {
-            Entry::Occupied(entry) => return Err(entry.get().subscribe()),
-            Entry::Vacant(entry) => entry.insert(watch::Sender::new(())),
-        };
-        Ok(FetchGuard(self, id.clone()))
-    }
-}
 
 /// Calls `visit_missing` for what the command needs and `table` lacks. Returns whether the command
 /// uses a large key that is only partly loaded.
@@ -94,96 +41,40 @@ pub(super) fn check_requirements(
     uses_partial_key
 }
 
-/// The fetches of one command or transaction.
-pub(crate) struct Fetches {
-    log: Arc<SlotLog>,
-    waits_for_large_keys: bool,
-    requests: HashMap<FetchId, FetchTicket>,
-}
+/// For each key, the members that would suffice if it is large, or `None` for all of it.
+#[derive(Default)]
+pub(crate) struct MissingKeys(HashMap<Vec<u8>, Option<Vec<Bytes>>>);
 
-pub(crate) struct FetchResults(Vec<FetchResult>);
-
-struct FetchResult {
-    ticket: FetchTicket,
-    scope: FetchScope,
-    result: Result<Fetched, FetchError>,
-    _guard: Option<FetchGuard>,
-}
-
-impl Fetches {
-    pub fn new(locked: &LockedSlot, waits_for_large_keys: bool) -> Self {
-        Self { log: locked.log.clone(), waits_for_large_keys, requests: HashMap::new() }
-    }
-
+impl MissingKeys {
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.0.is_empty()
     }
 
-    pub fn add_command(
-        &mut self,
-        locked: &mut LockedSlot,
-        spec: &CommandSpec,
-        arguments: &[&[u8]],
-    ) {
-        let mut missing = Vec::new();
-        check_requirements(&locked.table, spec, arguments, |key, requirement| {
-            missing.push((key.to_vec(), self.select_scope(requirement)));
+    pub fn add_command(&mut self, table: &SlotTable, spec: &CommandSpec, arguments: &[&[u8]]) {
+        check_requirements(table, spec, arguments, |key, requirement| {
+            let members = self.0.entry(key.to_vec()).or_insert(Some(Vec::new()));
+            match (requirement, members) {
+                // The metadata comes with any member.
+                (Requirement::Metadata, Some(members)) => members.push(Bytes::new()),
+                (Requirement::Member(member), Some(members)) => {
+                    members.push(Bytes::copy_from_slice(member))
+                }
+                (_, members) => *members = None,
+            }
         });
-        missing.into_iter().for_each(|(key, scope)| self.add_key(locked, key, scope));
     }
 
-    fn select_scope(&self, requirement: Requirement) -> FetchScope {
-        match requirement {
-            // The metadata comes with any member.
-            Requirement::Metadata => FetchScope::Member(Vec::new()),
-            Requirement::Member(member) => FetchScope::Member(member.to_vec()),
-            Requirement::WholeKey if self.waits_for_large_keys => FetchScope::AnyKey,
-            Requirement::WholeKey => FetchScope::SmallKey,
-        }
-    }
-
-    fn add_key(&mut self, locked: &mut LockedSlot, key: Vec<u8>, scope: FetchScope) {
-        locked.table.begin_fetch(&key);
-        if let Some(ticket) = locked.table.get_fetch_ticket(&key) {
-            self.requests.insert((locked.slot, key, scope), ticket.clone());
-        }
-    }
-
-    /// A shared fetch completes once its command has taken the slot's lock and installed all of its
-    /// results. So a caller that `holds_lock` or has several fetches shares none, or it could deadlock.
-    pub async fn run(self, node: &'static Node, holds_lock: bool) -> FetchResults {
-        let log = &self.log;
-        let is_shared = !holds_lock && self.requests.len() == 1;
-        let fetch_key = async |(id, ticket): (FetchId, FetchTicket)| {
-            let _guard = match is_shared.then(|| node.fetches.try_start(&id)).transpose() {
-                Ok(guard) => guard,
-                Err(mut completion) => return completion.changed().await.ok().and(None),
-            };
-            let (_, _, scope) = id;
-            let result = fetch_from_storage(log, &ticket, &scope).await;
-            Some(FetchResult { ticket, scope, result, _guard })
-        };
-        let fetches = stream::iter(self.requests).map(fetch_key);
-        let results: Vec<_> = fetches.buffer_unordered(MAX_CONCURRENT_FETCHES).collect().await;
-        FetchResults(results.into_iter().flatten().collect())
-    }
-}
-
-impl FetchResults {
-    /// Installs every result whose ticket is still valid. Fails if any fetch did.
-    pub fn install(self, node: &Node, locked: &mut LockedSlot) -> CommandResult {
-        let mut outcome = Ok(());
-        for FetchResult { ticket, scope, result, _guard } in self.0 {
-            match (result, scope) {
-                (Ok(Fetched::Key(key)), _) => _ = locked.table.install_key(&ticket, key),
-                (Ok(Fetched::Member(fragment)), FetchScope::Member(member))
-                    if locked.table.install_member(&ticket, &member, &fragment) => {}
-                _ if !locked.table.is_ticket_valid(&ticket) => {}
-                _ => outcome = Err(CommandError::NotResident),
+    /// The caller must not hold the lock of `slot`.
+    pub async fn fetch_all(self, node: &Node, slot: Slot) -> CommandResult {
+        let mut fetches = stream::iter(self.0)
+            .map(|(key, members)| node.ownership.residency.fetch_key(slot, &key, members))
+            .buffer_unordered(MAX_CONCURRENT_FETCHES);
+        while let Some(result) = fetches.next().await {
+            if result != Ok(Ok(())) {
+                return Err(node.find_redirect(slot).unwrap_or(CommandError::NotResident));
             }
         }
-        node.slots.finish_table_update(locked.slot, &mut locked.table);
-        outcome
+        Ok(())
     }
 }
 
@@ -194,19 +85,27 @@ impl Execution {
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> CommandResult {
-        let node = self.worker.node;
-        // Giving up after a write reloads the slot, which would restart the large key's load.
-        let waits_for_large_keys = self.has_written();
-        let missed_key = self.missed_key.take();
-        let locked = self.get_locked_slot();
-        let mut fetches = Fetches::new(locked, waits_for_large_keys);
-        fetches.add_command(locked, spec, arguments);
-        if let Some(key) = missed_key {
-            fetches.add_key(locked, key, fetches.select_scope(Requirement::WholeKey));
-        }
-        if fetches.is_empty() {
+        let (node, has_written) = (self.worker.node, self.has_written());
+        let locked = self.locked_slot.as_mut().expect("a slot is attached");
+        let (slot, owned) = (locked.slot, &mut **locked);
+        let mut missing_keys = MissingKeys::default();
+        missing_keys.add_command(&owned.table, spec, arguments);
+        missing_keys.0.extend(self.missed_key.take().map(|key| (key, None)));
+        if missing_keys.is_empty() {
             return Err(CommandError::NotResident);
         }
-        fetches.run(node, true).await.install(node, locked)
+        let is_partial = |key: &Vec<u8>| owned.table.get_residency(key) == Residency::Partial;
+        if !has_written && missing_keys.0.keys().any(is_partial) {
+            // Starting over is cheaper than locking the slot while a large key loads.
+            self.keys_for_restart = Some(Box::new(missing_keys));
+            return Err(CommandError::NotResident);
+        }
+        for key in missing_keys.0.keys() {
+            let result =
+                node.ownership.residency.fetch_into(&owned.log, &mut owned.table, key).await;
+            node.slots.finish_table_update(slot, &mut owned.table);
+            result.map_err(|_| CommandError::NotResident)?;
+        }
+        Ok(())
     }
 }

@@ -12,10 +12,11 @@ use tokio::time::{Instant, sleep_until};
 use super::SessionState;
 use crate::clients::BlockState;
 use crate::execution::{CommitDependency, Execution, OwnedCommand, Waiter, WaiterState};
+use crate::replication::read_time;
 
 pub(super) enum Wakeup {
     Replied(Option<CommitDependency>),
-    Retry(OwnedCommand),
+    Retry,
 }
 
 pub(super) struct BlockedCommand {
@@ -48,6 +49,10 @@ impl BlockedCommand {
         Self { waiter, deadline }
     }
 
+    pub fn get_command(&self) -> &OwnedCommand {
+        &self.waiter.command
+    }
+
     /// `timeout_dependency` is what the finding that there was no data depends on.
     pub async fn wait(
         &self,
@@ -71,11 +76,11 @@ impl BlockedCommand {
         };
         tokio::select! { () = wakeup => {}, () = timeout => {} }
 
+        client.activity.last_input_ns.set(read_time().0);
         let final_state = waiter.finish();
         let block_state = client.block_state.swap(BlockState::NotBlocked);
-        let spec = waiter.command.spec;
         let dependency = match final_state {
-            WaiterState::RetryRequested => return Ok(Wakeup::Retry(waiter.command.clone())),
+            WaiterState::RetryRequested => return Ok(Wakeup::Retry),
             WaiterState::Served { reply, dependency } => {
                 *output = reply;
                 dependency
@@ -94,10 +99,6 @@ impl BlockedCommand {
                 timeout_dependency
             }
         };
-        if output.starts_with(b"-") {
-            state.worker.statistics.commands[spec.index].failure_count.add(1);
-            state.worker.statistics.record_error(output);
-        }
         Ok(Wakeup::Replied(dependency))
     }
 }

@@ -157,7 +157,7 @@ impl Batch {
         let end = Instant::now();
         let duration = end - std::mem::replace(&mut self.command_start, end);
         let encoded = &reply.buffer[offset..];
-        state.record_call(&execution, (spec, arguments), encoded, duration, Origin::Client);
+        state.record_call(Some(slot), (spec, arguments), encoded, duration, Origin::Client);
         let dependency = execution.finish().unwrap_or_else(|error| {
             reply.buffer.truncate(offset);
             state.write_rejection(None, &error, &mut reply);

@@ -90,6 +90,7 @@ impl Session {
             self.worker.statistics.add(Total::Reads, 1);
             self.worker.statistics.add(Total::InputBytes, received.len());
         }
+        self.client.activity.input_bytes.add(received.len() as u64);
         self.replies.start_batch();
         self.poll_operation();
         if self.input.is_empty() {
@@ -184,13 +185,14 @@ impl Session {
         }
     }
 
-    fn finish_operation(&mut self, Completion { mut state, reply, dependency }: Completion) {
+    fn finish_operation(&mut self, completion: Completion) {
+        let Completion { mut state, reply, dependency, is_push } = completion;
         self.operation = None;
         if std::mem::take(&mut state.has_unsubscribed) {
             // After the confirmation, a RESP2 client would take a message for a reply.
             self.replies.append_buffer(self.client.take_messages());
         }
-        let is_suppressed = state.finish_command() && !reply.starts_with(b">");
+        let is_suppressed = state.finish_command() && !is_push;
         let offset = self.replies.get_offset();
         self.replies.append_buffer(reply);
         self.replies.finish_reply(offset, dependency, is_suppressed);

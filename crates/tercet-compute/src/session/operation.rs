@@ -12,12 +12,17 @@ use crate::execution::{CommitDependency, OwnedCommand};
 use crate::replication::{ClockReading, read_clocks};
 use crate::slots::Access;
 
+/// How often a script starts over for members of large keys before it gets TRYAGAIN.
+const MAX_RESTART_COUNT: usize = 16;
+
 pub(super) type Operation = Pin<Box<dyn Future<Output = Completion>>>;
 
 pub(super) struct Completion {
     pub state: Box<SessionState>,
     pub reply: Vec<u8>,
     pub dependency: Option<CommitDependency>,
+    /// The reply confirms a change of subscriptions, so CLIENT REPLY does not suppress it.
+    pub is_push: bool,
 }
 
 pub(super) fn start(
@@ -35,7 +40,9 @@ pub(super) fn start(
             state.write_rejection(Some(spec), &error, writer);
             None
         });
-        Completion { state, reply, dependency }
+        let is_push = spec.flags.contains(CommandFlags::PUBSUB | CommandFlags::NOSCRIPT)
+            && !reply.starts_with(b"-");
+        Completion { state, reply, dependency, is_push }
     })
 }
 
@@ -60,6 +67,7 @@ async fn run_command(
     }
     let slot = command.slot.filter(|_| !matches!(spec.handler, Handler::Server(Sunsubscribe)));
     let mut previous_block = None;
+    let mut restart_count = 0;
     loop {
         let mut execution = state.create_execution(now, state.may_read_committed(spec));
         let mut context = ServerContext {
@@ -78,7 +86,16 @@ async fn run_command(
         }
         let block_request = context.execute_command(spec, &arguments).await;
         drop(arguments);
-        let Some(request) = block_request else {
+        if let (Some(keys), Some(slot)) = (execution.keys_for_restart.take(), execution.get_slot())
+            && restart_count < MAX_RESTART_COUNT
+        {
+            restart_count += 1;
+            execution.finish()?;
+            reply.clear();
+            Box::pin(state.fetch_keys(slot, *keys)).await?;
+            continue;
+        }
+        let Some((request, duration)) = block_request else {
             // A shard channel needs the slot's lease, but none of its data.
             let uses_data = !spec.flags.contains(CommandFlags::PUBSUB);
             return Ok(execution.finish()?.filter(|_| uses_data));
@@ -90,8 +107,17 @@ async fn run_command(
         drop(execution);
         state.worker.recycle_buffer(std::mem::take(reply));
         match blocked.wait(state, dependency, reply).await? {
-            Wakeup::Replied(dependency) => return Ok(dependency),
-            Wakeup::Retry(retried_command) => command = retried_command,
+            Wakeup::Replied(dependency) => {
+                state.record_call(
+                    None,
+                    (spec, &blocked.get_command().get_arguments()),
+                    reply,
+                    duration,
+                    Origin::Client,
+                );
+                return Ok(dependency);
+            }
+            Wakeup::Retry => command = blocked.get_command().clone(),
         }
         previous_block = Some(blocked);
         state.arrival = read_clocks();

@@ -13,7 +13,7 @@ use tercet_commands::{CommandError, CommandResult};
 use tercet_log::{Slot, Time};
 
 use super::SessionState;
-use crate::execution::{make_no_quorum_error, make_unserved_error};
+use crate::execution::{MissingKeys, make_no_quorum_error, make_unserved_error};
 use crate::replication::read_time;
 use crate::slots::{Access, LockedSlot, Obstacle};
 
@@ -126,8 +126,13 @@ impl SessionState {
         }
     }
 
+    pub async fn fetch_keys(&mut self, slot: Slot, keys: MissingKeys) -> CommandResult {
+        keys.fetch_all(self.node, slot).await.map_err(|error| self.refuse_slot(slot, error))?;
+        self.check_connected_after_delay()
+    }
+
     /// After a short, routine wait, a half-closed connection still expects its replies.
-    pub fn check_connected_after_delay(&self) -> CommandResult {
+    fn check_connected_after_delay(&self) -> CommandResult {
         if read_time() < self.arrival.monotonic + PARK_TIMEOUT {
             return Ok(());
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
+use tercet_log::Slot;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::parking::Parking;
@@ -170,12 +171,11 @@ impl SessionState {
         }
     }
 
-    /// Updates the statistics and the slow log after a command has written `reply`. Call it before
-    /// `execution` unlocks its slot.
+    /// Updates the statistics and the slow log after a command has written `reply`.
     #[inline]
     pub fn record_call(
         &self,
-        execution: &Execution,
+        locked_slot: Option<Slot>,
         (spec, arguments): (&CommandSpec, &[&[u8]]),
         reply: &[u8],
         duration: Duration,
@@ -191,7 +191,7 @@ impl SessionState {
                 self.worker.statistics.record_error(reply);
             }
         }
-        if let (Origin::Client, Some(slot)) = (origin, execution.get_slot()) {
+        if let (Origin::Client, Some(slot)) = (origin, locked_slot) {
             let statistics = self.node.slots.get_statistics(slot);
             statistics.operation_count.add(1);
             statistics.duration_ns.add(duration.as_nanos() as u64);

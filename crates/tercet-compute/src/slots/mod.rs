@@ -4,9 +4,9 @@ mod admission;
 mod lock;
 mod observers;
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, mpsc};
 
 use tercet_data::SlotTable;
 use tercet_log::{SLOT_COUNT, Slot, Time};
@@ -53,7 +53,7 @@ pub struct Slots {
     cells: Box<[SlotCell]>,
     /// Dense, so that the expiry task finds due slots without taking locks.
     next_expiries_ms: Box<[AtomicU64]>,
-    garbage_sender: mpsc::Sender<Box<dyn Send>>,
+    garbage_sender: crossbeam_channel::Sender<Box<dyn Send>>,
     pub(crate) tracking: Tracking,
     pub(crate) subscriptions: Subscriptions,
 }
@@ -61,7 +61,7 @@ pub struct Slots {
 impl Slots {
     /// Creates the slots, none of them served, and starts the deallocation thread.
     pub fn start() -> std::io::Result<Self> {
-        let (garbage_sender, garbage) = mpsc::channel::<Box<dyn Send>>();
+        let (garbage_sender, garbage) = crossbeam_channel::unbounded::<Box<dyn Send>>();
         std::thread::Builder::new()
             .name("deallocator".to_owned())
             .spawn(move || garbage.into_iter().for_each(drop))?;
@@ -157,6 +157,24 @@ impl Slots {
                 self.finish_table_update(slot, table);
             }
         }
+    }
+
+    /// Invalidates at most one cached key of each slot, until at most `max_key_count` are tracked.
+    pub(crate) fn trim_tracked_keys(&self, max_key_count: usize) {
+        let (low_cells, high_cells) = self.cells.split_at(rand::random_range(0..SLOT_COUNT));
+        let cells = high_cells.iter().chain(low_cells);
+        for cell in cells.take_while(|_| self.tracking.get_key_count() > max_key_count) {
+            if let Some(mut state) = cell.state.try_lock()
+                && let Some(OwnedSlot { observers: Some(observers), .. }) = &mut state.owned
+            {
+                observers.tracked_keys.invalidate_random_key(&self.tracking);
+            }
+        }
+    }
+
+    /// The values that wait for the deallocation thread.
+    pub(crate) fn get_garbage_count(&self) -> usize {
+        self.garbage_sender.len()
     }
 
     /// The keys, the keys with a deadline and the bytes in the tables of all slots.
