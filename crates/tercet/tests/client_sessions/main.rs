@@ -5,6 +5,7 @@ mod introspection;
 mod keyspace;
 mod protocol;
 mod pubsub;
+mod residency;
 mod scripts;
 mod security;
 mod support;

@@ -1,0 +1,66 @@
+//! Commands on keys that are not in memory.
+
+use tercet_testkit::{Cluster, Role};
+
+use crate::keyspace::scan_keys;
+use crate::support::{Client, start_single_node};
+
+const KEY_COUNT: usize = 2000;
+const VALUE_BYTES: usize = 10_000;
+
+/// Returns a node whose keys `{t}0`, `{t}1`, ... are ten times the size of its memory.
+fn start_with_evicted_keys() -> (Cluster, Client) {
+    let mut cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let format_command = |index| format!("SET {{t}}{index} {index:_<VALUE_BYTES$}\n");
+    client.send(&(0..KEY_COUNT).map(format_command).collect::<String>());
+    (0..KEY_COUNT).for_each(|_| client.assert_received("+OK"));
+    let index = cluster.find_nodes(Role::Compute)[0];
+    cluster.node_mut(index).set_flag("--max-memory", KEY_COUNT * VALUE_BYTES / 10);
+    cluster.restart(index);
+    cluster.connect().call_until_success(["GET", "{t}absent"]);
+    let mut client = Client::connect_to_first(&cluster);
+    client.wait_for_reply("DBSIZE", &KEY_COUNT.to_string());
+    client.wait_for_reply("SETNX {t}0 unused", "0");
+    (cluster, client)
+}
+
+#[test]
+fn evicted_keys_are_never_taken_for_absent() {
+    let (_cluster, mut client) = start_with_evicted_keys();
+    assert_eq!(scan_keys(&mut client, "COUNT 300").len(), KEY_COUNT);
+    client.assert_replies(
+        "SETNX {t}1 x\nLPUSH {t}2 x\nEXISTS {t}3 {t}4 {t}absent",
+        "0 | -WRONGTYPE... | 2",
+    );
+    client.assert_replies(
+        "APPEND {t}5 x\nSET {t}5 new\nAPPEND {t}5 x\nGET {t}5",
+        "10001 | +OK | 4 | 'newx'",
+    );
+    client.assert_replies(
+        "WATCH {t}6\nMULTI\nRENAME {t}7 {t}8\nGETRANGE {t}8 0 1\nDEL {t}6 {t}7 {t}9\nEXEC",
+        "+OK | +OK | +QUEUED | +QUEUED | +QUEUED | [+OK, '7_', 2]",
+    );
+    let script = "redis.call(\"DEL\", KEYS[1]) return {redis.call(\"APPEND\", \"{t}11\", \"x\"), redis.call(\"DEL\", \"{t}12\")}";
+    client.assert_replies(&format!("EVAL '{script}' 1 {{t}}10"), "[10001, 1]");
+    client
+        .assert_replies("DBSIZE\nFLUSHALL\nEXISTS {t}20", &format!("{} | +OK | 0", KEY_COUNT - 5));
+}
+
+#[test]
+fn scripts_update_members_of_a_large_key_while_it_loads() {
+    let mut cluster = start_single_node();
+    let mut client = cluster.connect();
+    let fill = "for index = 1, 300000 do redis.call('ZADD', KEYS[1], index, 'member' .. index) end";
+    assert_eq!(client.call(["EVAL", fill, "1", "board"]).as_error(), None);
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    client.call_until_success(["GET", "{board}absent"]);
+    let increment = "return redis.call('ZINCRBY', KEYS[1], 1000000, ARGV[1])";
+    for (index, first_write) in [(1, ""), (2, "redis.call('INCR', '{board}count') ")] {
+        let (script, member) = (format!("{first_write}{increment}"), format!("member{index}"));
+        let score = client.call_until_success(["EVAL", &script, "1", "board", &member]);
+        assert_eq!(score.as_integer(), Some(1_000_000 + index));
+    }
+    assert_eq!(client.call_until_success(["ZREVRANK", "board", "member1"]).as_integer(), Some(1));
+    assert_eq!(client.call(["GET", "{board}count"]).as_integer(), Some(1));
+}
