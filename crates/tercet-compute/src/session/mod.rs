@@ -99,7 +99,7 @@ impl Session {
         } else {
             self.execute_buffered_input(received, now);
         }
-        if self.client.has_messages() && !self.replies.is_buffer_full() {
+        if self.can_take_messages() {
             self.replies.append_buffer(self.client.take_messages());
         }
         self.replies.poll_commits(&self.client.waker);
@@ -232,6 +232,9 @@ impl Session {
     /// Whether [`Self::advance`] has more to do even without input or a wake-up.
     #[inline]
     pub fn is_runnable(&self) -> bool {
+        if self.can_take_messages() {
+            return true;
+        }
         let has_command = match self.batch_end {
             BatchEnd::InputExhausted => false,
             BatchEnd::CommitsPending => !self.replies.has_pending_commits(),
@@ -303,6 +306,13 @@ impl Session {
         state.release_registrations().await;
         self.worker.node.clients.unregister(self.client.id);
         self.worker.recycle_buffer(std::mem::take(&mut self.input));
+    }
+
+    #[inline]
+    fn can_take_messages(&self) -> bool {
+        self.client.has_messages()
+            && !self.replies.is_buffer_full()
+            && !self.client.is_close_requested()
     }
 
     #[inline]
