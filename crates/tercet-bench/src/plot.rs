@@ -41,7 +41,7 @@ pub fn draw_series(reports: &[Report], path: &Path) -> anyhow::Result<()> {
                 latency_range.log_scale(),
             )?;
         let mut mesh = chart.configure_mesh();
-        mesh.max_light_lines(0).x_desc("seconds").y_desc("latency, ms").label_style(FONT).draw()?;
+        mesh.light_line_style(TRANSPARENT).x_desc("seconds").y_desc("latency, ms").label_style(FONT).draw()?;
         for (name, color, get_value) in lines {
             let points = report
                 .series
@@ -89,7 +89,7 @@ pub fn draw_bars(
         _ => String::new(),
     };
     let mut mesh = chart.configure_mesh();
-    mesh.disable_y_mesh().max_light_lines(0).x_desc(axis_name).label_style(FONT);
+    mesh.disable_y_mesh().light_line_style(TRANSPARENT).x_desc(axis_name).label_style(FONT);
     mesh.y_labels(bars.len() + 1).y_label_formatter(&format_label).draw()?;
     chart.draw_series(bars.iter().enumerate().map(|(index, &(label, value))| {
         let color = if label.ends_with("tercet") { READ_COLOR } else { PEER_COLOR };

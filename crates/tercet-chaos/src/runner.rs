@@ -158,10 +158,12 @@ fn run_episode(
             .quorum_losses
             .push(recorder.convert_time(interval.start)..recorder.convert_time(interval.end));
     }
-    recorder.wait_for_service(SERVICE_TIMEOUT)?;
+    let service = recorder.wait_for_service(SERVICE_TIMEOUT);
+    // Also after a failure, so that the final reads can show whether data was lost.
     for (kind, targets) in &schedule.active_faults {
         testbed.end_fault(*kind, targets)?;
     }
+    service?;
     // A node that lost data counts as faulty until it has been rebuilt.
     if episode
         .faults
