@@ -72,6 +72,18 @@ pub const SNAPSHOT: [Command; 11] = {
 };
 
 impl Command {
+    /// Whether `reply` shows that the command changed nothing.
+    pub fn is_read_only(&self, reply: &Reply) -> bool {
+        use Command::*;
+        match self {
+            TakeRegister | PopList => reply[..] == [None],
+            SetRegisterIfAbsent(_) | SetDeadline(_) | DeleteField(_) | RemoveScore(_) => {
+                reply[..] == [Some(0)]
+            }
+            _ => !self.is_write(),
+        }
+    }
+
     pub fn is_write(&self) -> bool {
         !matches!(self, Self::GetRank(_)) && !SNAPSHOT.contains(self)
     }

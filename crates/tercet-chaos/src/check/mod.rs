@@ -1,22 +1,22 @@
 //! Compares a history with the promises.
 
 mod linearizability;
+mod search;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use porcupine_rs::CheckResult;
 use rayon::prelude::*;
 use tercet_bench::statistics::add_count;
 
-use self::linearizability::{SearchConfig, check_group, find_first_illegal};
+use self::linearizability::{GroupResult, SearchConfig, check_group};
 use crate::history::{GroupId, History, Operation, Outcome, Timestamp};
 use crate::model::{Command, SNAPSHOT};
 
 const MAX_PRINTED_VIOLATIONS_PER_KIND: usize = 2;
-/// Limits each further search that only improves the description of a violation.
+/// Limits the second search, which only improves the description of a violation.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -232,26 +232,26 @@ fn find_group_violation(
         requires_pipeline_order: true,
     };
     let (kind, operation) = match check_group(&operations, search) {
-        CheckResult::Unknown => (ViolationKind::SearchTimeout, last_operation),
-        CheckResult::Illegal => {
+        GroupResult::TimedOut => (ViolationKind::SearchTimeout, last_operation),
+        GroupResult::Illegal(operation) => {
             let search = SearchConfig { timeout: DIAGNOSIS_TIMEOUT, ..search };
             let kind = match check_group(
                 &operations,
                 SearchConfig { requires_pipeline_order: false, ..search },
             ) {
-                CheckResult::Ok => ViolationKind::PipelineReordered,
+                GroupResult::Linearizable => ViolationKind::PipelineReordered,
                 _ => ViolationKind::NotLinearizable,
             };
-            (kind, find_first_illegal(&operations, search).unwrap_or(last_operation))
+            (kind, operation)
         }
-        CheckResult::Ok
+        GroupResult::Linearizable
             if last_operation.is_success()
                 && last_operation.commands[..] == SNAPSHOT
                 && last_operation.call_time >= history.load_end_time =>
         {
             return None;
         }
-        CheckResult::Ok => (ViolationKind::MissingFinalRead, last_operation),
+        GroupResult::Linearizable => (ViolationKind::MissingFinalRead, last_operation),
     };
     Some(describe_violation(history, kind, operation))
 }
