@@ -130,5 +130,8 @@ fn find_violation(workspace: &Path, filter: &str) -> Result<Option<&'static str>
         return Err(String::from_utf8_lossy(&output.stderr).into());
     }
     let prefix = VIOLATION_PREFIXES.into_iter().find(|prefix| report.contains(prefix));
+    if prefix.is_none() && !output.status.success() {
+        eprintln!("{}", &report[..report.len().min(1200)]);
+    }
     Ok(prefix.map(|prefix| prefix.trim_end_matches(':')))
 }

@@ -20,6 +20,9 @@ pub enum Fault {
     Pause,
     /// Blocks all of the host's traffic.
     Isolation,
+    /// Separates the host's zone from the others and from the controller. An owner inside it then
+    /// writes a tail that only one replica holds.
+    ZonePartition,
     /// Blocks what the host sends to `receiver`.
     OneWayPartition {
         receiver: HostId,
@@ -27,6 +30,8 @@ pub enum Fault {
     AddedLatency,
     /// Some connections fail at this end, and their last messages arrive much later.
     ConnectionReset,
+    /// All connections fail at once.
+    Disconnection,
     WallClockJump,
     DiskStall,
     /// The process dies within one of its next disk operations.
@@ -59,14 +64,16 @@ impl Fault {
     }
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 18] = [
+const FAULT_WEIGHTS: [(Fault, usize); 20] = [
     (Fault::Kill, 6),
     (Fault::PowerLoss, 4),
     (Fault::Pause, 4),
     (Fault::Isolation, 2),
+    (Fault::ZonePartition, 5),
     (Fault::OneWayPartition { receiver: 0 }, 10),
     (Fault::AddedLatency, 2),
     (Fault::ConnectionReset, 4),
+    (Fault::Disconnection, 1),
     (Fault::WallClockJump, 1),
     (Fault::DiskStall, 4),
     (Fault::KillDuringDiskOperation, 4),
@@ -148,6 +155,9 @@ impl Simulation {
         match fault {
             Fault::Kill => self.stop_process(host, duration),
             Fault::PowerLoss => {
+                for socket in context.network.list_open_sockets(host) {
+                    context.discard_sent_packets(socket);
+                }
                 self.isolate_host(host, duration);
                 self.stop_process(host, duration);
                 self.storage_hosts.entry(host).and_modify(|storage| storage.disk.lose_power());
@@ -156,6 +166,15 @@ impl Simulation {
             Fault::Isolation => self.isolate_host(host, duration),
             Fault::OneWayPartition { receiver } => {
                 context.network.block_link(host, receiver, deadline)
+            }
+            Fault::ZonePartition => {
+                let is_inside = |&other: &HostId| {
+                    other != CONTROLLER_HOST
+                        && context.hosts[other].zone == context.hosts[host].zone
+                };
+                let (inside, outside): (Vec<_>, Vec<_>) =
+                    (0..context.hosts.len()).partition(is_inside);
+                self.separate_hosts(&inside, &outside, duration);
             }
             Fault::AddedLatency => {
                 context.hosts[host].added_latency =
@@ -171,6 +190,11 @@ impl Simulation {
                     }
                 }
             }
+            Fault::Disconnection => {
+                for socket in context.network.list_open_sockets(host) {
+                    context.schedule_event(context.now, Event::Abort(socket));
+                }
+            }
             Fault::WallClockJump => {
                 context.hosts[host].wall_clock_offset_ms = context.random.random_range(0..60_000)
             }
@@ -180,10 +204,16 @@ impl Simulation {
     }
 
     fn isolate_host(&mut self, host: HostId, duration: Duration) {
+        self.separate_hosts(&[host], &Vec::from_iter(0..self.context.hosts.len()), duration);
+    }
+
+    fn separate_hosts(&mut self, hosts: &[HostId], others: &[HostId], duration: Duration) {
         let deadline = self.context.now + duration;
-        for other in 0..self.context.hosts.len() {
-            self.context.network.block_link(host, other, deadline);
-            self.context.network.block_link(other, host, deadline);
+        for &host in hosts {
+            for &other in others {
+                self.context.network.block_link(host, other, deadline);
+                self.context.network.block_link(other, host, deadline);
+            }
         }
     }
 

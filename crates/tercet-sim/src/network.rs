@@ -152,6 +152,15 @@ impl Context {
         }
     }
 
+    /// Loses what `socket` has sent and the peer has not received. The peer sees it close.
+    pub fn discard_sent_packets(&mut self, socket: Socket) {
+        self.network
+            .get_state(socket.peer())
+            .inbox
+            .iter_mut()
+            .for_each(|packet| *packet = Packet::Closed);
+    }
+
     /// Delays all that `socket` sends from now on until `deadline`.
     pub fn delay_sending(&mut self, socket: Socket, deadline: Time) {
         let time = &mut self.network.get_state(socket.peer()).last_delivery_time;
@@ -182,6 +191,9 @@ impl Context {
         let &mut SocketState { host, is_open, .. } = self.network.get_state(socket);
         if !is_open || self.postpone_event(self.hosts[host].pause_deadline, Event::Abort(socket)) {
             return None;
+        }
+        if self.random.random() {
+            self.discard_sent_packets(socket);
         }
         self.close(socket);
         Some((host, Packet::Closed))

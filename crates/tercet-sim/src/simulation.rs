@@ -194,7 +194,7 @@ impl Simulation {
         let status = node.get_status().replica;
         assert!(
             storage.is_damaged || status.stale_slot_count == 0,
-            "the intact disk of host {host} has lost data: {status:?}"
+            "P1: the intact disk of host {host} has lost data: {status:?}"
         );
         self.controller.rolled_back_zone.take_if(|zone| {
             let mut hosts = self

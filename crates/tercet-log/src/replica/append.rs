@@ -30,6 +30,8 @@ pub enum ProtocolError {
     TooManySlots { slot_count: usize },
     #[error("fragments of {length} bytes do not form exactly one record")]
     InvalidFragments { length: usize },
+    #[error("record {position:?} does not continue the stream of slot {slot}")]
+    InvalidStream { slot: Slot, position: LogPosition },
     #[error(transparent)]
     InvalidRecord(#[from] RecordError),
 }
@@ -82,7 +84,7 @@ impl Replica {
             }
             WriterMessage::Append { records, commits } => {
                 for record in records.decode() {
-                    self.handle_record(connection, record?);
+                    self.handle_record(connection, record?)?;
                 }
                 for commit in commits {
                     self.handle_commit(connection, commit);
@@ -266,27 +268,36 @@ impl Replica {
         Ok(false)
     }
 
-    fn handle_record(&mut self, connection: ConnectionId, record: Record) {
+    fn handle_record(
+        &mut self,
+        connection: ConnectionId,
+        record: Record,
+    ) -> Result<(), ProtocolError> {
         let header = *record.header();
         let is_attached = self.check_stream(connection, header.slot, header.epoch);
         self.counters.rejected_appends += u64::from(is_attached.is_err());
-        if is_attached == Ok(true) && !self.accept_record(record) {
+        if is_attached == Ok(true) && !self.accept_record(record)? {
             self.detach_slot(header.slot, RejectionReason::Unavailable);
         }
+        Ok(())
     }
 
     /// Appends, holds or skips a record of an attached slot. Returns false if it is dropped.
-    fn accept_record(&mut self, record: Record) -> bool {
+    fn accept_record(&mut self, record: Record) -> Result<bool, ProtocolError> {
         let (header, length) = (*record.header(), record.as_bytes().len());
         let state = self.slots.get_mut(header.slot).expect("an attached slot is hosted");
         let stream = state.stream.as_mut().expect("the slot is attached");
         if header.lsn < stream.next_lsn {
-            return true;
+            return Ok(true);
         }
-        let lacks_space =
-            self.disk_space == DiskSpace::Exhausted && header.kind == RecordKind::Effects;
-        if header.lsn > stream.next_lsn || !stream.contains(&record) || lacks_space {
-            return false;
+        if header.lsn > stream.next_lsn || !stream.contains(&record) {
+            return Err(ProtocolError::InvalidStream {
+                slot: header.slot,
+                position: record.position(),
+            });
+        }
+        if self.disk_space == DiskSpace::Exhausted && header.kind == RecordKind::Effects {
+            return Ok(false);
         }
         stream.next_lsn += 1;
         self.counters.streamed_records += 1;
@@ -300,14 +311,14 @@ impl Replica {
             // peers may fold these records before the transfer ends.
             let divisor = if is_receiving_snapshot { 1 } else { 4 };
             if self.held_bytes + length > self.limits.max_held_bytes / divisor {
-                return false;
+                return Ok(false);
             }
             // The copy frees the message's buffer, which `held_bytes` does not count.
             let mut encoded = Bytes::copy_from_slice(record.as_bytes());
             stream.held_records.push_back(Record::decode(&mut encoded).expect("a valid record"));
             self.held_bytes += length;
         }
-        true
+        Ok(true)
     }
 
     fn handle_commit(&mut self, connection: ConnectionId, commit: SlotProgress) {
@@ -337,7 +348,7 @@ impl Replica {
             if !encoded.is_empty() {
                 return Err(ProtocolError::InvalidFragments { length });
             }
-            self.handle_record(connection, record);
+            self.handle_record(connection, record)?;
         }
         Ok(())
     }

@@ -230,3 +230,56 @@ fn every_disk_can_be_replaced_in_turn() {
         cluster.verify_replicas();
     });
 }
+
+/// Reassigns the slot until another host has it, and returns that host.
+fn reassign_slot(cluster: &mut Simulation, owner: HostId) -> HostId {
+    while cluster.find_owner(SLOT) == Some(owner) {
+        cluster.inject_fault(CONTROLLER, Fault::FalseSuspicion, Duration::ZERO);
+    }
+    cluster.find_owner(SLOT).unwrap()
+}
+
+/// The old owner holds its lease from A and B, which both restart and forget the grant.
+#[test]
+fn claimant_waits_for_lease_that_restarted_replica_forgot() {
+    run_script(|cluster, owner| {
+        block_links(cluster, &[owner], &[C], FOREVER);
+        block_links(cluster, &[C, CONTROLLER], &[owner], FOREVER);
+        cluster.run_for(SECOND);
+        block_links(cluster, &[owner], &[A, B], FOREVER);
+        cluster.inject_fault(A, Fault::Kill, SHORT);
+        cluster.inject_fault(B, Fault::Kill, SHORT);
+        let claimant = reassign_slot(cluster, owner);
+        assert!(cluster.can_serve_read(owner, SLOT));
+        assert!(
+            cluster.run_until(TAKEOVER_TIMEOUT, |cluster| cluster.can_serve_read(claimant, SLOT))
+        );
+        assert!(!cluster.can_serve_read(owner, SLOT));
+    });
+}
+
+/// A and B fence the old owner, which still reaches C. A rollback of A must not give the old
+/// owner a quorum again.
+#[test]
+fn rollback_does_not_revoke_fence() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(A, Fault::DiskCopy, Duration::ZERO);
+        block_links(cluster, &[B, CONTROLLER], &[owner], FOREVER);
+        block_links(cluster, &[owner], &[A], SECOND + 2 * SHORT);
+        // Closes the old owner's connections, so that A cannot tell it of the fence.
+        cluster.inject_fault(A, Fault::Disconnection, Duration::ZERO);
+        cluster.run_for(SHORT);
+        let claimant = reassign_slot(cluster, owner);
+        block_links(cluster, &[claimant], &[C], FOREVER);
+        block_links(cluster, &[claimant], &[CONTROLLER], FOREVER);
+        cluster.run_for(SECOND - SHORT);
+        assert!(cluster.can_serve_read(claimant, SLOT));
+
+        block_links(cluster, &[claimant], &[A], FOREVER);
+        cluster.inject_fault(A, Fault::Rollback, SHORT);
+        cluster.run_for(SECOND / 2);
+        let is_executed = cluster.execute_write(owner, SLOT);
+        cluster.run_for(SHORT);
+        assert!(!is_executed);
+    });
+}

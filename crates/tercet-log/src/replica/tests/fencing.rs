@@ -132,14 +132,6 @@ fn delayed_attachment_of_same_epoch_truncates_nothing() {
 }
 
 #[test]
-fn detaches_stream_that_skips_record() {
-    let (mut harness, owner) = Harness::with_records(2);
-    harness.append(owner, [4]);
-    assert_eq!(harness.sync().rejections, [(owner.connection, RejectionReason::Unavailable)]);
-    assert_eq!(harness.durable.last_lsn, 2);
-}
-
-#[test]
 fn commit_lsn_of_new_owner_never_covers_divergent_record() {
     let (mut harness, _) = Harness::with_records(5);
     let claimant = harness.connect(&[(1, 1), (2, 4)]);
@@ -187,6 +179,7 @@ fn refuses_malformed_messages() {
         }])
     };
     for message in [
+        WriterMessage::Append { records: build_batch(owner.starts, [3]), commits: Vec::new() },
         attach(&[], 1),
         attach(&[(1, 1), (2, 5)], 4),
         attach(&[(1, 1)], Lsn::MAX),
