@@ -1,13 +1,17 @@
-//! Shows that the simulator's checks can fail. In a copy of the sources, it removes one safety
-//! mechanism at a time, and expects a safety violation from the random seeds or the scripts.
+//! Shows that the fault checks can fail. In a copy of the sources, it removes one safety
+//! mechanism at a time, and expects a violation.
 
 use std::error::Error;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+
+use clap::Parser;
 
 struct Mutation {
     name: &'static str,
+    /// The `tercet-chaos` scenario in which real processes show the removal.
+    scenario: Option<&'static str>,
     /// Relative to `crates/`.
     path: &'static str,
     original: &'static str,
@@ -17,100 +21,151 @@ struct Mutation {
 const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "storage fence check",
+        scenario: Some("pause-compute"),
         path: "tercet-log/src/replica/slot.rs",
         original: "epoch < promised_epoch || is_taken",
         replacement: "false",
     },
     Mutation {
         name: "WAL sync",
+        scenario: Some("power-loss"),
         path: "tercet-engine/src/wal/writer.rs",
         original: ".open_synchronous(",
         replacement: ".open(",
     },
     Mutation {
         name: "lease wait",
+        scenario: None,
         path: "tercet-log/src/writer/slot.rs",
         original: "now + promise.lease_barrier",
         replacement: "now",
     },
     Mutation {
         name: "wait for the second acknowledgement",
+        scenario: Some("partition-zone"),
         path: "tercet-log/src/writer/slot.rs",
         original: "find_quorum_value(self.replicas.each_ref().map(get_vote))",
         replacement: "self.replicas.iter().map(get_vote).max().unwrap()",
     },
     Mutation {
         name: "truncation on divergence",
+        scenario: Some("partition-zone"),
         path: "tercet-log/src/replica/append.rs",
         original: "common_lsn.max(commit_lsn)",
         replacement: "state.log.last_lsn",
     },
     Mutation {
         name: "stale-disk check",
+        scenario: Some("rollback-without-witness"),
         path: "tercet-log/src/replica/hosting.rs",
         original: "if !self.has_topology && ",
         replacement: "if false && ",
     },
     Mutation {
         name: "distrust of a restarted disk without a witness",
+        scenario: None,
         path: "tercet-log/src/replica/hosting.rs",
         original: "!self.boots.is_first_boot()",
         replacement: "false",
     },
     Mutation {
         name: "promises restored from the controller",
+        scenario: None,
         path: "tercet-log/src/replica/hosting.rs",
         original: "self.raise_promise(slot, hosting.epoch, hosting.incarnation);",
         replacement: "",
     },
     Mutation {
         name: "lease assumed after a restart",
+        scenario: None,
         path: "tercet-log/src/replica/hosting.rs",
         original: "state.leases.assume_outstanding_lease(now);",
         replacement: "",
     },
     Mutation {
         name: "epoch start required for a commit LSN",
+        scenario: None,
         path: "tercet-log/src/replica/read.rs",
         original: "state.log.history.last_epoch() == epoch",
         replacement: "true",
     },
     Mutation {
         name: "ranking of logs by epoch",
+        scenario: None,
         path: "tercet-log/src/writer/slot.rs",
         original: "position > self.adopted",
         replacement: "position.lsn > self.adopted.lsn",
     },
 ];
 
-/// The starts of the checker's messages. A lack of progress does not count.
-const VIOLATION_PREFIXES: [&str; 6] = ["P1:", "P1 or P3:", "P2:", "I4:", "I5 or I6:", "I10:"];
+/// Makes a compute node believe in its lease forever, and ignore the fences that grants report.
+const IGNORED_LEASE: [Mutation; 2] = [
+    Mutation {
+        name: "lease validity",
+        scenario: None,
+        path: "tercet-compute/src/replication/leases.rs",
+        original: "arrival.monotonic < monotonic",
+        replacement: "true",
+    },
+    Mutation {
+        name: "fences in grants",
+        scenario: None,
+        path: "tercet-log/src/lease_holder.rs",
+        original: "&grant.fenced_slots",
+        replacement: "&[]",
+    },
+];
 
-fn main() -> Result<(), Box<dyn Error>> {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let workspace = root.join("target/remove-guards");
-    fs::create_dir_all(workspace.join("crates"))?;
-    fs::remove_dir_all(workspace.join("crates"))?;
-    let mut sources: Vec<_> = fs::read_dir(&root)?.collect::<Result<_, _>>()?;
-    sources.retain(|entry| entry.file_name() != "target" && entry.file_name() != ".git");
-    let paths = sources.iter().map(|entry| entry.path());
-    assert!(Command::new("cp").arg("-r").args(paths).arg(&workspace).status()?.success());
+/// The starts of the simulator's messages. A lack of progress is the weakest, so it is last.
+const VIOLATION_PREFIXES: [&str; 7] =
+    ["P1:", "P1 or P3:", "P2:", "I4:", "I5 or I6:", "I10:", "P5:"];
 
-    let mut missed_count = 0;
-    for &Mutation { name, path, original, replacement } in MUTATIONS {
-        let path = workspace.join("crates").join(path);
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+/// Removes one safety mechanism at a time from a copy of the sources
+#[derive(Parser)]
+struct Arguments {
+    /// Run real processes under tercet-chaos instead of the simulator
+    #[arg(long)]
+    processes: bool,
+}
+
+impl Mutation {
+    /// Calls `run_checks` while the mutation is applied.
+    fn apply<T>(&self, workspace: &Path, run_checks: impl FnOnce() -> Result<T>) -> Result<T> {
+        let path = workspace.join("crates").join(self.path);
         let source = fs::read_to_string(&path)?;
-        assert!(source.contains(original), "{} does not contain {original:?}", path.display());
-        fs::write(&path, source.replace(original, replacement))?;
-        let [seeds, scripts] =
-            [find_violation(&workspace, "seeds::")?, find_violation(&workspace, "recovery::")?];
-        fs::write(&path, source)?;
-        missed_count += usize::from(seeds.is_none() && scripts.is_none());
-        println!(
-            "{name:<48} seeds: {:<10} scripts: {}",
-            seeds.unwrap_or("-"),
-            scripts.unwrap_or("-")
+        assert!(
+            source.contains(self.original),
+            "{} does not contain {:?}",
+            self.path,
+            self.original
         );
+        fs::write(&path, source.replace(self.original, self.replacement))?;
+        let result = run_checks();
+        fs::write(&path, source)?;
+        result
+    }
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let workspace = &copy_sources()?;
+    let mut missed_count = 0;
+    for mutation in MUTATIONS {
+        let findings = match (arguments.processes, mutation.scenario) {
+            (false, _) => mutation.apply(workspace, || run_simulator(workspace))?,
+            (true, Some(scenario)) => {
+                mutation.apply(workspace, || run_scenario(workspace, scenario))?
+            }
+            (true, None) => continue,
+        };
+        missed_count += usize::from(findings.is_empty());
+        println!("{:<48} {findings:?}", mutation.name);
+    }
+    if arguments.processes {
+        let [first, second] = &IGNORED_LEASE;
+        first.apply(workspace, || second.apply(workspace, || check_write_safety(workspace)))?;
     }
     if missed_count > 0 {
         return Err(format!("{missed_count} removals were not detected").into());
@@ -118,20 +173,68 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// Runs the tests that match `filter`, and returns an invariant that they report as violated.
-fn find_violation(workspace: &Path, filter: &str) -> Result<Option<&'static str>, Box<dyn Error>> {
+fn copy_sources() -> Result<PathBuf> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let workspace = root.join("target/remove-guards");
+    fs::create_dir_all(workspace.join("crates"))?;
+    fs::remove_dir_all(workspace.join("crates"))?;
+    let mut sources = fs::read_dir(&root)?.collect::<std::io::Result<Vec<_>>>()?;
+    sources.retain(|entry| entry.file_name() != "target" && entry.file_name() != ".git");
+    let paths = sources.iter().map(|entry| entry.path());
+    assert!(Command::new("cp").arg("-r").args(paths).arg(&workspace).status()?.success());
+    Ok(workspace)
+}
+
+/// Returns whether the command succeeded, and its standard output. A failed build is an error.
+fn run_cargo(workspace: &Path, arguments: &str) -> Result<(bool, String)> {
     let output = Command::new(env!("CARGO"))
-        .args(["test", "--package", "tercet-sim", "--test", "simulation", filter])
+        .args(arguments.split(' '))
         .env("CARGO_TARGET_DIR", workspace.join("target"))
         .current_dir(workspace)
         .output()?;
-    let report = String::from_utf8_lossy(&output.stdout);
-    if !report.contains("test result") {
-        return Err(String::from_utf8_lossy(&output.stderr).into());
+    let errors = String::from_utf8_lossy(&output.stderr);
+    if errors.contains("could not compile") {
+        return Err(errors.into());
     }
-    let prefix = VIOLATION_PREFIXES.into_iter().find(|prefix| report.contains(prefix));
-    if prefix.is_none() && !output.status.success() {
-        eprintln!("{}", &report[..report.len().min(1200)]);
+    Ok((output.status.success(), String::from_utf8_lossy(&output.stdout).into_owned()))
+}
+
+/// Returns an invariant that the random seeds report as violated, and one that the scripts do.
+fn run_simulator(workspace: &Path) -> Result<Vec<String>> {
+    let mut findings = Vec::new();
+    for module in ["seeds", "recovery"] {
+        let (_, report) =
+            run_cargo(workspace, &format!("test -p tercet-sim --test simulation {module}::"))?;
+        let prefix = VIOLATION_PREFIXES.into_iter().find(|prefix| report.contains(prefix));
+        findings.extend(prefix.map(|prefix| format!("{prefix} {module}")));
     }
-    Ok(prefix.map(|prefix| prefix.trim_end_matches(':')))
+    Ok(findings)
+}
+
+/// Returns the kinds of safety violation that the history checker reports.
+fn run_scenario(workspace: &Path, scenario: &str) -> Result<Vec<String>> {
+    run_cargo(workspace, "build -p tercet")?;
+    let (is_success, report) =
+        run_cargo(workspace, &format!("run -p tercet-chaos -- run {scenario}"))?;
+    eprint!("{report}");
+    let kinds = ["NotLinearizable", "CurrencyNotConserved", "WriteWithoutQuorum"].into_iter();
+    Ok(kinds.filter(|kind| !is_success && report.contains(kind)).map(str::to_owned).collect())
+}
+
+fn check_write_safety(workspace: &Path) -> Result<()> {
+    let (is_success, report) = run_cargo(
+        workspace,
+        "test -p tercet --test storage_repair deposed_owner -- --show-output",
+    )?;
+    match report.lines().find_map(|line| line.strip_prefix("rejected appends: ")) {
+        Some(count) if is_success && count != "0" => {
+            println!(
+                "with the lease ignored, storage rejected {count} appends and none was acknowledged"
+            );
+            Ok(())
+        }
+        _ => {
+            Err(format!("with the lease ignored, the fence was not shown to hold: {report}").into())
+        }
+    }
 }

@@ -118,6 +118,33 @@ impl Simulation {
             });
             self.run_for(interval);
         }
+        self.run_for(self.fault_deadline.duration_since(self.context.now));
+        self.cancel_impossible_drains();
+    }
+
+    /// A zone in which every running storage node drains cannot replace a lost disk.
+    fn cancel_impossible_drains(&mut self) {
+        let nodes = &self.controller.topology().storage_nodes;
+        let is_running = |id| {
+            self.storage_hosts
+                .values()
+                .any(|host| host.get_node().is_some_and(|node| node.id() == id))
+        };
+        let has_target = |zone| {
+            nodes
+                .iter()
+                .any(|(&id, node)| &node.zone == zone && !node.is_draining && is_running(id))
+        };
+        let commands = (nodes.iter())
+            .filter(|(_, node)| node.is_draining && !has_target(&node.zone))
+            .map(|(&node, _)| ClientCommand::SetDraining {
+                node,
+                incarnation: None,
+                is_draining: false,
+            })
+            .map(Command::Client)
+            .collect();
+        self.controller.apply_commands(&mut self.context, commands);
     }
 
     fn choose_targets(&mut self, fault: Fault, damaged_zone: usize) -> Vec<HostId> {

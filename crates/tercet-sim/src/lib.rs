@@ -39,7 +39,7 @@ pub fn run_seed(seed: u64, fault_duration: Duration) -> Statistics {
     let mut simulation = Simulation::new(config, random);
     simulation.wait_for_writes();
     simulation.run_fault_schedule(fault_duration);
-    simulation.run_for(simulation.fault_deadline.duration_since(simulation.context.now));
+
     let max_recovery_time = simulation.wait_for_writes();
     simulation.verify_replicas();
 

@@ -238,6 +238,7 @@ impl Replica {
             history,
             next_lsn,
             min_acknowledged_lsn: start.lsn.max(next_lsn - 1),
+            is_claim: next_lsn == start.lsn,
             is_fence_queued: true,
             commit_lsn: 0,
             held_records: VecDeque::new(),

@@ -30,7 +30,8 @@ pub struct SnapshotEnd {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum CopyKind {
-    /// A few records, requested from every peer so that a hung one costs no time (I11).
+    /// A few records that a claim needs, requested from every peer so that a hung one costs no
+    /// time (I11).
     ShortGap,
     LongGap,
     /// Records that no history identifies, so the peer must know them to be committed.
@@ -96,7 +97,9 @@ fn choose_copy_kind(state: &SlotReplica, limits: &ReplicaLimits) -> Option<CopyK
         None
     } else if next_epoch.is_none() {
         Some(CopyKind::Committed)
-    } else if missing_count <= limits.max_hedged_gap {
+    } else if missing_count <= limits.max_hedged_gap
+        && state.stream.as_ref().is_some_and(|stream| stream.is_claim)
+    {
         Some(CopyKind::ShortGap)
     } else {
         Some(CopyKind::LongGap)

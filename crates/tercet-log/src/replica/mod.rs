@@ -66,7 +66,7 @@ pub enum DiskSpace {
 pub struct ReplicaLimits {
     /// The most bytes of streamed records that wait for gaps to be closed.
     pub max_held_bytes: usize,
-    /// A gap of up to this many records is requested from both peers at once.
+    /// A claim's gap of up to this many records is requested from both peers at once.
     pub max_hedged_gap: u64,
     /// The most slots in one snapshot request. Log requests have no such limit, because each one
     /// makes the peer read its WAL.

@@ -39,6 +39,8 @@ pub(super) struct Stream {
     pub next_lsn: Lsn,
     /// Covers the epoch's start, and all that the owner had committed when it attached.
     pub min_acknowledged_lsn: Lsn,
+    /// Whether the owner attached before its `EpochStart` committed, so a takeover is waiting.
+    pub is_claim: bool,
     /// Whether the attachment's fence and truncation still wait for a batch.
     pub is_fence_queued: bool,
     /// The owner's commit LSN, which can be past the end of the replica's log.

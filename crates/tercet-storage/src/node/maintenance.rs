@@ -14,10 +14,10 @@ use super::recovery::{Identity, remove_quarantined_files};
 /// Folds deletes of a quiet node, so that their space is reclaimed.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(60);
 const FULL_DISK_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
-/// The WAL kept for a down peer, and for how long after its return. Records are much cheaper to
-/// copy than snapshots.
+/// The WAL kept for a down or lagging peer, and for how long after it has recovered. Records are
+/// much cheaper to copy than snapshots.
 const PEER_RETAINED_WAL_BYTES: u64 = 2 << 30;
-const PEER_RETENTION_DURATION: Duration = Duration::from_secs(60);
+const PEER_RETENTION_DURATION: Duration = Duration::from_secs(30);
 
 pub(super) struct MaintenanceState {
     identity: Identity,
@@ -65,8 +65,15 @@ impl<F: FileSystem> StorageNode<F> {
         Ok(())
     }
 
+    /// Retains the WAL for a while, because a peer will need its records.
+    pub fn handle_lagging_peer(&self) {
+        self.has_lagging_peer.store(true, Ordering::Relaxed);
+    }
+
     fn reclaim_space(&self, state: &mut MaintenanceState, is_full: bool, now: Time) {
-        if self.has_down_peer.load(Ordering::Relaxed) {
+        if self.has_lagging_peer.swap(false, Ordering::Relaxed)
+            || self.has_down_peer.load(Ordering::Relaxed)
+        {
             state.retention_deadline = now + PEER_RETENTION_DURATION;
         }
         let retains_wal = now < state.retention_deadline && !is_full;

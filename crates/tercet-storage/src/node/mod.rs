@@ -70,6 +70,7 @@ pub struct StorageNode<F: FileSystem> {
     detector: Mutex<FailureDetector>,
     maintenance: Mutex<MaintenanceState>,
     has_down_peer: AtomicBool,
+    has_lagging_peer: AtomicBool,
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
     status: Mutex<NodeStatus>,
 }
@@ -98,6 +99,7 @@ impl<F: FileSystem> StorageNode<F> {
             detector: Mutex::new(FailureDetector::new(HEALTH_TIMEOUT, now)),
             maintenance: Mutex::new(MaintenanceState::new(identity, now)),
             has_down_peer: AtomicBool::new(false),
+            has_lagging_peer: AtomicBool::new(false),
             staged_snapshots: Mutex::default(),
             status: Mutex::default(),
         };

@@ -9,6 +9,8 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tercet_cluster::Placement;
+use tercet_log::NodeId;
 use tercet_log::message::ReadOperation;
 use tercet_net::{NodeConfig, monitoring};
 
@@ -81,10 +83,29 @@ fn check_readiness(server: &StartedServer) -> Result<(), String> {
     let server = server.get().ok_or("the node has not registered with the controllers")?;
     let status = server.node.get_status().replica;
     let unverified_count = status.stale_slot_count + status.unverified_slot_count;
-    match unverified_count.max(status.lagging_slot_count) {
+    match unverified_count.max(status.lagging_slot_count) as usize + count_slots_to_replace(server)
+    {
         0 => Ok(()),
         slot_count => Err(format!("{slot_count} slots are catching up")),
     }
+}
+
+/// The slots whose replica in this zone is down, and which this node is to take over.
+fn count_slots_to_replace(server: &Server) -> usize {
+    let topology = server.controller.get_topology();
+    let is_replaced = |placement: &Placement, replica: NodeId| {
+        let node = &topology.storage_nodes[&replica];
+        let change = placement.replica_change.map(|change| (change.removed, change.learner));
+        node.is_down
+            && (node.address == server.config.node.advertised_address()
+                || change == Some((replica, server.node.id())))
+    };
+    (topology.slots.ranges().iter())
+        .filter(|(_, placement)| {
+            placement.replicas.iter().any(|&replica| is_replaced(placement, replica))
+        })
+        .map(|(range, _)| range.slot_count())
+        .sum()
 }
 
 struct NodeCollector(StartedServer);

@@ -9,6 +9,7 @@
 
 mod append;
 mod background;
+mod control;
 mod copy;
 mod lease;
 mod metrics;
@@ -25,7 +26,7 @@ use tercet_cluster::{STORAGE_REPORT_INTERVAL, StorageRegistration};
 use tercet_controller_client::ControllerClient;
 use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
-use tercet_log::replica::ConnectionId;
+use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_log::{Incarnation, NodeId, Time};
 use tercet_net::{Listener, Network, Service, clock};
 use tokio::runtime::{Builder, Handle};
@@ -126,6 +127,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
     tokio::spawn(maintain_registration(server.clone(), registration));
+    tokio::spawn(control::watch_peers(server.clone()));
     tokio::spawn(send_reports(server.clone()));
     tracing::info!(node = %server.node.id(), address = server.config.node.listen, "storage node started");
 
@@ -186,17 +188,22 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
                 Service::Append => append::serve_connection(&server, id, connection).await,
                 Service::Lease => lease::serve_connection(&server, id, connection).await,
                 Service::Read => read::serve_connection(&server, connection).await,
-                Service::StorageControl => scrub::serve_connection(&server, connection).await,
+                Service::StorageControl => control::serve_connection(&server, connection).await,
                 _ => Err(anyhow::anyhow!("a storage node does not provide this service")),
             };
             match result {
-                Err(error) if !error.is::<io::Error>() => {
+                Err(error) if !is_expected_disconnect(&error) => {
                     tracing::warn!(?preamble, %error, "closing a connection");
                 }
                 _ => tracing::debug!(?preamble, ?result, "a connection ended"),
             }
         });
     }
+}
+
+/// Compute nodes keep calling the previous disk at this address until its replicas are replaced.
+fn is_expected_disconnect(error: &anyhow::Error) -> bool {
+    error.is::<io::Error>() || matches!(error.downcast_ref(), Some(ProtocolError::WrongNode { .. }))
 }
 
 async fn follow_topology(server: Arc<Server>) {

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tercet_log::{NodeId, REPLICA_COUNT, Slot};
-use tercet_net::{Connection, Service};
+use tercet_net::Service;
 use tokio::time::{sleep, timeout};
 
 use super::Server;
+use super::control::ControlRequest;
 use crate::node::SlotDigest;
 
 /// The peer computes at the scrub rate too, and may be verifying its blocks meanwhile.
@@ -18,26 +18,7 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(600);
 /// Long enough to learn the commit LSN that the peer already knew.
 const COMMIT_DELAY: Duration = Duration::from_millis(120);
 
-/// A request on a `StorageControl` connection. Add new variants at the end.
-#[derive(Serialize, Deserialize)]
-enum ControlRequest {
-    /// Answered by an `Option<SlotDigest>`.
-    ComputeDigest(Slot),
-}
-
-pub(super) async fn serve_connection(
-    server: &Arc<Server>,
-    mut connection: Connection,
-) -> anyhow::Result<()> {
-    loop {
-        let ControlRequest::ComputeDigest(slot) = connection.receive().await?;
-        let server = server.clone();
-        let digest = tokio::task::spawn_blocking(move || compute_digest(&server, slot)).await?;
-        connection.send(&digest).await?;
-    }
-}
-
-fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {
+pub(super) fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {
     server.node.compute_digest(slot, &mut |bytes| server.scrub_limiter.wait_for_budget(bytes))
 }
 

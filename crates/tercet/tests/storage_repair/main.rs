@@ -8,7 +8,9 @@ use std::{fs, io};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tercet_testkit::{Cluster, ClusterBuilder, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
+use tercet_testkit::{
+    Cluster, ClusterBuilder, ClusterClient, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until,
+};
 
 const TAG_COUNT: u64 = 40;
 const KEYS_PER_TAG: u64 = 10;
@@ -203,7 +205,10 @@ fn plain_restart_during_zone_outage_restores_service() {
 #[test]
 fn scrubber_repairs_corrupt_block() {
     let (mut cluster, [a, b, _]) = start_cluster(configure_cluster());
+    // A flush is counted before the manifest names its run, so only a second one proves that.
     wait_for_metric(&cluster, a, "flushes_total", 1);
+    write_generation(&cluster, 0);
+    wait_for_metric(&cluster, a, "flushes_total", 2);
     cluster.kill(a);
     corrupt_files(&get_data_directory(&cluster, a), "run-", 100_000);
     cluster.node_mut(a).set_flag("--scrub-interval", "1s");
@@ -244,4 +249,42 @@ fn second_process_cannot_open_data_directory() {
     let output = cluster.build_command(&arguments).output().unwrap();
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("locked by another process"));
+}
+
+/// F1. The `remove_guards` example of `tercet-sim` also runs this with a compute node that ignores
+/// its lease, so that only the storage nodes' fence can refuse the late writes.
+#[test]
+fn deposed_owner_gets_no_write_acknowledged() {
+    let cluster = configure_cluster().start();
+    let owner = cluster.find_owner("counter");
+    let mut old_connection = cluster.connect().connect_to_owner("counter").unwrap();
+    assert_eq!(cluster.connect().call_until_success(["SET", "counter", "1"]).as_str(), Some("OK"));
+    assert_eq!(old_connection.call(["PING"]).as_str(), Some("PONG"));
+    cluster.pause(owner);
+
+    let mut addresses = cluster.get_addresses(Role::Compute);
+    addresses.retain(|address| *address != cluster.node(owner).address);
+    let mut client = ClusterClient::new(addresses);
+    wait_until("another node serves the slot", DEFAULT_TIMEOUT, || {
+        client.refresh_slot_map().is_ok()
+            && client
+                .find_owner_address("counter")
+                .is_ok_and(|address| address != cluster.node(owner).address)
+    });
+    assert!(client.call_until_success(["SET", "counter", "1000"]).is_ok());
+
+    // Without controllers, the old owner can learn of its successor only from storage.
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    (0..100).for_each(|_| old_connection.send(["INCR", "counter"]).unwrap());
+    cluster.resume(owner);
+    for _ in 0..100 {
+        let reply = old_connection.receive().unwrap();
+        assert!(reply.as_error().is_some(), "P3: a late write got the reply {reply:?}");
+    }
+    assert_eq!(client.call_until_success(["GET", "counter"]).as_str(), Some("1000"));
+    let counts = cluster
+        .find_nodes(Role::Storage)
+        .into_iter()
+        .flat_map(|node| read_metric(&cluster, node, "rejected_appends_total"));
+    println!("rejected appends: {}", counts.sum::<u64>());
 }
