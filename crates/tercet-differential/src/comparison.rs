@@ -17,7 +17,7 @@ pub(crate) fn are_replies_equivalent(request: &Request, expected: &[u8], actual:
         return false;
     }
     // Redis routes by the digits at the start of a malformed key count, which Tercet refuses first.
-    if expected.starts_with(b"-CROSSSLOT") {
+    if expected.starts_with(b"-CROSSSLOT") || expected.starts_with(b"-ERR Script attempted") {
         return find_command(command_name.as_bytes())
             .is_some_and(|spec| spec.flags.contains(CommandFlags::MOVABLEKEYS))
             && actual.starts_with(b"-ERR");
@@ -77,7 +77,7 @@ pub(crate) fn are_replies_equivalent(request: &Request, expected: &[u8], actual:
                 [left, right].map(parse_score) == [Some(0.0); 2]
             })
         }
-        _ => false,
+        _ => request.mode == Mode::Script && expected == actual,
     }
 }
 

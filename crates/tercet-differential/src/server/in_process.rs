@@ -6,21 +6,30 @@ use tercet_commands::{CommandResult, Context, EventClasses, EventSink, Outcome, 
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_resp::ReplyWriter;
 
+use super::effect_store::EffectStore;
 use super::{Batch, Event, Server};
 use crate::{Mode, Request};
 
-/// Recovery switches to a second table that has received only the effects.
+/// The number of requests between two evictions of all keys.
+const EVICTION_INTERVAL: usize = 40;
+
+/// Keys are evicted often, and fetched again as far as each command declares that it needs them.
 pub struct InProcessServer {
     table: SlotTable,
-    replayed_table: SlotTable,
+    store: EffectStore,
     sink: EventSink,
 }
 
 impl Default for InProcessServer {
     fn default() -> Self {
-        let [table, replayed_table] = std::array::from_fn(|_| SlotTable::new(KeyHasher::new(1)));
+        let mut table = SlotTable::new(KeyHasher::new(1));
+        table.enable_versions();
         let setting = EventClasses::KEYSPACE | EventClasses::STANDARD | EventClasses::NEW_KEY;
-        Self { table, replayed_table, sink: EventSink { setting, events: Vec::new() } }
+        Self {
+            table,
+            store: EffectStore::default(),
+            sink: EventSink { setting, events: Vec::new() },
+        }
     }
 }
 
@@ -29,22 +38,30 @@ impl InProcessServer {
         let arguments = request.get_arguments();
         let spec = resolve_command(&arguments)?;
         spec.get_slot(&arguments)?;
+        spec.visit_requirements(&arguments, |key, requirement| {
+            let result = self.store.satisfy_requirement(&mut self.table, key, requirement);
+            result.unwrap_or_else(|error| panic!("cannot fetch a key of {request}: {error}"));
+        });
         let now_ms = UNIX_EPOCH.elapsed().expect("the clock is after 1970").as_millis() as u64;
         let mut effects = Vec::new();
         {
             let mut transaction = self.table.begin(now_ms, &mut effects);
+            transaction.allow_partial_keys(true);
             let mut context = Context::new(&mut transaction, reply);
             context.events = Some(&mut self.sink);
-            if let (Outcome::WouldBlock(_), Mode::Direct) =
-                (spec.execute(&mut context, &arguments), request.mode)
-            {
+            let outcome = spec.execute(&mut context, &arguments);
+            assert!(outcome != Outcome::NotResident, "{request} read more than it declares");
+            if let (Outcome::WouldBlock(_), Mode::Direct) = (outcome, request.mode) {
                 context.reply.buffer.clear();
                 context.reply.write_null_array();
             }
         }
-        self.replayed_table
-            .apply_effects(&effects)
-            .unwrap_or_else(|error| panic!("cannot replay {request}: {error}"));
+        // Only committed values can be evicted.
+        self.table.seal_record(1);
+        self.table.advance_commit(1);
+        self.store
+            .append_effects(&effects)
+            .unwrap_or_else(|error| panic!("cannot decode the effects of {request}: {error}"));
         Ok(())
     }
 }
@@ -55,7 +72,14 @@ impl Server for InProcessServer {
     }
 
     fn execute_batch(&mut self, batch: Batch) -> Vec<Vec<u8>> {
-        let execute = |request| {
+        let execute = |(index, request)| {
+            if index % EVICTION_INTERVAL == 0 {
+                // The first pass over the keys only clears their reference bits.
+                for _ in 0..2 {
+                    self.table.evict_cold_keys(self.table.key_count(), usize::MAX);
+                }
+                self.table.take_garbage();
+            }
             let mut output = Vec::new();
             if let Err(error) =
                 self.execute_request(request, ReplyWriter::new(&mut output, batch.protocol))
@@ -64,7 +88,7 @@ impl Server for InProcessServer {
             }
             output
         };
-        batch.requests.iter().map(execute).collect()
+        batch.requests.iter().enumerate().map(execute).collect()
     }
 
     fn take_events(&mut self) -> Option<Vec<Event>> {
@@ -77,6 +101,7 @@ impl Server for InProcessServer {
     }
 
     fn force_recovery(&mut self) {
-        std::mem::swap(&mut self.table, &mut self.replayed_table);
+        self.table = SlotTable::new_unloaded(self.table.hasher());
+        self.table.enable_versions();
     }
 }

@@ -1,6 +1,7 @@
 //! The servers under comparison.
 
 mod cluster;
+mod effect_store;
 mod in_process;
 mod reference;
 
