@@ -97,6 +97,13 @@ impl CommandSpec {
             context.transaction.enable_events();
             if self.flags.contains(CommandFlags::READONLY) {
                 sink.record_misses(context.transaction, self.get_keys(arguments));
+            } else if sink.setting.is_enabled(EventClasses::NEW_KEY)
+                && self
+                    .get_keys(arguments)
+                    .any(|key| context.transaction.contains_key(key).is_err())
+            {
+                // The `new` event depends on whether a key existed, even if it is only overwritten.
+                return Outcome::NotResident;
             }
         }
         let result = self.check_key_lengths(arguments).and_then(|()| handler(context, arguments));

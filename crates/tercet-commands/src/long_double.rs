@@ -25,24 +25,7 @@ pub(crate) fn parse_float<F: Float>(text: &[u8]) -> CommandResult<F> {
     value.ok_or(CommandError::NotFloat)
 }
 
-/// Parses `digits.digits` as one division, which rounds correctly because both operands are exact.
-fn parse_short_decimal<F: Float>(text: &[u8]) -> Option<F> {
-    let point_index =
-        text.iter().position(|&byte| byte == b'.').filter(|_| (2..=16).contains(&text.len()))?;
-    let fraction = &text[point_index + 1..];
-    let append_digit =
-        |value: u128, &byte: &u8| Some(value * 10 + u128::from(char::from(byte).to_digit(10)?));
-    let numerator = text[..point_index].iter().chain(fraction).try_fold(0, append_digit)?;
-    Some(
-        (F::from_u128(numerator).value / F::from_u128(10u128.pow(fraction.len() as u32)).value)
-            .value,
-    )
-}
-
 fn parse_magnitude<F: Float>(text: &[u8]) -> Option<F> {
-    if let Some(value) = parse_short_decimal(text) {
-        return Some(value);
-    }
     let mut text = str::from_utf8(text).ok()?.to_ascii_lowercase();
     if matches!(text.as_str(), "inf" | "infinity") {
         return Some(F::INFINITY);

@@ -43,6 +43,9 @@ impl CommandSpec {
             names.iter().any(|name| argument.eq_ignore_ascii_case(name.as_bytes()))
         };
         let mut visit_members = |first, step| {
+            if arguments.len() <= first {
+                visit(arguments[1], Requirement::Metadata);
+            }
             for member in arguments.iter().skip(first).step_by(step) {
                 visit(arguments[1], Requirement::Member(member));
             }

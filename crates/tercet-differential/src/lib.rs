@@ -16,9 +16,6 @@ pub use server::{
 
 use crate::session::Session;
 
-/// The batches that a session runs before, and again after, the recovery in its middle.
-const BATCHES_PER_PHASE: usize = 2;
-
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Settings {
     /// The server to compare with, which must be on PATH.
@@ -30,7 +27,7 @@ pub struct Settings {
     /// The least number of random commands to send.
     #[arg(long, default_value_t = 100_000)]
     pub command_count: usize,
-    /// The number of sessions that run together and share two forced recoveries.
+    /// The number of sessions that run together and share two forced evictions and recoveries.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..))]
     pub session_count: u64,
 }
@@ -68,8 +65,9 @@ impl Comparison<'_> {
 
     fn run_sessions(&mut self, mut sessions: Vec<Session>) {
         for _ in 0..2 {
-            (0..BATCHES_PER_PHASE)
-                .for_each(|_| self.run_step(&mut sessions, Session::run_random_batch));
+            self.run_step(&mut sessions, Session::run_random_batch);
+            self.server.force_eviction();
+            self.run_step(&mut sessions, Session::run_random_batch);
             self.server.force_recovery();
             self.report.recovery_count += 1;
         }

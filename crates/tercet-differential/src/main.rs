@@ -22,7 +22,7 @@ fn main() -> ExitCode {
     };
     report.differences.iter().for_each(|difference| println!("{difference}"));
     println!(
-        "{} commands of {} kinds, {} forced recoveries, {} differences",
+        "{} commands of {} kinds, {} forced evictions and recoveries, {} differences",
         report.command_count,
         report.succeeded_commands.len(),
         report.recovery_count,

@@ -5,6 +5,9 @@ use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, wait_until};
 use super::{Batch, Event, Server, execute_on_connection};
 use crate::Mode;
 
+const MAX_MEMORY_BYTES: usize = 32 << 20;
+const FILLER_VALUE_BYTES: usize = 512 << 10;
+
 pub struct ClusterServer {
     cluster: Cluster,
     client: ClusterClient,
@@ -14,6 +17,7 @@ pub struct ClusterServer {
 impl ClusterServer {
     pub fn start() -> Self {
         let cluster = Cluster::builder()
+            .env("TERCET_MAX_MEMORY", MAX_MEMORY_BYTES)
             .env("TERCET_MEMTABLE_SIZE", "1MiB")
             .env("TERCET_CHECKPOINT_MIN_TAIL", "16KiB")
             .start();
@@ -72,5 +76,24 @@ impl Server for ClusterServer {
         }
         nodes.into_iter().for_each(|node| self.cluster.restart(node));
         self.recovery_count += 1;
+    }
+
+    /// Writes and then deletes twice as much data as the compute nodes may hold.
+    fn force_eviction(&mut self) {
+        let total_bytes = 2 * MAX_MEMORY_BYTES * self.cluster.find_nodes(Role::Compute).len();
+        let keys = (0..total_bytes / FILLER_VALUE_BYTES).map(|index| format!("filler:{index}"));
+        let offset = FILLER_VALUE_BYTES.to_string();
+        for key in keys.clone() {
+            // Extending an existing string logs only the byte that is written.
+            for offset in ["0", &offset] {
+                wait_until("eviction frees memory", DEFAULT_TIMEOUT, || {
+                    self.client
+                        .call_until_success(["SETRANGE", &key, offset, "x"])
+                        .as_integer()
+                        .is_some()
+                });
+            }
+        }
+        keys.for_each(|key| _ = self.client.call_until_success(["DEL", &key]));
     }
 }

@@ -2,7 +2,9 @@
 
 use std::time::UNIX_EPOCH;
 
-use tercet_commands::{CommandResult, Context, EventClasses, EventSink, Outcome, resolve_command};
+use tercet_commands::{
+    CommandResult, Context, EventClasses, EventSink, Outcome, Requirement, resolve_command,
+};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_resp::ReplyWriter;
 
@@ -38,10 +40,15 @@ impl InProcessServer {
         let arguments = request.get_arguments();
         let spec = resolve_command(&arguments)?;
         spec.get_slot(&arguments)?;
-        spec.visit_requirements(&arguments, |key, requirement| {
+        let mut satisfy_requirement = |key, requirement| {
             let result = self.store.satisfy_requirement(&mut self.table, key, requirement);
             result.unwrap_or_else(|error| panic!("cannot fetch a key of {request}: {error}"));
-        });
+        };
+        spec.visit_requirements(&arguments, &mut satisfy_requirement);
+        // With `new` events enabled, a write also needs to know whether its keys exist.
+        spec.get_keys(&arguments)
+            .filter(|_| spec.is_write())
+            .for_each(|key| satisfy_requirement(key, Requirement::Metadata));
         let now_ms = UNIX_EPOCH.elapsed().expect("the clock is after 1970").as_millis() as u64;
         let mut effects = Vec::new();
         {
@@ -74,11 +81,7 @@ impl Server for InProcessServer {
     fn execute_batch(&mut self, batch: Batch) -> Vec<Vec<u8>> {
         let execute = |(index, request)| {
             if index % EVICTION_INTERVAL == 0 {
-                // The first pass over the keys only clears their reference bits.
-                for _ in 0..2 {
-                    self.table.evict_cold_keys(self.table.key_count(), usize::MAX);
-                }
-                self.table.take_garbage();
+                self.force_eviction();
             }
             let mut output = Vec::new();
             if let Err(error) =
@@ -103,5 +106,13 @@ impl Server for InProcessServer {
     fn force_recovery(&mut self) {
         self.table = SlotTable::new_unloaded(self.table.hasher());
         self.table.enable_versions();
+    }
+
+    fn force_eviction(&mut self) {
+        // The first pass over the keys only clears their reference bits.
+        for _ in 0..2 {
+            self.table.evict_cold_keys(self.table.key_count(), usize::MAX);
+        }
+        self.table.take_garbage();
     }
 }

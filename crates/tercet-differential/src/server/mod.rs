@@ -36,6 +36,9 @@ pub trait Server {
 
     /// Discards state held in memory, so that it must be rebuilt from logged effects.
     fn force_recovery(&mut self);
+
+    /// Evicts values from memory, so that commands must fetch them.
+    fn force_eviction(&mut self);
 }
 
 const SCRIPT: &str = "redis.setresp(tonumber(ARGV[1])) return redis.pcall(unpack(ARGV, 2))";

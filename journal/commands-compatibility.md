@@ -1,0 +1,48 @@
+# Byte-exact replies
+
+## Problem
+
+Applications compare error texts and parse number formats, so "equivalent" replies are not enough. The handlers
+were written from knowledge of Redis's behaviour, and a differential test was to find what that missed.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Score digits | zmij (shortest digits) with Redis's layout; Grisu2 | Grisu2, about 80 lines. Redis uses it, and its digits are not always the shortest. zmij was not built. |
+| INCRBYFLOAT | `f64`; C `long double`; software x87 | `rustc_apfloat`'s x87 type. `f64` gives 0.30000000000000004 for 0.1 + 0.2, and C's type differs between x86-64 and ARM64. |
+| PFCOUNT's cache | never store it; compute it in PFADD; store it in PFCOUNT | Store it in PFCOUNT, the only option with Redis's bytes. So one `readonly` command can log a record; `is_pure_read` tells the server. |
+| Commands after 7.2 | follow Redis 8 or Valkey 9 | Valkey 9, which the tests already install. DUMP still writes Redis's format for field deadlines, which Valkey cannot read. |
+| Stream chunks | own sizes; Redis's 100 entries | Redis's, counting deleted entries, so that `~` trims the same entries when they are small. |
+
+## What the differential test found
+
+Handlers in process, against Redis 7.2.11:
+
+| Run | Sessions with a difference | Causes |
+|---|---|---|
+| 1 | panic | XINFO STREAM announced 10 fields and wrote 9. |
+| 2 | panic | **RESTORE of a stream logged effects that could not be replayed.** A new key is logged as a snapshot of its state after the first delta. That state had entries but a last ID of 0-0, which replay rejects. The replies were right; the slot would have failed to load at the next takeover. A snapshot now starts with its metadata, so every prefix is valid. |
+| 3 | 49 of 60 | The `new` event on overwrites (STORE emits none, RENAME and COPY do). Consumer-group lag: we guessed the rules of 7.2.0, and 7.2.11 has later ones. One BITFIELD error text. |
+| 4 | 7 of 300 | A BITFIELD event emitted for a GET. Test errors: mutations gave the lexicographic key unequal scores. |
+| 5 | about 40 of 2,000 | The same event; blocking timeouts are `long double`, so `1e999` is out of range, not malformed. |
+| 6 | 1 of 3,000 (1.8M commands) | The order of two RESTORE errors. |
+
+On a real cluster two more appeared, both in scripts: the text of the cross-slot error, and XREAD BLOCK, which
+Redis 7.2 refuses there.
+
+At first the in-process server replayed effects into a second table. It now evicts keys and fetches only what each
+command declares. That found two bugs at once: GEOHASH or GEOPOS without members declared nothing, and a plain
+SET of a key that was not loaded yet emitted a false `new` event.
+
+Redis behaviour that we do not copy: LSET accepts some indexes beyond 32 bits; SORT ALPHA ignores bytes after a NUL.
+Valkey accepts any word in place of `FIELDS` in HTTL, HPERSIST and HGETDEL.
+
+## Limits that Redis lacks
+
+Each member effect repeats its key, so SADD with a 1 MB key and 100,000 members would log 100 GB. Keys of
+collections, and names of groups and consumers, are limited to 4,096 bytes. A limit on the product would refuse less,
+but the STORE commands and RESTORE do not know it before they run.
+
+A blocked XREADGROUP that is retried and finds nothing does not update its consumer's seen time. That write would
+wake the other blocked readers, whose retries would wake it again.
