@@ -55,10 +55,8 @@ def main() -> None:
     options = parser.parse_args()
 
     addresses = [address.rsplit(":", 1) for address in options.nodes.split(",")]
-    client = RedisCluster(
-        startup_nodes=[ClusterNode(host, int(port)) for host, port in addresses],
-        decode_responses=True,
-    )
+    nodes = [ClusterNode(host, int(port)) for host, port in addresses]
+    client = retry_request(lambda: RedisCluster(startup_nodes=nodes, decode_responses=True))
     balance_key = f"player:{{{options.player}}}:balance"
     initial_balance = 2 * PRICE * options.count
     retry_request(lambda: client.set(balance_key, initial_balance, nx=True))

@@ -24,6 +24,7 @@ pub fn add_environment_variables(command: Command) -> Command {
         let flag = flag.env(variable).hide_env_values(true);
         match flag.get_action() {
             ArgAction::SetTrue => flag.value_parser(BoolishValueParser::new()),
+            ArgAction::Set => flag.ignore_case(true),
             _ => flag,
         }
     })
@@ -189,4 +190,65 @@ fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a str>) -> St
         .filter(|&(distance, _)| distance <= 2)
         .min()
         .map_or_else(String::new, |(_, candidate)| format!("; did you mean {candidate:?}?"))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    const ROOT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+    #[test]
+    fn accepts_deployment_files_for_every_role() {
+        let root = add_environment_variables(crate::Cli::command());
+        root.clone().debug_assert();
+        for platform in ["systemd", "kubernetes"] {
+            let path = format!("{ROOT_DIRECTORY}/deploy/{platform}/tercet.toml");
+            for role in ["compute", "storage", "controller"] {
+                let arguments = ["tercet", role, "--zone", "a", "--config", &path];
+                parse_arguments(&root, arguments.map(OsString::from).into()).unwrap();
+            }
+        }
+    }
+
+    fn format_flag_table<'a>(title: &str, flags: impl Iterator<Item = &'a Arg>) -> String {
+        let mut table = format!("\n### {title}\n\n| Flag | Default | Meaning |\n|---|---|---|\n");
+        for flag in flags.filter(|flag| !flag.is_hide_set()) {
+            let help = flag.get_help().expect("every flag has help").to_string();
+            let (help, default) = match (help.split_once(" [default: "), flag.get_default_values())
+            {
+                (Some((help, default)), _) => (help, default.trim_end_matches(']').to_owned()),
+                (None, [value]) => (&*help, format!("`{}`", value.display())),
+                _ if flag.is_required_set() => (&*help, "required".to_owned()),
+                _ => (&*help, String::new()),
+            };
+            table += &format!("| `--{}` | {default} | {help} |\n", flag.get_long().unwrap());
+        }
+        table
+    }
+
+    #[test]
+    fn documents_every_node_flag() {
+        let root = crate::Cli::command();
+        let shared = <tercet_net::NodeConfig as clap::Args>::augment_args(Command::new("node"));
+        let path = format!("{ROOT_DIRECTORY}/docs/configuration.md");
+        let actual = std::fs::read_to_string(&path).unwrap();
+        let mut expected = actual.split_inclusive(" -->\n").next().unwrap().to_owned();
+        expected += &format_flag_table("Every command", root.get_arguments());
+        expected += &format_flag_table("Every role", shared.get_arguments());
+        for name in ["compute", "storage", "controller", "dev"] {
+            let flags = root.find_subcommand(name).unwrap().get_arguments();
+            let flags = flags.filter(|&flag| !shared.get_arguments().any(|other| other == flag));
+            expected += &format_flag_table(&format!("`tercet {name}`"), flags);
+        }
+        if std::env::var_os("UPDATE_DOCS").is_some() {
+            return std::fs::write(path, expected).unwrap();
+        }
+        assert!(
+            actual == expected,
+            "docs/configuration.md is stale: run `UPDATE_DOCS=1 cargo test -p tercet --bins`"
+        );
+    }
 }

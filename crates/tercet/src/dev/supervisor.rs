@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
@@ -66,8 +67,11 @@ impl Supervisor {
         let (status, node) = (status.expect("waitpid failed"), self.nodes.remove(index));
         let description =
             format!("{} exited ({status}); its log is {}", node.name, node.log_path.display());
+        let was_stopped = [Signal::INT, Signal::TERM, Signal::KILL]
+            .iter()
+            .any(|signal| status.signal() == Some(signal.as_raw()));
         match node.read_log_tail() {
-            Ok(tail) if status.code().is_some_and(|code| code != 0) => {
+            Ok(tail) if !status.success() && !was_stopped => {
                 format!("{description}\n{}", tail.trim_end())
             }
             _ => description,

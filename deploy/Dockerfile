@@ -1,0 +1,16 @@
+# From the repository root: docker build --file deploy/Dockerfile --tag tercet:0.1.0 .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN cargo build --locked --release --package tercet && strip --strip-debug target/release/tercet
+
+FROM debian:bookworm-slim
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates tini \
+    && rm -rf /var/lib/apt/lists \
+    && useradd --uid 10001 --home-dir /var/lib/tercet --create-home tercet
+COPY --from=build /source/target/release/tercet /usr/local/bin/
+USER 10001
+WORKDIR /var/lib/tercet
+# PID 1 ignores signals that it does not handle, and most roles exit by the default action.
+ENTRYPOINT ["tini", "--", "tercet"]
+CMD ["--help"]
