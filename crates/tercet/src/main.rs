@@ -48,6 +48,12 @@ enum Command {
     Rebalance(admin::RebalanceArgs),
     /// Replace a controller by one at another address
     ReplaceController(admin::ReplaceControllerArgs),
+    /// Back up a cluster to a directory or S3
+    Backup(tercet_backup::BackupArgs),
+    /// Write a backup's keys to a cluster
+    Restore(tercet_backup::RestoreArgs),
+    /// List backups and the times that they can restore
+    ListBackups(tercet_backup::ListBackupsArgs),
     /// Create the certificates and password that a cluster needs beyond loopback
     CreateCredentials(tercet_net::CreateCredentialsArgs),
 }
@@ -82,6 +88,9 @@ fn run_command() -> anyhow::Result<()> {
         Command::Drain(arguments) => admin::run_drain(arguments),
         Command::Rebalance(arguments) => admin::run_rebalance(arguments),
         Command::ReplaceController(arguments) => admin::run_replace_controller(arguments),
+        Command::Backup(arguments) => tercet_backup::run_backup(arguments),
+        Command::Restore(arguments) => tercet_backup::run_restore(arguments),
+        Command::ListBackups(arguments) => tercet_backup::run_list_backups(arguments),
         Command::CreateCredentials(arguments) => Ok(tercet_net::run_create_credentials(arguments)?),
     }
 }
