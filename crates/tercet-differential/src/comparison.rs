@@ -16,6 +16,10 @@ pub(crate) fn are_replies_equivalent(request: &Request, expected: &[u8], actual:
     if expected[0] != actual[0] {
         return false;
     }
+    // Valkey removed the product name from this error.
+    if expected == b"-ERR Wrong number of args calling command from script\r\n" {
+        return actual == b"-ERR Wrong number of args calling Redis command from script\r\n";
+    }
     // Redis routes by the digits at the start of a malformed key count, which Tercet refuses first.
     if expected.starts_with(b"-CROSSSLOT") || expected.starts_with(b"-ERR Script attempted") {
         return find_command(command_name.as_bytes())
