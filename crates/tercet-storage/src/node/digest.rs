@@ -193,7 +193,61 @@ impl<F: FileSystem> StorageNode<F> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tercet_cluster::{ClusterId, Owner, Placement, Topology};
+    use tercet_log::durable::LogWrite;
+    use tercet_log::{
+        Epoch, Incarnation, NodeId, Record, RecordHeader, RecordKind, SlotRange, Time,
+    };
+    use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
+
     use super::*;
+    use crate::node::{NodeOptions, RecoveredDisk};
+
+    /// A replica whose slot 0 has one committed record for each key and value of `writes`.
+    fn create_node(writes: &[(&str, &str)]) -> StorageNode<SimulatedFileSystem> {
+        let mut disk =
+            RecoveredDisk::open(SimulatedDisk::new(0).mount(), NodeOptions::default(), 0).unwrap();
+        disk.start_boot(ClusterId(1), None).unwrap();
+        let mut header = RecordHeader {
+            slot: 0,
+            epoch: Epoch(1),
+            lsn: 1,
+            kind: RecordKind::EpochStart,
+            timestamp_ms: 0,
+        };
+        disk.writer.write(&[LogWrite::Append(Record::new(header, &[]))]).unwrap();
+        for (key, value) in writes {
+            let (mut effects, key) = (Vec::new(), key.as_bytes());
+            EffectEncoder::new(&mut effects, KeyHasher::new(0).hash_key(key), key)
+                .put_string(value.as_bytes(), None);
+            (header.lsn, header.kind) = (header.lsn + 1, RecordKind::Effects);
+            let commit = LogWrite::Commit { slot: 0, lsn: header.lsn };
+            disk.writer.write(&[LogWrite::Append(Record::new(header, &effects)), commit]).unwrap();
+        }
+        let placement = Placement {
+            replicas: [1, 2, 3].map(NodeId),
+            replica_change: None,
+            assigned_owner: Owner { node: NodeId(4), incarnation: Incarnation(1), epoch: Epoch(1) },
+            advertised_owner: None,
+            handoff: None,
+            preferred_node: NodeId(4),
+        };
+        let slots = Arc::new(vec![(SlotRange::ALL, placement)].try_into().unwrap());
+        StorageNode::start(disk, NodeId(1), &Topology { slots, ..Topology::default() }, Time(0)).0
+    }
+
+    #[test]
+    fn comparison_ignores_only_keys_written_between_lsns() {
+        let newer = create_node(&[("cold", "1"), ("hot", "1"), ("hot", "2")]);
+        for (cold_value, expected) in [("1", true), ("wrong", false)] {
+            let older = create_node(&[("cold", cold_value), ("hot", "1")]);
+            let digests = [&newer, &older].map(|node| node.compute_digest(0, &mut drop).unwrap());
+            assert_eq!(newer.compare_digests(0, digests.clone()), Some(expected));
+            assert_eq!(older.compare_digests(0, digests), None);
+        }
+    }
 
     fn compute_buckets(effects: &[u8]) -> BTreeMap<u8, u64> {
         let mut builder = DigestBuilder::new(KeyHasher::new(1));

@@ -288,3 +288,25 @@ fn deposed_owner_gets_no_write_acknowledged() {
         .flat_map(|node| read_metric(&cluster, node, "rejected_appends_total"));
     println!("rejected appends: {}", counts.sum::<u64>());
 }
+
+#[test]
+fn two_damaged_zones_serve_only_after_operator_accepts_data_loss() {
+    let (mut cluster, [a, b, c]) = start_cluster(configure_cluster());
+    wait_for_metric(&cluster, c, "flushes_total", 1);
+    let mut nodes = vec![a, b];
+    nodes.extend(cluster.find_nodes(Role::Compute));
+    cluster.kill_nodes(&nodes);
+    for node in [a, b] {
+        corrupt_files(&get_data_directory(&cluster, node), "manifest", 10);
+    }
+    nodes.into_iter().for_each(|node| cluster.restart(node));
+    wait_for_metric(&cluster, a, "stale_slots", 16_384);
+    wait_for_metric(&cluster, b, "stale_slots", 16_384);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let reply = cluster.connect().try_call(["EXISTS", "{0}:0"]);
+    assert_eq!(reply.ok().and_then(|reply| reply.as_integer()), None);
+
+    cluster.node_mut(a).argv.push("--accept-data-loss".to_owned());
+    cluster.restart(a);
+    assert_eq!(cluster.connect().call_until_success(["EXISTS", "{0}:0"]).as_integer(), Some(1));
+}
