@@ -36,7 +36,8 @@ command declares. That found two bugs at once: GEOHASH or GEOPOS without members
 SET of a key that was not loaded yet emitted a false `new` event.
 
 Redis behaviour that we do not copy: LSET accepts some indexes beyond 32 bits; SORT ALPHA ignores bytes after a NUL.
-Valkey accepts any word in place of `FIELDS` in HTTL, HPERSIST and HGETDEL.
+Valkey accepts any word in place of `FIELDS` in HTTL, HPERSIST and HGETDEL. After one cross-slot call in a script,
+Valkey 9.1 refused valid calls of later scripts, so the test sends it cross-slot commands only directly.
 
 ## Limits that Redis lacks
 

@@ -127,6 +127,8 @@ pub(crate) fn generate_requests(
                 Ok(Some(slot)) if slot != hash_slot(expander.hash_tag.as_bytes()) => {
                     return Vec::new();
                 }
+                // After one cross-slot call in a script, Valkey 9.1 refuses those of later scripts.
+                Err(_) if rule == "later-commands" => request.mode = Mode::Direct,
                 // The mutation may have made the timeout infinite.
                 _ if spec.flags.contains(CommandFlags::BLOCKING) => request.mode = Mode::Multi,
                 _ => {}
