@@ -38,6 +38,10 @@ pub struct ClientArgs {
     /// PEM client certificate chain and private key, if the compute nodes require them
     #[arg(long, value_name = "FILE", requires = "compute_tls_authority")]
     pub compute_tls_identity: Option<PathBuf>,
+
+    /// Name to expect in the compute nodes' certificates [default: each node's host]
+    #[arg(long, value_name = "NAME", requires = "compute_tls_authority")]
+    pub compute_tls_name: Option<String>,
 }
 
 #[derive(Clone)]
@@ -45,6 +49,7 @@ pub struct Connector {
     user: String,
     password: Option<String>,
     tls: Option<TlsConnector>,
+    tls_name: Option<String>,
 }
 
 fn parse_file<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
@@ -84,7 +89,12 @@ impl Connector {
         };
         let load_tls = |path| load_tls_connector(path, args.compute_tls_identity.as_deref());
         let tls = args.compute_tls_authority.as_deref().map(load_tls).transpose()?;
-        Ok(Self { user: args.compute_user.clone().unwrap_or("default".into()), password, tls })
+        Ok(Self {
+            user: args.compute_user.clone().unwrap_or("default".into()),
+            password,
+            tls,
+            tls_name: args.compute_tls_name.clone(),
+        })
     }
 
     /// Only an error that wraps an `io::Error` is worth retrying.
@@ -112,7 +122,8 @@ impl Connector {
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
         let host =
             address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        match tls.connect(ServerName::try_from(host.to_owned())?, stream).await {
+        let name = self.tls_name.as_deref().unwrap_or(host).to_owned();
+        match tls.connect(ServerName::try_from(name)?, stream).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 Err(anyhow!("TLS handshake failed: {error}"))
             }

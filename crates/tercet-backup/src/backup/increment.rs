@@ -81,23 +81,34 @@ impl BackupWriter {
             (slot, SlotProgress { archived_lsn, ..SlotProgress::default() })
         };
         let mut slots: Slots = self.archived_lsns.iter().map(start_slot).collect();
-        let (mut previous_count, mut progress_time) = (usize::MAX, Instant::now());
+        let (mut previous_counts, mut progress_time) = ((usize::MAX, 0), Instant::now());
         for attempt in 0.. {
-            let pending: Vec<Slot> = slots
+            let mut pending: Vec<Slot> = slots
                 .iter()
                 .filter(|(_, progress)| !progress.is_complete())
                 .map(|(&slot, _)| slot)
                 .collect();
             let Some(first_slot) = pending.first() else { break };
-            if pending.len() < previous_count {
-                (previous_count, progress_time) = (pending.len(), Instant::now());
+            let snapshot_count =
+                slots.values().filter(|progress| progress.archived_lsn.is_none()).count();
+            let pending_count = pending.len();
+            let counts = (snapshot_count, pending_count);
+            if counts < std::mem::replace(&mut previous_counts, counts) {
+                progress_time = Instant::now();
             } else {
                 let timeout = self.source.retry_timeout;
                 ensure!(
                     progress_time.elapsed() < timeout,
-                    "{previous_count} slots, such as slot {first_slot}, could not be read from a quorum of storage nodes within --storage-timeout {timeout:?}"
+                    "{pending_count} slots, such as slot {first_slot}, could not be read from a quorum of storage nodes within --storage-timeout {timeout:?}"
                 );
                 sleep(progress_time.elapsed().clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
+            }
+            if self.source.log_read_interval.is_some() && snapshot_count > 0 {
+                slots
+                    .values_mut()
+                    .filter(|progress| progress.archived_lsn.is_some())
+                    .for_each(|progress| progress.target_lsn = None);
+                pending = slots.keys().copied().collect();
             }
             self.run_attempt(attempt, &pending, &mut slots, &mut manifest).await?;
         }
@@ -201,18 +212,26 @@ impl Copier {
         topology: Arc<Topology>,
         is_snapshot: bool,
     ) -> Result<(Slots, Vec<Frame>)> {
-        let read_error =
-            match source.start_read(&topology, self.node, self.create_operation(is_snapshot)).await
-            {
-                Err(error) => Some(error),
-                Ok(mut stream) => loop {
-                    let Some(item) = stream.receive_item().await.transpose() else { break None };
-                    if let Err(error) = item.and_then(|item| self.handle_item(item)) {
-                        break Some(error);
-                    }
-                    self.writer.upload_if_full().await?;
-                },
-            };
+        let start = Instant::now();
+        let read_error = match source
+            .start_read(&topology, self.node, self.create_operation(is_snapshot))
+            .await
+        {
+            Err(error) => Some(error),
+            Ok(mut stream) => loop {
+                let Some(item) = stream.receive_item().await.transpose() else { break None };
+                let is_snapshot_end = matches!(item, Ok(ReadItem::SnapshotEnd { .. }));
+                if let Err(error) = item.and_then(|item| self.handle_item(item)) {
+                    break Some(error);
+                }
+                self.writer.upload_if_full().await?;
+                if is_snapshot_end
+                    && source.log_read_interval.is_some_and(|interval| start.elapsed() >= interval)
+                {
+                    break None;
+                }
+            },
+        };
         if let Some(error) = read_error {
             tracing::warn!(node = %self.node, "cannot read from a storage node: {error:#}");
         }

@@ -54,7 +54,12 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     let location = Location::open(&args.location, true)?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let (network, controller) = connect_to_cluster(&args.network).await?;
-        let source = Source { network, controller, retry_timeout: args.storage_timeout };
+        let source = Source {
+            network,
+            controller,
+            retry_timeout: args.storage_timeout,
+            log_read_interval: args.continuous.then_some(args.archive_interval),
+        };
         let backup = create_backup(&source, &location).await?;
         if args.continuous {
             archive_continuously(&args, &source, &location, backup).await?;

@@ -1,0 +1,45 @@
+# Backup and restore
+
+The rejected alternatives were not measured; the reasons are by analysis.
+
+## Restoring through compute nodes
+
+Installing snapshots on storage nodes would be faster, but needs the source's hash seed, a cluster without
+owners, and a protocol for three replicas to agree on an invented log. Instead, restore replays slots in memory
+and writes whole keys as a client. It works on any running cluster, in place too. A key's first command replaces
+it, so retrying after an unknown outcome is safe.
+
+## What a backup is sure to contain
+
+A scan of one replica is consistent but may be stale: the replica can lag, and even a current one learns the commit
+LSN after the client does. Each increment first asks two replicas where their logs end, uncommitted records
+included. The higher answer bounds every acknowledged write, and the slot is read until it reaches that LSN.
+If a takeover truncates the tail, a later probe lowers the bound.
+
+## Snapshots that outlast the log
+
+The first version read the logs only after the whole snapshot. By calculation, a node with 200 GB needs minutes for
+that, in which its WAL can grow past the 4 GiB limit, and the replacement snapshots can expire in turn. Continuous mode now
+pauses the snapshot at every archive interval and reads the logs of the slots that are finished.
+
+## Layout
+
+An object per slot would mean 16,384 uploads per increment, and a single stream could not be restored in bounded
+memory. Objects hold one compressed frame per 64 slots, and restore reads byte ranges. Each storage node gets one
+`ReadLog` for all its slots, since every request can cost a pass over its WAL. A restore still makes a read per
+increment, storage node and batch, which is why archiving starts a new snapshot every six hours.
+
+A failed upload can still take effect later. Data objects therefore never reuse a name, and a manifest is retried with
+the same bytes.
+
+## Credentials
+
+Without an access key, `object_store` queries the instance metadata service. A forgotten variable would then
+cause a slow failure, or the use of an unintended identity, so that needs `--s3-role-credentials`.
+
+## Under load
+
+One run, development profile, on a busy machine: `game` with 200,000 players and three leaderboards of 500,000 members at
+30,000 ops/s, with `tercet backup --continuous --archive-interval 300ms` started during the load. The restorable range had
+no gap. A restore to a cluster of another size took 5.5 s, and all 620,400 keys had equal values and deadlines. A
+plain backup of the same data (120 MiB) took 1.1 s.
