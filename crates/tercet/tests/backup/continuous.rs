@@ -1,0 +1,148 @@
+use rustix::process::{Pid, Signal, kill_process};
+use tercet_testkit::{
+    Cluster, ClusterClient, Connection, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until,
+};
+
+use crate::support::*;
+
+const COUNTER_COUNT: usize = 50;
+
+struct Archiver {
+    pid: u32,
+    location: String,
+}
+
+impl Archiver {
+    fn start(cluster: &mut Cluster, snapshot_interval: &str) -> Self {
+        let location = cluster.directory().join("backups").display().to_string();
+        let mut command = cluster.build_command(&["backup", &location, "--continuous"]);
+        command.args(["--archive-interval", "200ms", "--snapshot-interval", snapshot_interval]);
+        let archiver =
+            Self { pid: cluster.processes_mut().spawn(&mut command, "backup"), location };
+        archiver.wait_for_time_ranges(cluster, 1);
+        archiver
+    }
+
+    fn wait_for_time_ranges(&self, cluster: &Cluster, range_count: usize) {
+        wait_until("a restorable time range", DEFAULT_TIMEOUT, || {
+            std::fs::exists(&self.location).unwrap()
+                && cluster.run_command(&["list-backups", &self.location]).matches("--time").count()
+                    >= range_count
+        });
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_raw(self.pid as i32).unwrap(), signal).unwrap();
+    }
+
+    fn stop(&self, cluster: &mut Cluster) {
+        self.send_signal(Signal::TERM);
+        let processes = cluster.processes_mut();
+        let status = wait_for_value("the archiver's exit", DEFAULT_TIMEOUT, || {
+            processes.get_exit_status(self.pid)
+        });
+        assert!(status.success(), "{}", processes.read_log("backup"));
+    }
+}
+
+fn increment_counters(client: &mut ClusterClient) {
+    for index in 0..COUNTER_COUNT {
+        // A write is not retried, since it might be applied twice.
+        client.call_until_success(["GET", &format!("counter:{index}")]);
+        assert!(client.call(["INCR", &format!("counter:{index}")]).as_integer().is_some());
+    }
+}
+
+#[track_caller]
+fn assert_counters_equal(client: &mut ClusterClient, expected: &str) {
+    for index in 0..COUNTER_COUNT {
+        assert_eq!(
+            client.call_until_success(["GET", &format!("counter:{index}")]).as_str(),
+            Some(expected)
+        );
+    }
+}
+
+#[test]
+fn restores_to_just_before_flushall() {
+    let mut cluster = Cluster::start();
+    let mut client = cluster.connect();
+    increment_counters(&mut client);
+    let archiver = Archiver::start(&mut cluster, "1h");
+    write_all_types(&mut client);
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("b"));
+    increment_counters(&mut client);
+    let expected = read_all_types(&mut client);
+
+    let time = capture_time();
+    for node in cluster.nodes().iter().filter(|node| node.role == Role::Compute && node.zone != "b")
+    {
+        wait_until("FLUSHALL", DEFAULT_TIMEOUT, || {
+            Connection::open(&node.address).unwrap().call(["FLUSHALL"]).is_ok()
+        });
+    }
+    call_all(&mut client, &["SET later value"]);
+    archiver.stop(&mut cluster);
+    call_all(&mut client, &["DEL later"]);
+
+    assert!(cluster.run_command(&["restore", &archiver.location]).starts_with("Restored 1 key"));
+    assert_eq!(call_all(&mut client, &["DEL later"])[0].as_integer(), Some(1));
+    cluster.run_command(&["restore", &archiver.location, "--time", &time]);
+    assert!(read_all_types(&mut client) == expected);
+    assert_counters_equal(&mut client, "2");
+    assert_eq!(client.call(["EXISTS", "later"]).as_integer(), Some(0));
+}
+
+#[test]
+fn new_snapshots_leave_no_gap() {
+    let mut cluster = Cluster::start();
+    let mut client = cluster.connect();
+    let archiver = Archiver::start(&mut cluster, "500ms");
+    increment_counters(&mut client);
+    let time = capture_time();
+    increment_counters(&mut client);
+    archiver.wait_for_time_ranges(&cluster, 3);
+    archiver.stop(&mut cluster);
+
+    let listing = cluster.run_command(&["list-backups", &archiver.location]);
+    let ranges: Vec<_> = listing
+        .lines()
+        .filter_map(|line| line.strip_prefix("  --time ")?.split_once(" to "))
+        .collect();
+    assert!(ranges.len() >= 3 && ranges.windows(2).all(|pair| pair[0].1 >= pair[1].0), "{listing}");
+    cluster.run_command(&["restore", &archiver.location, "--overwrite", "--time", &time]);
+    assert_counters_equal(&mut client, "1");
+}
+
+#[test]
+fn expired_log_causes_a_reported_gap_and_a_new_snapshot() {
+    let mut cluster = Cluster::builder()
+        .env("TERCET_MAX_RETAINED_WAL", "0")
+        .env("TERCET_MEMTABLE_SIZE", "1MiB")
+        .start();
+    let mut client = cluster.connect();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.send_signal(Signal::STOP);
+    increment_counters(&mut client);
+    let time_in_gap = capture_time();
+    let storage_nodes = cluster.find_nodes(Role::Storage);
+    wait_until("the removal of the WAL's start", DEFAULT_TIMEOUT, || {
+        client.call_until_success([&b"SET"[..], b"filler", &vec![0; 1 << 20]]);
+        storage_nodes.iter().all(|&node| {
+            let names = std::fs::read_dir(cluster.node(node).data_dir.as_ref().unwrap()).unwrap();
+            let numbers = names.filter_map(|entry| {
+                entry.ok()?.file_name().to_str()?.strip_prefix("wal-")?.parse::<u64>().ok()
+            });
+            numbers.min() >= Some(2)
+        })
+    });
+    archiver.send_signal(Signal::CONT);
+    archiver.wait_for_time_ranges(&cluster, 2);
+    archiver.stop(&mut cluster);
+
+    increment_counters(&mut client);
+    let restore = ["restore", &archiver.location, "--overwrite", "--time", &time_in_gap];
+    assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
+    cluster.run_command(&restore[..3]);
+    assert_counters_equal(&mut client, "1");
+}

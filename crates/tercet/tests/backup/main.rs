@@ -1,0 +1,6 @@
+//! `tercet backup` and `tercet restore` against real clusters.
+
+mod continuous;
+mod s3;
+mod snapshot;
+mod support;

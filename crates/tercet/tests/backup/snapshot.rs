@@ -1,0 +1,142 @@
+use std::fs;
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value};
+
+use crate::support::*;
+
+#[test]
+fn restores_every_type_to_another_cluster_despite_failures() {
+    let source = Cluster::builder().storage_nodes(6).start();
+    let location = source.directory().join("backups").display().to_string();
+    write_all_types(&mut source.connect());
+    let expected = read_all_types(&mut source.connect());
+    source.kill_nodes(&source.find_nodes_in_zone("a"));
+    source.run_command(&["backup", &location]);
+
+    // The restore starts while a paused node still owns slots.
+    let mut target = Cluster::builder().compute_nodes(2).start();
+    let paused_node = target.find_owner("large:RPUSH");
+    target.pause(paused_node);
+    let mut restore = target.build_command(&["restore", &location, "--overwrite"]);
+    let pid = target.processes_mut().spawn(&mut restore, "restore");
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    target.kill(paused_node);
+    let status = wait_for_value("the restore", DEFAULT_TIMEOUT, || {
+        target.processes_mut().get_exit_status(pid)
+    });
+    assert!(status.success(), "{}", target.processes_mut().read_log("restore"));
+    assert!(read_all_types(&mut target.connect()) == expected);
+
+    assert_fails_with(target.build_command(&["restore", &location]), "the cluster has 311 keys");
+    source.kill_nodes(
+        &source
+            .find_nodes_in_zone("b")
+            .into_iter()
+            .filter(|&node| source.node(node).role == Role::Storage)
+            .collect::<Vec<_>>(),
+    );
+    assert_fails_with(
+        source.build_command(&["backup", &location, "--storage-timeout", "100ms"]),
+        "quorum",
+    );
+}
+
+#[test]
+fn damaged_or_missing_backups_are_reported() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let directory = cluster.directory().join("backups");
+    let location = directory.display().to_string();
+    let assert_restore_fails = |arguments: &[&str], message| {
+        assert_fails_with(
+            cluster.build_command(&[&["restore", &location], arguments].concat()),
+            message,
+        );
+    };
+    assert_restore_fails(&[], "cannot open backup location");
+    call_all(&mut cluster.connect(), &["SET key value"]);
+    cluster.run_command(&["backup", &location]);
+    call_all(&mut cluster.connect(), &["DEL key"]);
+    assert_restore_fails(
+        &["--time", "2001-01-01T00:00:00Z"],
+        "no complete backup that covers 2001",
+    );
+    assert_restore_fails(&["--backup-name", "other"], "no complete backup named other");
+
+    let list_paths = |path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let object = list_paths(list_paths(directory).next().unwrap().join("data")).next().unwrap();
+    let mut contents = fs::read(&object).unwrap();
+    contents[20] ^= 1;
+    fs::write(&object, &contents).unwrap();
+    assert_restore_fails(&["--overwrite"], "is damaged: checksum mismatch");
+    fs::remove_file(&object).unwrap();
+    assert_restore_fails(&["--overwrite"], object.to_str().unwrap());
+}
+
+#[test]
+fn restore_authenticates_and_replaces_users_only_on_request() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let [location, password_path] =
+        ["backups", "password"].map(|name| cluster.directory().join(name).display().to_string());
+    let mut client = cluster.connect();
+    call_all(&mut client, &["SET key value", "ACL SETUSER old on nopass"]);
+    cluster.run_command(&["backup", &location]);
+    call_all(
+        &mut client,
+        &["DEL key", "ACL DELUSER old", "ACL SETUSER operator on >secret ~* +@all"],
+    );
+
+    let restore = [
+        "restore",
+        &location,
+        "--compute-user",
+        "operator",
+        "--compute-password-file",
+        &password_path,
+    ];
+    fs::write(&password_path, "wrong\n").unwrap();
+    assert_fails_with(cluster.build_command(&restore), "WRONGPASS");
+    fs::write(&password_path, "secret\n").unwrap();
+    cluster.run_command(&restore);
+    let has_old_user = || cluster.connect().call(["ACL", "GETUSER", "old"]).as_array().is_some();
+    assert_eq!(client.call(["GET", "key"]).as_str(), Some("value"));
+    assert!(!has_old_user());
+
+    cluster.run_command(&[&restore[..], &["--overwrite", "--users-and-settings"]].concat());
+    tercet_testkit::wait_until("the restored user", DEFAULT_TIMEOUT, has_old_user);
+}
+
+#[test]
+fn restore_connects_with_mutual_tls() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let directory = cluster.directory().join("tls");
+    tercet_net::create_credentials(&directory).unwrap();
+    let [location, authority, certificate, key, identity] =
+        ["backups", "ca.pem", "node.pem", "node-key.pem", "identity.pem"]
+            .map(|name| directory.join(name).display().to_string());
+    fs::write(&identity, [&certificate, &key].map(|path| fs::read(path).unwrap()).concat())
+        .unwrap();
+    call_all(&mut cluster.connect(), &["SET first value", "SET second value"]);
+    cluster.run_command(&["backup", &location]);
+    let index = cluster.find_nodes(Role::Compute)[0];
+    for (flag, path) in [
+        ("--tls-certificate", &certificate),
+        ("--tls-key", &key),
+        ("--tls-client-authority", &authority),
+    ] {
+        cluster.node_mut(index).set_flag(flag, path);
+    }
+    cluster.restart(index);
+
+    let mut restore = vec![
+        "restore",
+        &location,
+        "--overwrite",
+        "--compute-tls-authority",
+        &authority,
+        "--compute-tls-identity",
+        &identity,
+    ];
+    assert_fails_with(cluster.build_command(&restore), "TLS handshake failed");
+    restore.extend(["--compute-tls-name", "node.tercet.internal"]);
+    assert!(cluster.run_command(&restore).starts_with("Restored 2 keys"));
+}
