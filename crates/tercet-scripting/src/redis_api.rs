@@ -110,15 +110,6 @@ fn execute_command(lua: Lua) -> Result<bool, &'static str> {
     {
         return Err("Write commands are not allowed from read-only scripts.");
     }
-    match command.name {
-        "xread" if has_block_option(&arguments) => {
-            return Err("xread command is not allowed with BLOCK option from scripts");
-        }
-        "xreadgroup" if has_block_option(&arguments) => {
-            return Err("xreadgroup command is not allowed with BLOCK option from scripts");
-        }
-        _ => {}
-    }
     let protocol = state.protocol.get();
     let mut buffer = state.reply_buffer.take();
     buffer.clear();
@@ -134,19 +125,6 @@ fn execute_command(lua: Lua) -> Result<bool, &'static str> {
         state.reply_buffer.set(buffer);
     }
     Ok(is_success)
-}
-
-fn has_block_option(arguments: &[&[u8]]) -> bool {
-    let mut index = 1;
-    while let Some(option) = arguments.get(index) {
-        index += match option.to_ascii_lowercase().as_slice() {
-            b"group" => 3,
-            b"count" => 2,
-            b"noack" => 1,
-            other => return other == b"block",
-        };
-    }
-    false
 }
 
 extern "C-unwind" fn call_command(lua: Lua) -> c_int {

@@ -6,6 +6,8 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 use tercet_resp::{ReplyScanner, Value, encode_request, hash_slot};
 
 use crate::DEFAULT_TIMEOUT;
@@ -97,6 +99,12 @@ impl Connection {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Returns false if the peer has closed the connection or sent something unrequested.
+    fn is_idle(&self) -> bool {
+        recv(&self.stream, &mut [0; 1], RecvFlags::PEEK | RecvFlags::DONTWAIT)
+            == Err(Errno::WOULDBLOCK)
     }
 
     /// Returns this server's reply to `CLUSTER SLOTS`.
@@ -269,7 +277,7 @@ impl ClusterClient {
         address: &str,
         exchange: impl FnOnce(&mut Connection) -> io::Result<T>,
     ) -> io::Result<T> {
-        let connection = match self.connections.remove(address) {
+        let connection = match self.connections.remove(address).filter(Connection::is_idle) {
             Some(connection) => Ok(connection),
             None => Connection::open_with_timeout(address, self.timeout),
         };
