@@ -27,8 +27,8 @@ use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, compute_member_i
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROPOSAL_QUEUE_CAPACITY: usize = 16_384;
 const MAX_BATCH_LENGTH: usize = 4096;
-/// Timers have this resolution, so a shorter pause is skipped.
-const MIN_PAUSE: Duration = Duration::from_millis(1);
+/// With fewer sessions a broadcast takes about a millisecond, and pacing would only delay handoffs.
+const MIN_PACED_SESSION_COUNT: usize = 200;
 /// Rounds that events trigger are this many round durations apart, which bounds their CPU share.
 const PLAN_SPACING_FACTOR: u32 = 4;
 const MAX_LOGGED_DECISION_COUNT: usize = 32;
@@ -131,9 +131,7 @@ async fn wait_for_broadcast(session_runtime: &Handle) -> anyhow::Result<()> {
     let start_time = Instant::now();
     // This task is queued behind the sessions that the new version has woken.
     session_runtime.spawn(async {}).await?;
-    if start_time.elapsed() > MIN_PAUSE {
-        sleep(start_time.elapsed().min(PLAN_INTERVAL)).await;
-    }
+    sleep(start_time.elapsed().min(PLAN_INTERVAL)).await;
     Ok(())
 }
 
@@ -182,7 +180,9 @@ impl Leader {
             }
             if self.node.history.borrow().topology.version != old_version {
                 next_plan_time = earliest_plan_time;
-                wait_for_broadcast(session_runtime).await?;
+                if self.get_session_count() >= MIN_PACED_SESSION_COUNT {
+                    wait_for_broadcast(session_runtime).await?;
+                }
             }
         }
     }

@@ -17,10 +17,14 @@ use super::{Raft, RaftNode, compute_member_id};
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOWDOWN_FACTOR: u32 = 4;
-/// Pairs of a commit delay and the number of consecutive samples above it that ends a leadership.
-/// A moderately slow leader stays long enough to evacuate its zone, which an election would delay.
-const TRANSFER_THRESHOLDS: [(Duration, u32); 2] =
-    [(Duration::from_millis(15), 20), (Duration::from_millis(500), 3)];
+const MIN_SLOW_COMMIT_DELAY: Duration = Duration::from_millis(15);
+/// A sync counts toward the commit delay only once it has taken longer than this.
+const NORMAL_SYNC_DURATION: Duration = Duration::from_millis(100);
+/// Few enough that leadership leaves a slow zone before that zone is evacuated: a handoff pauses
+/// its slots for two commits.
+const MAX_SLOW_SAMPLE_COUNT: u32 = 3;
+/// Each new leader restarts the failure timers, so transfers must be rare.
+const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PeerHealth {
@@ -49,7 +53,8 @@ impl RaftNode {
         PeerHealth {
             zone: self.zone.clone(),
             is_admitted: self.member.get().is_some(),
-            commit_delay: round_trips.min().unwrap_or_default() + self.store.get_sync_delay(),
+            commit_delay: round_trips.min().unwrap_or_default()
+                + self.store.get_sync_delay().saturating_sub(NORMAL_SYNC_DURATION),
         }
     }
 
@@ -92,7 +97,8 @@ impl RaftNode {
 
 pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
     let mut samplers = BTreeMap::new();
-    let mut slow_sample_counts = [0; TRANSFER_THRESHOLDS.len()];
+    let mut slow_sample_count = 0;
+    let mut election_time = Instant::now();
     loop {
         let addresses = node.get_peer_addresses();
         samplers.retain(|address, _| addresses.contains(address));
@@ -105,22 +111,21 @@ pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
         }
         sleep(SAMPLE_INTERVAL).await;
 
+        if !raft.is_leader() {
+            election_time = Instant::now();
+        }
         let commit_delay = node.get_health().commit_delay;
-        let successor = node.find_faster_peer(commit_delay).filter(|_| raft.is_leader());
-        for (count, (min_delay, max_count)) in
-            slow_sample_counts.iter_mut().zip(TRANSFER_THRESHOLDS)
+        let successor =
+            node.find_faster_peer(commit_delay).filter(|_| commit_delay > MIN_SLOW_COMMIT_DELAY);
+        slow_sample_count = if successor.is_some() { slow_sample_count + 1 } else { 0 };
+        if let Some(successor) = successor
+            && slow_sample_count >= MAX_SLOW_SAMPLE_COUNT
+            && election_time.elapsed() >= MIN_LEADERSHIP_DURATION
         {
-            *count = if successor.is_some() && commit_delay > min_delay { *count + 1 } else { 0 };
-            if let Some(successor) = successor.clone().filter(|_| *count >= max_count) {
-                tracing::warn!(
-                    ?commit_delay,
-                    successor,
-                    "commits are slow: transferring leadership"
-                );
-                *count = 0;
-                // This fails only if Raft has stopped, which ends the process.
-                _ = raft.trigger().transfer_leader(compute_member_id(&successor)).await;
-            }
+            tracing::warn!(?commit_delay, successor, "commits are slow: transferring leadership");
+            slow_sample_count = 0;
+            // This fails only if Raft has stopped, which ends the process.
+            _ = raft.trigger().transfer_leader(compute_member_id(&successor)).await;
         }
     }
 }

@@ -1,11 +1,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use tercet_cluster::ClusterStatus;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Value, wait_for_value};
 
 const COUNTER_COUNT: usize = 64;
+/// The limit of P5.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(10);
 
 /// `None` if no leader answers.
 pub fn read_status(cluster: &Cluster) -> Option<ClusterStatus> {
@@ -57,6 +60,8 @@ struct Counter {
     value: i64,
     /// Increments whose outcome is unknown.
     unknown_count: i64,
+    /// The first TRYAGAIN since the last success.
+    refusal_time: Option<Instant>,
 }
 
 impl Counter {
@@ -67,7 +72,7 @@ impl Counter {
             "INCR returned {value} after {}",
             self.value
         );
-        *self = Self { value, unknown_count: self.unknown_count - extra_count };
+        *self = Self { value, unknown_count: self.unknown_count - extra_count, refusal_time: None };
     }
 }
 
@@ -86,6 +91,11 @@ impl CounterWorkload {
             for (index, counter) in counters.iter_mut().enumerate() {
                 match client.try_call(["INCR", &format!("counter:{index}")]) {
                     Ok(Value::Integer(value)) => counter.record_value(value),
+                    // A pause that outlasts the hold of a command. It must have had no effect.
+                    Ok(reply)
+                        if reply.as_error().is_some_and(|text| text.starts_with("TRYAGAIN"))
+                            && counter.refusal_time.get_or_insert_with(Instant::now).elapsed()
+                                < MAX_REFUSAL_DURATION => {}
                     result => {
                         counter.unknown_count += 1;
                         errors.push(format!("{result:?}"));
