@@ -26,6 +26,8 @@ const LEADER_SILENCE_TIMEOUT: Duration =
     LEADER_HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
 /// After this much further silence the connection is assumed to be broken.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limits the rate of reconnection to a leader that refuses the session.
+const MIN_SESSION_INTERVAL: Duration = Duration::from_millis(250);
 /// Slightly longer than the report interval, so that a node that reports sends no heartbeats.
 const COMPUTE_HEARTBEAT_INTERVAL: Duration =
     COMPUTE_REPORT_INTERVAL.saturating_add(Duration::from_millis(100));
@@ -89,11 +91,13 @@ impl SessionDriver {
         let mut next_leader = self.wait_for_leader().await;
         while let Some(Leader { address, term, connection }) = next_leader {
             tracing::debug!(address, term, "connected to the controller leader");
+            let earliest_retry_time = Instant::now() + MIN_SESSION_INTERVAL;
             next_leader = match self.run_session(connection, term).await {
                 Ok(SessionEnd::LeaderFound(leader)) => Some(leader),
                 Ok(SessionEnd::ClientDropped) => None,
                 Err(error) => {
                     tracing::info!(address, %error, "lost the controller leader");
+                    sleep_until(earliest_retry_time).await;
                     self.wait_for_leader().await
                 }
             };

@@ -53,7 +53,7 @@ async fn run_controller(config: ControllerConfig, session_runtime: Handle) -> an
     let mut listener =
         session_runtime.spawn(async move { listener_network.bind(&address).await }).await??;
     listener.set_runtime(Service::Raft, Handle::current());
-    let node = Arc::new(RaftNode::open(&config, network.clone())?);
+    let node = Arc::new(RaftNode::open(&config.node, &config.data_dir, network.clone())?);
     let controller =
         Arc::new(Controller { config, node, session_runtime, leader: watch::Sender::new(None) });
     monitoring::spawn_server(&controller, network).await?;

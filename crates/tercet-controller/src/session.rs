@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tercet_cluster::ClusterId;
@@ -120,10 +120,14 @@ impl Session {
     fn enqueue_topology(&mut self) -> anyhow::Result<()> {
         let history = self.history.borrow_and_update();
         let (sent_version, version) = (self.sent_version, history.topology.version);
-        ensure!(
-            sent_version <= version,
-            "the client has topology version {sent_version}, the leader only {version}"
-        );
+        if sent_version > version {
+            tracing::error!(
+                sent_version,
+                version,
+                "a node has a newer topology: the controllers lost changes"
+            );
+            bail!("the client's topology is newer than the leader's");
+        }
         if sent_version == version {
             return Ok(());
         }

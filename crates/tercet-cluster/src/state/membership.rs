@@ -5,7 +5,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tercet_log::{DiskMark, Incarnation, NodeId, SlotRange};
 
-use super::slot_editor::EpochAllocator;
 use super::{Batch, Registry};
 use crate::{
     CommandOutput, CommandResult, ComputeNode, ComputeRegistration, ControllerError, StorageNode,
@@ -56,10 +55,9 @@ impl Batch<'_> {
             nodes.insert(node, Arc::new(entry));
         }
         if old_incarnation.is_some_and(|old_incarnation| old_incarnation != incarnation) {
-            let mut epochs = EpochAllocator::new(&mut self.registry.last_epoch);
             for placement in self.slots.iter_mut(SlotRange::ALL) {
                 if placement.assigned_owner.node == node {
-                    epochs.assign_owner(placement, node, incarnation);
+                    self.epochs.assign_owner(placement, node, incarnation);
                 }
             }
         }

@@ -45,6 +45,7 @@ impl ClusterState {
         let mut batch = Batch {
             topology: Topology::clone(&self.topology),
             slots: SlotEditor::new(self.topology.slots.clone()),
+            epochs: EpochAllocator::new(self.registry.last_epoch),
             registry: &mut self.registry,
         };
         let apply_command = |command| match command {
@@ -55,6 +56,7 @@ impl ClusterState {
             }
         };
         let results = commands.into_iter().map(apply_command).collect();
+        batch.registry.last_epoch = batch.epochs.last_epoch;
         let mut topology = Topology { slots: batch.slots.into_slot_map(), ..batch.topology };
         if topology != *self.topology {
             topology.version += 1;
@@ -68,12 +70,12 @@ struct Batch<'a> {
     /// Its `slots` are out of date until the batch ends.
     topology: Topology,
     slots: SlotEditor,
+    epochs: EpochAllocator,
     registry: &'a mut Registry,
 }
 
 impl Batch<'_> {
     fn apply_client_command(&mut self, command: ClientCommand) -> CommandResult {
-        let mut epochs = EpochAllocator::new(&mut self.registry.last_epoch);
         match command {
             ClientCommand::RegisterCompute { registration, previous_node } => {
                 return Ok(self.register_compute(registration, previous_node));
@@ -89,7 +91,7 @@ impl Batch<'_> {
             ClientCommand::RequestEpoch(ranges) => {
                 for (range, epoch) in ranges {
                     for placement in self.slots.iter_epoch_mut(range, epoch) {
-                        epochs.renew_epoch(placement);
+                        self.epochs.renew_epoch(placement);
                     }
                 }
             }
@@ -103,7 +105,7 @@ impl Batch<'_> {
                         if let Some(handoff) = placement.handoff
                             && (handoff.target, handoff.phase) == (target, HandoffPhase::Preloading)
                         {
-                            epochs.assign_owner(placement, target, incarnation);
+                            self.epochs.assign_owner(placement, target, incarnation);
                             placement.handoff =
                                 Some(Handoff { phase: HandoffPhase::Releasing, ..handoff });
                         }
@@ -133,7 +135,6 @@ impl Batch<'_> {
     }
 
     fn apply_leader_command(&mut self, command: LeaderCommand) {
-        let mut epochs = EpochAllocator::new(&mut self.registry.last_epoch);
         let topology = &mut self.topology;
         match command {
             LeaderCommand::CreateCluster { cluster_id, hash_seed } => {
@@ -162,7 +163,7 @@ impl Batch<'_> {
             LeaderCommand::Assign { range, epoch, node } => {
                 let Some(assignee) = topology.compute_nodes.get(&node) else { return };
                 for placement in self.slots.iter_epoch_mut(range, epoch) {
-                    epochs.assign_owner(placement, node, assignee.incarnation);
+                    self.epochs.assign_owner(placement, node, assignee.incarnation);
                 }
             }
             LeaderCommand::SetPreferredNode { range, node } => {
@@ -189,7 +190,7 @@ impl Batch<'_> {
                         .handoff
                         .is_some_and(|handoff| handoff.phase == HandoffPhase::Preloading)
                     {
-                        epochs.renew_epoch(placement);
+                        self.epochs.renew_epoch(placement);
                     }
                 }
             }
@@ -211,7 +212,7 @@ impl Batch<'_> {
                         && change.learner == learner
                         && placement.is_claimed()
                     {
-                        epochs.renew_epoch(placement);
+                        self.epochs.renew_epoch(placement);
                         placement.replica_change =
                             Some(ReplicaChange { is_switching: true, ..change });
                     }
@@ -241,11 +242,10 @@ impl Batch<'_> {
         let mut placements = Vec::new();
         for (range, (replicas, node)) in ranges {
             let Some(owner) = self.topology.compute_nodes.get(&node) else { return };
-            let mut epochs = EpochAllocator::new(&mut self.registry.last_epoch);
             let placement = Placement {
                 replicas,
                 replica_change: None,
-                assigned_owner: epochs.create_owner(node, owner.incarnation),
+                assigned_owner: self.epochs.create_owner(node, owner.incarnation, Epoch(0)),
                 advertised_owner: None,
                 handoff: None,
                 preferred_node: node,

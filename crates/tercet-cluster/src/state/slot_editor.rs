@@ -54,21 +54,33 @@ impl SlotEditor {
     }
 }
 
-/// Gives all slots of one command the same new epoch, and consumes none if no slot matches.
-pub struct EpochAllocator<'a> {
-    last_epoch: &'a mut Epoch,
-    new_epoch: Epoch,
+/// Consecutive assignments to one process within a batch share an epoch. Adjacent ranges then
+/// merge; otherwise every boundary that a takeover creates would remain.
+pub struct EpochAllocator {
+    pub last_epoch: Epoch,
+    /// The process that got `last_epoch`, if it did so in this batch.
+    last_process: Option<(NodeId, Incarnation)>,
 }
 
-impl<'a> EpochAllocator<'a> {
-    pub fn new(last_epoch: &'a mut Epoch) -> Self {
-        let new_epoch = Epoch(last_epoch.0.checked_add(1).expect("the epoch counter overflowed"));
-        Self { last_epoch, new_epoch }
+impl EpochAllocator {
+    pub fn new(last_epoch: Epoch) -> Self {
+        Self { last_epoch, last_process: None }
     }
 
-    pub fn create_owner(&mut self, node: NodeId, incarnation: Incarnation) -> Owner {
-        *self.last_epoch = self.new_epoch;
-        Owner { node, incarnation, epoch: self.new_epoch }
+    /// The owner's epoch is greater than `previous_epoch`.
+    pub fn create_owner(
+        &mut self,
+        node: NodeId,
+        incarnation: Incarnation,
+        previous_epoch: Epoch,
+    ) -> Owner {
+        let process = Some((node, incarnation));
+        if self.last_process != process || self.last_epoch == previous_epoch {
+            self.last_epoch.0 =
+                self.last_epoch.0.checked_add(1).expect("the epoch counter overflowed");
+            self.last_process = process;
+        }
+        Owner { node, incarnation, epoch: self.last_epoch }
     }
 
     /// Cancels the previous epoch's handoff and replica switch.
@@ -78,7 +90,8 @@ impl<'a> EpochAllocator<'a> {
         node: NodeId,
         incarnation: Incarnation,
     ) {
-        placement.assigned_owner = self.create_owner(node, incarnation);
+        placement.assigned_owner =
+            self.create_owner(node, incarnation, placement.assigned_owner.epoch);
         placement.handoff = None;
         if let Some(change) = &mut placement.replica_change {
             change.is_switching = false;

@@ -24,6 +24,25 @@ fn scatters_slots_of_killed_node_at_once_and_returns_them_after_restart() {
 }
 
 #[test]
+fn repeated_takeovers_do_not_accumulate_epoch_boundaries() {
+    let mut cluster = MockCluster::start(7, 6);
+    let mut random = ChaCha8Rng::seed_from_u64(4);
+    let nodes = Vec::from_iter(cluster.get_topology().compute_nodes.keys().copied());
+    for failure_count in [1, 2, 3, 4].repeat(25) {
+        let failed_nodes: Vec<_> = nodes.sample(&mut random, failure_count).copied().collect();
+        for &node in &failed_nodes {
+            cluster.get_node_mut(node).state = ProcessState::Killed;
+            cluster.run_until_stable();
+        }
+        failed_nodes.into_iter().for_each(|node| cluster.restart_compute_node(node));
+        cluster.run_until_stable();
+    }
+    let range_count = cluster.get_topology().slots.ranges().len();
+    println!("250 takeovers: {range_count} placement ranges");
+    assert!(range_count <= 5 * nodes.len());
+}
+
+#[test]
 fn takes_over_from_paused_node_only_after_timeout() {
     let mut cluster = MockCluster::start(3, 3);
     let node = cluster.get_owner(0);

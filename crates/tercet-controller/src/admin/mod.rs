@@ -93,9 +93,8 @@ pub fn run_drain(args: DrainArgs) -> anyhow::Result<()> {
         let status = admin.get_status().await?;
         let NodeSummary { id: node, address, .. } = find_node(&status, &args.node)?;
         let is_compute = status.compute_nodes.iter().any(|other| other.id == node);
-        let has_successor = status.compute_nodes.iter().any(|other| {
-            other.id != node && matches!(other.state, NodeState::Up | NodeState::Degraded)
-        });
+        let has_successor =
+            status.compute_nodes.iter().any(|other| other.id != node && is_in_service(other.state));
         if is_compute && !has_successor && !args.cancel {
             bail!("{address} cannot be drained: no other compute node can own its slots");
         }
@@ -112,10 +111,14 @@ pub fn run_drain(args: DrainArgs) -> anyhow::Result<()> {
             .poll_progress(|status| {
                 let NodeSummary { state, slot_count, .. } =
                     find_node(status, &node.to_string()).ok()?;
-                (state == NodeState::Draining || slot_count > 0)
+                (state == NodeState::Draining || (state == NodeState::Down && slot_count > 0))
                     .then(|| format!("{address} has {slot_count} slots left."))
             })
             .await?;
+        let status = admin.get_status().await?;
+        if find_node(&status, &node.to_string()).is_ok_and(|node| is_in_service(node.state)) {
+            bail!("{address} stopped draining: it restarted, or the drain was cancelled");
+        }
         Ok(format!("{address} is drained and can be stopped."))
     })
 }
@@ -202,6 +205,10 @@ impl AdminClient {
         }
         Ok(())
     }
+}
+
+fn is_in_service(state: NodeState) -> bool {
+    matches!(state, NodeState::Up | NodeState::Degraded)
 }
 
 struct NodeSummary<'a> {

@@ -66,20 +66,20 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
     let initial_leader_id = Vote::new(0, 0).leader_id;
     let leader_id = votes.map(|vote| vote.leader_id).max().unwrap_or(initial_leader_id);
     if local.last_log_id.is_none() && is_initial(&last_log_id) {
-        // Every member of a new cluster writes this same first entry.
-        let members = node
-            .configured_members
-            .iter()
-            .map(|address| (compute_member_id(address), BasicNode::new(address)));
-        let membership = Membership::from(BTreeMap::from_iter(members));
-        let entry =
-            Entry::new(LogId::new(initial_leader_id, 0), EntryPayload::Membership(membership));
-        node.store.append_entries(vec![entry], || {});
+        node.store.append_entries(vec![create_first_entry(node)], || {});
     }
     // A disk that is known to have lost entries must not count as intact after another restart.
     let lost_log_id = last_log_id.filter(|_| local.vote.is_none());
     node.store.record_admission(Vote { leader_id, committed: false }, lost_log_id).await;
     last_log_id
+}
+
+/// Every member of a new cluster writes this same entry.
+pub fn create_first_entry(node: &RaftNode) -> Entry {
+    let addresses = node.configured_members.iter();
+    let members = addresses.map(|address| (compute_member_id(address), BasicNode::new(address)));
+    let membership = Membership::from(BTreeMap::from_iter(members));
+    Entry::new(LogId::new(Vote::new(0, 0).leader_id, 0), EntryPayload::Membership(membership))
 }
 
 /// Whether no leader has written to the log.

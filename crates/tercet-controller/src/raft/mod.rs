@@ -11,6 +11,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use openraft::{Instant as _, SnapshotPolicy, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{Command, CommandResult};
-use tercet_net::{Connection, Network};
+use tercet_net::{Connection, Network, NodeConfig};
 use tokio::sync::watch;
 
 use self::log_store::LogStore;
@@ -29,7 +30,6 @@ use self::peers::{PeerHealth, PeerSample};
 use self::rpc::{ConnectionPool, PeerClientFactory, PeerRequest};
 use self::state_machine::StateMachine;
 pub use self::state_machine::TopologyHistory;
-use crate::ControllerConfig;
 
 /// A leader that no quorum has acknowledged for this long closes its sessions.
 pub const QUORUM_TIMEOUT: Duration = Duration::from_millis(900);
@@ -82,13 +82,13 @@ struct Member {
 }
 
 impl RaftNode {
-    pub fn open(config: &ControllerConfig, network: Network) -> anyhow::Result<Self> {
-        let store = LogStore::open(&config.data_dir)
-            .with_context(|| format!("cannot open --data-dir {}", config.data_dir.display()))?;
+    pub fn open(config: &NodeConfig, directory: &Path, network: Network) -> anyhow::Result<Self> {
+        let store = LogStore::open(directory)
+            .with_context(|| format!("cannot open --data-dir {}", directory.display()))?;
         Ok(Self {
-            address: config.node.advertised_address().to_owned(),
-            zone: config.node.zone.clone(),
-            configured_members: config.node.network.controllers.iter().cloned().collect(),
+            address: config.advertised_address().to_owned(),
+            zone: config.zone.clone(),
+            configured_members: config.network.controllers.iter().cloned().collect(),
             pool: ConnectionPool::new(network),
             store,
             history: watch::Sender::default(),

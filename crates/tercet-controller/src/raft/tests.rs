@@ -2,10 +2,12 @@ use std::fs;
 use std::time::Duration;
 
 use openraft::entry::RaftEntry;
+use openraft::raft::{VoteRequest, VoteResponse};
 use openraft::storage::RaftLogStorage;
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{RaftLogReader, StorageError};
 use tempfile::TempDir;
+use tercet_net::{NetworkConfig, NodeConfig};
 
 use super::admission::{LogSummary, is_admissible};
 use super::database::{FILE_NAME, STATE_TABLE};
@@ -111,5 +113,79 @@ fn admits_member_only_with_enough_witnesses() {
         let actual =
             [0, 2].map(|seconds| is_admissible(local, &peers, Duration::from_secs(seconds)));
         assert_eq!(actual, expected, "{local:?} with {peers:?}");
+    }
+}
+
+/// Returns the address of a peer that reports `summary` and grants every vote.
+async fn spawn_mock_peer(summary: LogSummary) -> String {
+    let mut listener = Network::default().bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_address().unwrap().to_string();
+    tokio::spawn(async move {
+        loop {
+            let (_, mut connection) = listener.accept().await;
+            let summary = summary.clone();
+            tokio::spawn(async move {
+                while let Ok(request) = connection.receive().await {
+                    _ = match request {
+                        PeerRequest::GetLogSummary => connection.send(&summary).await,
+                        PeerRequest::Vote { request, .. } => {
+                            connection
+                                .send(&VoteResponse::<TypeConfig>::new(request.vote, None, true))
+                                .await
+                        }
+                        _ => return,
+                    };
+                }
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn rolled_back_member_supports_no_candidate_with_older_log() {
+    let mut listener = Network::default().bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_address().unwrap().to_string();
+    let mut controllers = vec![address.clone()];
+    for (term, index) in [(1, 9), (5, 3)] {
+        let summary =
+            LogSummary { vote: Some(Vote::new(term, 1)), last_log_id: Some(create_log_id(index)) };
+        controllers.push(spawn_mock_peer(summary).await);
+    }
+    let candidate = compute_member_id(&controllers[1]);
+    let directory = TempDir::new().unwrap();
+    let network = NetworkConfig { controllers, ..Default::default() };
+    let config = NodeConfig { listen: address.clone(), network, ..Default::default() };
+    let node = Arc::new(RaftNode::open(&config, directory.path(), Network::default()).unwrap());
+    node.store.append_entries(
+        vec![admission::create_first_entry(&node), Entry::new_blank(create_log_id(1))],
+        || {},
+    );
+    node.store.record_admission(Vote::new(1, 1), None).await;
+    let raft = node.start_raft().await.unwrap();
+    tokio::spawn(async move {
+        loop {
+            _ = node.serve_peer(listener.accept().await.1).await;
+        }
+    });
+
+    let election = raft
+        .wait(Some(Duration::from_secs(3)))
+        .state(openraft::ServerState::Leader, "election")
+        .await;
+    assert!(election.is_err(), "the member was elected with a log that ends at index 1");
+    let pool = ConnectionPool::new(Network::default());
+    for (term, index, expected) in [(6, 8, false), (4, 9, false), (6, 9, true)] {
+        let request = VoteRequest::new(Vote::new(term, candidate), Some(create_log_id(index)));
+        let response = pool
+            .call_peer(
+                &address,
+                PeerRequest::Vote { request, is_pre_vote: false },
+                Duration::from_secs(30),
+            )
+            .await;
+        let is_granted =
+            response.is_ok_and(|response: VoteResponse<TypeConfig>| response.vote_granted);
+        assert_eq!(is_granted, expected, "term {term}, index {index}");
     }
 }

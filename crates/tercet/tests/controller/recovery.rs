@@ -191,3 +191,17 @@ fn replaces_controller_from_snapshot() {
     cluster.restart(replaced);
     assert_drain_is_recorded(&cluster);
 }
+
+#[test]
+fn recovers_from_loss_of_two_disks_with_copies_of_third() {
+    let mut cluster = Cluster::start();
+    drain_compute_node(&cluster);
+    let controllers @ [_, _, survivor] = find_controllers(&cluster);
+    cluster.kill_nodes(&controllers);
+    for &controller in &controllers[..2] {
+        fs::copy(get_database_path(&cluster, survivor), get_database_path(&cluster, controller))
+            .unwrap();
+    }
+    controllers.into_iter().for_each(|controller| cluster.restart(controller));
+    assert_drain_is_recorded(&cluster);
+}
