@@ -176,6 +176,19 @@ impl<'a> Liveness<'a> {
         reports.filter(|report| predicate(report)).nth(QUORUM_SIZE - 1).is_some()
     }
 
+    /// Whether some slot is not known to be served, and this leader cannot reassign it because it
+    /// has no reports from a quorum of its replicas or from any compute node.
+    pub fn is_leader_isolated(&self, topology: &Topology) -> bool {
+        let has_candidate = self.compute.values().any(ComputeHealth::is_available);
+        topology.slots.ranges().iter().any(|(_, placement)| {
+            if has_candidate {
+                !self.has_replica_quorum(placement, |_| true)
+            } else {
+                !placement.is_claimed() || !self.is_owner_renewing(placement)
+            }
+        })
+    }
+
     /// Whether the assigned owner renews its leases with a quorum of the replicas.
     pub fn is_owner_renewing(&self, placement: &Placement) -> bool {
         let process = (placement.assigned_owner.node, placement.assigned_owner.incarnation);

@@ -26,6 +26,7 @@ use tercet_net::{Connection, Network, NodeConfig};
 use tokio::sync::watch;
 
 use self::log_store::LogStore;
+pub use self::peers::Connectivity;
 use self::peers::{PeerHealth, PeerSample};
 use self::rpc::{ConnectionPool, PeerClientFactory, PeerRequest};
 use self::state_machine::StateMachine;
@@ -70,6 +71,7 @@ pub struct RaftNode {
     pool: ConnectionPool,
     store: LogStore,
     pub history: watch::Sender<TopologyHistory>,
+    pub connectivity: Mutex<Connectivity>,
     /// Set after admission.
     member: OnceLock<Member>,
     peers: Mutex<BTreeMap<String, PeerSample>>,
@@ -92,6 +94,7 @@ impl RaftNode {
             pool: ConnectionPool::new(network),
             store,
             history: watch::Sender::default(),
+            connectivity: Mutex::new(Connectivity::Unknown),
             member: OnceLock::new(),
             peers: Mutex::default(),
         })
