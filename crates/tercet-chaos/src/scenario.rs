@@ -60,6 +60,8 @@ pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("partition-compute", Available, "partition:compute-0@0s"),
     ("partition-zone", Available, "partition:leader-zone@0s"),
     ("partition-zone-pair", Available, "partition:zone-a/zone-b@0s kill:compute-2@2s"),
+    ("leader-without-storage", Available, "partition:leader/storage@0s kill:compute-0@0s"),
+    ("leader-without-compute", Available, "partition:leader/compute@0s kill:compute-0@0s"),
     ("partition-all-zones", NoQuorum, "partition:zone-a@0s partition:zone-b@0s+6s"),
     ("one-way-compute", Available, "one-way:compute-0@0s; one-way:others/compute-1@0s"),
     ("one-way-zone", Available, "one-way:leader-zone@0s; one-way:others/leader-zone@0s"),

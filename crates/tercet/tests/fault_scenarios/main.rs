@@ -41,6 +41,8 @@ define_scenario_tests! {
     partition_compute,
     partition_zone,
     partition_zone_pair,
+    leader_without_storage,
+    leader_without_compute,
     partition_all_zones,
     one_way_compute,
     one_way_zone,
