@@ -14,12 +14,14 @@ use tercet_chaos::record::{RecordConfig, record_history};
 use tercet_chaos::scenario::{Expectation, NAMED_SCENARIOS, Scenario};
 use tercet_chaos::soak::{BatchConfig, Totals, run_batch};
 
+const DEFAULT_EPISODE_COUNT: u16 = 15;
+
 /// Injects faults into real Tercet processes under load, and checks what clients saw.
 #[derive(Parser)]
 #[command(version)]
 enum Command {
-    /// Print the named scenarios
-    List,
+    /// Print the named scenarios, or the random schedule of a seed
+    List { seed: Option<u64> },
     /// Run scenarios, each on a fresh local cluster
     Run {
         /// Scenario names, or schedules such as 'kill:zone-a@0s pause:compute-1@1s+2s' [default: all]
@@ -69,7 +71,7 @@ struct SoakArgs {
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     seed: u64,
     /// Groups of overlapping faults in each schedule
-    #[arg(long, default_value_t = 15)]
+    #[arg(long, default_value_t = DEFAULT_EPISODE_COUNT)]
     episodes: u16,
     /// Omit the faults that require root
     #[arg(long)]
@@ -117,7 +119,16 @@ fn main() -> anyhow::Result<ExitCode> {
         has_passed = totals.failed_names.is_empty();
     };
     match command {
-        Command::List => {
+        Command::List { seed: Some(seed) } => {
+            let scenario = Scenario::generate(seed, DEFAULT_EPISODE_COUNT.into(), true);
+            let Scenario { compute_node_count, storage_node_count, settings, episodes, .. } =
+                scenario;
+            println!(
+                "{compute_node_count} compute nodes, {storage_node_count} storage nodes, {settings:?}"
+            );
+            episodes.iter().try_for_each(|episode| writeln!(std::io::stdout(), "{episode}"))?;
+        }
+        Command::List { seed: None } => {
             for (name, expectation, schedule) in NAMED_SCENARIOS {
                 writeln!(
                     std::io::stdout(),

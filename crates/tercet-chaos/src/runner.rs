@@ -76,8 +76,10 @@ pub fn run_scenario(
     let mut builder = Cluster::builder()
         .compute_nodes(scenario.compute_node_count)
         .storage_nodes(scenario.storage_node_count);
-    for (name, value) in
-        NODE_SETTINGS.into_iter().filter(|setting| std::env::var_os(setting.0).is_none())
+    for (name, value) in NODE_SETTINGS
+        .iter()
+        .chain(&scenario.settings)
+        .filter(|setting| std::env::var_os(setting.0).is_none())
     {
         builder = builder.env(name, value);
     }
@@ -92,25 +94,18 @@ pub fn run_scenario(
         loop_disk_bytes: LOOP_DISK_BYTES,
         seed: scenario.seed,
     })?;
+    let record_config = &RecordConfig {
+        max_rate: record_config.max_rate.min(scenario.get_rate_limit()),
+        ..record_config.clone()
+    };
     let (mut check_config, mut completed_faults) = (CheckConfig::default(), Vec::new());
     let (history, rejected_append_count) =
         record_history(&testbed.get_endpoint(), record_config, |recorder| {
             recorder.wait_for_service(SERVICE_TIMEOUT)?;
             std::thread::sleep(HEALTHY_LOAD_DURATION);
             for (index, episode) in scenario.episodes.iter().enumerate() {
-                run_episode(&mut testbed, recorder, episode, &mut check_config).with_context(
-                    || {
-                        format!(
-                            "episode {index} ({})",
-                            episode
-                                .faults
-                                .iter()
-                                .map(ToString::to_string)
-                                .collect::<Vec<_>>()
-                                .join(" ")
-                        )
-                    },
-                )?;
+                run_episode(&mut testbed, recorder, episode, &mut check_config)
+                    .with_context(|| format!("episode {index} ({episode})"))?;
                 completed_faults.extend(
                     episode
                         .faults

@@ -27,12 +27,20 @@ pub struct Episode {
     pub expectation: Expectation,
 }
 
+impl std::fmt::Display for Episode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.faults.iter().map(Fault::to_string).collect::<Vec<_>>().join(" "))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scenario {
     pub name: String,
     pub compute_node_count: u16,
     pub storage_node_count: u16,
     pub episodes: Vec<Episode>,
+    /// Environment variables of every node.
+    pub settings: Vec<(&'static str, &'static str)>,
     /// Selects the damage done to files.
     pub seed: u64,
 }
@@ -57,7 +65,7 @@ pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("restart-during-zone-loss", MayBeUnavailable, "kill:zone-a@0s kill:storage-1@4s+200ms"),
     ("controllers-down", Available, "kill:controller@0s+12s"),
     ("rolling-restart", Available, "terminate:zone-a@0s+0s; terminate:zone-b@0s+0s; terminate:zone-c@0s+0s"),
-    ("partition-compute", Available, "partition:compute-0@0s"),
+    ("partition-compute", Available, "partition:compute-0@0s; partition:compute-1@0s+5s"),
     ("partition-zone", Available, "partition:leader-zone@0s"),
     ("partition-zone-pair", Available, "partition:zone-a/zone-b@0s kill:compute-2@2s"),
     ("leader-without-storage", Available, "partition:leader/storage@0s kill:compute-0@0s"),
@@ -103,6 +111,7 @@ impl Scenario {
             compute_node_count: 3,
             storage_node_count: 3,
             episodes: schedule.split(';').map(parse_episode).collect::<anyhow::Result<_>>()?,
+            settings: Vec::new(),
             seed: 0,
         })
     }
@@ -122,7 +131,22 @@ impl Scenario {
             compute_node_count: generator.compute_node_count,
             storage_node_count: generator.storage_node_count,
             episodes: (0..episode_count).map(|_| generator.generate_episode()).collect(),
+            settings: OPTIONAL_SETTINGS
+                .into_iter()
+                .filter(|_| generator.rng.random_ratio(1, 3))
+                .collect(),
             seed,
+        }
+    }
+
+    /// Returns the highest usable rate. Eviction frees values but not keys, so under a memory limit
+    /// the number of keys that a run creates must be bounded.
+    pub fn get_rate_limit(&self) -> u32 {
+        let has_memory_limit = self.settings.iter().any(|setting| setting.0 == "TERCET_MAX_MEMORY");
+        if has_memory_limit {
+            150_000_u32.div_ceil(self.episodes.len().max(1) as u32)
+        } else {
+            u32::MAX
         }
     }
 
@@ -131,6 +155,13 @@ impl Scenario {
     }
 }
 
+/// A random schedule uses each with a probability of 1/3, to cover eviction, quorum reads and
+/// the replacement of a storage node that stays down.
+const OPTIONAL_SETTINGS: [(&str, &str); 3] = [
+    ("TERCET_MAX_MEMORY", "1500KB"),
+    ("TERCET_READ_MODE", "quorum"),
+    ("TERCET_STORAGE_REPLACEMENT_DELAY", "1s"),
+];
 const ZONES: [&str; 3] = ["zone-a", "zone-b", "zone-c"];
 
 struct EpisodeGenerator {

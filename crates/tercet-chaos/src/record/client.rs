@@ -21,7 +21,26 @@ use crate::model::Command;
 const SLOT_MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PIPELINE_LENGTH: u32 = 24;
 
-pub(super) fn send_load(recorder: &Recorder, mut session: Session) -> std::io::Result<()> {
+#[derive(Clone, Copy)]
+pub(super) struct ClientKind {
+    pub timeout: Duration,
+    is_writer: bool,
+}
+
+pub(super) const CLIENT_KINDS: [ClientKind; 3] = [
+    // Outlasts a pause of the node.
+    ClientKind { timeout: Duration::from_secs(25), is_writer: true },
+    // Abandons writes on a silent connection.
+    ClientKind { timeout: Duration::from_secs(1), is_writer: true },
+    // A deposed owner could answer its reads, because none waits behind a write.
+    ClientKind { timeout: Duration::from_secs(25), is_writer: false },
+];
+
+pub(super) fn send_load(
+    recorder: &Recorder,
+    mut session: Session,
+    kind: ClientKind,
+) -> std::io::Result<()> {
     let rng: &mut SmallRng = &mut rand::make_rng();
     let (mut owned_slots, mut next_refresh_time) = (Vec::new(), Instant::now());
     let mut is_idle = true;
@@ -32,18 +51,20 @@ pub(super) fn send_load(recorder: &Recorder, mut session: Session) -> std::io::R
             next_refresh_time = start_time + SLOT_MAP_REFRESH_INTERVAL;
         }
         let mut groups = choose_slot(recorder, &owned_slots, rng);
-        if is_idle && rng.random_ratio(1, 10) {
+        if kind.is_writer && is_idle && rng.random_ratio(1, 10) {
             purchase_with_watch(&mut session, groups, rng)?;
         }
         let pipeline_length =
             if rng.random_ratio(1, 4) { 1 } else { rng.random_range(2..=MAX_PIPELINE_LENGTH) };
         for _ in 0..pipeline_length {
-            enqueue_operation(&mut session, groups, rng);
+            enqueue_operation(&mut session, groups, kind, rng);
             if rng.random_ratio(1, 3) {
                 groups = choose_slot(recorder, &owned_slots, rng);
             }
         }
-        enqueue_probe(recorder, &mut session, &owned_slots, rng);
+        if kind.is_writer {
+            enqueue_probe(recorder, &mut session, &owned_slots, rng);
+        }
         // A silent node is sent further pipelines. If it is paused, it finds on waking requests
         // that were made after its successor's writes.
         is_idle = session.exchange()?;
@@ -105,12 +126,17 @@ fn enqueue_probe(
     }
 }
 
-fn enqueue_operation(session: &mut Session, groups: &SlotGroups, rng: &mut SmallRng) {
+fn enqueue_operation(
+    session: &mut Session,
+    groups: &SlotGroups,
+    kind: ClientKind,
+    rng: &mut SmallRng,
+) {
     let mut group = groups.get_current_group();
     if rng.random_ratio(1, 25) {
         // Older groups have been flushed, and are not resident just after a takeover.
         group.generation = rng.random_range(0..=group.generation);
-    } else {
+    } else if kind.is_writer {
         let (method, commands) = generate_operation(rng);
         let is_write = commands.iter().any(Command::is_write);
         if let Some(group) = if is_write { groups.reserve_write() } else { Some(group) } {

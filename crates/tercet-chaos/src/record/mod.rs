@@ -14,14 +14,14 @@ use std::time::{Duration, Instant, SystemTime};
 use tercet_bench::generator::Endpoint;
 use tercet_resp::SLOT_COUNT;
 
+use self::client::{CLIENT_KINDS, ClientKind};
 use self::session::Session;
 use self::workload::SlotGroups;
 use crate::history::{Commands, GroupId, History, Method, Operation, Timestamp};
 use crate::model::SNAPSHOT;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
-/// Half of the clients abandon a silent connection soon. The others outlast a pause of the node.
-const CLIENT_TIMEOUTS: [Duration; 2] = [Duration::from_secs(25), Duration::from_secs(1)];
+
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const FINAL_READ_PIPELINE_LENGTH: usize = 64;
 
@@ -116,7 +116,10 @@ pub fn record_history<T>(
         let _guard = StopGuard(recorder);
         for index in 0..client_count {
             scope.spawn(move || {
-                recorder.run_client(index % node_count, CLIENT_TIMEOUTS[index / node_count % 2])
+                recorder.run_client(
+                    index % node_count,
+                    CLIENT_KINDS[index / node_count % CLIENT_KINDS.len()],
+                )
             });
         }
         let result = during_load(recorder);
@@ -172,11 +175,11 @@ impl Recorder {
         }
     }
 
-    fn run_client(&self, node_index: usize, timeout: Duration) {
+    fn run_client(&self, node_index: usize, kind: ClientKind) {
         while !self.is_stopping.load(Relaxed) {
             // Connection errors are expected. The session records its pending operations as unanswered.
-            let _ = Session::open(self, node_index, timeout)
-                .map(|session| client::send_load(self, session));
+            let _ = Session::open(self, node_index, kind.timeout)
+                .map(|session| client::send_load(self, session, kind));
             std::thread::sleep(RETRY_DELAY);
         }
     }

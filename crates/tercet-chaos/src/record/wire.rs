@@ -157,9 +157,8 @@ fn try_decode_outcome(method: Method, commands: &[Command], replies: &[Value]) -
         }
         return match message.split(' ').next()? {
             "UNKNOWNOUTCOME" => Some(Outcome::Undetermined),
-            code => {
-                (is_refusal(code) || code == "DISKFULL").then(|| Outcome::Refused(code.to_owned()))
-            }
+            code => (is_refusal(code) || matches!(code, "DISKFULL" | "OOM"))
+                .then(|| Outcome::Refused(code.to_owned())),
         };
     }
     let values = match (method, last_reply) {
