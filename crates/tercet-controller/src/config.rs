@@ -32,6 +32,18 @@ pub struct ControllerConfig {
     /// that of the fastest zone
     #[arg(long, value_name = "DURATION", default_value = "15ms", value_parser = humantime::parse_duration)]
     pub degraded_round_trip: Duration,
+
+    /// What to make equal between compute nodes
+    #[arg(long, value_enum, default_value_t = BalanceCriterion::Load)]
+    pub balance_by: BalanceCriterion,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum BalanceCriterion {
+    /// Request rate, memory and slot count
+    Load,
+    /// Slot count only, so that traffic never moves a slot
+    Slots,
 }
 
 impl ControllerConfig {
@@ -50,6 +62,7 @@ impl ControllerConfig {
             initial_storage_node_count: self.initial_storage_nodes,
             storage_replacement_delay: self.storage_replacement_delay,
             degraded_round_trip: self.degraded_round_trip,
+            is_weighted_by_load: self.balance_by == BalanceCriterion::Load,
         }
     }
 }

@@ -15,7 +15,7 @@ use tercet_net::{Listener, Network, Service};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 
-pub use crate::config::ControllerConfig;
+pub use crate::config::{BalanceCriterion, ControllerConfig};
 use crate::leader::Leader;
 use crate::raft::RaftNode;
 

@@ -45,6 +45,8 @@ pub struct PlannerConfig {
     pub storage_replacement_delay: Duration,
     /// The least quorum round trip at which a compute node can count as degraded.
     pub degraded_round_trip: Duration,
+    /// If `false`, memory and request rate are ignored and every slot has the same weight.
+    pub is_weighted_by_load: bool,
 }
 
 impl Default for PlannerConfig {
@@ -54,6 +56,7 @@ impl Default for PlannerConfig {
             initial_storage_node_count: 3,
             storage_replacement_delay: Duration::from_secs(120),
             degraded_round_trip: Duration::from_millis(15),
+            is_weighted_by_load: true,
         }
     }
 }
@@ -169,7 +172,9 @@ impl Planner {
             }
             return round.commands;
         }
-        self.load.update_weights(&round);
+        if config.is_weighted_by_load {
+            self.load.update_weights(&round);
+        }
         self.degradation.plan_commands(&mut round);
         self.takeovers.plan_commands(&mut round, self.load.weights());
         self.handoffs.plan_commands(&mut round, self.load.weights());

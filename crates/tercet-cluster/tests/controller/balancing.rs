@@ -6,6 +6,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_cluster::SlotLoad;
+use tercet_cluster::planner::{Planner, PlannerConfig};
 use tercet_cluster::status::NodeState;
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
 
@@ -132,12 +133,17 @@ fn spreads_zipf_load_and_converges() {
 }
 
 #[test]
-fn spreads_memory_of_full_node() {
+fn spreads_memory_of_full_node_only_if_weighted_by_load() {
     let mut cluster = MockCluster::start(6, 6);
     let node = cluster.get_owner(0);
     for slot in 0..2700 {
         set_slot_load(&mut cluster, slot, 0, (1 << 30) / 2700);
     }
+    let config = PlannerConfig { is_weighted_by_load: false, ..Default::default() };
+    cluster.planner = Planner::new(config, cluster.now);
+    cluster.assert_no_slot_moves(90 * SECOND);
+
+    cluster.replace_leader();
     cluster.run_for(90 * SECOND);
     assert!(cluster.count_slots(node) < 2700 * 6 / 10);
     cluster.assert_no_slot_moves(60 * SECOND);
