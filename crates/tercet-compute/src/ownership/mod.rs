@@ -37,15 +37,19 @@ pub struct OwnershipConfig {
 
     /// Size of keys and values above which cold values are evicted, to be fetched again on demand
     /// [default: 70% of the cgroup's or machine's memory]
-    #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub max_memory: Option<ByteSize>,
+
+    /// Most bytes per second that loading reads from storage; it slows further while commits are slow
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
+    pub max_load_rate: ByteSize,
 
     /// Number of low-priority threads that load slots [default: one per core, at most 8]
     #[arg(long, value_name = "COUNT")]
     pub loader_threads: Option<NonZeroUsize>,
 }
 
-fn parse_memory_limit(text: &str) -> Result<ByteSize, String> {
+fn parse_size(text: &str) -> Result<ByteSize, String> {
     let size: ByteSize = text.parse()?;
     if size < ByteSize::mb(1) { Err("expected at least 1MB".to_owned()) } else { Ok(size) }
 }

@@ -15,6 +15,8 @@ use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
 use crate::slots::Slots;
 
+const SAMPLES_PER_REPORT: u32 = 5;
+
 pub(super) struct Reporter {
     pub node_id: NodeId,
     pub thread_count: u32,
@@ -40,7 +42,7 @@ impl Reporter {
         let mut operation_counts = vec![0; SLOT_COUNT];
         loop {
             let start = Instant::now();
-            tokio::time::sleep(COMPUTE_REPORT_INTERVAL).await;
+            let latencies = self.sample_commit_latencies().await;
             let elapsed_seconds = start.elapsed().as_secs_f64();
             let mut slots = Vec::new();
             let ranges = self.controller.get_topology().get_advertised_ranges();
@@ -62,7 +64,6 @@ impl Reporter {
             served_slots.set(slots.len() as i64);
             slots.retain(|load| load.operations_per_second > 0 || load.memory_bytes > 0);
 
-            let latencies = self.replicator.take_commit_latencies();
             latencies.iter().for_each(|latency| commit_duration.observe(latency.as_secs_f64()));
             self.controller.send_compute_report(ComputeReport {
                 thread_count: self.thread_count,
@@ -78,6 +79,19 @@ impl Reporter {
                 ..ComputeReport::default()
             });
         }
+    }
+
+    /// Takes one report interval, during which it adapts the load rate to the 90th percentile.
+    async fn sample_commit_latencies(&self) -> Vec<Duration> {
+        let mut latencies = Vec::new();
+        for _ in 0..SAMPLES_PER_REPORT {
+            tokio::time::sleep(COMPUTE_REPORT_INTERVAL / SAMPLES_PER_REPORT).await;
+            let mut sample = self.replicator.take_commit_latencies();
+            sample.sort_unstable();
+            self.residency.adapt_load_rate(sample.get(sample.len() * 9 / 10).copied());
+            latencies.append(&mut sample);
+        }
+        latencies
     }
 
     fn collect_zone_round_trips(&self) -> Vec<(String, Duration)> {

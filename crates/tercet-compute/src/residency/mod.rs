@@ -10,6 +10,7 @@ mod keys;
 mod large_keys;
 mod memory;
 mod metrics;
+mod pacer;
 mod preload;
 mod reader;
 mod scans;
@@ -34,6 +35,7 @@ use self::fetch_client::FetchClient;
 pub use self::keys::FetchError;
 pub(crate) use self::memory::MemoryBudget;
 use self::metrics::Metrics;
+use self::pacer::Pacer;
 pub(crate) use self::preload::{Snapshot, Snapshots};
 use self::reader::StorageReader;
 use crate::ComputeConfig;
@@ -98,7 +100,10 @@ impl ResidencyManager {
             .build()?;
         let metrics = Metrics::register(registry);
         let (zone, received_bytes) = (config.node.zone.clone(), metrics.loaded_bytes.clone());
-        let reader = StorageReader { network, controller, zone, received_bytes };
+        let pacer =
+            Pacer::new(config.ownership.max_load_rate.as_u64(), tokio::time::Instant::now());
+        let pacer = Arc::new(Mutex::new(pacer));
+        let reader = StorageReader { network, controller, zone, received_bytes, pacer };
         let manager = Arc::new(Self {
             slots,
             fetch_client: FetchClient::new(reader.clone()),
@@ -125,6 +130,10 @@ impl ResidencyManager {
         while self.slots.with_table(slot, |table| table.is_loaded()).await == Some(false) {
             tokio::time::sleep(LOAD_POLL_INTERVAL).await;
         }
+    }
+
+    pub(crate) fn adapt_load_rate(&self, commit_latency: Option<Duration>) {
+        self.reader.pacer.lock().adapt_rate(commit_latency);
     }
 
     pub(crate) fn count_loading_slots(&self) -> u32 {

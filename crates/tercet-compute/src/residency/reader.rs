@@ -1,15 +1,19 @@
 //! Streams `Scan`, `Fetch` and `ReadLog` results from storage nodes.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tercet_controller_client::ControllerClient;
 use tercet_data::KeyHasher;
 use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_log::{NodeId, REPLICA_COUNT, Slot};
 use tercet_net::{Connection, Network, Service};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::pacer::Pacer;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit on the wait for a response, until every replica has been tried. It then grows,
@@ -22,6 +26,7 @@ pub(super) struct StorageReader {
     pub controller: ControllerClient,
     pub zone: String,
     pub received_bytes: Counter,
+    pub pacer: Arc<Mutex<Pacer>>,
 }
 
 impl StorageReader {
@@ -68,6 +73,7 @@ impl StorageReader {
             connection,
             idle_timeout: IDLE_TIMEOUT * (1 + attempt / REPLICA_COUNT as u32),
             received_bytes: self.received_bytes.clone(),
+            pacer: self.pacer.clone(),
             items: Vec::new().into_iter(),
             is_complete: false,
         })
@@ -78,6 +84,7 @@ pub(super) struct ReadStream {
     connection: Connection,
     idle_timeout: Duration,
     received_bytes: Counter,
+    pacer: Arc<Mutex<Pacer>>,
     items: std::vec::IntoIter<ReadItem>,
     is_complete: bool,
 }
@@ -94,6 +101,10 @@ impl ReadStream {
         let item = self.items.next();
         if let Some(ReadItem::Effects { effects, .. }) = &item {
             self.received_bytes.inc_by(effects.len() as u64);
+            let delay = self.pacer.lock().consume(effects.len(), Instant::now());
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
         }
         Ok(item)
     }
