@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, split};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -18,6 +18,8 @@ use crate::{Connection, NetworkConfig, NodeConfig, Preamble, Service};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PENDING_HANDSHAKES: usize = 1024;
+/// Every node reconnects at once when the controller leader fails, and a dropped SYN costs 1 s.
+const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// After a long partition, a new connection works sooner than TCP's retransmission backoff allows.
@@ -175,7 +177,14 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
 }
 
 pub(crate) async fn bind_socket(address: &str) -> io::Result<TcpListener> {
-    TcpListener::bind(address).await.map_err(|error| add_context(error, "listen on", address))
+    let bind = async {
+        let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind.await.map_err(|error| add_context(error, "listen on", address))
 }
 
 fn add_context(error: io::Error, action: &str, address: &str) -> io::Error {
