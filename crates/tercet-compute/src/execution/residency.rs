@@ -100,9 +100,9 @@ impl Execution {
             self.keys_for_restart = Some(Box::new(missing_keys));
             return Err(CommandError::NotResident);
         }
-        for key in missing_keys.0.keys() {
+        for (key, members) in missing_keys.0 {
             let result =
-                node.ownership.residency.fetch_into(&owned.log, &mut owned.table, key).await;
+                node.ownership.residency.fetch_into(slot, &mut owned.table, &key, members).await;
             node.slots.finish_table_update(slot, &mut owned.table);
             result.map_err(|_| CommandError::NotResident)?;
         }

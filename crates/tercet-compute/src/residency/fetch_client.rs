@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget};
 use tercet_log::{HashRange, NodeId};
 use tercet_net::Connection;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -37,14 +38,15 @@ struct Link {
 
 pub(super) struct FetchClient {
     reader: StorageReader,
+    runtime: Handle,
     links: Mutex<HashMap<NodeId, Link>>,
     /// A moving average. Hedging waits for a multiple of it, so that overload is not tripled.
     mean_latency: Mutex<Duration>,
 }
 
 impl FetchClient {
-    pub fn new(reader: StorageReader) -> Self {
-        Self { reader, links: Mutex::default(), mean_latency: Mutex::default() }
+    pub fn new(reader: StorageReader, runtime: Handle) -> Self {
+        Self { reader, runtime, links: Mutex::default(), mean_latency: Mutex::default() }
     }
 
     /// Returns `None` if every replica refuses. It waits for a silent one, so it needs a timeout.
@@ -103,7 +105,7 @@ impl FetchClient {
             return link.requests.clone();
         }
         let (requests, receiver) = mpsc::channel(MAX_PENDING_FETCHES);
-        tokio::spawn(run_connection(self.reader.clone(), node, receiver));
+        self.runtime.spawn(run_connection(self.reader.clone(), node, receiver));
         links.insert(node, Link { requests: requests.clone(), demoted_until: Instant::now() });
         requests
     }

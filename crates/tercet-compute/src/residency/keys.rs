@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::ResidencyManager;
 use super::fetch_client::Fetched;
-use crate::replication::SlotLog;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -22,8 +21,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(2);
 const LARGE_KEY_WAIT: Duration = Duration::from_millis(150);
 const MAX_AWAITED_KEY_BYTES: u64 = 16 << 20;
 const MAX_FETCHED_MEMBERS: usize = 1024;
-/// A script cannot be retried, so it waits even for a large key, for as long as it may run.
-const SCRIPT_FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A script that has written waits even for a large key: giving up reloads the slot, which would
+/// restart that key's load.
+const SCRIPT_FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FetchError {
@@ -68,25 +68,34 @@ impl ResidencyManager {
         receiver
     }
 
-    /// Makes `key` resident for a script, which holds the slot's lock.
+    /// [`Self::fetch_key`] for a script, which holds the slot's lock.
     pub async fn fetch_into(
         self: &Arc<Self>,
-        log: &SlotLog,
+        slot: Slot,
         table: &mut SlotTable,
         key: &[u8],
+        members: Option<Vec<Bytes>>,
     ) -> Result<(), FetchError> {
         let Some(ticket) = acquire_ticket(table, key) else { return Ok(()) };
-        let (manager, slot, key) = (self.clone(), log.slot(), Bytes::copy_from_slice(key));
-        let fetch = async move {
-            match manager.fetch_with_retries(slot, &key, HashRange::ALL).await? {
-                FetchedKey::Small(loaded) => Ok(loaded),
-                FetchedKey::Large { estimated_bytes } => {
-                    manager.load_large_key(slot, &key, estimated_bytes).await
+        let key = Bytes::copy_from_slice(key);
+        let loaded = match (self.fetch_with_retries(slot, &key, HashRange::ALL).await?, members) {
+            (FetchedKey::Small(loaded), _) => loaded,
+            (FetchedKey::Large { .. }, Some(members)) => {
+                self.join_fetch(slot, key.clone());
+                for member in members {
+                    let fragment = self.fetch_fragment(slot, &key, &ticket, &member).await?;
+                    table
+                        .install_member(&ticket, &member, &fragment)
+                        .then_some(())
+                        .ok_or(FetchError::Loading)?;
                 }
+                return Ok(());
+            }
+            (FetchedKey::Large { estimated_bytes }, None) => {
+                let load = self.load_large_key(slot, &key, estimated_bytes);
+                timeout(SCRIPT_FETCH_TIMEOUT, load).await.unwrap_or(Err(FetchError::Loading))?
             }
         };
-        let task = self.fetch_runtime.spawn(async { timeout(SCRIPT_FETCH_TIMEOUT, fetch).await });
-        let loaded = task.await.expect("a panic aborts").unwrap_or(Err(FetchError::Loading))?;
         table.install_key(&ticket, loaded);
         Ok(())
     }
@@ -176,6 +185,21 @@ impl ResidencyManager {
         }
     }
 
+    /// Fetches the part of a large key that contains `member`.
+    async fn fetch_fragment(
+        &self,
+        slot: Slot,
+        key: &Bytes,
+        ticket: &FetchTicket,
+        member: &[u8],
+    ) -> Result<LoadedKey, FetchError> {
+        let hash = hash_member(ticket.key_hash(), member);
+        match self.fetch_with_retries(slot, key, HashRange { first: hash, last: hash }).await? {
+            FetchedKey::Small(fragment) => Ok(fragment),
+            FetchedKey::Large { .. } => Err(FetchError::Loading),
+        }
+    }
+
     async fn fetch_member(
         &self,
         slot: Slot,
@@ -183,12 +207,7 @@ impl ResidencyManager {
         ticket: &FetchTicket,
         member: &[u8],
     ) -> Result<(), FetchError> {
-        let hash = hash_member(ticket.key_hash(), member);
-        let member_range = HashRange { first: hash, last: hash };
-        let FetchedKey::Small(fragment) = self.fetch_with_retries(slot, key, member_range).await?
-        else {
-            return Err(FetchError::Loading);
-        };
+        let fragment = self.fetch_fragment(slot, key, ticket, member).await?;
         let install_member = move |table: &mut SlotTable| {
             table.install_member(ticket, member, &fragment) || table.is_member_resident(key, member)
         };

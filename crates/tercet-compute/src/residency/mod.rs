@@ -48,7 +48,6 @@ const LARGE_KEY_BYTES: u64 = 1 << 20;
 const MAX_CONCURRENT_LARGE_KEYS: usize = 8;
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 const LOADER_NICENESS: i32 = 10;
-const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// One table of a slot. A slot that is lost and claimed again has another generation.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,14 +103,15 @@ impl ResidencyManager {
             Pacer::new(config.ownership.max_load_rate.as_u64(), tokio::time::Instant::now());
         let pacer = Arc::new(Mutex::new(pacer));
         let reader = StorageReader { network, controller, zone, received_bytes, pacer };
+        let fetch_runtime = spawn_runtime("fetcher".to_owned())?;
         let manager = Arc::new(Self {
             slots,
-            fetch_client: FetchClient::new(reader.clone()),
+            fetch_client: FetchClient::new(reader.clone(), fetch_runtime.clone()),
             reader,
             tables: RwLock::default(),
             next_generation: AtomicU64::new(0),
             pending_fetches: Mutex::default(),
-            fetch_runtime: spawn_runtime("fetcher".to_owned())?,
+            fetch_runtime,
             loader_runtime: Box::leak(Box::new(loader_runtime)).handle().clone(),
             thread_count,
             scan_permits: Semaphore::new(thread_count),
@@ -123,13 +123,6 @@ impl ResidencyManager {
         let evictor = manager.clone();
         std::thread::Builder::new().name("evictor".to_owned()).spawn(|| evictor.run_eviction())?;
         Ok(manager)
-    }
-
-    /// Completes once all of the slot's keys are known, or the slot is lost.
-    pub async fn wait_until_loaded(&self, slot: Slot) {
-        while self.slots.with_table(slot, |table| table.is_loaded()).await == Some(false) {
-            tokio::time::sleep(LOAD_POLL_INTERVAL).await;
-        }
     }
 
     pub(crate) fn adapt_load_rate(&self, commit_latency: Option<Duration>) {
