@@ -2,7 +2,8 @@
 
 use std::io;
 
-use tokio::runtime::{Builder, Handle};
+use tercet_net::threads::spawn_runtime;
+use tokio::runtime::Handle;
 
 /// One single-threaded runtime per thread. A task on one may call `spawn_local`.
 pub struct EventLoops {
@@ -26,19 +27,4 @@ impl EventLoops {
             task.await.expect("event loops run until the process exits");
         }
     }
-}
-
-/// Starts a thread that runs a runtime until the process exits.
-pub(crate) fn spawn_runtime(thread_name: String) -> io::Result<Handle> {
-    let (sender, receiver) = std::sync::mpsc::channel();
-    std::thread::Builder::new().name(thread_name).spawn(
-        move || match Builder::new_current_thread().enable_all().build_local(Default::default()) {
-            Ok(runtime) => {
-                _ = sender.send(Ok(runtime.handle().clone()));
-                runtime.block_on(std::future::pending())
-            }
-            Err(error) => _ = sender.send(Err(error)),
-        },
-    )?;
-    receiver.recv().expect("the thread sends its result")
 }

@@ -31,11 +31,12 @@ use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
 use tercet_controller_client::ControllerClient;
+use tercet_net::threads::spawn_runtime;
 use tercet_net::{Listener, Network, monitoring};
 use tokio::runtime::Handle;
 
 pub use crate::config::ComputeConfig;
-use crate::event_loops::{EventLoops, spawn_runtime};
+use crate::event_loops::EventLoops;
 use crate::node::Node;
 use crate::ownership::Dependencies;
 use crate::server::ClientListener;

@@ -23,6 +23,7 @@ pub(crate) const VERSION_HEADER: [u8; 6] =
 pub enum Service {
     Append,
     Lease,
+    /// Bulk reads, served at low priority.
     Read,
     /// Verification, scrubbing and administration of a storage node.
     StorageControl,
@@ -30,6 +31,8 @@ pub enum Service {
     Raft,
     /// Pub/Sub between compute nodes.
     Bus,
+    /// The protocol of `Read`, for requests that a client is waiting for.
+    UrgentRead,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

@@ -1,4 +1,4 @@
-//! Framed connections between nodes, and the clocks and HTTP endpoints that every role has.
+//! Framed connections between nodes, and the threads, clocks and HTTP endpoints that every role has.
 
 pub mod clock;
 mod config;
@@ -7,6 +7,7 @@ mod credentials;
 mod handshake;
 pub mod monitoring;
 mod network;
+pub mod threads;
 
 pub use config::{NetworkConfig, NodeConfig, parse_address};
 pub use connection::{Connection, Receiver, Sender};

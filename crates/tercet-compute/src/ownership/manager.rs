@@ -32,14 +32,9 @@ struct PendingClaim {
     recovery_time: Duration,
     /// Earlier leases have ended.
     is_ready: bool,
-    data: ClaimData,
-}
-
-enum ClaimData {
-    /// The log's end is not known yet, or the preloaded snapshot is catching up with it.
-    Pending(Option<Snapshot>),
-    /// `None` means that the table that the front end still holds is current.
-    Complete(Option<SlotTable>),
+    /// The front end has the slot's table.
+    is_installed: bool,
+    snapshot: Option<Snapshot>,
 }
 
 #[derive(Default)]
@@ -75,6 +70,7 @@ pub(super) struct Manager {
     claims: BTreeMap<Slot, Box<PendingClaim>>,
     preloads: BTreeMap<Slot, PendingPreload>,
     catch_ups: BTreeMap<(Epoch, ReplicaSet), CatchUp>,
+    unloaded_slots: BTreeMap<ReplicaSet, Vec<Slot>>,
     served_logs: BTreeMap<Slot, Arc<SlotLog>>,
     /// The last record of each drained slot whose table the front end still holds.
     held_positions: BTreeMap<Slot, LogPosition>,
@@ -99,6 +95,7 @@ impl Manager {
             claims: BTreeMap::new(),
             preloads: BTreeMap::new(),
             catch_ups: BTreeMap::new(),
+            unloaded_slots: BTreeMap::new(),
             served_logs: BTreeMap::new(),
             held_positions: BTreeMap::new(),
         }
@@ -115,13 +112,15 @@ impl Manager {
                     self.handle_topology(&topology);
                 }
                 _ = claim_events.recv_many(&mut events, usize::MAX) => {
-                    events.drain(..).for_each(|event| self.handle_claim_event(event));
+                    for event in events.drain(..) {
+                        self.handle_claim_event(event).await;
+                    }
                     self.replicator.renew_leases();
                     self.spawn_catch_ups();
                 }
                 Some(result) = self.tasks.join_next() => match result.expect("a panic aborts") {
                     TaskResult::Preloaded(tokens, snapshots) => self.handle_preloaded(&tokens, snapshots),
-                    TaskResult::CaughtUp(epoch, catch_up) => self.handle_caught_up(epoch, catch_up),
+                    TaskResult::CaughtUp(epoch, catch_up) => self.handle_caught_up(epoch, catch_up).await,
                     TaskResult::Drained(logs) => self.handle_drained(&logs),
                     TaskResult::Settled(log, Ok(())) => self.reload_slot(log).await,
                     TaskResult::Settled(log, Err(_)) => self.ownership.handle_fenced(log.slot(), log.epoch()),
@@ -130,6 +129,9 @@ impl Manager {
             self.serve_completed_claims().await;
             let actions = self.ownership.take_actions();
             self.execute_actions(actions).await;
+            for slots in std::mem::take(&mut self.unloaded_slots).into_values() {
+                self.residency.load_in_background(&slots);
+            }
         }
     }
 
@@ -151,10 +153,10 @@ impl Manager {
         self.served_logs.get(&slot).filter(|log| log.epoch() == epoch).cloned()
     }
 
-    fn handle_claim_event(&mut self, event: ClaimEvent) {
+    async fn handle_claim_event(&mut self, event: ClaimEvent) {
         match event {
             ClaimEvent::Recovered { slot, epoch, adopted } => {
-                self.select_data(slot, epoch, adopted)
+                self.select_table(slot, epoch, adopted).await
             }
             ClaimEvent::Ready { slot, epoch } => {
                 if let Some(claim) = self.find_claim(slot, epoch) {
@@ -173,24 +175,34 @@ impl Manager {
         }
     }
 
-    fn select_data(&mut self, slot: Slot, epoch: Epoch, adopted: LogPosition) {
-        let is_held = self.held_positions.get(&slot) == Some(&adopted);
-        let residency = self.residency.clone();
+    async fn select_table(&mut self, slot: Slot, epoch: Epoch, adopted: LogPosition) {
         let Some(claim) = self.find_claim(slot, epoch) else { return };
-        let ClaimData::Pending(snapshot) = &mut claim.data else { return };
         claim.recovery_time = claim.start_time.elapsed();
-        claim.data = ClaimData::Complete(match snapshot.take() {
+        let (snapshot, replicas) = (claim.snapshot.take(), claim.replicas);
+        let is_held = self.held_positions.remove(&slot) == Some(adopted);
+        let table = match snapshot {
             None if is_held => None,
-            None => Some(residency.create_table(adopted.lsn)),
+            None => Some(self.residency.create_table(adopted.lsn)),
             Some(snapshot) if snapshot.lsn >= adopted.lsn => Some(snapshot.table),
             Some(snapshot) => {
-                let replicas = claim.replicas;
                 let catch_up = self.catch_ups.entry((epoch, replicas)).or_default();
                 catch_up.snapshots.insert(slot, snapshot);
                 catch_up.target_lsns.insert(slot, adopted.lsn);
                 return;
             }
-        });
+        };
+        self.install_table(slot, table).await;
+    }
+
+    /// `None` keeps the table that the front end holds. Loading starts now, so that it uses the
+    /// wait for the previous owner's lease.
+    async fn install_table(&mut self, slot: Slot, table: Option<SlotTable>) {
+        let claim = self.claims.get_mut(&slot).expect("the caller found the claim");
+        claim.is_installed = true;
+        if table.as_ref().is_some_and(|table| !table.is_loaded()) {
+            self.unloaded_slots.entry(claim.replicas).or_default().push(slot);
+        }
+        self.residency.install_table(table, claim.log.clone()).await;
     }
 
     fn spawn_catch_ups(&mut self) {
@@ -204,18 +216,17 @@ impl Manager {
         }
     }
 
-    fn handle_caught_up(&mut self, epoch: Epoch, mut catch_up: CatchUp) {
-        let residency = self.residency.clone();
-        for (slot, lsn) in catch_up.target_lsns {
-            if let Some(claim) = self.find_claim(slot, epoch) {
-                let mut current =
-                    catch_up.snapshots.extract_if(slot..=slot, |_, old| old.lsn >= lsn);
-                let table = current.next().map(|(_, snapshot)| snapshot.table);
-                claim.data =
-                    ClaimData::Complete(table.or_else(|| Some(residency.create_table(lsn))));
+    async fn handle_caught_up(&mut self, epoch: Epoch, catch_up: CatchUp) {
+        let CatchUp { mut snapshots, target_lsns } = catch_up;
+        for (slot, lsn) in target_lsns {
+            if self.find_claim(slot, epoch).is_some() {
+                let current = snapshots.extract_if(slot..=slot, |_, old| old.lsn >= lsn).next();
+                let table =
+                    current.map_or_else(|| self.residency.create_table(lsn), |entry| entry.1.table);
+                self.install_table(slot, Some(table)).await;
             }
         }
-        self.slots.drop_in_background(catch_up.snapshots);
+        self.slots.drop_in_background(snapshots);
     }
 
     fn handle_preloaded(&mut self, tokens: &BTreeMap<Slot, Weak<()>>, mut snapshots: Snapshots) {
@@ -248,34 +259,26 @@ impl Manager {
     async fn reload_slot(&mut self, log: Arc<SlotLog>) {
         let slot = log.slot();
         if self.find_served_log(slot, log.epoch()).is_some() {
-            self.residency.serve_slot(Some(self.residency.create_table(log.last_lsn())), log).await;
+            let table = self.residency.create_table(log.last_lsn());
+            self.residency.install_table(Some(table), log.clone()).await;
+            self.slots.serve(&log).await;
             self.residency.load_in_background(&[slot]);
         }
     }
 
     async fn serve_completed_claims(&mut self) {
-        let is_complete =
-            |claim: &PendingClaim| claim.is_ready && matches!(claim.data, ClaimData::Complete(_));
-        let completed: Vec<_> = self.claims.extract_if(.., |_, claim| is_complete(claim)).collect();
+        let completed: Vec<_> =
+            self.claims.extract_if(.., |_, claim| claim.is_ready && claim.is_installed).collect();
         if let Some((first_slot, claim)) = completed.first() {
             let (recovery_time, claim_time) = (claim.recovery_time, claim.start_time.elapsed());
             let slot_count = completed.len();
             tracing::info!(first_slot, slot_count, ?recovery_time, ?claim_time, "serving slots");
         }
-        let mut unloaded_slots = BTreeMap::<ReplicaSet, Vec<Slot>>::new();
         for (slot, claim) in completed {
-            let PendingClaim { log, replicas, data: ClaimData::Complete(table), .. } = *claim
-            else {
-                unreachable!("the claim is complete");
-            };
-            if table.as_ref().is_some_and(|table| !table.is_loaded()) {
-                unloaded_slots.entry(replicas).or_default().push(slot);
-            }
-            self.residency.serve_slot(table, log.clone()).await;
-            self.ownership.handle_serving(slot, log.epoch());
-            self.served_logs.insert(slot, log);
+            self.slots.serve(&claim.log).await;
+            self.ownership.handle_serving(slot, claim.log.epoch());
+            self.served_logs.insert(slot, claim.log);
         }
-        unloaded_slots.values().for_each(|slots| self.residency.load_in_background(slots));
     }
 
     async fn execute_actions(&mut self, actions: OwnershipActions) {
@@ -337,7 +340,8 @@ impl Manager {
                 start_time,
                 recovery_time: Duration::ZERO,
                 is_ready: false,
-                data: ClaimData::Pending(snapshot),
+                is_installed: false,
+                snapshot,
             };
             self.claims.insert(slot, Box::new(pending_claim));
         }

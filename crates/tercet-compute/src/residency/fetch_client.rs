@@ -9,8 +9,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget};
-use tercet_log::{HashRange, NodeId};
-use tercet_net::Connection;
+use tercet_log::{HashRange, NodeId, Slot};
+use tercet_net::{Connection, Service};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
@@ -47,6 +47,13 @@ pub(super) struct FetchClient {
 impl FetchClient {
     pub fn new(reader: StorageReader, runtime: Handle) -> Self {
         Self { reader, runtime, links: Mutex::default(), mean_latency: Mutex::default() }
+    }
+
+    /// Connects to the slot's replicas, so that the first fetch waits for no handshake.
+    pub fn open_links(&self, slot: Slot) {
+        for node in self.reader.rank_replicas(slot) {
+            self.get_link(node);
+        }
     }
 
     /// Returns `None` if every replica refuses. It waits for a silent one, so it needs a timeout.
@@ -117,7 +124,8 @@ async fn run_connection(
     storage_node: NodeId,
     mut requests: mpsc::Receiver<(ReadOperation, Reply)>,
 ) -> io::Result<()> {
-    let Connection { mut sender, mut receiver } = reader.connect(storage_node).await?;
+    let Connection { mut sender, mut receiver } =
+        reader.connect(storage_node, Service::UrgentRead).await?;
     let pending = Mutex::new(HashMap::<u64, (Reply, Vec<Bytes>)>::new());
     let send_requests = async {
         let (mut batch, mut request_id) = (Vec::new(), 0);

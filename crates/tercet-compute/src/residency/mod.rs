@@ -28,6 +28,7 @@ use tercet_data::SlotTable;
 use tercet_log::message::ReadTarget;
 use tercet_log::{Lsn, Slot};
 use tercet_net::Network;
+use tercet_net::threads::{lower_thread_priority, spawn_runtime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 
@@ -39,7 +40,6 @@ use self::pacer::Pacer;
 pub(crate) use self::preload::{Snapshot, Snapshots};
 use self::reader::StorageReader;
 use crate::ComputeConfig;
-use crate::event_loops::spawn_runtime;
 use crate::replication::SlotLog;
 use crate::slots::Slots;
 
@@ -47,7 +47,6 @@ use crate::slots::Slots;
 const LARGE_KEY_BYTES: u64 = 1 << 20;
 const MAX_CONCURRENT_LARGE_KEYS: usize = 8;
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
-const LOADER_NICENESS: i32 = 10;
 
 /// One table of a slot. A slot that is lost and claimed again has another generation.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -139,8 +138,8 @@ impl ResidencyManager {
         if last_lsn == 0 { SlotTable::new(hasher) } else { SlotTable::new_unloaded(hasher) }
     }
 
-    /// Serves the slot of `log` from `table`, or from the table that the front end holds.
-    pub(crate) async fn serve_slot(&self, table: Option<SlotTable>, log: Arc<SlotLog>) {
+    /// Gives the slot of `log` a new table, or keeps the one that the front end holds.
+    pub(crate) async fn install_table(&self, table: Option<SlotTable>, log: Arc<SlotLog>) {
         let slot = log.slot();
         let id = self.get_table_id(slot).filter(|_| table.is_none());
         let id = id.unwrap_or_else(|| TableId {
@@ -148,7 +147,7 @@ impl ResidencyManager {
             generation: self.next_generation.fetch_add(1, Relaxed),
         });
         self.tables.write().insert(slot, (id, log.clone()));
-        self.slots.serve(slot, table, log).await;
+        self.slots.install(slot, table, log).await;
     }
 
     pub(crate) async fn discard_slot(&self, slot: Slot) {
@@ -170,8 +169,4 @@ impl ResidencyManager {
         let (_, log) = tables.get(&slot)?;
         Some(ReadTarget { slot, owner_epoch: Some(log.epoch()), min_lsn: log.commit_lsn() })
     }
-}
-
-fn lower_thread_priority() {
-    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOADER_NICENESS);
 }

@@ -46,10 +46,10 @@ impl StorageReader {
         replicas
     }
 
-    pub async fn connect(&self, node: NodeId) -> io::Result<Connection> {
+    pub async fn connect(&self, node: NodeId, service: Service) -> io::Result<Connection> {
         let node = self.controller.get_topology().storage_nodes.get(&node).cloned();
         let node = node.ok_or_else(|| io::Error::other("the storage node was removed"))?;
-        timeout(CONNECT_TIMEOUT, self.network.connect(&node.address, Service::Read)).await?
+        timeout(CONNECT_TIMEOUT, self.network.connect(&node.address, service)).await?
     }
 
     /// Sends `operation` to a replica of `slot`. Parallel streams pass different values of
@@ -67,7 +67,10 @@ impl StorageReader {
             |node: &&NodeId| topology.storage_nodes.get(node).is_some_and(|node| !node.is_down);
         let first_index = replica_offset % replicas.iter().filter(is_up).count().max(1);
         let storage_node = replicas[(first_index + attempt as usize) % REPLICA_COUNT];
-        let mut connection = self.connect(storage_node).await?;
+        // Clients wait for the last `ReadLog` of a handoff.
+        let is_urgent = matches!(operation, ReadOperation::ReadLog { .. });
+        let service = if is_urgent { Service::UrgentRead } else { Service::Read };
+        let mut connection = self.connect(storage_node, service).await?;
         connection.send(&ReadRequest { request_id: 0, storage_node, operation }).await?;
         Ok(ReadStream {
             connection,

@@ -81,9 +81,8 @@ impl Slots {
         self.interrupt_service(slot, &mut state);
     }
 
-    /// Executes the slot's commands on `table` from now on. `None` keeps the held table; if that
-    /// was abandoned, the slot stays unserved.
-    pub async fn serve(&self, slot: Slot, table: Option<SlotTable>, log: Arc<SlotLog>) {
+    /// Sets the table and log of a slot that is not served. `None` keeps the held table.
+    pub async fn install(&self, slot: Slot, table: Option<SlotTable>, log: Arc<SlotLog>) {
         let mut state = self.lock_for_change(slot).await;
         match (table, &mut state.owned) {
             (Some(mut table), _) => {
@@ -94,9 +93,15 @@ impl Slots {
                 state.owned = Some(OwnedSlot { table, log, observers: None });
             }
             (None, Some(owned)) => owned.log = log,
-            (None, None) => return log.abandon(),
+            (None, None) => {}
         }
-        let owned = state.owned.as_mut().expect("the slot has a table");
+    }
+
+    /// Executes the slot's commands from now on. If its table was abandoned, it stays unserved.
+    pub async fn serve(&self, log: &SlotLog) {
+        let slot = log.slot();
+        let mut state = self.lock_for_change(slot).await;
+        let Some(owned) = state.owned.as_mut() else { return log.abandon() };
         self.finish_table_update(slot, &mut owned.table);
         self.get_cell(slot).is_served.store(true, Relaxed);
     }

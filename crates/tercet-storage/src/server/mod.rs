@@ -17,9 +17,9 @@ mod rate_limiter;
 mod read;
 mod scrub;
 
+use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use std::{future, io, thread};
 
 use anyhow::Context;
 use tercet_cluster::{STORAGE_REPORT_INTERVAL, StorageRegistration};
@@ -28,6 +28,7 @@ use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_log::{Incarnation, NodeId, Time};
+use tercet_net::threads::{lower_thread_priority, spawn_runtime};
 use tercet_net::{Listener, Network, Service, clock};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, mpsc};
@@ -50,6 +51,7 @@ struct Server {
     metrics: Arc<Metrics>,
     append_runtime: Handle,
     read_runtime: Handle,
+    urgent_read_runtime: Handle,
     append: AppendState,
     background: BackgroundState,
     copy_limiter: RateLimiter,
@@ -110,6 +112,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         metrics,
         append_runtime: spawn_runtime("append")?,
         read_runtime: spawn_runtime("read")?,
+        urgent_read_runtime: spawn_runtime("fetch")?,
         append: AppendState::default(),
         background: BackgroundState::new(&config),
         copy_limiter: RateLimiter::new(config.catch_up_rate.as_u64()),
@@ -121,6 +124,8 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     started_server.get_or_init(|| server.clone());
     listener.set_runtime(Service::Append, server.append_runtime.clone());
     listener.set_runtime(Service::Read, server.read_runtime.clone());
+    listener.set_runtime(Service::UrgentRead, server.urgent_read_runtime.clone());
+    server.read_runtime.spawn(async { lower_thread_priority() });
     listener.set_runtime(Service::StorageControl, server.read_runtime.clone());
     background::spawn_threads(&server)?;
     server.append_runtime.spawn(append::write_batches(server.clone(), writer));
@@ -163,23 +168,13 @@ async fn maintain_registration(server: Arc<Server>, registration: StorageRegistr
     }
 }
 
-/// Starts an event loop on a thread of its own.
-fn spawn_runtime(name: &str) -> io::Result<Handle> {
-    let runtime =
-        Builder::new_current_thread().enable_all().thread_name(format!("{name}-pool")).build()?;
-    let handle = runtime.handle().clone();
-    thread::Builder::new()
-        .name(name.to_owned())
-        .spawn(move || runtime.block_on(future::pending::<()>()))?;
-    Ok(handle)
-}
-
 async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
     for id in (1..).map(ConnectionId) {
         let (preamble, connection) = listener.accept().await;
         let runtime = match preamble.service {
             Service::Append => server.append_runtime.clone(),
             Service::Read | Service::StorageControl => server.read_runtime.clone(),
+            Service::UrgentRead => server.urgent_read_runtime.clone(),
             _ => Handle::current(),
         };
         let server = server.clone();
@@ -187,7 +182,9 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
             let result = match preamble.service {
                 Service::Append => append::serve_connection(&server, id, connection).await,
                 Service::Lease => lease::serve_connection(&server, id, connection).await,
-                Service::Read => read::serve_connection(&server, connection).await,
+                Service::Read | Service::UrgentRead => {
+                    read::serve_connection(&server, connection).await
+                }
                 Service::StorageControl => control::serve_connection(&server, connection).await,
                 _ => Err(anyhow::anyhow!("a storage node does not provide this service")),
             };

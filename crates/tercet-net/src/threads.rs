@@ -1,0 +1,34 @@
+//! Event loop threads and their priority.
+
+use std::{future, io, thread};
+
+use tokio::runtime::{Builder, Handle};
+
+const BACKGROUND_NICENESS: i32 = 15;
+
+/// Starts a thread that runs a single-threaded runtime until the process exits. A task on it may
+/// call `spawn_local`.
+pub fn spawn_runtime(name: impl Into<String>) -> io::Result<Handle> {
+    let name = name.into();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    thread::Builder::new().name(name.clone()).spawn(move || {
+        let mut builder = Builder::new_current_thread();
+        match builder
+            .enable_all()
+            .thread_name(format!("{name}-pool"))
+            .build_local(Default::default())
+        {
+            Ok(runtime) => {
+                _ = sender.send(Ok(runtime.handle().clone()));
+                runtime.block_on(future::pending())
+            }
+            Err(error) => _ = sender.send(Err(error)),
+        }
+    })?;
+    receiver.recv().expect("the thread sends its result")
+}
+
+/// Lets serving threads preempt the calling thread, and the threads that it starts later.
+pub fn lower_thread_priority() {
+    _ = rustix::process::nice(BACKGROUND_NICENESS);
+}
