@@ -5,14 +5,15 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
-use tercet_testkit::{Cluster, Role};
+use tercet_testkit::Cluster;
 
 use crate::generator::{LoadConfig, Run, WaitAof};
 use crate::report::Report;
-use crate::takeover::{LogTail, measure_log_tail, write_ballast};
+use crate::resources::read_usage;
+use crate::takeover::{LogTail, WrittenTail, write_ballast};
 use crate::testbed::{
-    Fault, FaultKind, PeerCluster, PeerConfig, Replication, TercetCluster, TercetConfig, Testbed,
-    run_schedule,
+    Fault, FaultKind, PeerCluster, PeerConfig, Replication, ScheduleResult, TercetCluster,
+    TercetConfig, Testbed, run_observed_schedule,
 };
 use crate::workload::WorkloadConfig;
 
@@ -84,6 +85,10 @@ pub struct Experiment {
     #[arg(long = "fault", value_name = "FAULT")]
     pub faults: Vec<Fault>,
 
+    /// Measurements on each cluster. Between them, the faults end and the cluster recovers
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rounds: u32,
+
     /// An environment variable of Tercet's nodes, such as TERCET_MAX_MEMORY=1GB; repeatable
     #[arg(long = "env", value_name = "NAME=VALUE")]
     pub environment: Vec<String>,
@@ -96,7 +101,7 @@ pub struct Experiment {
     #[arg(long, value_name = "SIZE")]
     pub ballast: Option<ByteSize>,
 
-    /// Write a log tail to one slot of Tercet's compute-0, and time its takeover after the first fault
+    /// Write a log tail to Tercet's slot 0, and time its takeover after a fault on owner-0
     #[arg(long, requires = "faults")]
     pub log_tail: Option<LogTail>,
 
@@ -124,22 +129,47 @@ impl Experiment {
         )?)
     }
 
-    /// Starts a cluster, preloads it and measures it.
-    pub fn run(&self, system: System) -> anyhow::Result<Report> {
+    /// Starts a cluster, preloads it, and returns the report of each round.
+    pub fn run(&self, system: System) -> anyhow::Result<Vec<Report>> {
         if system != System::Tercet {
             let mut testbed = self.start_testbed(system)?;
             self.preload(system, &*testbed)?;
-            return self.measure(system, &mut *testbed);
+            return self.run_rounds(&mut *testbed, |testbed| {
+                self.measure_round(system, testbed, |_| Ok(Vec::new()))
+            });
         }
         let mut testbed = self.start_tercet()?;
         self.preload(system, &testbed)?;
         if let Some(size) = self.ballast {
             write_ballast(&testbed, size)?;
         }
-        match self.log_tail {
-            Some(log_tail) => measure_log_tail(self, &mut testbed, log_tail),
-            None => self.measure(system, &mut testbed),
+        let tail =
+            self.log_tail.map(|kind| WrittenTail::write(self, &testbed, kind)).transpose()?;
+        self.run_rounds(&mut testbed, |testbed| match &tail {
+            Some(tail) => tail.measure_round(self, testbed),
+            None => self.measure_round(system, testbed, |_| Ok(Vec::new())),
+        })
+    }
+
+    fn run_rounds<T: Testbed + ?Sized>(
+        &self,
+        testbed: &mut T,
+        measure_round: impl Fn(&mut T) -> anyhow::Result<(Report, ScheduleResult)>,
+    ) -> anyhow::Result<Vec<Report>> {
+        let mut reports = Vec::new();
+        for round in 1..=self.rounds {
+            let (report, schedule) = measure_round(testbed)?;
+            reports.push(report);
+            if round < self.rounds {
+                for (kind, targets) in &schedule.active_faults {
+                    testbed.end_fault(*kind, targets)?;
+                }
+                let start_time = Instant::now();
+                testbed.wait_until_recovered()?;
+                eprintln!("round {round}: recovered in {:.1?}", start_time.elapsed());
+            }
         }
+        Ok(reports)
     }
 
     pub fn start_testbed(&self, system: System) -> anyhow::Result<Box<dyn Testbed>> {
@@ -164,6 +194,10 @@ impl Experiment {
             .threads(self.compute_threads);
         if self.log_tail.is_some() {
             builder = builder.env("TERCET_CHECKPOINT_MIN_TAIL", 4 * self.log_tail_size.as_u64());
+        }
+        if self.log_tail.is_some() || self.ballast.is_some() {
+            // Placement by load would move the data away before the fault.
+            builder = builder.env("TERCET_BALANCE_BY", "slots");
         }
         for variable in &self.environment {
             let (name, value) = variable
@@ -194,32 +228,22 @@ impl Experiment {
 
     /// Runs the load and the faults on a preloaded cluster.
     pub fn measure(&self, system: System, testbed: &mut dyn Testbed) -> anyhow::Result<Report> {
-        Ok(self.measure_with_observer(system, testbed, |_| Ok(()))?.0)
+        Ok(self.measure_round(system, testbed, |_| Ok(Vec::new()))?.0)
     }
 
-    /// Also runs `observe` on another thread, passing it the end of the warm-up.
-    pub(crate) fn measure_with_observer<T: Send>(
+    /// Also runs `observe` on another thread, passing it the end of the warm-up, and adds the
+    /// measurements that it returns.
+    pub(crate) fn measure_round(
         &self,
         system: System,
         testbed: &mut dyn Testbed,
-        observe: impl FnOnce(Instant) -> anyhow::Result<T> + Send,
-    ) -> anyhow::Result<(Report, T)> {
+        observe: impl FnOnce(Instant) -> anyhow::Result<Vec<(&'static str, f64)>> + Send,
+    ) -> anyhow::Result<(Report, ScheduleResult)> {
         let mut load = self.load.clone();
         let is_durable_peer = matches!(system.get_peer(), Some((_, Replication::Durable)));
         load.waitaof = is_durable_peer.then_some(load.waitaof.unwrap_or(WaitAof::Pipelined));
-        for fault in &self.faults {
+        if !self.faults.is_empty() {
             load.timeout.get_or_insert(FAULT_RUN_TIMEOUT);
-            if fault.kind.needs_loop_disks() && fault.kind != FaultKind::PowerLoss {
-                continue;
-            }
-            let nodes = fault
-                .resolve_targets(testbed)?
-                .nodes
-                .into_iter()
-                .map(|index| &testbed.get_nodes()[index]);
-            load.affected_nodes.extend(
-                nodes.filter(|node| node.role == Role::Compute).map(|node| node.address.clone()),
-            );
         }
         let endpoint = testbed.get_endpoint();
         let parse_background = |flags| {
@@ -255,9 +279,24 @@ impl Experiment {
             };
             let observer = scope.spawn(move || observe(start_time));
             let background = scope.spawn(move || run_background(start_time));
-            run_schedule(testbed, &self.faults, start_time)?;
+            let mut survivors = endpoint.clone();
+            let mut target_rss_bytes = 0;
+            let schedule =
+                run_observed_schedule(testbed, &self.faults, start_time, |kind, nodes| {
+                    if kind.needs_loop_disks() && kind != FaultKind::PowerLoss {
+                        return Ok(());
+                    }
+                    let addresses: Vec<_> = nodes.iter().map(|node| node.address.clone()).collect();
+                    // An earlier fault's target may not answer, so it is asked last.
+                    survivors.addresses.sort_by_key(|address| addresses.contains(address));
+                    run.mark_affected(&survivors.read_slot_map()?, &addresses);
+                    target_rss_bytes =
+                        nodes.iter().filter_map(|node| Some(read_usage(node.pid)?.rss_bytes)).sum();
+                    Ok(())
+                })?;
             let mut report = Report { label: system.get_name(), ..join_thread(generator)? };
-            if let Some(Report { summary, .. }) = join_thread(background)? {
+            if let Some(Report { summary, error_samples, .. }) = join_thread(background)? {
+                report.error_samples.extend(error_samples);
                 report
                     .measurements
                     .insert("background operations".to_owned(), summary.success_count as f64);
@@ -265,7 +304,11 @@ impl Experiment {
                     .measurements
                     .insert("background failures".to_owned(), summary.failure_count as f64);
             }
-            Ok((report, join_thread(observer)?))
+            let target_size =
+                self.ballast.map(|_| ("target RSS GB", ByteSize(target_rss_bytes).as_gb()));
+            let measurements = join_thread(observer)?.into_iter().chain(target_size);
+            report.measurements.extend(measurements.map(|(name, value)| (name.to_owned(), value)));
+            Ok((report, schedule))
         });
         testbed.check_for_crashes().and(result)
     }

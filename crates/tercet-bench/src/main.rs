@@ -89,7 +89,11 @@ fn main() -> anyhow::Result<()> {
         Command::Compare { systems, repeat, mut experiment } => {
             for _ in 0..repeat {
                 for &system in &systems {
-                    add_report(experiment.run(system).with_context(|| system.get_name())?);
+                    experiment
+                        .run(system)
+                        .with_context(|| system.get_name())?
+                        .into_iter()
+                        .for_each(&mut add_report);
                 }
                 experiment.workload.seed = experiment.workload.seed.wrapping_add(1_000_003);
             }

@@ -41,7 +41,11 @@ pub fn draw_series(reports: &[Report], path: &Path) -> anyhow::Result<()> {
                 latency_range.log_scale(),
             )?;
         let mut mesh = chart.configure_mesh();
-        mesh.light_line_style(TRANSPARENT).x_desc("seconds").y_desc("latency, ms").label_style(FONT).draw()?;
+        mesh.light_line_style(TRANSPARENT)
+            .x_desc("seconds")
+            .y_desc("latency, ms")
+            .label_style(FONT)
+            .draw()?;
         for (name, color, get_value) in lines {
             let points = report
                 .series

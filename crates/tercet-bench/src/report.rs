@@ -16,7 +16,7 @@ pub struct Report {
     pub duration_seconds: f64,
     pub summary: Summary,
     pub outcomes: Outcomes,
-    /// The subset of `outcomes` on slots whose initial owner was not the target of a fault.
+    /// The subset of `outcomes` on slots whose owner was not the target of a fault.
     pub unaffected_outcomes: Outcomes,
     /// How late the generator itself was for each intended send time.
     pub generator_lag: Latencies,
@@ -56,6 +56,11 @@ impl Report {
 
     pub fn get_operations_per_cpu_second(&self) -> f64 {
         self.summary.success_count as f64 / sum_usage(&self.usage).cpu_seconds
+    }
+
+    /// Returns the highest per-second `get_value` of the unaffected slots.
+    fn get_worst_second(&self, get_value: fn(&Summary) -> f64) -> f64 {
+        self.series.iter().map(|second| get_value(&second.unaffected)).fold(0.0, f64::max)
     }
 
     /// Adds the report of a generator that ran at the same time. The series is dropped, because
@@ -159,6 +164,11 @@ pub fn format_summary(reports: &[Report]) -> String {
             summarize(2, false, &|report| report.max_unavailability_seconds),
             summarize(2, false, &|report| get_unaffected(report).read.p99_ms),
             summarize(2, false, &|report| get_unaffected(report).write.p99_ms),
+            format!(
+                "{:.1}/{:.1}",
+                get_median(&runs, |report| report.get_worst_second(|summary| summary.read.p99_ms)),
+                get_median(&runs, |report| report.get_worst_second(|summary| summary.write.p99_ms))
+            ),
             runs.iter().map(|report| get_unaffected(report).failure_count).sum::<u64>().to_string(),
         ]);
         let format_measurement = |name: &String| {
@@ -183,6 +193,7 @@ pub fn format_summary(reports: &[Report]) -> String {
         "outage s",
         "read p99*",
         "write p99*",
+        "worst second*",
         "failed*",
     ];
     format!("{}\n* unaffected slots; latency in ms{measurement_lines}", format_table(&header, rows))

@@ -58,7 +58,7 @@ impl ProcessMonitor {
     }
 }
 
-fn read_usage(pid: u32) -> Option<Usage> {
+pub(crate) fn read_usage(pid: u32) -> Option<Usage> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
     // Numbered as in proc_pid_stat(5), where the field after the command name is 3.

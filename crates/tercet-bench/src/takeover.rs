@@ -1,24 +1,24 @@
 //! Data for takeover experiments, and the timing of one slot's takeover.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use tercet_resp::Value;
-use tercet_testkit::{ClusterClient, DEFAULT_TIMEOUT, Node, Role};
+use tercet_testkit::{ClusterClient, DEFAULT_TIMEOUT, Node, Role, SlotOwner};
 
 use crate::experiment::{Experiment, System};
 use crate::generator::{Run, get_slot_tag};
 use crate::report::Report;
 use crate::statistics::Latencies;
-use crate::testbed::{TercetCluster, Testbed, sum_metric};
+use crate::testbed::{ScheduleResult, TercetCluster, Testbed, sum_metric};
 
 const BALLAST_VALUE_BYTES: u64 = 1000;
 /// The rest of a ballast value is constant, so that three replicas of 33 GB fit on a small disk.
 const BALLAST_RANDOM_BYTES: u64 = 200;
 /// Gives 14M keys for a tail of 2 GB.
 const TAIL_BYTES_PER_KEY: u64 = 142;
+const TAIL_SLOT: u16 = 0;
 const SAMPLE_COUNT: u64 = 500;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -99,110 +99,127 @@ pub(crate) fn write_ballast(testbed: &TercetCluster, size: ByteSize) -> anyhow::
     Ok(())
 }
 
-/// Writes the tail, empties the page cache, and measures the experiment and the slot's takeover.
-pub(crate) fn measure_log_tail(
-    experiment: &Experiment,
-    testbed: &mut TercetCluster,
-    log_tail: LogTail,
-) -> anyhow::Result<Report> {
-    let (endpoint, nodes) = (testbed.get_endpoint(), testbed.get_nodes().to_vec());
-    let slot = get_first_node_slots(testbed)?[0];
-    let (flags, reads) =
-        log_tail.describe_workload(experiment, &format!("{{{}}}:tail", get_slot_tag(slot)));
-    let Experiment { workload, load, .. } = Experiment::parse_flags(&format!(
-        "--threads 2 --connections {} --pipeline 256 --warmup 0s --duration 1s {flags}",
-        8 * experiment.compute_nodes,
-    ))?;
-    let get_logged_bytes =
-        || sum_metric(&nodes, Role::Storage, "tercet_storage_appended_bytes").map(|sum| sum / 3.0);
-    let initial_bytes = get_logged_bytes()?;
-    workload.preload(&endpoint, &load)?;
-    while get_logged_bytes()? - initial_bytes < experiment.log_tail_size.as_u64() as f64 {
-        let report = workload.measure(&Run::new(&endpoint, &load, Default::default()))?;
-        ensure!(
-            report.summary.failure_count == 0,
-            "cannot write the log tail{}",
-            report.format_details()
-        );
-    }
-    let logged_bytes = get_logged_bytes()? - initial_bytes;
-
-    let mut client = ClusterClient::new(endpoint.addresses.clone());
-    let commands = reads.iter().map(|read| read.split(' ').collect::<Vec<_>>());
-    let samples: Vec<_> =
-        commands.map(|command| (client.call_until_success(&command), command)).collect();
-    ensure!(
-        get_first_node_slots(testbed)?.contains(&slot),
-        "slot {slot} moved while its tail was written"
-    );
-    testbed.evict_page_cache()?;
-    let fault_offset = experiment.faults.first().context("--log-tail requires --fault")?.start;
-    let (mut report, measurements) =
-        experiment.measure_with_observer(System::Tercet, testbed, |start_time| {
-            observe_takeover(&mut client, &nodes, slot, &samples, start_time + fault_offset)
-        })?;
-    let disk_read_bytes = report.usage["storage"].disk_read_bytes as f64;
-    let sizes = [("logged GB", logged_bytes / 1e9), ("disk read GB", disk_read_bytes / 1e9)];
-    report.measurements.extend(
-        measurements.into_iter().chain(sizes).map(|(name, value)| (name.to_owned(), value)),
-    );
-    Ok(report)
+/// A log tail in [`TAIL_SLOT`].
+pub(crate) struct WrittenTail {
+    logged_bytes: f64,
+    /// Reads of the tail's data, each with its reply.
+    samples: Vec<(Vec<String>, Value)>,
 }
 
-/// Times the slot's recovery from `fault_time`, and checks that each sampled read is unchanged.
-fn observe_takeover(
-    client: &mut ClusterClient,
-    nodes: &[Node],
-    slot: u16,
-    samples: &[(Value, Vec<&str>)],
-    fault_time: Instant,
-) -> anyhow::Result<BTreeMap<&'static str, f64>> {
-    let old_owner = client.find_owner_address(get_slot_tag(slot))?;
-    let survivors: Vec<_> = nodes
-        .iter()
-        .filter(|node| node.role == Role::Compute && node.address != old_owner)
-        .cloned()
-        .collect();
-    let get_loaded_bytes = || sum_metric(&survivors, Role::Compute, "tercet_compute_loaded_bytes");
-    let initial_loaded_bytes = get_loaded_bytes()?;
-    *client = ClusterClient::new(survivors.iter().map(|node| node.address.clone()).collect());
-    std::thread::sleep(fault_time.saturating_duration_since(Instant::now()));
-    let wait_for = |condition: &mut dyn FnMut() -> anyhow::Result<bool>| {
-        while !condition()? {
+impl WrittenTail {
+    pub fn write(
+        experiment: &Experiment,
+        testbed: &TercetCluster,
+        kind: LogTail,
+    ) -> anyhow::Result<Self> {
+        let endpoint = testbed.get_endpoint();
+        let (flags, reads) =
+            kind.describe_workload(experiment, &format!("{{{}}}:tail", get_slot_tag(TAIL_SLOT)));
+        let Experiment { workload, load, .. } = Experiment::parse_flags(&format!(
+            "--threads 2 --connections {} --pipeline 256 --warmup 0s --duration 1s --value-size 100 {flags}",
+            8 * experiment.compute_nodes,
+        ))?;
+        let get_logged_bytes = || {
+            sum_metric(testbed.get_nodes(), Role::Storage, "tercet_storage_appended_bytes")
+                .map(|sum| sum / 3.0)
+        };
+        let (initial_bytes, owner) = (get_logged_bytes()?, testbed.find_owner(TAIL_SLOT)?);
+        workload.preload(&endpoint, &load)?;
+        while get_logged_bytes()? - initial_bytes < experiment.log_tail_size.as_u64() as f64 {
+            let report = workload.measure(&Run::new(&endpoint, &load, Default::default()))?;
             ensure!(
-                fault_time.elapsed() < DEFAULT_TIMEOUT,
-                "slot {slot} did not recover in {DEFAULT_TIMEOUT:?}"
+                report.summary.failure_count == 0,
+                "cannot write the log tail{}",
+                report.format_details()
             );
-            std::thread::sleep(POLL_INTERVAL);
         }
-        Ok(())
-    };
-    let mut measurements = BTreeMap::new();
-    wait_for(&mut || {
-        Ok(client
-            .refresh_slot_map()?
-            .iter()
-            .any(|owner| owner.slots.contains(&slot) && owner.address != old_owner))
-    })?;
-    client.call_until_success(["EXISTS", get_slot_tag(slot)]);
-    measurements.insert("serving s", fault_time.elapsed().as_secs_f64());
-
-    let mut latencies = Latencies::default();
-    for (expected, command) in samples {
-        let call_time = Instant::now();
-        let actual = client.call_until_success(command);
         ensure!(
-            actual == *expected,
-            "{command:?} returned {actual:?} after the takeover, and {expected:?} before it"
+            testbed.find_owner(TAIL_SLOT)? == owner,
+            "slot {TAIL_SLOT} moved while its tail was written"
         );
-        latencies.record(call_time.elapsed());
-        measurements.entry("first answer s").or_insert_with(|| fault_time.elapsed().as_secs_f64());
+        let mut client = ClusterClient::new(endpoint.addresses);
+        let take_sample = |read: &String| {
+            let command: Vec<_> = read.split(' ').map(str::to_owned).collect();
+            let reply = client.call_until_success(&command);
+            (command, reply)
+        };
+        Ok(Self {
+            logged_bytes: get_logged_bytes()? - initial_bytes,
+            samples: reads.iter().map(take_sample).collect(),
+        })
     }
-    measurements.insert("first reads p99 ms", latencies.get_percentiles().p99_ms);
-    wait_for(&mut || {
-        Ok(sum_metric(&survivors, Role::Compute, "tercet_compute_loading_slots")? == 0.0)
-    })?;
-    measurements.insert("resident s", fault_time.elapsed().as_secs_f64());
-    measurements.insert("sent GB", (get_loaded_bytes()? - initial_loaded_bytes) / 1e9);
-    Ok(measurements)
+
+    /// Empties the page cache, and measures the experiment and the slot's takeover.
+    pub fn measure_round(
+        &self,
+        experiment: &Experiment,
+        testbed: &mut TercetCluster,
+    ) -> anyhow::Result<(Report, ScheduleResult)> {
+        testbed.evict_page_cache()?;
+        let mut survivors = testbed.get_nodes().to_vec();
+        survivors.remove(testbed.find_owner(TAIL_SLOT)?);
+        survivors.retain(|node| node.role == Role::Compute);
+        let fault_offset = experiment.faults.first().context("--log-tail requires --fault")?.start;
+        let (mut report, schedule) =
+            experiment.measure_round(System::Tercet, testbed, |start_time| {
+                self.observe_takeover(&survivors, start_time + fault_offset)
+            })?;
+        let disk_read_bytes = report.usage["storage"].disk_read_bytes as f64;
+        report.measurements.insert("disk read GB".to_owned(), disk_read_bytes / 1e9);
+        Ok((report, schedule))
+    }
+
+    /// Times the slot's recovery from `fault_time`, and checks that each sampled read is unchanged.
+    fn observe_takeover(
+        &self,
+        survivors: &[Node],
+        fault_time: Instant,
+    ) -> anyhow::Result<Vec<(&'static str, f64)>> {
+        let get_loaded_bytes =
+            || sum_metric(survivors, Role::Compute, "tercet_compute_loaded_bytes");
+        let initial_loaded_bytes = get_loaded_bytes()?;
+        let addresses: Vec<_> = survivors.iter().map(|node| node.address.clone()).collect();
+        let mut client = ClusterClient::new(addresses.clone());
+        std::thread::sleep(fault_time.saturating_duration_since(Instant::now()));
+        let wait_for = |condition: &mut dyn FnMut() -> anyhow::Result<bool>| {
+            while !condition()? {
+                ensure!(
+                    fault_time.elapsed() < DEFAULT_TIMEOUT,
+                    "slot {TAIL_SLOT} was not taken over and loaded in {DEFAULT_TIMEOUT:?}"
+                );
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            Ok(())
+        };
+        let is_new_owner = |owner: &SlotOwner| {
+            owner.slots.contains(&TAIL_SLOT) && addresses.contains(&owner.address)
+        };
+        wait_for(&mut || Ok(client.refresh_slot_map()?.iter().any(is_new_owner)))?;
+        client.call_until_success(["EXISTS", get_slot_tag(TAIL_SLOT)]);
+        let mut measurements = vec![("serving s", fault_time.elapsed().as_secs_f64())];
+
+        let mut latencies = Latencies::default();
+        for (index, (command, expected)) in self.samples.iter().enumerate() {
+            let call_time = Instant::now();
+            let actual = client.call_until_success(command);
+            ensure!(
+                actual == *expected,
+                "{command:?} returned {actual:?} after the takeover, and {expected:?} before it"
+            );
+            latencies.record(call_time.elapsed());
+            if index == 0 {
+                measurements.push(("first answer s", fault_time.elapsed().as_secs_f64()));
+            }
+        }
+        wait_for(&mut || {
+            Ok(sum_metric(survivors, Role::Compute, "tercet_compute_loading_slots")? == 0.0)
+        })?;
+        measurements.extend([
+            ("resident s", fault_time.elapsed().as_secs_f64()),
+            ("first reads p99 ms", latencies.get_percentiles().p99_ms),
+            ("sent GB", (get_loaded_bytes()? - initial_loaded_bytes) / 1e9),
+            ("logged GB", self.logged_bytes / 1e9),
+        ]);
+        Ok(measurements)
+    }
 }

@@ -8,6 +8,7 @@ mod worker;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Barrier, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -167,20 +168,30 @@ pub struct Run<'a> {
     pub monitor: ProcessMonitor,
     /// The end of the warm-up. Set once every thread has connected.
     pub start_time: OnceLock<Instant>,
+    is_slot_affected: Vec<AtomicBool>,
 }
 
 /// State that the threads of a run share.
 struct Shared<'a> {
     run: &'a Run<'a>,
     slot_map: Vec<SlotOwner>,
-    is_slot_affected: Vec<bool>,
+
     availability: Availability,
     connected: Barrier,
 }
 
 impl<'a> Run<'a> {
     pub fn new(endpoint: &'a Endpoint, config: &'a LoadConfig, monitor: ProcessMonitor) -> Self {
-        Self { endpoint, config, monitor, start_time: OnceLock::new() }
+        let is_slot_affected = (0..SLOT_COUNT).map(|_| false.into()).collect();
+        Self { endpoint, config, monitor, start_time: OnceLock::new(), is_slot_affected }
+    }
+
+    /// Excludes the slots that `slot_map` gives to `addresses` from further figures for unaffected slots.
+    pub fn mark_affected(&self, slot_map: &[SlotOwner], addresses: &[String]) {
+        let owners = slot_map.iter().filter(|owner| addresses.contains(&owner.address));
+        for slot in owners.flat_map(|owner| owner.slots.clone()) {
+            self.is_slot_affected[usize::from(slot)].store(true, Ordering::Relaxed);
+        }
     }
 
     /// Sends `workload` until it is exhausted or the duration has passed.
@@ -189,17 +200,11 @@ impl<'a> Run<'a> {
         if slot_map.is_empty() {
             bail!("CLUSTER SLOTS is empty on {:?}", self.endpoint.addresses);
         }
-        let mut is_slot_affected = vec![false; SLOT_COUNT.into()];
-        for owner in
-            slot_map.iter().filter(|owner| self.config.affected_nodes.contains(&owner.address))
-        {
-            owner.slots.clone().for_each(|slot| is_slot_affected[usize::from(slot)] = true);
-        }
+        self.mark_affected(&slot_map, &self.config.affected_nodes);
         let thread_count = self.config.get_thread_count();
         let shared = Shared {
             run: self,
             slot_map,
-            is_slot_affected,
             availability: Availability::new(),
             connected: Barrier::new(thread_count),
         };

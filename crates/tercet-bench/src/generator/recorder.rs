@@ -1,5 +1,6 @@
 //! One thread's statistics, published once per second.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
@@ -117,7 +118,7 @@ impl<'a> Recorder<'a> {
     }
 
     fn get_outcomes(&mut self, slot: u16) -> &mut Outcomes {
-        if self.shared.is_slot_affected[usize::from(slot)] {
+        if self.shared.run.is_slot_affected[usize::from(slot)].load(Relaxed) {
             &mut self.interval.affected
         } else {
             &mut self.interval.unaffected

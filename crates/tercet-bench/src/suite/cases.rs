@@ -13,19 +13,19 @@ const WITH_REPLICATED: &[System] = &[Tercet, ValkeyDurable, RedisDurable, Valkey
 
 #[rustfmt::skip]
 pub(super) const TAKEOVER_CASES: &[Case] = &[
-    ("crash", WITH_ASYNC, "--fault kill:compute-0@2s"),
-    ("pause", WITH_ASYNC, "--fault pause:compute-0@2s"),
+    ("crash", WITH_ASYNC, "--fault kill:owner-0@2s"),
+    ("pause", WITH_ASYNC, "--fault pause:owner-0@2s"),
     ("zone-loss", WITH_ASYNC, "--fault kill:leader-zone@2s"),
     ("zone-freeze", ALONE, "--fault pause:leader-zone@2s"),
-    ("partition", ALONE, "--fault partition:compute-0@2s"),
+    ("partition", ALONE, "--fault partition:owner-0@2s"),
     ("size-1GB", ALONE, "--fault kill:compute-0@2s --ballast 1GB"),
     ("size-8GB", ALONE, "--fault kill:compute-0@2s --ballast 8GB"),
     ("size-33GB", ALONE, "--fault kill:compute-0@2s --ballast 33GB --duration 30s"),
-    ("tail-distinct", ALONE, "--fault kill:compute-0@2s --log-tail distinct"),
-    ("tail-overwrite", ALONE, "--fault kill:compute-0@2s --log-tail overwrite"),
-    ("tail-zset", ALONE, "--fault kill:compute-0@2s --log-tail sorted-set"),
-    ("tail-list", ALONE, "--fault kill:compute-0@2s --log-tail list"),
-    ("30M-members", ALONE, "--fault kill:compute-0@2s --log-tail sorted-set --log-tail-members 30000000 --log-tail-size 0B"),
+    ("tail-distinct", ALONE, "--fault kill:owner-0@2s --log-tail distinct"),
+    ("tail-overwrite", ALONE, "--fault kill:owner-0@2s --log-tail overwrite"),
+    ("tail-zset", ALONE, "--fault kill:owner-0@2s --log-tail sorted-set"),
+    ("tail-list", ALONE, "--fault kill:owner-0@2s --log-tail list"),
+    ("30M-members", ALONE, "--fault kill:owner-0@2s --log-tail sorted-set --log-tail-members 30000000 --log-tail-size 0B"),
     ("drain", ALONE, "--fault terminate:compute-0@2s"),
     ("rolling-restart", ALONE, "--duration 60s --fault terminate:compute-0,compute-3@2s+0s --fault terminate:storage-0,storage-3,controller-0@12s+0s \
         --fault terminate:compute-1,compute-4@20s+0s --fault terminate:storage-1,storage-4,controller-1@30s+0s \

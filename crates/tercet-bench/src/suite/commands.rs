@@ -122,7 +122,7 @@ fn list_cases(family: &Family, size_name: &str, system: System) -> Vec<(String, 
 
 pub(super) fn run_cases(
     config: &SuiteConfig,
-    add_result: &mut impl FnMut(String, anyhow::Result<Report>),
+    add_result: &mut impl FnMut(String, anyhow::Result<Vec<Report>>),
 ) -> anyhow::Result<()> {
     for (family, (size_name, size_flags)) in
         FAMILIES.iter().flat_map(|family| SIZES.map(|size| (family, size)))
@@ -152,7 +152,10 @@ pub(super) fn run_cases(
                         testbed
                     }
                 };
-                add_result(label, experiment.measure(system, &mut **testbed));
+                add_result(
+                    label,
+                    experiment.measure(system, &mut **testbed).map(|report| vec![report]),
+                );
             }
         }
     }

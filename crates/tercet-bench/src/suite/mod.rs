@@ -61,21 +61,23 @@ impl SuiteConfig {
     pub fn run(&self) -> anyhow::Result<()> {
         let mut reports = Vec::new();
         let mut failures = Vec::new();
-        let mut add_result = |label: String, result: anyhow::Result<Report>| match result {
-            Ok(report) => {
-                let report = Report { label, ..report };
-                println!("{}", report.format_details());
-                if report.summary.wrong_answer_count > 0 && report.label.ends_with("tercet") {
-                    failures.push(format!("{}: wrong answers", report.label));
+        let mut add_result = |label: String, result: anyhow::Result<Vec<Report>>| match result {
+            Ok(rounds) => {
+                for report in rounds {
+                    let report = Report { label: label.clone(), ..report };
+                    println!("{}", report.format_details());
+                    if report.summary.wrong_answer_count > 0 && report.label.ends_with("tercet") {
+                        failures.push(format!("{}: wrong answers", report.label));
+                    }
+                    reports.push(report);
                 }
-                reports.push(report);
             }
             Err(error) => failures.push(format!("{label}: {error:#}")),
         };
         for _ in 0..self.repeat {
             match self.suite {
                 Suite::Takeover => {
-                    self.run_cases("--rate 300000 --duration 12s", TAKEOVER_CASES, &mut add_result)
+                    self.run_cases("--rate 300000 --duration 8s", TAKEOVER_CASES, &mut add_result)
                 }
                 Suite::Latency => self.run_cases(
                     "--rate 300000 --duration 5m --zone-round-trip 1ms",
@@ -124,7 +126,7 @@ impl SuiteConfig {
         &self,
         common_flags: &str,
         cases: &[Case],
-        add_result: &mut impl FnMut(String, anyhow::Result<Report>),
+        add_result: &mut impl FnMut(String, anyhow::Result<Vec<Report>>),
     ) -> anyhow::Result<()> {
         for (name, systems, flags) in cases {
             for &system in systems.iter().filter(|&&system| self.is_selected(name, system)) {
@@ -180,7 +182,7 @@ impl SuiteConfig {
 }
 
 /// Measures the growth of the serving nodes' RSS per key, or per member if there is one key.
-fn measure_memory(experiment: &Experiment, system: System) -> anyhow::Result<Report> {
+fn measure_memory(experiment: &Experiment, system: System) -> anyhow::Result<Vec<Report>> {
     let mut testbed = experiment.start_testbed(system)?;
     let role = if system == System::Tercet { "compute" } else { "primary" };
     let initial_bytes = testbed.get_monitor().sample_usage()[role].rss_bytes;
@@ -199,7 +201,7 @@ fn measure_memory(experiment: &Experiment, system: System) -> anyhow::Result<Rep
     report
         .measurements
         .insert("cluster GB".to_owned(), sum_usage(&report.usage).rss_bytes as f64 / 1e9);
-    Ok(report)
+    Ok(vec![report])
 }
 
 #[cfg(test)]

@@ -78,7 +78,8 @@ impl fmt::Display for FaultKind {
 pub struct Fault {
     pub kind: FaultKind,
     /// `NODES[/PEERS]`. Each is a list, joined by commas, of `all`, `ROLE`, `ROLE-INDEX`,
-    /// `zone-NAME`, `leader` or `leader-zone`; or is `others`, the complement of the other list.
+    /// `zone-NAME`, `owner-SLOT`, `leader` or `leader-zone`;
+    /// or is `others`, the complement of the other list.
     pub selector: String,
     pub start: Duration,
     /// `None` if the fault never ends.
@@ -125,6 +126,9 @@ fn select_nodes(testbed: &dyn Testbed, names: &str) -> anyhow::Result<Vec<NodeIn
             ("all", "") => all_indexes.clone().collect(),
             ("leader", "") => vec![testbed.find_leader()?],
             ("leader", "zone") => find_in_zone(&nodes[testbed.find_leader()?].zone),
+            ("owner", slot) => {
+                vec![testbed.find_owner(slot.parse().context("expected owner-SLOT")?)?]
+            }
             ("zone", zone) => find_in_zone(zone),
             (role, position) => (all_indexes.clone())
                 .filter(|&index| format!("{:?}", nodes[index].role).eq_ignore_ascii_case(role))

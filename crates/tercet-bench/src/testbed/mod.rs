@@ -9,6 +9,7 @@ mod tercet;
 use std::ops::Range;
 use std::time::Instant;
 
+use anyhow::Context;
 use tercet_testkit::{Node, NodeIndex};
 
 pub use self::fault::{Fault, FaultKind, FaultTargets};
@@ -30,6 +31,19 @@ pub trait Testbed: Send {
     fn inject_fault(&mut self, kind: FaultKind, targets: &FaultTargets) -> anyhow::Result<()>;
     fn end_fault(&mut self, kind: FaultKind, targets: &FaultTargets) -> anyhow::Result<()>;
 
+    /// Waits until the cluster is back in its steady state after the end of a fault.
+    fn wait_until_recovered(&self) -> anyhow::Result<()>;
+
+    /// Returns the node that `CLUSTER SLOTS` gives for `slot`.
+    fn find_owner(&self, slot: u16) -> anyhow::Result<NodeIndex> {
+        let slot_map = self.get_endpoint().read_slot_map()?;
+        let owner = slot_map.iter().find(|owner| owner.slots.contains(&slot));
+        let index = owner.and_then(|owner| {
+            self.get_nodes().iter().position(|node| node.address == owner.address)
+        });
+        index.with_context(|| format!("slot {slot} has no owner"))
+    }
+
     /// Fails if a Tercet process has ended other than by a fault.
     fn check_for_crashes(&self) -> anyhow::Result<()> {
         Ok(())
@@ -50,6 +64,16 @@ pub fn run_schedule(
     schedule: &[Fault],
     start_time: Instant,
 ) -> anyhow::Result<ScheduleResult> {
+    run_observed_schedule(testbed, schedule, start_time, |_, _| Ok(()))
+}
+
+/// Like [`run_schedule`], but calls `before_injection` just before each fault.
+pub(crate) fn run_observed_schedule(
+    testbed: &mut dyn Testbed,
+    schedule: &[Fault],
+    start_time: Instant,
+    mut before_injection: impl FnMut(FaultKind, Vec<&Node>) -> anyhow::Result<()>,
+) -> anyhow::Result<ScheduleResult> {
     let mut events = Vec::new();
     for (index, fault) in schedule.iter().enumerate() {
         events.push((fault.start, index));
@@ -66,6 +90,10 @@ pub fn run_schedule(
         } else {
             let fault = &schedule[index];
             let targets = fault.resolve_targets(testbed)?;
+            before_injection(
+                fault.kind,
+                targets.nodes.iter().map(|&index| &testbed.get_nodes()[index]).collect(),
+            )?;
             testbed.inject_fault(fault.kind, &targets)?;
             active_faults[index] = Some((fault.kind, targets));
             (injected_time, end_time) = (Instant::now(), None);

@@ -18,6 +18,7 @@ use crate::generator::Endpoint;
 use crate::resources::ProcessMonitor;
 
 const ZONES: [&str; 3] = ["a", "b", "c"];
+const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(500);
 const ACKNOWLEDGEMENT_REQUEST_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The fastest failover that the peers support reliably, and no avoidable background work.
@@ -161,9 +162,7 @@ impl PeerCluster {
         let primary_count = config.primary_count;
         let mut connections: Vec<_> =
             (0..self.nodes.len()).map(|index| self.connect(index)).collect();
-        let has_text = |connection: &mut Connection, command: [&str; 2], text: &str| {
-            connection.call(command).as_str().is_some_and(|reply| reply.contains(text))
-        };
+
         // Valkey's packages install a `redis-server` link.
         let is_valkey = has_text(&mut connections[0], ["INFO", "server"], "valkey_version");
         ensure!(
@@ -224,6 +223,10 @@ impl PeerCluster {
     }
 }
 
+fn has_text(connection: &mut Connection, command: [&str; 2], text: &str) -> bool {
+    connection.call(command).as_str().is_some_and(|reply| reply.contains(text))
+}
+
 /// Prevents WAITAOF stalls, which would unfairly slow the durable peer.
 ///
 /// A replica that reads a write and the acknowledgement request together answers before its sync,
@@ -264,6 +267,28 @@ impl Testbed for PeerCluster {
     /// The peers have no leader, so any zone is as bad to lose as another.
     fn find_leader(&self) -> anyhow::Result<NodeIndex> {
         Ok(0)
+    }
+
+    /// Also restores the initial primaries, which would otherwise gather in the surviving zones.
+    fn wait_until_recovered(&self) -> anyhow::Result<()> {
+        for (index, node) in self.nodes.iter().enumerate() {
+            let connection = &mut self.connect(index);
+            wait_until("the peer has its initial role", 5 * DEFAULT_TIMEOUT, || {
+                let is_synced_replica =
+                    has_text(connection, ["INFO", "replication"], "master_link_status:up");
+                if node.role == Role::Storage {
+                    return is_synced_replica;
+                }
+                if is_synced_replica {
+                    connection.call(["CLUSTER", "FAILOVER"]);
+                    std::thread::sleep(FAILOVER_RETRY_DELAY);
+                }
+                has_text(connection, ["INFO", "replication"], "state=online")
+            });
+        }
+        // A primary does not vote again for the same shard within twice the node timeout.
+        std::thread::sleep(Duration::from_secs(2));
+        Ok(())
     }
 
     fn inject_fault(&mut self, kind: FaultKind, targets: &FaultTargets) -> anyhow::Result<()> {

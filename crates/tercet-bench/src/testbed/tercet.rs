@@ -16,6 +16,8 @@ use super::{Fault, FaultKind, FaultTargets, PRIVATE_HOST, PUBLIC_HOST, Testbed};
 use crate::generator::Endpoint;
 use crate::resources::ProcessMonitor;
 
+/// Long enough to move tens of gigabytes back to a restarted node.
+const RECOVERY_TIMEOUT: Duration = Duration::from_mins(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct TercetConfig<'a> {
@@ -330,6 +332,16 @@ impl Testbed for TercetCluster {
             }
         }
         Ok(())
+    }
+
+    fn wait_until_recovered(&self) -> anyhow::Result<()> {
+        self.wait_until_ready(RECOVERY_TIMEOUT)?;
+        self.wait_for_status("balanced and loaded", RECOVERY_TIMEOUT, |status| {
+            let mut nodes = status["compute_nodes"].as_array().into_iter().flatten();
+            status["is_stable"] == true
+                && nodes
+                    .all(|node| node["slot_count"] != 0 && node["partly_resident_slot_count"] == 0)
+        })
     }
 
     fn find_leader(&self) -> anyhow::Result<NodeIndex> {

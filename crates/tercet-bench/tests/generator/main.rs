@@ -32,7 +32,8 @@ fn assert_no_failures(report: &Report) {
 
 #[test]
 fn open_loop_sends_the_configured_rate_and_mix() {
-    let report = parse_experiment("--rate 3000 --duration 2s").run(System::ValkeyMemory).unwrap();
+    let report =
+        parse_experiment("--rate 3000 --duration 2s").run(System::ValkeyMemory).unwrap().remove(0);
     assert_no_failures(&report);
     // Each bound is more than five standard deviations from the mean.
     assert!((4400..5200).contains(&report.summary.read.count), "{:?}", report.summary);
@@ -42,8 +43,10 @@ fn open_loop_sends_the_configured_rate_and_mix() {
 
 #[test]
 fn durable_peer_writes_wait_for_the_zone_round_trip() {
-    let report =
-        parse_experiment("--pipeline 8 --zone-round-trip 20ms").run(System::ValkeyDurable).unwrap();
+    let report = parse_experiment("--pipeline 8 --zone-round-trip 20ms")
+        .run(System::ValkeyDurable)
+        .unwrap()
+        .remove(0);
     assert_no_failures(&report);
     assert!(report.summary.write.p50_ms >= 20.0, "{:?}", report.summary);
 }

@@ -100,7 +100,7 @@ fn takeover_fails_no_operation_on_other_slots() {
     let flags = "--compute-nodes 3 --storage-nodes 3 --players 5000 --leaderboard-members 5000 \
         --rate 2000 --threads 1 --connections 60 --no-busy-poll --timeout 10s --warmup 0s \
         --duration 4s --fault kill:compute-0@1s";
-    let report = Experiment::parse_flags(flags).unwrap().run(System::Tercet).unwrap();
+    let report = Experiment::parse_flags(flags).unwrap().run(System::Tercet).unwrap().remove(0);
     println!("{}", report.format_details());
     assert_eq!(report.summary.wrong_answer_count, 0);
     assert!(report.max_unavailability_seconds < 10.0);
