@@ -1,4 +1,4 @@
-"""Sessions, purchases and a leaderboard through redis-py. Usage: game.py PORT"""
+"""Sessions, purchases, a leaderboard and functions through redis-py. Usage: game.py PORT"""
 
 import sys
 from pathlib import Path
@@ -59,6 +59,20 @@ def check_leaderboard(client: RedisCluster, players: list[str]) -> None:
     assert client.zscore("leaderboard", players[1]) == 1.5
 
 
+def check_functions(client: RedisCluster, players: list[str]) -> None:
+    """redis-py sends each FUNCTION command to every node, although the first one suffices."""
+    library = """#!lua name=game
+        redis.register_function('read', function(keys) return redis.call('GET', keys[1]) end)"""
+    client.function_load(library)
+    for player in players:
+        assert client.fcall("read", 1, f"{{{player}}}:session") == player
+    with pytest.raises(ResponseError, match="already exists"):
+        client.function_load(library)
+    client.function_delete("game")
+    with pytest.raises(ResponseError, match="not found"):
+        client.function_delete("game")
+
+
 def main() -> None:
     client = RedisCluster(host="127.0.0.1", port=int(sys.argv[1]), decode_responses=True)
     digest = client.script_load(PURCHASE_SCRIPT)
@@ -67,6 +81,7 @@ def main() -> None:
         check_session(client, player)
         check_purchases(client, player, digest)
     check_leaderboard(client, players)
+    check_functions(client, players)
 
 
 if __name__ == "__main__":
