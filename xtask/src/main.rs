@@ -27,6 +27,14 @@ enum Task {
     },
     /// Test the status page in headless Chromium, which must be on PATH
     Browser,
+    /// Test power loss and stalled disks on loop devices; needs root
+    DiskFaults,
+    /// Run benchmark suites on a release build, beside Valkey and Redis 8
+    Bench {
+        /// Arguments for `tercet-bench suite` [default: every suite]
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Check the formatting, lints and types of the Rust, Python and JavaScript code
     Lint,
     /// Build a release archive and its checksum in target/dist
@@ -64,6 +72,12 @@ fn main() -> anyhow::Result<()> {
             tools::require_program(shell, "chromium", "install your distribution's package")?;
             cmd!(shell, "cargo test --locked --workspace --test controller -- --ignored").run()?;
         }
+        Task::DiskFaults => {
+            cmd!(shell, "cargo test --locked --workspace --test fault_scenarios -- --ignored")
+                .run()?;
+            cmd!(shell, "cargo test --locked -p tercet-bench --lib -- --ignored").run()?;
+        }
+        Task::Bench { arguments } => run_benchmarks(shell, &arguments)?,
         Task::Lint => run_linters(shell)?,
         Task::Dist => build_archive(shell)?,
     }
@@ -74,6 +88,20 @@ fn prepare_tests(shell: &Shell) -> anyhow::Result<()> {
     tools::install_test_tools(shell)?;
     // Cargo builds a binary only for its own package's tests, and other packages run it too.
     Ok(cmd!(shell, "cargo build --locked -p tercet").run()?)
+}
+
+fn run_benchmarks(shell: &Shell, arguments: &[String]) -> anyhow::Result<()> {
+    tools::install_servers(shell, "8")?;
+    cmd!(shell, "cargo build --locked --release --target-dir target -p tercet -p tercet-bench")
+        .run()?;
+    let build_command = || cmd!(shell, "target/release/tercet-bench suite");
+    if !arguments.is_empty() {
+        return Ok(build_command().args(arguments).run()?);
+    }
+    for suite in ["takeover", "latency", "throughput", "memory", "commands"] {
+        build_command().arg(suite).run()?;
+    }
+    Ok(())
 }
 
 fn run_linters(shell: &Shell) -> anyhow::Result<()> {

@@ -16,24 +16,27 @@ const TCL_SUITE_VERSION: &str = "7.0.15";
 pub fn install_test_tools(shell: &Shell) -> anyhow::Result<()> {
     install_python_packages(shell)?;
     install_node_packages(shell)?;
+    install_conda_package(shell, "seaweedfs", "4.18")?;
+    install_servers(shell, "7.2")
+}
+
+pub fn install_servers(shell: &Shell, redis_version: &str) -> anyhow::Result<()> {
     // Valkey also installs a `redis-server`, so Redis is added last and precedes it on PATH.
-    for (name, package) in [
-        ("seaweedfs", "seaweedfs=4.18"),
-        ("valkey", "valkey-server=9.1"),
-        ("redis", "redis-server=7.2"),
-    ] {
-        let directory = install_once(
-            shell,
-            &format!("target/tools/{name}"),
-            package,
-            |directory| {
-                require_program(shell, "micromamba", "see https://mamba.readthedocs.io")?;
-                Ok(cmd!(shell, "micromamba create --yes --quiet --prefix {directory} --channel conda-forge {package}").ignore_stdout().run()?)
-            },
-        )?;
-        prepend_to_path(shell, directory.join("bin"))?;
-    }
-    Ok(())
+    install_conda_package(shell, "valkey-server", "9.1")?;
+    install_conda_package(shell, "redis-server", redis_version)
+}
+
+fn install_conda_package(shell: &Shell, name: &str, version: &str) -> anyhow::Result<()> {
+    let directory =
+        install_once(shell, &format!("target/tools/{name}-{version}"), version, |directory| {
+            require_program(shell, "micromamba", "see https://mamba.readthedocs.io")?;
+            let command = cmd!(
+                shell,
+                "micromamba create -y -q -p {directory} -c conda-forge {name}={version}"
+            );
+            Ok(command.ignore_stdout().run()?)
+        })?;
+    prepend_to_path(shell, directory.join("bin"))
 }
 
 pub fn install_python_packages(shell: &Shell) -> anyhow::Result<()> {

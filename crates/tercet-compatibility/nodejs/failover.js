@@ -30,7 +30,7 @@ function logError(error) {
 }
 
 function connectIoredis() {
-  const options = { slotsRefreshInterval: 1000, redisOptions: { commandTimeout: 2000 } };
+  const options = { slotsRefreshInterval: 1000, redisOptions: { commandTimeout: 1500 } };
   return new Cluster(addresses, options).on("error", logError);
 }
 
@@ -59,7 +59,7 @@ const workloads = {
     const options = { connection: connectIoredis(), prefix: "{failover}" };
     const queue = new Queue("jobs", options).on("error", logError);
     const processed = new Set();
-    // The blocking pop must return before `commandTimeout`.
+    // `commandTimeout` must lie between `drainDelay` and BullMQ's own timeout, 1 s later.
     const workerOptions = { ...options, drainDelay: 1, stalledInterval: 1000, lockDuration: 5000 };
     new Worker("jobs", async (job) => void processed.add(job.data), workerOptions).on(
       "error",

@@ -151,15 +151,21 @@ async fn start_fred(ports: &[u16], directory: &Path) {
             .with_connection_config(|config| {
                 config.connection_timeout = Duration::from_secs(1);
                 config.internal_command_timeout = Duration::from_secs(1);
-                config.unresponsive.max_timeout = Some(Duration::from_secs(1));
-                config.unresponsive.interval = Duration::from_millis(250);
             })
             .build()
             .unwrap();
     client.init().await.unwrap();
     spawn_writer("fred", directory, move |key, sequence| {
         let client = client.clone();
-        async move { client.sadd(key, sequence).await }
+        async move {
+            let result = client.sadd(key, sequence).await;
+            // Each write restarts fred's own timer for unresponsive connections.
+            if result.as_ref().is_err_and(|error| *error.kind() == fred::error::ErrorKind::Timeout)
+            {
+                client.force_reconnection().await?;
+            }
+            result
+        }
     });
 }
 
