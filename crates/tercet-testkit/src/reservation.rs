@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use crate::wait::{DEFAULT_TIMEOUT, wait_for_value};
 
-/// Below Linux's ephemeral range, so that no outgoing connection takes a reserved port.
-const PORT_RANGE: Range<u16> = 14000..32000;
+const PORT_RANGE: Range<u16> = 14000..65000;
 const PORTS_PER_UNIT: u16 = 100;
 const CORES_PER_CLUSTER: usize = 3;
 
@@ -26,8 +25,16 @@ impl PortBlock {
     /// Reserves at least `port_count` TCP ports.
     pub fn reserve(port_count: u16) -> Self {
         let length = port_count.next_multiple_of(PORTS_PER_UNIT);
-        let mut first_ports: Vec<u16> =
-            (PORT_RANGE.start..=PORT_RANGE.end - length).step_by(PORTS_PER_UNIT.into()).collect();
+        // An outgoing connection could take a reserved port in the ephemeral range.
+        let [first_ephemeral, last_ephemeral] = read_ephemeral_range();
+        let mut first_ports: Vec<u16> = (PORT_RANGE.start..=PORT_RANGE.end - length)
+            .step_by(PORTS_PER_UNIT.into())
+            .filter(|&port| port + length <= first_ephemeral || port > last_ephemeral)
+            .collect();
+        assert!(
+            !first_ports.is_empty(),
+            "ip_local_port_range leaves no {length} ports in {PORT_RANGE:?}"
+        );
         // A random start makes it unlikely that a finished test's clients reach a new cluster.
         let random = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
         let start_index = random as usize % first_ports.len();
@@ -62,6 +69,13 @@ impl PortBlock {
         self.unallocated.start += port_count;
         first_port
     }
+}
+
+fn read_ephemeral_range() -> [u16; 2] {
+    let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let text = text.expect("cannot read ip_local_port_range");
+    let ports: Vec<u16> = text.split_whitespace().filter_map(|port| port.parse().ok()).collect();
+    ports.try_into().expect("ip_local_port_range must hold two ports")
 }
 
 /// The right to run clusters. Limiting their number keeps failure detectors from
