@@ -20,6 +20,9 @@ pub struct Report {
     pub unaffected_outcomes: Outcomes,
     /// How late the generator itself was for each intended send time.
     pub generator_lag: Latencies,
+    /// The share of the generator machine's non-idle CPU time that its hypervisor withheld.
+    #[serde(default)]
+    pub steal_percent: f64,
     pub max_unavailability_seconds: f64,
     /// The longest outage of each slot, if it lasted at least 50 ms.
     pub outages: Vec<Outage>,
@@ -74,6 +77,7 @@ impl Report {
         self.max_unavailability_seconds =
             self.max_unavailability_seconds.max(other.max_unavailability_seconds);
         self.outages.extend(other.outages);
+        self.steal_percent = self.steal_percent.max(other.steal_percent);
         for (role, usage) in other.usage {
             self.usage.entry(role).or_default().add(&usage);
         }
@@ -116,6 +120,7 @@ pub fn format_reports(reports: &[Report]) -> String {
         ("failed", |report| report.summary.failure_count.to_string()),
         ("wrong", |report| report.summary.wrong_answer_count.to_string()),
         ("outage s", |report| format!("{:.3}", report.max_unavailability_seconds)),
+        ("steal %", |report| format!("{:.1}", report.steal_percent)),
     ];
     if reports.iter().any(|report| !report.usage.is_empty()) {
         columns.extend::<[Column; 2]>([
@@ -170,6 +175,7 @@ pub fn format_summary(reports: &[Report]) -> String {
                 get_median(&runs, |report| report.get_worst_second(|summary| summary.write.p99_ms))
             ),
             runs.iter().map(|report| get_unaffected(report).failure_count).sum::<u64>().to_string(),
+            summarize(0, false, &|report| report.steal_percent),
         ]);
         let format_measurement = |name: &String| {
             format!(
@@ -195,6 +201,7 @@ pub fn format_summary(reports: &[Report]) -> String {
         "write p99*",
         "worst second*",
         "failed*",
+        "steal %",
     ];
     format!("{}\n* unaffected slots; latency in ms{measurement_lines}", format_table(&header, rows))
 }

@@ -74,6 +74,32 @@ pub(crate) fn read_usage(pid: u32) -> Option<Usage> {
     })
 }
 
+/// The machine's CPU time since boot, in clock ticks.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MachineTime {
+    stolen_ticks: u64,
+    runnable_ticks: u64,
+}
+
+impl MachineTime {
+    pub fn read() -> Self {
+        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let ticks: Vec<u64> =
+            stat.split_whitespace().skip(1).map_while(|field| field.parse().ok()).collect();
+        let [user, nice, system, _, _, irq, soft_irq, stolen_ticks, ..] = ticks[..] else {
+            return Self::default();
+        };
+        Self { stolen_ticks, runnable_ticks: user + nice + system + irq + soft_irq + stolen_ticks }
+    }
+
+    /// Returns the share of non-idle CPU time since `earlier` that the hypervisor withheld.
+    pub fn get_steal_percent(self, earlier: Self) -> f64 {
+        let stolen_ticks = self.stolen_ticks.saturating_sub(earlier.stolen_ticks);
+        100.0 * stolen_ticks as f64
+            / self.runnable_ticks.saturating_sub(earlier.runnable_ticks).max(1) as f64
+    }
+}
+
 /// Raises the soft limit on open files to the hard limit. Child processes inherit it.
 pub fn raise_file_limit() -> std::io::Result<()> {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

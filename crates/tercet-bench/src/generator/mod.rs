@@ -23,7 +23,7 @@ use self::recorder::Interval;
 use self::worker::Worker;
 pub use self::worker::{is_refusal, parse_redirect};
 use crate::report::{Report, Second};
-use crate::resources::{ProcessMonitor, sum_usage};
+use crate::resources::{MachineTime, ProcessMonitor, sum_usage};
 use crate::workload::Workload;
 
 const MAX_ERROR_SAMPLE_COUNT: usize = 3;
@@ -230,6 +230,7 @@ impl<'a> Run<'a> {
     ) -> Report {
         let start_time = *self.start_time.wait();
         std::thread::sleep(start_time.saturating_duration_since(Instant::now()));
+        let initial_machine_time = MachineTime::read();
         let initial_usage = self.monitor.sample_usage();
         let (mut last_usage, mut peak_usage) = (initial_usage.clone(), initial_usage.clone());
         let mut report = Report::default();
@@ -283,6 +284,7 @@ impl<'a> Run<'a> {
             usage.rss_bytes = peak_usage.get(role).map_or(0, |peak| peak.rss_bytes);
         }
         report.usage = last_usage;
+        report.steal_percent = MachineTime::read().get_steal_percent(initial_machine_time);
         report.duration_seconds =
             start_time.elapsed().as_secs_f64().min(self.config.get_second_count() as f64);
         report.summary = report.outcomes.summarize();
