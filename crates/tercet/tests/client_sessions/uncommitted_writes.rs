@@ -1,6 +1,6 @@
 //! What clients see of a write that has executed and cannot commit.
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
 
 use crate::support::{Client, configure_single_node, start_single_node};
 
@@ -11,7 +11,9 @@ fn start_uncommitted_increment(cluster: &Cluster) -> Client {
         let [mut writer, mut observer] = [(); 2].map(|()| Client::connect_to_first(cluster));
         writer.wait_for_reply("SET k 0", "+OK");
         observer.call("CONFIG RESETSTAT");
-        cluster.find_nodes(Role::Storage)[..2].iter().for_each(|&index| cluster.pause(index));
+        cluster.find_nodes(Role::Storage)[..2]
+            .iter()
+            .for_each(|&index| pause_all_threads(cluster, index));
         writer.send("INCR k");
         observer.wait_for_reply("INFO commandstats", "cmdstat_incr");
         if observer.call_for_text("INFO commandstats").contains("cmdstat_incr:calls=1") {
@@ -19,6 +21,18 @@ fn start_uncommitted_increment(cluster: &Cluster) -> Client {
         }
         resume_storage(cluster);
     }
+}
+
+/// SIGSTOP takes effect asynchronously, which on a loaded machine leaves time for a commit.
+fn pause_all_threads(cluster: &Cluster, index: NodeIndex) {
+    cluster.pause(index);
+    wait_until("every thread is stopped", DEFAULT_TIMEOUT, || {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.node(index).pid)).unwrap();
+        threads.flatten().all(|thread| {
+            std::fs::read_to_string(thread.path().join("stat"))
+                .is_ok_and(|stat| stat.contains(") T "))
+        })
+    });
 }
 
 fn resume_storage(cluster: &Cluster) {
