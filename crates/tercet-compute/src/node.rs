@@ -58,8 +58,8 @@ impl Node {
     ) -> anyhow::Result<&'static Self> {
         let metadata = MetadataCache::new(network.default_password(), &controller.get_topology())?;
         Ok(Box::leak(Box::new(Self {
-            // The last entry belongs to the maintenance thread.
-            statistics: Statistics::new(config.thread_count() + 1),
+            // The event loops, the maintenance thread and the offload threads.
+            statistics: Statistics::new(config.thread_count() * 2 + 1),
             config,
             start_time: read_time(),
             network,

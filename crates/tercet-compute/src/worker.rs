@@ -6,7 +6,9 @@ use std::time::Duration;
 use corosensei::stack::DefaultStack;
 use quanta::Instant;
 use tercet_scripting::Interpreter;
+use tokio::runtime::Handle;
 
+use crate::event_loops::spawn_runtime;
 use crate::node::Node;
 use crate::statistics::ThreadStatistics;
 
@@ -32,6 +34,8 @@ pub(crate) struct Worker {
     /// A suspended script keeps its interpreter and stack, so a thread may need several.
     pub idle_interpreters: RefCell<Vec<(Interpreter, DefaultStack)>>,
     buffer_pool: RefCell<BufferPool>,
+    thread_index: usize,
+    offload_thread: OnceCell<Option<Handle>>,
 }
 
 impl Worker {
@@ -46,8 +50,21 @@ impl Worker {
             read_buffer: RefCell::new(vec![0; READ_BUFFER_BYTES].into()),
             idle_interpreters: RefCell::default(),
             buffer_pool: RefCell::default(),
+            thread_index,
+            offload_thread: OnceCell::new(),
         };
         WORKER.with(|worker| *worker.get_or_init(|| Box::leak(Box::new(create_worker()))))
+    }
+
+    /// Starts the thread for this event loop's long commands on first use. Returns its runtime and
+    /// its `thread_index`, unless it cannot be started.
+    pub fn get_offload_thread(&self) -> Option<(&Handle, usize)> {
+        let runtime = self.offload_thread.get_or_init(|| {
+            spawn_runtime(format!("offload-{}", self.thread_index))
+                .inspect_err(|error| tracing::warn!(%error, "cannot start an offload thread"))
+                .ok()
+        });
+        Some((runtime.as_ref()?, self.node.statistics.threads.len() - 1 - self.thread_index))
     }
 
     #[inline]

@@ -114,17 +114,20 @@ impl ServerContext<'_> {
             return Ok(None);
         }
         loop {
-            let block_request =
-                match self.execution.execute_command(spec, arguments, &mut self.reply) {
-                    Outcome::Succeeded | Outcome::Failed => None,
-                    Outcome::WouldBlock(request) => Some(request),
-                    Outcome::NotResident => {
-                        let result =
-                            Box::pin(self.execution.fetch_under_lock(spec, arguments)).await;
-                        result.inspect_err(|_: &CommandError| self.execution.roll_back())?;
-                        continue;
-                    }
-                };
+            let outcome = if self.execution.is_long_running(spec, arguments) {
+                Box::pin(self.execution.offload_command(spec, arguments, &mut self.reply)).await
+            } else {
+                self.execution.execute_command(spec, arguments, &mut self.reply)
+            };
+            let block_request = match outcome {
+                Outcome::Succeeded | Outcome::Failed => None,
+                Outcome::WouldBlock(request) => Some(request),
+                Outcome::NotResident => {
+                    let result = Box::pin(self.execution.fetch_under_lock(spec, arguments)).await;
+                    result.inspect_err(|_: &CommandError| self.execution.roll_back())?;
+                    continue;
+                }
+            };
             self.session.track_keys(self.execution, spec, arguments);
             return Ok(block_request);
         }

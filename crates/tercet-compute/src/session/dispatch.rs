@@ -148,7 +148,9 @@ impl Batch {
         execution.attach_slot(locked, self.now);
         let offset = replies.get_offset();
         let mut reply = replies.get_writer(state.protocol);
-        if execution.execute_command(spec, arguments, &mut reply) == Outcome::NotResident {
+        if execution.is_long_running(spec, arguments)
+            || execution.execute_command(spec, arguments, &mut reply) == Outcome::NotResident
+        {
             // At most the expiry of keys is logged, on which the retry will depend.
             _ = execution.finish();
             return false;

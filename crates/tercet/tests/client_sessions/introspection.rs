@@ -95,3 +95,13 @@ fn invalid_config_set_changes_nothing() {
     }
     client.assert_replies("CONFIG GET slowlog-max*", "['slowlog-max-len', '128']");
 }
+
+#[test]
+fn idle_timeout_spares_subscribers() {
+    let cluster = start_single_node();
+    let [mut subscriber, mut client] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    subscriber.call("SUBSCRIBE c");
+    client.assert_replies("CONFIG SET timeout 1", "+OK");
+    client.assert_closed();
+    subscriber.assert_replies("PING", "['pong', '']");
+}

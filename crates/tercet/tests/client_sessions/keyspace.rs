@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tercet_testkit::{Cluster, Value};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Value, wait_until};
 
-use crate::support::{Client, start_single_node};
+use crate::support::{Client, configure_single_node, start_single_node};
 
 fn collect_strings(array: &Value) -> Vec<String> {
     array.as_array().unwrap().iter().map(|key| key.as_str().unwrap().to_owned()).collect()
@@ -72,4 +72,26 @@ fn keys_expire_without_being_accessed() {
     client.assert_replies("SET persistent v", "+OK");
     client.wait_for_reply("INFO stats", "expired_keys:5000\\r");
     client.assert_replies("DBSIZE", "1");
+}
+
+#[test]
+fn long_command_delays_only_its_slot() {
+    let cluster = configure_single_node().threads(1).start();
+    let [mut client, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let members = (0..300_000).map(|index| index.to_string());
+    let arguments = Vec::from_iter(["SADD".to_owned(), "s".to_owned()].into_iter().chain(members));
+    assert_eq!(client.0.call(arguments).as_integer(), Some(300_000));
+    wait_until("INFO is answered during SORT", DEFAULT_TIMEOUT, || {
+        client.assert_replies("CONFIG RESETSTAT", "+OK");
+        client.send("SORT s DESC STORE {s}sorted");
+        other.wait_for_reply("CLIENT LIST", "cmd=sort");
+        let is_running = !other.call_for_text("INFO commandstats").contains("cmdstat_sort");
+        other.assert_replies("LPOP {s}sorted", "'299999'");
+        client.assert_received("300000");
+        is_running
+    });
+    client.assert_replies(
+        "MULTI\nSADD s x\nSUNIONSTORE {s}copy s\nEVAL 'return #redis.call(\"SMEMBERS\", \"{s}copy\")' 0\nEXEC",
+        "+OK | +QUEUED | +QUEUED | +QUEUED | [1, 300001, 300001]",
+    );
 }
