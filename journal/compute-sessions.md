@@ -35,6 +35,8 @@ connection instead.
   reads the value from before the SET. Alternating the two in one pipeline costs a commit per pair.
 - **A batch's ready replies wait up to 5 ms for the rest**, since a second send costs 4 to 18 µs. A read that
   precedes a write in one packet pays the write's latency. The gain was not measured by itself.
+- **Writes wait up to 2 s for eviction before OOM.** They were refused at once at first, and a test with data ten
+  times the memory limit then failed in one run of six, just after its slot had loaded.
 - **Commands are timed with the cycle counter**, one reading each, so that SLOWLOG and INFO are true while the
   clocks are read once per batch.
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use tercet_commands::CommandError;
@@ -24,6 +25,17 @@ use crate::replication::read_time;
 use crate::slots::Slots;
 use crate::statistics::Statistics;
 
+/// How long memory may be exhausted before writes are refused instead of delayed.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MemoryState {
+    Available,
+    /// Writes wait for eviction.
+    Evicting,
+    Exhausted,
+}
+
 /// Lives until the process exits, so that the hot path updates no reference count.
 pub(crate) struct Node {
     pub config: ComputeConfig,
@@ -37,6 +49,8 @@ pub(crate) struct Node {
     /// Every command reads these two.
     pub pause: CachePadded<ClientPause>,
     pub monitors: CachePadded<Monitors>,
+    /// When memory was first found exhausted, on the monotonic clock, or 0.
+    memory_exhaustion_ns: CachePadded<AtomicU64>,
     pub clients: Clients,
     pub bus: Bus,
     pub outbox: Outbox,
@@ -69,6 +83,7 @@ impl Node {
             metadata,
             pause: Default::default(),
             monitors: Default::default(),
+            memory_exhaustion_ns: Default::default(),
             clients: Clients::default(),
             bus: Bus::default(),
             outbox: Outbox::default(),
@@ -79,6 +94,23 @@ impl Node {
             latency_monitor: LatencyMonitor::default(),
             acl_log: AclLog::default(),
         })))
+    }
+
+    #[inline]
+    pub fn get_memory_state(&self) -> MemoryState {
+        let start = Time(self.memory_exhaustion_ns.load(Relaxed));
+        if !self.ownership.is_out_of_memory() {
+            if start.0 != 0 {
+                self.memory_exhaustion_ns.store(0, Relaxed);
+            }
+            return MemoryState::Available;
+        }
+        if start.0 == 0 {
+            self.memory_exhaustion_ns.store(read_time().0, Relaxed);
+        } else if read_time() > start + EVICTION_TIMEOUT {
+            return MemoryState::Exhausted;
+        }
+        MemoryState::Evicting
     }
 
     /// The MOVED error for `slot`, if another node is advertised as its owner.

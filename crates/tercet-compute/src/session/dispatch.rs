@@ -136,6 +136,7 @@ impl Batch {
         let access = Access::from_command(spec);
         if spec.flags.contains(CommandFlags::BLOCKING)
             || node.monitors.is_active()
+            || (access == Access::Insert && node.ownership.is_out_of_memory())
             || node.pause.is_active(self.now.monotonic, access != Access::Read)
         {
             return false;

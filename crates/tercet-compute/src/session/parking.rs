@@ -14,6 +14,7 @@ use tercet_log::{Slot, Time};
 
 use super::SessionState;
 use crate::execution::{MissingKeys, make_no_quorum_error, make_unserved_error};
+use crate::node::MemoryState;
 use crate::replication::read_time;
 use crate::slots::{Access, LockedSlot, Obstacle};
 
@@ -75,6 +76,13 @@ impl SessionState {
         let node = self.node;
         if self.parking.is_active() {
             self.parking.check_refusal(slot, read_time())?;
+        }
+        while access != Access::Read && node.get_memory_state() == MemoryState::Evicting {
+            wait_for_wakeup(RETRY_INTERVAL).await;
+            self.check_connected_after_delay()?;
+        }
+        if access == Access::Insert {
+            self.check_memory()?;
         }
         let mut start_time = None;
         loop {

@@ -13,7 +13,7 @@ use crate::clients::Client;
 use crate::commands::{Origin, QueuedTransaction, Watches};
 use crate::execution::Execution;
 use crate::metadata::Metadata;
-use crate::node::Node;
+use crate::node::{MemoryState, Node};
 use crate::pubsub::ChannelKind;
 use crate::replication::{ClockReading, read_clocks};
 use crate::statistics::Total;
@@ -145,7 +145,7 @@ impl SessionState {
 
     #[inline]
     pub fn check_memory(&self) -> CommandResult {
-        if self.node.ownership.is_out_of_memory() {
+        if self.node.get_memory_state() == MemoryState::Exhausted {
             let message = "OOM command not allowed when used memory > 'maxmemory'.";
             return Err(CommandError::Coded(message.into()));
         }
