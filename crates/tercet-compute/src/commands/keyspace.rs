@@ -261,7 +261,7 @@ impl ServerContext<'_> {
             Ok(Visit::NextSlot)
         };
         let result = Box::pin(self.visit_slots(SlotRange::ALL.iter(), Access::Modify, step)).await;
-        self.node.slots.tracking.invalidate_all_caches();
+        self.execution.invalidates_all_caches = true;
         result.map(|()| self.reply.write_ok())
     }
 }

@@ -95,6 +95,8 @@ pub(crate) struct Execution {
     pub uses_committed_view: bool,
     is_serving_waiters: bool,
     is_rolled_back: bool,
+    /// Set by FLUSHALL. The message is sent last, so that it follows the replies of earlier reads.
+    pub invalidates_all_caches: bool,
     /// The undeclared key that the last command found not to be resident.
     missed_key: Option<Vec<u8>>,
     /// Set if the execution stopped before any write, and can start over once these are fetched.
@@ -123,6 +125,7 @@ impl Execution {
             uses_committed_view: false,
             is_serving_waiters: false,
             is_rolled_back: false,
+            invalidates_all_caches: false,
             missed_key: None,
             keys_for_restart: None,
         }
@@ -219,6 +222,10 @@ impl Execution {
 
     /// Removes every key of the slot.
     pub fn clear_slot(&mut self) {
+        let tracking = &self.worker.node.slots.tracking;
+        if let Some(observers) = &mut self.get_locked_slot().observers {
+            observers.tracked_keys.clear(tracking);
+        }
         let table = &self.get_locked_slot().table;
         if table.is_loaded() && table.key_count() == 0 {
             return;
@@ -332,7 +339,7 @@ impl Execution {
                     Modification::Key(key) => {
                         observers.handle_modification(key, writer, tracking, ready_keys);
                     }
-                    Modification::AllKeys => observers.handle_clear(tracking, ready_keys),
+                    Modification::AllKeys => observers.handle_clear(ready_keys),
                 }
             }
             if observers.is_empty() {
@@ -362,5 +369,8 @@ impl Drop for Execution {
     fn drop(&mut self) {
         assert!(self.effects.is_empty() || std::thread::panicking(), "changes were not logged");
         self.worker.recycle_buffer(std::mem::take(&mut self.effects));
+        if self.invalidates_all_caches {
+            self.worker.node.slots.tracking.invalidate_all_caches();
+        }
     }
 }

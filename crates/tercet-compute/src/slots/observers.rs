@@ -92,9 +92,8 @@ impl Observers {
     }
 
     /// FLUSHALL itself fails watches and tells caching clients to drop everything.
-    pub fn handle_clear(&mut self, tracking: &Tracking, ready_keys: &mut VecDeque<Vec<u8>>) {
+    pub fn handle_clear(&mut self, ready_keys: &mut VecDeque<Vec<u8>>) {
         ready_keys.extend(self.waiters.keys().cloned());
-        self.tracked_keys.clear(tracking);
     }
 
     pub fn handle_slot_loss(mut self, tracking: &Tracking) {
