@@ -87,7 +87,8 @@ async fn expire_keys(worker: &'static Worker) {
     loop {
         let mut has_backlog = false;
         let mut time_slice = TimeSlice::start();
-        for slot in node.slots.find_expiring_slots(read_clocks().wall_clock_ms) {
+        let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
+        for slot in node.slots.find_expiring_slots(read_clocks().wall_clock_ms.min(max_clock_ms)) {
             has_backlog |= expire_slot(worker, slot);
             time_slice.yield_if_exhausted().await;
         }
@@ -104,11 +105,11 @@ fn expire_slot(worker: &'static Worker, slot: Slot) -> bool {
     if node.pause.is_active(now.monotonic, true) {
         return false;
     }
-    let event_classes = node.metadata.get_current().settings.event_classes;
+    let settings = &node.metadata.get_current().settings;
     let Ok(locked) = node.slots.try_admit_without_lease(slot, Access::Modify, Waker::noop()) else {
         return false;
     };
-    let mut execution = Execution::new(worker, None, event_classes, now);
+    let mut execution = Execution::new(worker, None, settings, now);
     execution.attach_slot(locked, now);
     let count = execution.with_transaction(|transaction| transaction.expire_due(EXPIRY_BATCH_SIZE));
     // No reply depends on the record.

@@ -66,7 +66,9 @@ fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
     let [key_count, expiring_key_count, dataset_bytes] = node.slots.sum_table_sizes();
     let clients = node.clients.collect_all();
     let blocked = clients.iter().filter(|client| client.block_state.load() == BlockState::Blocked);
+    let is_clock_held = node.metadata.get_current().settings.max_clock_ms != u64::MAX;
     for (name, help, value) in [
+        ("import_clock_held", "Whether import-clock-ms is set", is_clock_held.into()),
         ("connected_clients", "Open client connections", clients.len() as u64),
         ("max_clients", "The limit on client connections", node.config.max_clients as u64),
         ("blocked_clients", "Clients in a blocking command", blocked.count() as u64),

@@ -1,6 +1,7 @@
 //! The parameters of CONFIG GET and CONFIG SET.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use tercet_commands::EventClasses;
@@ -51,6 +52,7 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["script-time-limit"], "60000", Integer(0)),
     define(&["tracking-table-max-keys"], "1000000", Integer(0)),
     define(&["timeout"], "0", Integer(0)),
+    define(&["import-clock-ms"], "0", Integer(0)),
     define(&["acllog-max-len"], "128", Integer(0)),
 
     define(&["maxmemory"], "", Flag("--max-memory", |node| node.ownership.max_memory_bytes().to_string())),
@@ -166,6 +168,8 @@ pub(crate) struct Settings {
     pub busy_reply_threshold: Duration,
     pub script_time_limit: Duration,
     pub idle_timeout: Duration,
+    /// Commands and expiry see no later Unix time, so that a lagging import can still renew keys.
+    pub max_clock_ms: u64,
     pub tracking_max_key_count: usize,
     pub acl_log_max_length: usize,
 }
@@ -189,6 +193,7 @@ impl Settings {
             busy_reply_threshold: get_limit("busy-reply-threshold"),
             script_time_limit: get_limit("script-time-limit"),
             idle_timeout: get_limit("timeout").saturating_mul(1000),
+            max_clock_ms: get_text("import-clock-ms").parse().map_or(u64::MAX, NonZeroU64::get),
             tracking_max_key_count: get_count("tracking-table-max-keys"),
             acl_log_max_length: get_count("acllog-max-len"),
             overrides,

@@ -26,6 +26,7 @@ pub(crate) use self::waiter::{Waiter, WaiterState};
 use crate::clients::ClientId;
 use crate::node::Node;
 use crate::replication::{ClockReading, CommitError, SlotLog};
+use crate::settings::Settings;
 use crate::slots::{LockedSlot, Observers};
 use crate::statistics::Total;
 use crate::worker::Worker;
@@ -85,6 +86,7 @@ pub(crate) struct Execution {
     now: ClockReading,
     /// Fixed, so that no key expires in the middle of a transaction or script.
     now_ms: u64,
+    max_clock_ms: u64,
     effects: Vec<u8>,
     /// The flags of all commands executed.
     flags: CommandFlags,
@@ -108,9 +110,10 @@ impl Execution {
     pub fn new(
         worker: &'static Worker,
         writer: Option<ClientId>,
-        event_classes: EventClasses,
+        settings: &Settings,
         now: ClockReading,
     ) -> Self {
+        let event_classes = settings.event_classes;
         let has_events = event_classes.is_enabled(EventClasses::all());
         Self {
             worker,
@@ -118,6 +121,7 @@ impl Execution {
             writer,
             now,
             now_ms: 0,
+            max_clock_ms: settings.max_clock_ms,
             effects: worker.take_buffer(),
             flags: CommandFlags::empty(),
             events: has_events.then(|| EventSink { setting: event_classes, events: Vec::new() }),
@@ -135,7 +139,7 @@ impl Execution {
     pub fn attach_slot(&mut self, locked_slot: LockedSlot, now: ClockReading) {
         debug_assert!(self.locked_slot.is_none(), "an execution locks one slot");
         self.now = now;
-        self.now_ms = locked_slot.log.resolve_wall_clock_ms(now);
+        self.now_ms = locked_slot.log.resolve_wall_clock_ms(now).min(self.max_clock_ms);
         self.locked_slot = Some(locked_slot);
     }
 

@@ -4,7 +4,7 @@
 use std::mem::take;
 use std::sync::LazyLock;
 
-use tercet_commands::{CommandSpec, EventClasses, Outcome, get_all_commands};
+use tercet_commands::{CommandSpec, Outcome, get_all_commands};
 use tercet_resp::{ReplyWriter, parse_integer};
 
 use super::{Execution, OwnedCommand};
@@ -94,7 +94,8 @@ impl Execution {
         let (mut buffer, protocol) = (take(reply.buffer), reply.protocol);
         let task = runtime.spawn(async move {
             let worker = Worker::get_current(node, thread_index);
-            let mut execution = Execution::new(worker, None, EventClasses::empty(), now);
+            let mut execution =
+                Execution::new(worker, None, &node.metadata.get_current().settings, now);
             transfer(&mut execution);
             let reply = &mut ReplyWriter::new(&mut buffer, protocol);
             let outcome = execution.execute_command(spec, &command.get_arguments(), reply);

@@ -113,8 +113,8 @@ impl SessionState {
 
     #[inline]
     pub fn create_execution(&self, now: ClockReading, may_read_committed: bool) -> Execution {
-        let event_classes = self.metadata.settings.event_classes;
-        let mut execution = Execution::new(self.worker, Some(self.client.id), event_classes, now);
+        let settings = &self.metadata.settings;
+        let mut execution = Execution::new(self.worker, Some(self.client.id), settings, now);
         execution.uses_committed_view = may_read_committed;
         execution
     }

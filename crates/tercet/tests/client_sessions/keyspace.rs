@@ -95,3 +95,15 @@ fn long_command_delays_only_its_slot() {
         "+OK | +QUEUED | +QUEUED | +QUEUED | [1, 300001, 300001]",
     );
 }
+
+#[test]
+fn import_clock_postpones_expiry() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies(
+        "CONFIG SET import-clock-ms 1000\nSET k v PXAT 3000\nPTTL k",
+        "+OK | +OK | 2000",
+    );
+    client.assert_replies("CONFIG SET import-clock-ms 0", "+OK");
+    client.wait_for_reply("INFO stats", "expired_keys:1\\r");
+}
