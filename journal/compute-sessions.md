@@ -40,6 +40,14 @@ connection instead.
 - **Commands are timed with the cycle counter**, one reading each, so that SLOWLOG and INFO are true while the
   clocks are read once per batch.
 
+## When a refused pipeline ends
+
+RESP does not mark the end of a pipeline. The first rule forgot all refusals once the connection was idle, or
+500 ms after the first one. A check of the promises broke it with RPUSH, a BLPOP of 2 s and another RPUSH in one
+packet: the first got TRYAGAIN and the second executed. A refusal now expires only at a moment when all
+received input has been dispatched, and 500 ms after its error was sent. A script that is rolled back with
+TRYAGAIN counts as a refusal too, which it did not at first.
+
 ## Measurements
 
 All on a shared machine with a load average of 35 to 85 on 32 cores, one compute node with one thread.

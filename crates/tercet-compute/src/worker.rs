@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use corosensei::stack::DefaultStack;
 use quanta::Instant;
+use tercet_net::threads::spawn_runtime;
 use tercet_scripting::Interpreter;
 use tokio::runtime::Handle;
 
-use crate::event_loops::spawn_runtime;
 use crate::node::Node;
 use crate::statistics::ThreadStatistics;
 

@@ -97,6 +97,7 @@ pub(crate) struct Execution {
     pub uses_committed_view: bool,
     is_serving_waiters: bool,
     is_rolled_back: bool,
+    pub rolled_back_slot: Option<Slot>,
     /// Set by FLUSHALL. The message is sent last, so that it follows the replies of earlier reads.
     pub invalidates_all_caches: bool,
     /// The undeclared key that the last command found not to be resident.
@@ -129,6 +130,7 @@ impl Execution {
             uses_committed_view: false,
             is_serving_waiters: false,
             is_rolled_back: false,
+            rolled_back_slot: None,
             invalidates_all_caches: false,
             missed_key: None,
             keys_for_restart: None,
@@ -306,6 +308,7 @@ impl Execution {
     /// Undoes the writes, which costs a reload of the slot, and drops the deferred messages.
     pub fn roll_back(&mut self) {
         self.is_rolled_back = true;
+        self.rolled_back_slot = self.rolled_back_slot.or(self.get_slot());
         self.messages.clear();
         if self.has_written() || self.is_record_too_large() {
             self.effects.clear();

@@ -109,7 +109,7 @@ impl Batch {
         }
         let slot = spec.get_slot(arguments)?;
         if let Some(slot) = slot {
-            state.parking.check_refusal(slot, self.now.monotonic)?;
+            state.parking.check_refusal(slot)?;
         }
         if spec.flags.contains(CommandFlags::DENYOOM)
             && let Err(error) = state.check_memory()

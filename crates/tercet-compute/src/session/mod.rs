@@ -51,6 +51,7 @@ pub(crate) struct Session {
     state: Option<Box<SessionState>>,
     operation: Option<Operation>,
     replies: ReplyQueue,
+    sent_bytes: u64,
     parser: RequestParser,
     /// Input that was not executed in the turn that read it.
     input: Vec<u8>,
@@ -75,6 +76,7 @@ impl Session {
             state: Some(state),
             operation: None,
             replies: ReplyQueue::new(worker),
+            sent_bytes: 0,
             input: Vec::new(),
             input_offset: 0,
             batch_end: BatchEnd::InputExhausted,
@@ -258,6 +260,7 @@ impl Session {
     pub fn consume_output(&mut self, length: usize) {
         self.worker.statistics.add(Total::Writes, 1);
         self.worker.statistics.add(Total::OutputBytes, length);
+        self.sent_bytes += length as u64;
         self.replies.consume_output(length);
         self.client.activity.output_bytes.set(self.replies.get_unsent_length() as u64);
     }
@@ -268,10 +271,18 @@ impl Session {
     pub fn handle_input_drained(&mut self) {
         if let Some(state) = &mut self.state
             && state.parking.is_active()
-            && self.input.is_empty()
-            && self.replies.is_empty()
+            && self.batch_end == BatchEnd::InputExhausted
         {
-            state.parking = Default::default();
+            if self.input.is_empty() && self.replies.is_empty() {
+                state.parking = Default::default();
+            } else {
+                let unsent_bytes = self.replies.get_unsent_length() as u64;
+                state.parking.expire_refusals(
+                    self.sent_bytes,
+                    unsent_bytes,
+                    read_clocks().monotonic,
+                );
+            }
         }
     }
 

@@ -2,13 +2,13 @@
 
 use std::pin::Pin;
 
-use tercet_commands::{CommandFlags, CommandResult, Handler, ServerCommand};
+use tercet_commands::{CommandError, CommandFlags, CommandResult, Handler, ServerCommand};
 use tercet_resp::ReplyWriter;
 
 use super::SessionState;
 use super::blocking::{BlockedCommand, Wakeup};
 use crate::commands::{Origin, ServerContext};
-use crate::execution::{CommitDependency, OwnedCommand};
+use crate::execution::{CommitDependency, Execution, OwnedCommand};
 use crate::replication::{ClockReading, read_clocks};
 use crate::slots::Access;
 
@@ -82,6 +82,7 @@ async fn run_command(
             context.attach_slot(slot, access, &[std::slice::from_ref(&command)]).await?;
         } else if matches!(spec.handler, Handler::Server(Exec)) {
             context.execute_exec(spec, &arguments).await?;
+            record_rollback(state, &execution, reply);
             return execution.finish();
         }
         let block_request = context.execute_command(spec, &arguments).await;
@@ -95,6 +96,7 @@ async fn run_command(
             Box::pin(state.fetch_keys(slot, *keys)).await?;
             continue;
         }
+        record_rollback(state, &execution, reply);
         let Some((request, duration)) = block_request else {
             // A shard channel needs the slot's lease, but none of its data.
             let uses_data = !spec.flags.contains(CommandFlags::PUBSUB);
@@ -121,5 +123,15 @@ async fn run_command(
         }
         previous_block = Some(blocked);
         state.arrival = read_clocks();
+    }
+}
+
+/// A client retries a command that was rolled back with TRYAGAIN, so that is a refusal too.
+fn record_rollback(state: &mut SessionState, execution: &Execution, reply: &[u8]) {
+    if let Some(slot) = execution.rolled_back_slot
+        && reply.starts_with(b"-TRYAGAIN")
+    {
+        let message = String::from_utf8_lossy(reply[1..].trim_ascii_end()).into_owned();
+        state.refuse_slot(slot, CommandError::Coded(message.into()));
     }
 }

@@ -24,43 +24,67 @@ const PARK_TIMEOUT: Duration = Duration::from_millis(150);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A slot that has been unserved for this long is not in a handoff, so its commands do not park.
 const LONG_INTERRUPTION: Duration = Duration::from_secs(1);
-/// A multiplexed connection may never be idle, so its pipeline is taken to end after this long.
+/// A multiplexed connection may never be idle, so a refusal ends this long after it was sent.
 const MAX_PIPELINE_DURATION: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// For waits that a wake-up ends, this only bounds how late a timeout is noticed.
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
+type Refusals = BTreeMap<Slot, CommandError>;
+
 /// The waits and refusals of a connection's current pipeline.
+///
+/// Clients retry a refused command after the rest of its pipeline. Executing that rest, once the
+/// slot is served, would reorder their writes.
 #[derive(Default)]
 pub(super) struct Parking {
-    /// When the first wait timed out or the first command was refused.
-    start_time: Option<Time>,
     has_timed_out: bool,
-    /// Clients retry a refused command after the rest of its pipeline. Executing that rest, once
-    /// the slot is served, would reorder their writes.
-    refusals: BTreeMap<Slot, CommandError>,
+    refusals: Refusals,
+    expiring: Option<Box<ExpiringRefusals>>,
+}
+
+struct ExpiringRefusals {
+    refusals: Refusals,
+    /// The length of the connection's output that includes their errors.
+    output_end: u64,
+    send_time: Option<Time>,
 }
 
 impl Parking {
     #[inline]
     pub fn is_active(&self) -> bool {
-        self.start_time.is_some()
+        !self.refusals.is_empty() || self.expiring.is_some()
     }
 
     #[inline]
-    pub fn check_refusal(&mut self, slot: Slot, now: Time) -> CommandResult {
-        let Some(start_time) = self.start_time else { return Ok(()) };
-        if now > start_time + MAX_PIPELINE_DURATION {
-            *self = Self::default();
+    pub fn check_refusal(&self, slot: Slot) -> CommandResult {
+        let refusal =
+            self.refusals.get(&slot).or_else(|| self.expiring.as_ref()?.refusals.get(&slot));
+        refusal.cloned().map_or(Ok(()), Err)
+    }
+
+    /// Call only when every received request has been dispatched, so that a slow command does not
+    /// end its own pipeline. `sent_bytes` counts from the start of the connection.
+    pub fn expire_refusals(&mut self, sent_bytes: u64, unsent_bytes: u64, now: Time) {
+        let expiring = self.expiring.get_or_insert_with(|| {
+            let refusals = std::mem::take(&mut self.refusals);
+            Box::new(ExpiringRefusals {
+                refusals,
+                output_end: sent_bytes + unsent_bytes,
+                send_time: None,
+            })
+        });
+        if sent_bytes >= expiring.output_end
+            && now > *expiring.send_time.get_or_insert(now) + MAX_PIPELINE_DURATION
+        {
+            (self.expiring, self.has_timed_out) = (None, false);
         }
-        self.refusals.get(&slot).cloned().map_or(Ok(()), Err)
     }
 }
 
 impl SessionState {
     /// Refuses the rest of the pipeline's commands for `slot` with `error`, which it returns.
     pub fn refuse_slot(&mut self, slot: Slot, error: CommandError) -> CommandError {
-        self.parking.start_time.get_or_insert_with(read_time);
         self.parking.refusals.insert(slot, error.clone());
         error
     }
@@ -74,9 +98,7 @@ impl SessionState {
         holds_other_slot: bool,
     ) -> CommandResult<LockedSlot> {
         let node = self.node;
-        if self.parking.is_active() {
-            self.parking.check_refusal(slot, read_time())?;
-        }
+        self.parking.check_refusal(slot)?;
         while access != Access::Read && node.get_memory_state() == MemoryState::Evicting {
             wait_for_wakeup(RETRY_INTERVAL).await;
             self.check_connected_after_delay()?;
@@ -182,4 +204,28 @@ async fn wait_for_wakeup(timeout: Duration) {
         false => timer.as_mut().poll(context),
     })
     .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_refusal_expires_only_after_its_error_was_sent() {
+        let time = |milliseconds| Time(0) + Duration::from_millis(milliseconds);
+        let get_refused =
+            |parking: &Parking| [1, 2].map(|slot| parking.check_refusal(slot).is_err());
+        let mut parking = Parking::default();
+        parking.refusals.insert(1, make_unserved_error(1));
+        parking.expire_refusals(0, 100, time(0));
+        parking.expire_refusals(50, 50, time(5000));
+        parking.expire_refusals(100, 0, time(6000));
+        parking.refusals.insert(2, make_unserved_error(2));
+        assert_eq!(get_refused(&parking), [true, true]);
+        parking.expire_refusals(200, 0, time(6501));
+        parking.expire_refusals(200, 0, time(6502));
+        assert_eq!(get_refused(&parking), [false, true]);
+        parking.expire_refusals(200, 0, time(7003));
+        assert!(!parking.is_active());
+    }
 }
