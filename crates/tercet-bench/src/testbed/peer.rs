@@ -271,6 +271,7 @@ impl Testbed for PeerCluster {
 
     /// Also restores the initial primaries, which would otherwise gather in the surviving zones.
     fn wait_until_recovered(&self) -> anyhow::Result<()> {
+        let has_replicas = self.nodes.iter().any(|node| node.role == Role::Storage);
         for (index, node) in self.nodes.iter().enumerate() {
             let connection = &mut self.connect(index);
             wait_until("the peer has its initial role", 5 * DEFAULT_TIMEOUT, || {
@@ -283,7 +284,7 @@ impl Testbed for PeerCluster {
                     connection.call(["CLUSTER", "FAILOVER"]);
                     std::thread::sleep(FAILOVER_RETRY_DELAY);
                 }
-                has_text(connection, ["INFO", "replication"], "state=online")
+                !has_replicas || has_text(connection, ["INFO", "replication"], "state=online")
             });
         }
         // A primary does not vote again for the same shard within twice the node timeout.
