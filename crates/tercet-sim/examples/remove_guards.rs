@@ -18,17 +18,21 @@ struct Mutation {
     replacement: &'static str,
 }
 
+/// The owner resumes before the news of its successor can reach it.
+const LATE_WRITES: &str = "pause:compute-0@0s+15s one-way:others/compute-0@300ms+15s";
+const ZONE_PARTITION: &str = "partition:zone-a@0s+5s";
+
 const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "storage fence check",
-        scenario: Some("pause-compute"),
+        scenario: Some(LATE_WRITES),
         path: "tercet-log/src/replica/slot.rs",
         original: "epoch < promised_epoch || is_taken",
         replacement: "false",
     },
     Mutation {
         name: "WAL sync",
-        scenario: Some("power-loss"),
+        scenario: None,
         path: "tercet-engine/src/wal/writer.rs",
         original: ".open_synchronous(",
         replacement: ".open(",
@@ -42,14 +46,14 @@ const MUTATIONS: &[Mutation] = &[
     },
     Mutation {
         name: "wait for the second acknowledgement",
-        scenario: Some("partition-zone"),
+        scenario: Some(ZONE_PARTITION),
         path: "tercet-log/src/writer/slot.rs",
         original: "find_quorum_value(self.replicas.each_ref().map(get_vote))",
         replacement: "self.replicas.iter().map(get_vote).max().unwrap()",
     },
     Mutation {
         name: "truncation on divergence",
-        scenario: Some("partition-zone"),
+        scenario: Some(ZONE_PARTITION),
         path: "tercet-log/src/replica/append.rs",
         original: "common_lsn.max(commit_lsn)",
         replacement: "state.log.last_lsn",
@@ -98,8 +102,15 @@ const MUTATIONS: &[Mutation] = &[
     },
 ];
 
-/// Makes a compute node believe in its lease forever, and ignore the fences that grants report.
-const IGNORED_LEASE: [Mutation; 2] = [
+/// Makes a compute node believe in its lease forever, and learn of a fence only by appending.
+const IGNORED_LEASE: [Mutation; 3] = [
+    Mutation {
+        name: "fence notification",
+        scenario: None,
+        path: "tercet-log/src/replica/append.rs",
+        original: "self.detach_slot(slot, RejectionReason::StaleEpoch { promised_epoch: epoch });",
+        replacement: "self.remove_stream(slot);",
+    },
     Mutation {
         name: "lease validity",
         scenario: None,
@@ -164,8 +175,9 @@ fn main() -> Result<()> {
         println!("{:<48} {findings:?}", mutation.name);
     }
     if arguments.processes {
-        let [first, second] = &IGNORED_LEASE;
-        first.apply(workspace, || second.apply(workspace, || check_write_safety(workspace)))?;
+        let [first, second, third] = &IGNORED_LEASE;
+        let run_check = || third.apply(workspace, || check_write_safety(workspace));
+        first.apply(workspace, || second.apply(workspace, run_check))?;
     }
     if missed_count > 0 {
         return Err(format!("{missed_count} removals were not detected").into());
@@ -186,9 +198,10 @@ fn copy_sources() -> Result<PathBuf> {
 }
 
 /// Returns whether the command succeeded, and its standard output. A failed build is an error.
-fn run_cargo(workspace: &Path, arguments: &str) -> Result<(bool, String)> {
+fn run_cargo(workspace: &Path, arguments: &str, last_argument: &str) -> Result<(bool, String)> {
     let output = Command::new(env!("CARGO"))
         .args(arguments.split(' '))
+        .arg(last_argument)
         .env("CARGO_TARGET_DIR", workspace.join("target"))
         .current_dir(workspace)
         .output()?;
@@ -204,27 +217,28 @@ fn run_simulator(workspace: &Path) -> Result<Vec<String>> {
     let mut findings = Vec::new();
     for module in ["seeds", "recovery"] {
         let (_, report) =
-            run_cargo(workspace, &format!("test -p tercet-sim --test simulation {module}::"))?;
+            run_cargo(workspace, "test -p tercet-sim --test simulation", &format!("{module}::"))?;
         let prefix = VIOLATION_PREFIXES.into_iter().find(|prefix| report.contains(prefix));
         findings.extend(prefix.map(|prefix| format!("{prefix} {module}")));
     }
     Ok(findings)
 }
 
-/// Returns the kinds of safety violation that the history checker reports.
+/// Returns the kinds of safety violation that the history checker or a node reports.
 fn run_scenario(workspace: &Path, scenario: &str) -> Result<Vec<String>> {
-    run_cargo(workspace, "build -p tercet")?;
-    let (is_success, report) =
-        run_cargo(workspace, &format!("run -p tercet-chaos -- run {scenario}"))?;
+    run_cargo(workspace, "build -p", "tercet")?;
+    let (is_success, report) = run_cargo(workspace, "run -p tercet-chaos -- run", scenario)?;
     eprint!("{report}");
-    let kinds = ["NotLinearizable", "CurrencyNotConserved", "WriteWithoutQuorum"].into_iter();
+    let kinds =
+        ["NotLinearizable", "CurrencyNotConserved", "WriteWithoutQuorum", "panicked"].into_iter();
     Ok(kinds.filter(|kind| !is_success && report.contains(kind)).map(str::to_owned).collect())
 }
 
 fn check_write_safety(workspace: &Path) -> Result<()> {
     let (is_success, report) = run_cargo(
         workspace,
-        "test -p tercet --test storage_repair deposed_owner -- --show-output",
+        "test -p tercet --test storage_repair -- --show-output",
+        "deposed_owner",
     )?;
     match report.lines().find_map(|line| line.strip_prefix("rejected appends: ")) {
         Some(count) if is_success && count != "0" => {
