@@ -38,3 +38,6 @@ had them: they would add a protocol for a case that is already outside the promi
 
 With the distrust of unwitnessed restarts removed and the marks kept, the simulator loses a committed
 record within 2,000 seeds. Marks alone are not enough.
+
+A stalled disk was missed at first: its node keeps reporting, so it was never down, and a restart in
+another zone then blocked claims. A write that is blocked for 3 s now counts as down.

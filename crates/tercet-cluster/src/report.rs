@@ -24,6 +24,8 @@ pub struct StorageReport {
     pub disk_used_bytes: u64,
     pub disk_total_bytes: u64,
     pub is_disk_full: bool,
+    /// A WAL write has been blocked for seconds. The node is recorded as down meanwhile.
+    pub is_disk_stalled: bool,
     /// Slots of which the node is a replica but on which it may not vote yet (I9).
     pub stale_slot_count: u32,
     /// Slots that are copying missed records from a peer.

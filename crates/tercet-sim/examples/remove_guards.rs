@@ -18,14 +18,12 @@ struct Mutation {
     replacement: &'static str,
 }
 
-/// The owner resumes before the news of its successor can reach it.
-const LATE_WRITES: &str = "pause:compute-0@0s+15s one-way:others/compute-0@300ms+15s";
 const ZONE_PARTITION: &str = "partition:zone-a@0s+5s";
 
 const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "storage fence check",
-        scenario: Some(LATE_WRITES),
+        scenario: None,
         path: "tercet-log/src/replica/slot.rs",
         original: "epoch < promised_epoch || is_taken",
         replacement: "false",

@@ -304,6 +304,7 @@ impl Simulation {
             }
             Fault::DiskCopy => return storage.disk_copy = Some(storage.disk.save_image()),
             Fault::IoErrors => {
+                storage.has_had_io_errors = true;
                 storage.disk_fault_deadline = Some(context.now + duration);
                 return storage.disk.set_error_probability(0.02);
             }

@@ -38,6 +38,7 @@ pub fn run_seeds(
                 Err(payload) => {
                     let message = payload.downcast_ref::<String>().map(String::as_str);
                     let message = message.or(payload.downcast_ref::<&str>().copied());
+                    eprintln!("seed {seed} failed");
                     summary.failures.push((seed, message.unwrap_or_default().to_owned()));
                 }
             }

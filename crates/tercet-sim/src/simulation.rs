@@ -196,6 +196,10 @@ impl Simulation {
             storage.is_damaged || status.stale_slot_count == 0,
             "P1: the intact disk of host {host} has lost data: {status:?}"
         );
+        assert!(
+            storage.is_damaged || storage.has_had_io_errors || status.corrupt_slot_count == 0,
+            "P1: the intact disk of host {host} has corrupt slots: {status:?}"
+        );
         self.controller.rolled_back_zone.take_if(|zone| {
             let mut hosts = self
                 .storage_hosts

@@ -85,6 +85,8 @@ impl MembershipPlanner {
                 && (entry.is_down
                     || self.silent_storage_nodes.observe_key(node, now)
                         >= self.select_timeout(STORAGE_DOWN_TIMEOUT, now));
+            let is_down = is_down
+                || liveness.get_storage_report(node).is_some_and(|report| report.is_disk_stalled);
             if is_down != entry.is_down {
                 round.push_command(LeaderCommand::SetDown { node, is_down });
             }

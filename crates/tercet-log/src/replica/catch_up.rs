@@ -91,7 +91,8 @@ fn choose_copy_kind(state: &SlotReplica, limits: &ReplicaLimits) -> Option<CopyK
     let is_too_old = state.catch_up.too_old_lsn == Some(state.log.last_lsn);
     let next_epoch =
         state.stream.as_ref().and_then(|s| s.history.find_epoch(state.log.last_lsn + 1));
-    if state.catch_up.is_corrupt || (needs_records && is_too_old) {
+    // A gap comes first: a repair needs a peer's commit, which may be waiting for this replica.
+    if (state.catch_up.is_corrupt && missing_count == 0) || (needs_records && is_too_old) {
         Some(CopyKind::Snapshot)
     } else if !needs_records {
         None

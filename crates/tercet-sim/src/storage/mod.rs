@@ -43,6 +43,8 @@ pub struct StorageHost {
     pub stall_deadline: Time,
     /// Whether a fault has ever removed or changed durable data.
     pub is_damaged: bool,
+    /// The engine treats a failed read as corruption.
+    pub has_had_io_errors: bool,
     state: State,
     session: Session,
     last_registration: Option<ClientCommand>,
@@ -57,6 +59,7 @@ impl StorageHost {
             fs: disk.mount(),
             disk_fault_deadline: None,
             last_registration: None,
+            has_had_io_errors: false,
             disk,
             disk_copy,
             stall_deadline,

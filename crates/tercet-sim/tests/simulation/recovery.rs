@@ -283,3 +283,13 @@ fn rollback_does_not_revoke_fence() {
         assert!(!is_executed);
     });
 }
+
+#[test]
+fn plain_restart_during_disk_stall_does_not_block_takeover() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(C, Fault::DiskStall, FOREVER);
+        cluster.inject_fault(owner, Fault::Kill, SHORT);
+        cluster.inject_fault(A, Fault::Kill, SHORT);
+        assert!(cluster.wait_for_writes() < TAKEOVER_TIMEOUT);
+    });
+}

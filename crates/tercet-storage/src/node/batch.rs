@@ -2,13 +2,37 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{EngineError, LogWriter, Result};
+use tercet_log::Time;
 use tercet_log::durable::LogWrite;
 use tercet_log::replica::DiskWrite;
 
 use super::StorageNode;
+
+const STALL_THRESHOLD: Duration = Duration::from_secs(3);
+
+/// When a report first saw the batch in flight, or 0 between batches.
+#[derive(Default)]
+pub(super) struct BatchTimer(AtomicU64);
+
+impl BatchTimer {
+    fn start(&self) {
+        self.0.store(u64::MAX, Ordering::Relaxed);
+    }
+
+    fn stop(&self) {
+        self.0.store(0, Ordering::Relaxed);
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        let start_time = Time(self.0.fetch_min(now.0, Ordering::Relaxed));
+        start_time > Time(0) && now.duration_since(start_time) >= STALL_THRESHOLD
+    }
+}
 
 pub enum BatchOutcome {
     Durable {
@@ -34,6 +58,7 @@ impl<F: FileSystem> BatchWriter<F> {
 
     /// Starts a batch, and returns whether it needs a sync.
     pub fn take_batch(&mut self, node: &StorageNode<F>) -> bool {
+        node.batch_timer.start();
         let mut batch = mem::take(&mut self.remaining_writes).into();
         node.lock_replica().take_writes(&mut batch);
         self.remaining_writes = batch.into();
@@ -66,7 +91,10 @@ impl<F: FileSystem> BatchWriter<F> {
                         .install_snapshot(staged.expect("the snapshot was staged"), &slots)?;
                 }
                 Some(DiskWrite::DropSlots(slots)) => self.writer.remove_slots(&slots)?,
-                _ => return Ok(BatchOutcome::Durable { wal_position: self.writer.wal_position() }),
+                _ => {
+                    node.batch_timer.stop();
+                    return Ok(BatchOutcome::Durable { wal_position: self.writer.wal_position() });
+                }
             }
         }
     }

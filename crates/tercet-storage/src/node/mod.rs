@@ -27,6 +27,7 @@ use tercet_log::replica::{
 };
 use tercet_log::{NodeId, SlotRange, Time};
 
+use self::batch::BatchTimer;
 use self::maintenance::MaintenanceState;
 
 #[derive(Clone, Debug)]
@@ -69,6 +70,7 @@ pub struct StorageNode<F: FileSystem> {
     replica: Mutex<Replica>,
     detector: Mutex<FailureDetector>,
     maintenance: Mutex<MaintenanceState>,
+    batch_timer: BatchTimer,
     has_down_peer: AtomicBool,
     has_lagging_peer: AtomicBool,
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
@@ -98,6 +100,7 @@ impl<F: FileSystem> StorageNode<F> {
             replica: Mutex::new(replica),
             detector: Mutex::new(FailureDetector::new(HEALTH_TIMEOUT, now)),
             maintenance: Mutex::new(MaintenanceState::new(identity, now)),
+            batch_timer: BatchTimer::default(),
             has_down_peer: AtomicBool::new(false),
             has_lagging_peer: AtomicBool::new(false),
             staged_snapshots: Mutex::default(),
@@ -206,6 +209,7 @@ impl<F: FileSystem> StorageNode<F> {
             disk_used_bytes: status.disk_used_bytes,
             disk_total_bytes: status.disk_total_bytes,
             is_disk_full: replica.is_disk_full(),
+            is_disk_stalled: self.batch_timer.is_stalled(now),
             stale_slot_count: status.replica.stale_slot_count
                 + status.replica.unverified_slot_count,
             lagging_slot_count: status.replica.lagging_slot_count

@@ -16,6 +16,8 @@ use super::{Server, read_clock, scrub};
 use crate::StorageConfig;
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Appends never wait for these.
+const LOW_PRIORITY_TASKS: [&str; 2] = ["compaction", "scrub"];
 const ERROR_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_FIRST_SCRUB_DELAY: Duration = Duration::from_secs(30 * 60);
 /// Background I/O pauses after a WAL write that took longer than this, for as long as it took.
@@ -119,6 +121,9 @@ fn spawn_task(
 ) -> io::Result<Thread> {
     let server = server.clone();
     let handle = thread::Builder::new().name(name.to_owned()).spawn(move || {
+        if LOW_PRIORITY_TASKS.contains(&name) {
+            tercet_net::threads::lower_thread_priority();
+        }
         loop {
             match run_step(&server) {
                 Ok(true) => {}

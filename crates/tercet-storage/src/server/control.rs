@@ -44,8 +44,8 @@ pub(super) async fn serve_connection(
     }
 }
 
-/// Retains the WAL for a peer that lags or whose disk is stalled. Such a peer keeps reporting, so
-/// the topology does not show it as down.
+/// Retains the WAL for a peer that lags or whose disk is stalled. The topology shows only
+/// a long stall.
 pub(super) async fn watch_peers(server: Arc<Server>) {
     let mut connections = BTreeMap::new();
     loop {

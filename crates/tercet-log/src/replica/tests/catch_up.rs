@@ -174,3 +174,15 @@ fn snapshot_for_gap_must_be_newer_than_log() {
     };
     assert_eq!(targets[0].min_lsn, 3);
 }
+
+#[test]
+fn corrupt_slot_closes_gap_before_repair() {
+    let (mut harness, _) = Harness::with_records(2);
+    harness.replica.handle_corrupt_slot(SLOT);
+    let claimant = harness.connect(&[(1, 1), (2, 5)]);
+    harness.attach(claimant, 5);
+    harness.append(claimant, [5]);
+    let request = harness.replica.poll_copy_requests(harness.now).remove(0);
+    harness.receive_records(&request, claimant.starts, 3..=4);
+    assert_eq!(harness.sync().acknowledgements, [(2, 5)]);
+}
