@@ -39,6 +39,8 @@ The first run of `remove_guards` detected 7 of 11 removals.
   after a power loss, so long divergent tails were rare. It now drops them, and has zone partitions.
   Truncated records rose from 0.2 to 0.9 per seed.
 
+All 11 are now detected.
+
 Real processes show three removals: the second acknowledgement, truncation and the stale-disk check.
 Two that were tried do not show. Without the sync, the `power-loss` scenario passed, probably because
 direct writes have already reached the virtual disk. Without the fence check, a paused owner got no
