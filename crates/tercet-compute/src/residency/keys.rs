@@ -78,26 +78,49 @@ impl ResidencyManager {
     ) -> Result<(), FetchError> {
         let Some(ticket) = acquire_ticket(table, key) else { return Ok(()) };
         let key = Bytes::copy_from_slice(key);
-        let loaded = match (self.fetch_with_retries(slot, &key, HashRange::ALL).await?, members) {
-            (FetchedKey::Small(loaded), _) => loaded,
-            (FetchedKey::Large { .. }, Some(members)) => {
-                self.join_fetch(slot, key.clone());
-                for member in members {
-                    let fragment = self.fetch_fragment(slot, &key, &ticket, &member).await?;
-                    table
-                        .install_member(&ticket, &member, &fragment)
-                        .then_some(())
-                        .ok_or(FetchError::Loading)?;
+        let loaded = match self.fetch_with_retries(slot, &key, HashRange::ALL).await? {
+            FetchedKey::Small(loaded) => loaded,
+            FetchedKey::Large { estimated_bytes } => {
+                if let Some(members) = members
+                    && self.fetch_members_into(slot, table, &ticket, &members).await
+                {
+                    self.join_fetch(slot, key);
+                    return Ok(());
                 }
-                return Ok(());
-            }
-            (FetchedKey::Large { estimated_bytes }, None) => {
-                let load = self.load_large_key(slot, &key, estimated_bytes);
-                timeout(SCRIPT_FETCH_TIMEOUT, load).await.unwrap_or(Err(FetchError::Loading))?
+                tokio::select! {
+                    result = self.load_large_key(slot, &key, estimated_bytes) => result?,
+                    () = self.wait_for_ownership_change(slot) => return Err(FetchError::Loading),
+                    () = sleep(SCRIPT_FETCH_TIMEOUT) => return Err(FetchError::Loading),
+                }
             }
         };
         table.install_key(&ticket, loaded);
         Ok(())
+    }
+
+    /// Returns false if the key must be loaded whole, as a string, list or stream must.
+    async fn fetch_members_into(
+        &self,
+        slot: Slot,
+        table: &mut SlotTable,
+        ticket: &FetchTicket,
+        members: &[Bytes],
+    ) -> bool {
+        let key = Bytes::copy_from_slice(ticket.key());
+        for member in members {
+            let fragment = self.fetch_fragment(slot, &key, ticket, member).await;
+            if !fragment.is_ok_and(|fragment| table.install_member(ticket, member, &fragment)) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// An ownership change needs the lock that the script holds.
+    async fn wait_for_ownership_change(&self, slot: Slot) {
+        while !self.slots.is_change_pending(slot) {
+            sleep(RETRY_DELAY * 10).await;
+        }
     }
 
     /// Starts the fetch of `key`, unless one is in progress.
