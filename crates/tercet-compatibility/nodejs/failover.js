@@ -68,7 +68,12 @@ const workloads = {
     return {
       runOperation: (sequence) => queue.add("job", sequence),
       async checkResults(acknowledged) {
-        while (!acknowledged.every((sequence) => processed.has(sequence))) await sleep(50);
+        for (;;) {
+          const pending = acknowledged.filter((sequence) => !processed.has(sequence));
+          if (pending.length === 0) return;
+          console.log(pending.length, "pending", JSON.stringify(await queue.getJobCounts()));
+          await sleep(500);
+        }
       },
     };
   },
