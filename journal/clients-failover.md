@@ -25,6 +25,16 @@ The wrong guess was that a timeout or a periodic check is always enough. redis-r
 server cannot help, since the only node that these clients talk to is the paused one. The tests therefore use
 unmodified clients and replace the client object, and docs/clients.md says that applications must.
 
+Two more settings passed at first and failed on repetition:
+
+- fred once took 42.7 s, while the logs showed the takeover finishing on time. fred restarts its unresponsive
+  timer on every write, so it fired only in the 10 ms between a timeout and the next command, and would never
+  fire under real traffic. Calling `force_reconnection` after a timeout replaced it.
+- With the takeover delayed by 1.5 s, a BullMQ worker sometimes stopped for good, with its jobs intact in the
+  queue. Shortening the command timeout to beat BullMQ's watchdog was a wrong guess: it failed again. Tracing
+  24 workers at once showed that the watchdog reconnects, and in both stuck workers that connection attempt
+  timed out and was retried. With ioredis's ready check off, 0 of 72 workers stuck, against 2 of 24.
+
 ## Re-sent writes are real
 
 To force the dangerous case, the example test pauses all storage nodes, kills the owner and resumes them, so a

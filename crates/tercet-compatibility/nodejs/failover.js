@@ -30,7 +30,11 @@ function logError(error) {
 }
 
 function connectIoredis() {
-  const options = { slotsRefreshInterval: 1000, redisOptions: { commandTimeout: 1500 } };
+  const options = {
+    slotsRefreshInterval: 1000,
+    enableReadyCheck: false,
+    redisOptions: { commandTimeout: 1500 },
+  };
   return new Cluster(addresses, options).on("error", logError);
 }
 
@@ -59,7 +63,7 @@ const workloads = {
     const options = { connection: connectIoredis(), prefix: "{failover}" };
     const queue = new Queue("jobs", options).on("error", logError);
     const processed = new Set();
-    // `commandTimeout` must lie between `drainDelay` and BullMQ's own timeout, 1 s later.
+    // The blocking pop must return before `commandTimeout`.
     const workerOptions = { ...options, drainDelay: 1, stalledInterval: 1000, lockDuration: 5000 };
     new Worker("jobs", async (job) => void processed.add(job.data), workerOptions).on(
       "error",

@@ -49,6 +49,17 @@ impl Node {
         }
     }
 
+    /// A thread that waits for the disk (state D) stops before it runs again, once another has.
+    fn is_stopped(&self) -> bool {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
+        let read_state = |thread: std::fs::DirEntry| {
+            let stat = std::fs::read_to_string(thread.path().join("stat")).ok()?;
+            stat.rsplit_once(") ")?.1.chars().next()
+        };
+        let states: String = threads.flatten().filter_map(read_state).collect();
+        !states.contains(['R', 'S']) && (states.contains('T') || !states.contains('D'))
+    }
+
     /// Whether any thread of the process is alive, and so may hold its sockets and file locks.
     pub fn is_running(&self) -> bool {
         std::fs::read_to_string(format!("/proc/{}/status", self.pid))
@@ -277,9 +288,10 @@ impl Cluster {
         wait_until(&description, DEFAULT_TIMEOUT, || !self.nodes[index].is_running());
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP and waits until it has taken effect.
     pub fn pause(&self, index: NodeIndex) {
         send_signal(self.nodes[index].pid, Signal::STOP);
+        wait_until("every thread stops", DEFAULT_TIMEOUT, || self.nodes[index].is_stopped());
     }
 
     /// Sends SIGCONT.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 /// A timeout that only a hang reaches, even on an overloaded machine.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Polls `condition` until it holds. Panics with `description` after `timeout`.
 #[track_caller]
@@ -26,6 +26,6 @@ pub fn wait_for_value<T>(
             return value;
         }
         assert!(start.elapsed() < timeout, "timeout after {timeout:?} waiting for: {description}");
-        std::thread::sleep(POLL_INTERVAL);
+        std::thread::sleep(start.elapsed().min(MAX_POLL_INTERVAL));
     }
 }
