@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use crate::wait::{DEFAULT_TIMEOUT, wait_for_value};
 
-const PORT_RANGE: Range<u16> = 14000..65000;
+/// Redis's test harness also probes each port plus 10000.
+const PORT_RANGE: Range<u16> = 14000..55000;
 const PORTS_PER_UNIT: u16 = 100;
 const CORES_PER_CLUSTER: usize = 3;
 
