@@ -88,7 +88,8 @@ impl Reporter {
             tokio::time::sleep(COMPUTE_REPORT_INTERVAL / SAMPLES_PER_REPORT).await;
             let mut sample = self.replicator.take_commit_latencies();
             sample.sort_unstable();
-            self.residency.adapt_load_rate(sample.get(sample.len() * 9 / 10).copied());
+            let latency = sample.get(sample.len() * 9 / 10).copied();
+            self.residency.adapt_to_latency(latency, &self.replicator.collect_round_trips());
             latencies.append(&mut sample);
         }
         latencies

@@ -26,7 +26,7 @@ use prometheus_client::registry::Registry;
 use tercet_controller_client::ControllerClient;
 use tercet_data::SlotTable;
 use tercet_log::message::ReadTarget;
-use tercet_log::{Lsn, Slot};
+use tercet_log::{Lsn, NodeId, Slot};
 use tercet_net::Network;
 use tercet_net::threads::{lower_thread_priority, spawn_runtime};
 use tokio::runtime::{Builder, Handle};
@@ -101,7 +101,14 @@ impl ResidencyManager {
         let pacer =
             Pacer::new(config.ownership.max_load_rate.as_u64(), tokio::time::Instant::now());
         let pacer = Arc::new(Mutex::new(pacer));
-        let reader = StorageReader { network, controller, zone, received_bytes, pacer };
+        let reader = StorageReader {
+            network,
+            controller,
+            zone,
+            received_bytes,
+            pacer,
+            slow_nodes: Arc::default(),
+        };
         let fetch_runtime = spawn_runtime("fetcher".to_owned())?;
         let manager = Arc::new(Self {
             slots,
@@ -124,7 +131,12 @@ impl ResidencyManager {
         Ok(manager)
     }
 
-    pub(crate) fn adapt_load_rate(&self, commit_latency: Option<Duration>) {
+    pub(crate) fn adapt_to_latency(
+        &self,
+        commit_latency: Option<Duration>,
+        round_trips: &[(NodeId, Duration)],
+    ) {
+        self.reader.update_round_trips(round_trips);
         self.reader.pacer.lock().adapt_rate(commit_latency);
     }
 

@@ -20,6 +20,17 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// because folding a long list can precede its first byte.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// A replica whose round trip exceeds the fastest one's by this much is read last.
+const SLOW_REPLICA_MARGIN: Duration = Duration::from_millis(15);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Distance {
+    SameZone,
+    OtherZone,
+    Slow,
+    Down,
+}
+
 #[derive(Clone)]
 pub(super) struct StorageReader {
     pub network: Network,
@@ -27,6 +38,7 @@ pub(super) struct StorageReader {
     pub zone: String,
     pub received_bytes: Counter,
     pub pacer: Arc<Mutex<Pacer>>,
+    pub slow_nodes: Arc<Mutex<Vec<NodeId>>>,
 }
 
 impl StorageReader {
@@ -34,16 +46,28 @@ impl StorageReader {
         KeyHasher::new(self.controller.get_topology().hash_seed)
     }
 
-    /// The slot's replicas: those recorded as up first, and among them this zone's.
+    /// The slot's replicas, nearest first, with those that are down or slow last.
     pub fn rank_replicas(&self, slot: Slot) -> [NodeId; REPLICA_COUNT] {
-        let topology = self.controller.get_topology();
-        let mut replicas =
-            topology.slots.get(slot).expect("slots are read only after bootstrap").replicas;
-        replicas.sort_by_key(|id| {
-            let node = &topology.storage_nodes[id];
-            (node.is_down, node.zone != self.zone)
+        self.classify_replicas(slot).map(|(_, node)| node)
+    }
+
+    fn classify_replicas(&self, slot: Slot) -> [(Distance, NodeId); REPLICA_COUNT] {
+        let (topology, slow_nodes) = (self.controller.get_topology(), self.slow_nodes.lock());
+        let placement = topology.slots.get(slot).expect("slots are read only after bootstrap");
+        let mut replicas = placement.replicas.map(|id| match &topology.storage_nodes[&id] {
+            node if node.is_down => (Distance::Down, id),
+            _ if slow_nodes.contains(&id) => (Distance::Slow, id),
+            node if node.zone == self.zone => (Distance::SameZone, id),
+            _ => (Distance::OtherZone, id),
         });
+        replicas.sort_unstable();
         replicas
+    }
+
+    pub fn update_round_trips(&self, round_trips: &[(NodeId, Duration)]) {
+        let fastest = round_trips.iter().map(|entry| entry.1).min().unwrap_or_default();
+        let slow = round_trips.iter().filter(|entry| entry.1 > fastest + SLOW_REPLICA_MARGIN);
+        *self.slow_nodes.lock() = slow.map(|entry| entry.0).collect();
     }
 
     pub async fn connect(&self, node: NodeId, service: Service) -> io::Result<Connection> {
@@ -53,7 +77,7 @@ impl StorageReader {
     }
 
     /// Sends `operation` to a replica of `slot`. Parallel streams pass different values of
-    /// `replica_offset`, which spreads them over the replicas that are up, and each further
+    /// `replica_offset`, which spreads them over the healthy replicas, and each further
     /// `attempt` tries the next replica.
     pub async fn open_stream(
         &self,
@@ -62,11 +86,10 @@ impl StorageReader {
         replica_offset: usize,
         attempt: u32,
     ) -> io::Result<ReadStream> {
-        let (replicas, topology) = (self.rank_replicas(slot), self.controller.get_topology());
-        let is_up =
-            |node: &&NodeId| topology.storage_nodes.get(node).is_some_and(|node| !node.is_down);
-        let first_index = replica_offset % replicas.iter().filter(is_up).count().max(1);
-        let storage_node = replicas[(first_index + attempt as usize) % REPLICA_COUNT];
+        let replicas = self.classify_replicas(slot);
+        let healthy_count = replicas.partition_point(|&(distance, _)| distance < Distance::Slow);
+        let first_index = replica_offset % healthy_count.max(1);
+        let (_, storage_node) = replicas[(first_index + attempt as usize) % REPLICA_COUNT];
         // Clients wait for the last `ReadLog` of a handoff.
         let is_urgent = matches!(operation, ReadOperation::ReadLog { .. });
         let service = if is_urgent { Service::UrgentRead } else { Service::Read };
