@@ -35,6 +35,12 @@ pub struct StorageReport {
     pub learner_ready: Vec<SlotRange>,
 }
 
+impl StorageReport {
+    pub fn is_writable(&self) -> bool {
+        !self.is_disk_stalled && !self.is_disk_full
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotLoad {
     pub slot: Slot,

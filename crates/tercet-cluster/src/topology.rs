@@ -40,7 +40,7 @@ pub struct ComputeNode {
 pub struct StorageNode {
     pub zone: String,
     pub address: String,
-    /// The controller leader receives no reports from the node, or its disk is stalled.
+    /// The node sends no reports, its disk is stalled, or no compute node reaches it.
     pub is_down: bool,
     /// The node's replicas move to other nodes of its zone.
     pub is_draining: bool,

@@ -80,6 +80,7 @@ impl HandoffPlanner {
                         >= TARGET_DISCONNECT_TIMEOUT;
                 if !is_suitable
                     || is_disconnected
+                    || liveness.is_target_blocked(handoff.target, placement)
                     || handoff.preload != select_preload(source)
                     || age >= PRELOAD_TIMEOUT
                 {
@@ -159,7 +160,8 @@ impl HandoffPlanner {
                 && placement.handoff.is_none()
                 && !busy_targets.contains(&target)
                 && topology.compute_nodes[&target].is_active()
-                && liveness.get_compute_health(target).is_available();
+                && liveness.get_compute_health(target).is_available()
+                && !liveness.is_target_blocked(target, placement);
             if !is_returnable
                 || (self.last_degraded_times.contains_key(&target)
                     && self.idle_targets.observe_key(target, now) < RECOVERY_STEP_INTERVAL)

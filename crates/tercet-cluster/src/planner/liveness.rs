@@ -57,9 +57,13 @@ impl Reports {
 
 /// A set of storage zones, by their index in a replica set.
 #[derive(Clone, Copy, Default)]
-struct ZoneSet(u8);
+pub struct ZoneSet(u8);
 
 impl ZoneSet {
+    pub fn intersect(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
     fn insert(&mut self, zone_index: usize) {
         self.0 |= 1 << zone_index;
     }
@@ -88,6 +92,11 @@ impl ComputeHealth<'_> {
     /// Whether the node can claim slots.
     pub fn is_available(&self) -> bool {
         self.is_connected && self.is_renewing()
+    }
+
+    /// Whether the node is available and reaches a quorum of `writable_zones`.
+    pub fn can_commit(&self, writable_zones: ZoneSet) -> bool {
+        self.is_connected && self.healthy_zones.intersect(writable_zones).is_quorum()
     }
 
     /// Closed lease connections alone are not evidence: a node closes those it no longer needs.
@@ -176,13 +185,34 @@ impl<'a> Liveness<'a> {
         reports.filter(|report| predicate(report)).nth(QUORUM_SIZE - 1).is_some()
     }
 
+    /// The zones whose replica reports a disk that is neither stalled nor full.
+    pub fn find_writable_zones(&self, placement: &Placement) -> ZoneSet {
+        let mut zones = ZoneSet::default();
+        for (zone_index, &node) in placement.replicas.iter().enumerate() {
+            if self.get_storage_report(node).is_some_and(StorageReport::is_writable) {
+                zones.insert(zone_index);
+            }
+        }
+        zones
+    }
+
+    /// Whether the replicas have a writable quorum that the available `node` does not reach.
+    pub fn is_target_blocked(&self, node: NodeId, placement: &Placement) -> bool {
+        let (health, zones) = (self.get_compute_health(node), self.find_writable_zones(placement));
+        health.is_available() && zones.is_quorum() && !health.can_commit(zones)
+    }
+
     /// Whether some slot is not known to be served, and this leader cannot reassign it because it
-    /// has no reports from a quorum of its replicas or from any compute node.
+    /// lacks the reports of a quorum of writable replicas, or of every compute node.
     pub fn is_leader_isolated(&self, topology: &Topology) -> bool {
         let has_candidate = self.compute.values().any(ComputeHealth::is_available);
         topology.slots.ranges().iter().any(|(_, placement)| {
             if has_candidate {
-                !self.has_replica_quorum(placement, |_| true)
+                !self.has_replica_quorum(placement, StorageReport::is_writable)
+                    && placement
+                        .replicas
+                        .iter()
+                        .any(|&node| self.get_storage_report(node).is_none())
             } else {
                 !placement.is_claimed() || !self.is_owner_renewing(placement)
             }
@@ -191,7 +221,20 @@ impl<'a> Liveness<'a> {
 
     /// Whether the assigned owner renews its leases with a quorum of the replicas.
     pub fn is_owner_renewing(&self, placement: &Placement) -> bool {
-        let process = (placement.assigned_owner.node, placement.assigned_owner.incarnation);
-        self.has_replica_quorum(placement, |report| report.healthy.binary_search(&process).is_ok())
+        self.has_replica_quorum(placement, |report| is_owner_healthy(placement, report))
     }
+
+    /// Whether a quorum of the replicas is writable, but the assigned owner does not reach one.
+    /// Renewals do not show this, because a replica grants leases without its disk.
+    pub fn is_owner_blocked(&self, placement: &Placement) -> bool {
+        self.has_replica_quorum(placement, |report| report.is_writable() && !report.is_abstaining)
+            && !self.has_replica_quorum(placement, |report| {
+                report.is_writable() && is_owner_healthy(placement, report)
+            })
+    }
+}
+
+fn is_owner_healthy(placement: &Placement, report: &StorageReport) -> bool {
+    let owner = placement.assigned_owner;
+    report.healthy.binary_search(&(owner.node, owner.incarnation)).is_ok()
 }

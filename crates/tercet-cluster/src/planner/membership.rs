@@ -13,6 +13,8 @@ use crate::LeaderCommand;
 
 /// Counted from the expiry of the node's last report.
 const STORAGE_DOWN_TIMEOUT: Duration = Duration::from_millis(1250);
+/// How long a reporting storage node is without renewals before it counts as down.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A report that ends a silence suggests that the leader is overloaded or still accepting
 /// connections. For this long after one, silence must last `MAX_SILENCE` to count as down.
 const LATE_REPORT_GRACE_PERIOD: Duration = Duration::from_millis(1100);
@@ -27,6 +29,7 @@ const MARK_RECORD_INTERVAL: Duration = Duration::from_secs(5);
 pub struct MembershipPlanner {
     silent_compute_nodes: ConditionTimers<Process>,
     silent_storage_nodes: ConditionTimers<NodeId>,
+    unreachable_storage_nodes: ConditionTimers<NodeId>,
     down_nodes: ConditionTimers<NodeId>,
     /// See `LATE_REPORT_GRACE_PERIOD`.
     grace_deadline: Time,
@@ -38,6 +41,7 @@ impl MembershipPlanner {
     pub fn reset_failure_timers(&mut self) {
         self.silent_compute_nodes = ConditionTimers::default();
         self.silent_storage_nodes = ConditionTimers::default();
+        self.unreachable_storage_nodes = ConditionTimers::default();
     }
 
     pub fn plan_commands(&mut self, round: &mut Round) {
@@ -75,6 +79,7 @@ impl MembershipPlanner {
 
     fn update_storage_nodes(&mut self, round: &mut Round) {
         let Round { now, topology, liveness, .. } = *round;
+        let unreachable_nodes = find_unreachable_storage_nodes(round);
         for (&node, entry) in topology.storage_nodes.iter().filter(|(_, node)| !node.is_superseded)
         {
             let is_silent = liveness.get_storage_report(node).is_none();
@@ -86,12 +91,17 @@ impl MembershipPlanner {
                     || self.silent_storage_nodes.observe_key(node, now)
                         >= self.select_timeout(STORAGE_DOWN_TIMEOUT, now));
             let is_down = is_down
-                || liveness.get_storage_report(node).is_some_and(|report| report.is_disk_stalled);
+                || liveness.get_storage_report(node).is_some_and(|report| report.is_disk_stalled)
+                || (unreachable_nodes.contains(&node)
+                    && (entry.is_down
+                        || self.unreachable_storage_nodes.observe_key(node, now)
+                            >= UNREACHABLE_TIMEOUT));
             if is_down != entry.is_down {
                 round.push_command(LeaderCommand::SetDown { node, is_down });
             }
         }
         self.silent_storage_nodes.finish_round(now);
+        self.unreachable_storage_nodes.finish_round(now);
     }
 
     fn remove_nodes(&mut self, round: &mut Round) {
@@ -136,4 +146,18 @@ impl MembershipPlanner {
             round.push_command(LeaderCommand::RecordMarks(marks));
         }
     }
+}
+
+/// The replicas with which no compute node renews, although an owner renews with their peers.
+fn find_unreachable_storage_nodes(round: &Round) -> BTreeSet<NodeId> {
+    let Round { topology, liveness, .. } = *round;
+    let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
+    placements
+        .filter(|placement| liveness.is_owner_renewing(placement))
+        .flat_map(|placement| placement.replicas)
+        .filter(|&node| {
+            let report = liveness.get_storage_report(node);
+            report.is_some_and(|report| !report.is_abstaining && report.healthy.is_empty())
+        })
+        .collect()
 }

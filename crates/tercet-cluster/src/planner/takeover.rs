@@ -7,7 +7,7 @@ use tercet_log::{Epoch, NodeId, SLOT_COUNT, SlotRange, Time};
 
 use super::Round;
 use super::distribution::scatter_ranges;
-use super::liveness::Process;
+use super::liveness::{Process, ZoneSet};
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
 use crate::{ComputeNode, LeaderCommand, Placement, ReplicaSet};
@@ -41,6 +41,7 @@ enum Verdict {
     /// A claim that started less than `CLAIM_TIMEOUT` ago.
     Claiming,
     OwnerExited,
+    /// The owner renews with no quorum of the replicas, or of the writable ones.
     OwnerSilent,
     ClaimTimedOut,
     SwitchFailed,
@@ -122,17 +123,19 @@ impl TakeoverPlanner {
     ) -> Verdict {
         let Round { now, liveness, .. } = *round;
         let owner = placement.assigned_owner;
-        if !liveness.is_owner_renewing(placement) {
-            if liveness.get_compute_health(owner.node).has_exited() {
-                return Verdict::OwnerExited;
-            }
-            let key = ((owner.node, owner.incarnation), placement.replicas);
-            if liveness.has_replica_quorum(placement, |report| !report.is_abstaining)
-                && self.suspicions.observe_key(key, now)
-                    >= self.get_backoff(range, now).get_suspicion_timeout()
-            {
-                return Verdict::OwnerSilent;
-            }
+        let is_suspected = if liveness.is_owner_renewing(placement) {
+            liveness.is_owner_blocked(placement) && can_other_node_commit(round, placement)
+        } else if liveness.get_compute_health(owner.node).has_exited() {
+            return Verdict::OwnerExited;
+        } else {
+            liveness.has_replica_quorum(placement, |report| !report.is_abstaining)
+        };
+        let key = ((owner.node, owner.incarnation), placement.replicas);
+        if is_suspected
+            && self.suspicions.observe_key(key, now)
+                >= self.get_backoff(range, now).get_suspicion_timeout()
+        {
+            return Verdict::OwnerSilent;
         }
         if placement.is_claimed() {
             return Verdict::Keep;
@@ -187,7 +190,17 @@ impl TakeoverPlanner {
     }
 }
 
+fn can_other_node_commit(round: &Round, placement: &Placement) -> bool {
+    let writable_zones = round.liveness.find_writable_zones(placement);
+    round.topology.compute_nodes.iter().any(|(&id, node)| {
+        id != placement.assigned_owner.node
+            && node.is_active()
+            && round.liveness.get_compute_health(id).can_commit(writable_zones)
+    })
+}
+
 /// Scatters `ranges` over the available nodes that match `filter` and are not their sources.
+/// If any of them can commit to all of `ranges`, only those are used.
 pub fn scatter_over_compute_nodes(
     round: &Round,
     ranges: &[(SlotRange, NodeId)],
@@ -206,6 +219,16 @@ pub fn scatter_over_compute_nodes(
         {
             loads.insert(id, 0.0);
         }
+    }
+    let writable_zones = (ranges.iter())
+        .flat_map(|&(range, _)| round.topology.slots.iter_range(range))
+        .map(|(_, placement)| round.liveness.find_writable_zones(placement))
+        .reduce(ZoneSet::intersect)
+        .unwrap_or_default();
+    let can_commit =
+        |&id: &NodeId| round.liveness.get_compute_health(id).can_commit(writable_zones);
+    if loads.keys().any(can_commit) {
+        loads.retain(|id, _| can_commit(id));
     }
     for (range, placement) in round.topology.slots.ranges() {
         if let Some(load) = loads.get_mut(&placement.get_next_owner()) {

@@ -76,6 +76,51 @@ fn new_leader_takes_over_lost_zone() {
 }
 
 #[test]
+fn replaces_owner_whose_quorum_includes_stalled_disk() {
+    let mut cluster = MockCluster::start(6, 6);
+    let original_ranges = cluster.get_topology().get_advertised_ranges();
+    let slot =
+        original_ranges.iter().find(|(_, node)| cluster.nodes[node].zone == "b").unwrap().0.first;
+    let replica = cluster.get_placement(slot).replicas[1];
+    cluster.iter_zone_mut("b").for_each(|node| node.unreachable_zones = vec!["a"]);
+    cluster.assert_no_slot_moves(5 * SECOND);
+
+    cluster.get_node_mut(replica).is_disk_stalled = true;
+    cluster.run_for(1500 * MILLISECOND);
+    // Neither a takeover nor a handoff may give the replica's slots to a node of zone b.
+    for _ in 0..900 {
+        for (_, placement) in cluster.get_topology().slots.ranges() {
+            let owner_zone = cluster.nodes[&placement.assigned_owner.node].zone;
+            assert!(owner_zone != "b" || !placement.replicas.contains(&replica), "{placement:?}");
+        }
+        cluster.run_for(100 * MILLISECOND);
+    }
+
+    cluster.get_node_mut(replica).is_disk_stalled = false;
+    cluster.run_until(|cluster| cluster.count_zone_slots("b") >= SLOT_COUNT * 3 / 10);
+}
+
+#[test]
+fn keeps_blocked_owner_if_no_other_node_can_commit() {
+    let mut cluster = MockCluster::start(3, 3);
+    cluster.nodes.values_mut().for_each(|node| node.unreachable_zones = vec!["a"]);
+    cluster.iter_zone_mut("b").for_each(|node| node.is_disk_stalled = true);
+    cluster.assert_no_slot_moves(30 * SECOND);
+}
+
+#[test]
+fn records_storage_node_as_down_while_no_compute_node_reaches_it() {
+    let mut cluster = MockCluster::start(3, 3);
+    let replica = cluster.get_placement(0).replicas[0];
+    let is_down = |cluster: &MockCluster| cluster.get_topology().storage_nodes[&replica].is_down;
+    cluster.nodes.values_mut().for_each(|node| node.unreachable_zones = vec!["a"]);
+    assert!((2 * SECOND..3 * SECOND).contains(&cluster.run_until(is_down)));
+
+    cluster.nodes.values_mut().for_each(|node| node.unreachable_zones.clear());
+    assert!(cluster.run_until(|cluster| !is_down(cluster)) < SECOND);
+}
+
+#[test]
 fn keeps_owner_that_reaches_quorum() {
     let mut cluster = MockCluster::start(3, 3);
     let node = cluster.get_owner(0);

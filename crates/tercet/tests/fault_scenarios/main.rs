@@ -41,6 +41,7 @@ define_scenario_tests! {
     partition_compute,
     partition_zone,
     partition_zone_pair,
+    restart_during_storage_partition,
     leader_without_storage,
     leader_without_compute,
     partition_all_zones,
@@ -58,6 +59,14 @@ define_scenario_tests! {
     corrupt_controller,
     #[ignore = "requires root"]
     stall_disk,
+    #[ignore = "requires root"]
+    stall_disk_in_partition,
+    #[ignore = "requires root"]
+    stall_disk_with_partitioned_leader,
+    #[ignore = "requires root"]
+    fill_disk_in_partition,
+    #[ignore = "requires root"]
+    restart_during_disk_stall,
     #[ignore = "requires root"]
     stall_two_disks,
     #[ignore = "requires root"]

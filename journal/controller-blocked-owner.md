@@ -1,0 +1,36 @@
+# An owner that renews its leases but cannot commit
+
+Soak seed 18004 left a third of the slots without writes for 22 s. Zone b's disk was stalled, and zone b was
+partitioned from zone a. Its compute node renewed leases in zones b and c, because a lease needs no disk, so the
+controller kept it. Only zone c persisted its records.
+
+Recording a stalled node as down (a46f9f4) did not fix this, since takeovers read the reports, not that flag.
+The first reproduction passed on the unfixed code, apparently because a fault without a duration ends once every
+slot has acknowledged one write. The named scenarios therefore hold the partition for 12 s.
+
+| Option | Verdict |
+|---|---|
+| A stalled replica grants no leases | Not built: reads would stop when two disks stall |
+| The owner reports commit timeouts | Not built: the owner may not reach the leader, and the report does not show whether another node would do better |
+| The controller intersects "reaches the replica" with "the replica is writable" | Chosen: storage reports already hold both |
+
+The rule applies in four decisions: suspecting an owner, choosing its successor, returning slots to it, and
+transferring leadership from a leader that does not hear from the other writable replica. A full disk had the
+same defect.
+
+Longest gap between acknowledged writes, one run each, development build on a loaded machine:
+
+| Scenario | Before | After |
+|---|---|---|
+| `stall-disk-in-partition` | 12.7 s (the whole partition) | 6.0 s |
+| `stall-disk-with-partitioned-leader` | 12.3 s | 7.6 s |
+| `fill-disk-in-partition` | 12.0 s | 2.9 s |
+
+The 7.6 s include 3 s to report the stall, 2 s to transfer leadership and 1 s of suspicion.
+
+A related defect: a storage node that reached the controllers but no compute node was never recorded as down, so
+a restart in another zone left claims waiting for its promise (20.7 s). It is now down after 2 s without renewals
+while its peers have them. `restart-during-storage-partition` has a gap of 3.9 s.
+
+Not covered: a replica that is rebuilding after a rollback counts as writable. An owner that reaches only it and one
+other replica waits for the rebuild.
