@@ -194,6 +194,27 @@ fn empty_disk_replaces_old_member() {
 }
 
 #[test]
+fn wiped_node_is_not_ready_until_it_is_rebuilt() {
+    let (mut cluster, [a, b, c]) = start_cluster(configure_cluster());
+    cluster.kill(a);
+    fs::remove_dir_all(get_data_directory(&cluster, a)).unwrap();
+    // Without peers, the rebuild cannot start.
+    cluster.kill_nodes(&[b, c]);
+    cluster.restart(a);
+    wait_for_metric(&cluster, a, "member_slots", 0);
+    let request_readiness = |cluster: &Cluster| send_http_request(cluster, a, "/ready").unwrap();
+    let response = request_readiness(&cluster);
+    assert!(response.contains(" 503 ") && response.contains("16384 slots"), "{response}");
+
+    [b, c].into_iter().for_each(|node| cluster.restart(node));
+    wait_until("the wiped node is ready", DEFAULT_TIMEOUT, || {
+        request_readiness(&cluster).contains(" 200 ")
+    });
+    let data_bytes = VALUE_LENGTH as u64 * KEYS_PER_TAG * TAG_COUNT;
+    assert!(read_metric(&cluster, a, "copied_bytes_total") >= Some(data_bytes));
+}
+
+#[test]
 fn plain_restart_during_zone_outage_restores_service() {
     let (mut cluster, [a, ..]) = start_cluster(configure_cluster());
     cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
