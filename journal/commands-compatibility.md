@@ -39,6 +39,12 @@ Redis behaviour that we do not copy: LSET accepts some indexes beyond 32 bits; S
 Valkey accepts any word in place of `FIELDS` in HTTL, HPERSIST and HGETDEL. After one cross-slot call in a script,
 Valkey 9.1 refused valid calls of later scripts, so the test sends it cross-slot commands only directly.
 
+Two sessions of a long run (seeds 19000392 and 20001736) differed in SORT: Redis answered "One or more scores can't
+be converted into double" for a collection of one element. The first guess was our number parser, but the element
+of the first session was `1`. Redis 7.2.11 answers the pipeline `SADD s 1`, `ZADD z 1e999 a`, `SORT s` with that
+error, and sorts again after `ZADD z XX 0.5 a`: a stale `errno`. Tercet does not copy this. Accepting the error in the
+comparison would hide real differences and let STORE's destination diverge, so the test sends that ZADD before each SORT.
+
 ## Limits that Redis lacks
 
 Each member effect repeats its key, so SADD with a 1 MB key and 100,000 members would log 100 GB. Keys of

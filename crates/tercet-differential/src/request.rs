@@ -138,3 +138,16 @@ pub(crate) fn generate_requests(
     requests.retain(|request| !request.is_incomparable());
     requests
 }
+
+/// Precedes each SORT with a command that clears the server's `errno` and changes no key.
+///
+/// Redis 7.2's SORT tests `errno` after `strtod` without clearing it first, so an earlier
+/// out-of-range argument such as `1e999`, from any client, makes it refuse valid numbers.
+pub(crate) fn insert_errno_resets(requests: Vec<Request>, hash_tag: &str) -> Vec<Request> {
+    let reset = Request::new(&["ZADD", &format!("{hash_tag}errno"), "XX", "0.5", "member"]);
+    let expand_request = |request: Request| {
+        let is_sort = matches!(request.get_name(), "sort" | "sort_ro");
+        is_sort.then(|| reset.clone()).into_iter().chain([request])
+    };
+    requests.into_iter().flat_map(expand_request).collect()
+}

@@ -7,7 +7,7 @@ use tercet_resp::{Protocol, Value};
 
 use crate::comparison::{are_replies_equivalent, parse_reply};
 use crate::grammar::Expander;
-use crate::request::generate_requests;
+use crate::request::{generate_requests, insert_errno_resets};
 use crate::server::Event;
 use crate::{Batch, Comparison, ReferenceProgram, Request};
 
@@ -66,6 +66,7 @@ impl Session {
             ));
         }
         comparison.report.command_count += requests.len();
+        let requests = insert_errno_resets(requests, &self.expander.hash_tag);
         self.compare_requests(comparison, &requests).map(drop)
     }
 
