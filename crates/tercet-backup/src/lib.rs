@@ -11,27 +11,3 @@ mod restore;
 
 pub use backup::{BackupArgs, run_backup};
 pub use restore::{ListBackupsArgs, RestoreArgs, run_list_backups, run_restore};
-
-use std::time::Duration;
-
-use anyhow::{Context, Result, ensure};
-use tercet_controller_client::ControllerClient;
-use tercet_net::{Network, NetworkConfig};
-
-const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(10);
-
-async fn connect_to_cluster(config: &NetworkConfig) -> Result<(Network, ControllerClient)> {
-    let network = Network::for_admin(config)?;
-    let controller = ControllerClient::spawn(network.clone(), config.controllers.clone());
-    let topology = tokio::time::timeout(CONTROLLER_TIMEOUT, controller.read_topology())
-        .await
-        .ok()
-        .with_context(|| {
-            format!(
-                "no controller leader among {} answered within {CONTROLLER_TIMEOUT:?}",
-                config.controllers.join(",")
-            )
-        })?;
-    ensure!(!topology.slots.is_empty(), "the cluster has not assigned its slots yet");
-    Ok((network, controller))
-}

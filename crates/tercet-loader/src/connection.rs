@@ -1,4 +1,4 @@
-//! Client connections to compute nodes.
+//! RESP client connections, with authentication and TLS.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tercet_net::Network;
-use tercet_resp::{Value, encode_request};
+use tercet_resp::{ReplyScanner, Value, encode_request};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -44,9 +44,9 @@ pub struct ClientArgs {
     pub compute_tls_name: Option<String>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Connector {
-    user: String,
+    user: Option<String>,
     password: Option<String>,
     tls: Option<TlsConnector>,
     tls_name: Option<String>,
@@ -81,35 +81,49 @@ fn load_tls_connector(authority_path: &Path, identity_path: Option<&Path>) -> Re
 
 impl Connector {
     pub fn new(args: &ClientArgs, network: &Network) -> Result<Self> {
-        let password = match &args.compute_password_file {
-            Some(path) => Some(parse_file(path, |contents| {
+        Self { password: network.default_password().map(String::from), ..Self::default() }
+            .with_login(args.compute_user.as_deref(), args.compute_password_file.as_deref())?
+            .with_tls(
+                args.compute_tls_authority.as_deref(),
+                args.compute_tls_identity.as_deref(),
+                args.compute_tls_name.as_deref(),
+            )
+    }
+
+    pub fn with_login(mut self, user: Option<&str>, password_path: Option<&Path>) -> Result<Self> {
+        self.user = user.map(String::from);
+        if let Some(path) = password_path {
+            self.password = Some(parse_file(path, |contents| {
                 Ok(str::from_utf8(contents)?.trim_end_matches(['\r', '\n']).to_owned())
-            })?),
-            None => network.default_password().map(String::from),
-        };
-        let load_tls = |path| load_tls_connector(path, args.compute_tls_identity.as_deref());
-        let tls = args.compute_tls_authority.as_deref().map(load_tls).transpose()?;
-        Ok(Self {
-            user: args.compute_user.clone().unwrap_or("default".into()),
-            password,
-            tls,
-            tls_name: args.compute_tls_name.clone(),
-        })
+            })?);
+        }
+        Ok(self)
+    }
+
+    /// Enables TLS if there is an `authority_path`.
+    pub fn with_tls(
+        self,
+        authority_path: Option<&Path>,
+        identity_path: Option<&Path>,
+        server_name: Option<&str>,
+    ) -> Result<Self> {
+        let tls = authority_path.map(|path| load_tls_connector(path, identity_path)).transpose()?;
+        Ok(Self { tls, tls_name: server_name.map(String::from), ..self })
     }
 
     /// Only an error that wraps an `io::Error` is worth retrying.
-    pub(crate) async fn connect(&self, address: &str) -> Result<Connection> {
+    pub async fn connect(&self, address: &str) -> Result<Connection> {
         let stream = timeout(CONNECT_TIMEOUT, self.open_stream(address))
             .await
             .unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into()))
-            .with_context(|| format!("cannot connect to compute node {address}"))?;
+            .with_context(|| format!("cannot connect to {address}"))?;
         let mut connection = Connection { stream };
         if let Some(password) = &self.password {
-            let reply = connection.call(&["AUTH", &self.user, password]).await?;
+            let user = self.user.as_deref().unwrap_or("default");
+            let reply = connection.call(&["AUTH", user, password]).await?;
             ensure!(
                 reply.is_ok(),
-                "{address} refused user {}: {}",
-                self.user,
+                "{address} refused user {user}: {}",
                 reply.as_error().unwrap_or_default()
             );
         }
@@ -132,25 +146,29 @@ impl Connector {
     }
 }
 
-trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
 
-pub(crate) struct Connection {
+pub struct Connection {
     stream: Box<dyn Stream>,
 }
 
 impl Connection {
-    pub async fn call(&mut self, arguments: &[&str]) -> io::Result<Value> {
+    pub fn into_stream(self) -> Box<dyn Stream> {
+        self.stream
+    }
+
+    pub async fn call(&mut self, arguments: &[impl AsRef<[u8]>]) -> io::Result<Value> {
         let mut request = Vec::new();
         encode_request(&mut request, arguments);
-        Ok(self.exchange([&request[..]], 1).await?.remove(0))
+        Ok(self.exchange(&[&request], 1).await?.remove(0))
     }
 
     /// Sends and receives concurrently, so that neither side's buffers can block the other.
     pub async fn exchange(
         &mut self,
-        requests: impl IntoIterator<Item = &[u8]>,
+        requests: &[&[u8]],
         reply_count: usize,
     ) -> io::Result<Vec<Value>> {
         let (mut reader, writer) = tokio::io::split(&mut self.stream);
@@ -163,10 +181,12 @@ impl Connection {
         };
         let receive = async {
             let (mut input, mut offset, mut replies) =
-                (Vec::new(), 0, Vec::with_capacity(reply_count));
+                (Vec::with_capacity(1024), 0, Vec::with_capacity(reply_count));
+            let mut scanner = ReplyScanner::default();
             while replies.len() < reply_count {
-                if let Some((reply, length)) =
-                    Value::parse(&input[offset..]).map_err(io::Error::other)?
+                if scanner.scan(&input[offset..]).map_err(io::Error::other)?.is_some()
+                    && let Some((reply, length)) =
+                        Value::parse(&input[offset..]).map_err(io::Error::other)?
                 {
                     replies.push(reply);
                     offset += length;

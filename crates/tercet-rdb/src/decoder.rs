@@ -9,7 +9,7 @@ use crate::packed::{
 };
 use crate::{Bytes, HashField, RdbError, RdbValue, Result};
 
-const MAX_STRING_BYTES: u64 = 512 << 20;
+pub(crate) const MAX_STRING_BYTES: u64 = 512 << 20;
 /// A 3-byte LZF back reference expands to at most 264 bytes.
 const MAX_COMPRESSION_RATIO: u64 = 88;
 /// The most memory reserved on the strength of a length whose bytes have not been read yet.
@@ -17,7 +17,12 @@ const MAX_RESERVED_BYTES: u64 = 64 << 10;
 
 /// Decodes the payload of RESTORE, after verifying its version and checksum.
 pub fn decode_payload(payload: &[u8]) -> Result<RdbValue<'static>> {
-    let mut decoder = verify_payload(payload)?;
+    decode_value(verify_payload(payload)?.input)
+}
+
+/// Decodes a type byte and the value that follows it.
+pub fn decode_value(input: &[u8]) -> Result<RdbValue<'static>> {
+    let mut decoder = Decoder { input };
     let [type_byte] = decoder.read_array()?;
     decoder.read_value(type_byte)
 }
@@ -65,7 +70,7 @@ impl<R: Read> Decoder<R> {
         self.finish_length(first_byte)
     }
 
-    fn finish_length(&mut self, first_byte: u8) -> Result<u64> {
+    pub(crate) fn finish_length(&mut self, first_byte: u8) -> Result<u64> {
         match first_byte {
             0..0x40 => Ok(first_byte.into()),
             0x40..0x80 => {
@@ -86,7 +91,10 @@ impl<R: Read> Decoder<R> {
             return Err(RdbError::Invalid("string length"));
         }
         let mut bytes = Vec::with_capacity(length.min(MAX_RESERVED_BYTES) as usize);
-        if self.input.by_ref().take(length).read_to_end(&mut bytes)? as u64 != length {
+        if length <= MAX_RESERVED_BYTES {
+            bytes.resize(length as usize, 0);
+            self.input.read_exact(&mut bytes)?;
+        } else if self.input.by_ref().take(length).read_to_end(&mut bytes)? as u64 != length {
             return Err(RdbError::Io(ErrorKind::UnexpectedEof.into()));
         }
         Ok(bytes)

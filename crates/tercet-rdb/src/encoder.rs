@@ -27,12 +27,16 @@ pub fn encode_library_payload<'a>(sources: impl IntoIterator<Item = &'a [u8]>) -
     encoder.finish_payload(11)
 }
 
+/// Turns a type byte and an encoded value into a payload for RESTORE.
+pub fn finish_payload(payload: &mut Vec<u8>, version: u16) {
+    payload.extend(version.to_le_bytes());
+    payload.extend(crc_fast::checksum(format::CHECKSUM_ALGORITHM, payload).to_le_bytes());
+}
+
 impl Encoder {
-    fn finish_payload(self, version: u16) -> Vec<u8> {
-        let mut payload = self.output;
-        payload.extend(version.to_le_bytes());
-        payload.extend(crc_fast::checksum(format::CHECKSUM_ALGORITHM, &payload).to_le_bytes());
-        payload
+    fn finish_payload(mut self, version: u16) -> Vec<u8> {
+        finish_payload(&mut self.output, version);
+        self.output
     }
 
     pub(crate) fn write_length(&mut self, length: u64) {

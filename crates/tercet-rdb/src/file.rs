@@ -1,12 +1,17 @@
-//! Sequential reading of an RDB file, with one value in memory at a time.
+//! Sequential reading of an RDB file, with one value or part of a value in memory at a time.
 
-use std::io::Read;
+use std::io::{self, BufRead, ErrorKind, Read};
 
-use crate::decoder::Decoder;
+use crate::decoder::{Decoder, MAX_STRING_BYTES};
+use crate::encoder::Encoder;
+use crate::format::*;
 use crate::packed::parse_number;
-use crate::{RdbError, RdbValue, Result, format};
+use crate::{RdbError, RdbValue, Result};
 
+/// Lower bytes are value types.
+const MIN_OPCODE: u8 = 0xf0;
 const SLOT_INFO: u8 = 0xf4;
+const MODULE_METADATA: u8 = 0xf7;
 const IDLE_TIME: u8 = 0xf8;
 const FREQUENCY: u8 = 0xf9;
 const AUXILIARY_FIELD: u8 = 0xfa;
@@ -16,66 +21,164 @@ const DEADLINE_SECONDS: u8 = 0xfd;
 const SELECT_DATABASE: u8 = 0xfe;
 const END_OF_FILE: u8 = 0xff;
 
+/// The checksum is several times faster on blocks of this size than on single fields.
+const CHECKSUM_BLOCK_BYTES: usize = 32 << 10;
+const MODULE_NAME_ALPHABET: &[u8; 64] =
+    b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+
 #[derive(Debug)]
 pub enum FileEntry {
-    Key {
-        database: u64,
-        key: Vec<u8>,
-        deadline_ms: Option<u64>,
-        value: RdbValue<'static>,
-    },
+    /// [`FileReader::get_key`] describes it. Its value must be read before the next entry.
+    Key,
     /// The source code of a library, for FUNCTION LOAD.
     FunctionLibrary(Vec<u8>),
+    /// Data that the named module keeps outside of keys, such as index definitions.
+    ModuleMetadata(String),
 }
 
-struct ChecksumReader<R> {
+#[derive(Clone, Debug, Default)]
+pub struct KeyHeader {
+    pub database: u64,
+    pub name: Vec<u8>,
+    pub deadline_ms: Option<u64>,
+}
+
+/// Keeps the bytes that have been read and are not yet in `digest`.
+struct RecordingReader<R> {
     input: R,
+    recorded: Vec<u8>,
     digest: crc_fast::Digest,
+    digested_bytes: u64,
 }
 
-impl<R: Read> Read for ChecksumReader<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
-        self.input.read(buffer).inspect(|&length| self.digest.update(&buffer[..length]))
+impl<R: BufRead> Read for RecordingReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.input.read(buffer).inspect(|&length| self.recorded.extend(&buffer[..length]))
     }
+
+    #[inline]
+    fn read_exact(&mut self, buffer: &mut [u8]) -> io::Result<()> {
+        self.input.read_exact(buffer).inspect(|()| self.recorded.extend_from_slice(buffer))
+    }
+}
+
+impl<R: BufRead> RecordingReader<R> {
+    fn record_bytes(&mut self, mut length: usize) -> io::Result<()> {
+        while length > 0 {
+            let available = self.input.fill_buf()?;
+            let count = available.len().min(length);
+            if count == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            self.recorded.extend_from_slice(&available[..count]);
+            self.input.consume(count);
+            length -= count;
+        }
+        Ok(())
+    }
+
+    fn update_digest(&mut self, min_bytes: usize) {
+        if self.recorded.len() >= min_bytes {
+            self.digest.update(&self.recorded);
+            self.digested_bytes += self.recorded.len() as u64;
+            self.recorded.clear();
+        }
+    }
+}
+
+/// An encoded field whose length is known without decoding it.
+#[derive(Clone, Copy)]
+enum Field {
+    String,
+    Length,
+    Fixed(usize),
+    TextScore,
+}
+
+/// Returns the fields that follow the type byte and, if a count and that many elements follow them,
+/// the fields of each element.
+fn get_layout(type_byte: u8) -> Option<(&'static [Field], &'static [Field])> {
+    use Field::{Fixed, Length, String, TextScore};
+    Some(match type_byte {
+        STRING | LIST_ZIPLIST | SET_INTSET | SORTED_SET_ZIPLIST | HASH_ZIPLIST | HASH_LISTPACK
+        | SORTED_SET_LISTPACK | SET_LISTPACK => (&[String], &[]),
+        HASH_LISTPACK_WITH_DEADLINES => (&[Fixed(8), String], &[]),
+        LIST | SET | LIST_OF_ZIPLISTS => (&[], &[String]),
+        LIST_OF_LISTPACKS => (&[], &[Length, String]),
+        SORTED_SET => (&[], &[String, Fixed(8)]),
+        SORTED_SET_WITH_TEXT_SCORES => (&[], &[String, TextScore]),
+        HASH => (&[], &[String, String]),
+        VALKEY_HASH_WITH_DEADLINES => (&[], &[String, String, Fixed(8)]),
+        HASH_WITH_DEADLINES => (&[Fixed(8)], &[Length, String, String]),
+        _ => return None,
+    })
 }
 
 /// Reads no byte past the end of the file, so the input may be a replication stream.
 pub struct FileReader<R> {
-    decoder: Decoder<ChecksumReader<R>>,
-    database: u64,
+    decoder: Decoder<RecordingReader<R>>,
+    key: KeyHeader,
+    type_byte: u8,
+    /// The encoded fields before the element count, which every part of the value repeats.
+    value_prefix: Vec<u8>,
+    remaining_element_count: u64,
+    part: Encoder,
 }
 
-impl<R: Read> FileReader<R> {
-    /// Reads the file header. `input` should be buffered.
+impl<R: BufRead> FileReader<R> {
+    /// Reads the file header.
     pub fn new(input: R) -> Result<Self> {
-        let digest = crc_fast::Digest::new(format::CHECKSUM_ALGORITHM);
-        let mut decoder = Decoder { input: ChecksumReader { input, digest } };
+        let digest = crc_fast::Digest::new(CHECKSUM_ALGORITHM);
+        let input = RecordingReader { input, recorded: Vec::new(), digest, digested_bytes: 0 };
+        let mut decoder = Decoder { input };
         let header: [u8; 9] = decoder.read_array()?;
         let version = header.strip_prefix(b"REDIS").or(header.strip_prefix(b"VALKEY"));
-        format::check_version(parse_number(version.ok_or(RdbError::Invalid("file header"))?)?)?;
-        Ok(Self { decoder, database: 0 })
+        check_version(parse_number(version.ok_or(RdbError::Invalid("file header"))?)?)?;
+        Ok(Self {
+            decoder,
+            key: KeyHeader::default(),
+            type_byte: STRING,
+            value_prefix: Vec::new(),
+            remaining_element_count: 0,
+            part: Encoder::default(),
+        })
+    }
+
+    /// Returns the number of bytes read.
+    pub fn get_offset(&self) -> u64 {
+        self.decoder.input.digested_bytes + self.decoder.input.recorded.len() as u64
+    }
+
+    /// Describes the last [`FileEntry::Key`].
+    pub fn get_key(&self) -> &KeyHeader {
+        &self.key
     }
 
     /// Returns the next entry, or `None` once the checksum at the end of the file is verified.
     pub fn read_entry(&mut self) -> Result<Option<FileEntry>> {
-        let (decoder, mut deadline_ms) = (&mut self.decoder, None);
+        self.key.deadline_ms = None;
         loop {
+            let decoder = &mut self.decoder;
+            decoder.input.update_digest(CHECKSUM_BLOCK_BYTES);
             let [opcode] = decoder.read_array()?;
             match opcode {
                 SLOT_INFO => decoder.skip_lengths(3)?,
                 DATABASE_SIZE => decoder.skip_lengths(2)?,
                 IDLE_TIME => decoder.skip_lengths(1)?,
                 FREQUENCY => _ = decoder.read_array::<1>()?,
-                AUXILIARY_FIELD => _ = (decoder.read_string()?, decoder.read_string()?),
-                DEADLINE_MILLISECONDS => deadline_ms = decoder.read_time()?.or(Some(0)),
+                AUXILIARY_FIELD => self.record_fields(&[Field::String; 2])?,
+                DEADLINE_MILLISECONDS => self.key.deadline_ms = decoder.read_time()?.or(Some(0)),
                 DEADLINE_SECONDS => {
-                    deadline_ms = Some(u64::from(u32::from_le_bytes(decoder.read_array()?)) * 1000)
+                    let seconds = u32::from_le_bytes(decoder.read_array()?);
+                    self.key.deadline_ms = Some(u64::from(seconds) * 1000);
                 }
-                SELECT_DATABASE => self.database = decoder.read_length()?,
-                format::FUNCTION_LIBRARY => {
+                SELECT_DATABASE => self.key.database = decoder.read_length()?,
+                FUNCTION_LIBRARY => {
                     return Ok(Some(FileEntry::FunctionLibrary(decoder.read_string()?.into())));
                 }
+                MODULE_METADATA => return self.read_module_metadata().map(Some),
                 END_OF_FILE => {
+                    decoder.input.update_digest(0);
                     let actual = decoder.input.digest.finalize();
                     // A server with `rdbchecksum no` writes zero.
                     let expected = u64::from_le_bytes(decoder.read_array()?);
@@ -85,17 +188,102 @@ impl<R: Read> FileReader<R> {
                         Err(RdbError::ChecksumMismatch)
                     };
                 }
-                0..=format::STREAM_WITH_RELEASED_ENTRIES => {
-                    let (key, value) = (decoder.read_string()?.into(), decoder.read_value(opcode)?);
-                    return Ok(Some(FileEntry::Key {
-                        database: self.database,
-                        key,
-                        deadline_ms,
-                        value,
-                    }));
+                ..MIN_OPCODE => {
+                    (self.key.name, self.type_byte) = (decoder.read_string()?.into(), opcode);
+                    return Ok(Some(FileEntry::Key));
                 }
                 _ => return Err(RdbError::UnsupportedType(opcode)),
             }
+        }
+    }
+
+    /// Decodes the whole value of the current key.
+    pub fn read_value(&mut self) -> Result<RdbValue<'static>> {
+        self.decoder.read_value(self.type_byte)
+    }
+
+    /// Reads elements of the current key's value until they exceed `part_bytes`, without decoding
+    /// them, for [`Self::get_value_part`]. Returns whether more elements remain.
+    ///
+    /// A string, a stream or a packed collection is always one part.
+    pub fn read_value_part(&mut self, part_bytes: usize) -> Result<bool> {
+        self.decoder.input.update_digest(CHECKSUM_BLOCK_BYTES);
+        let mut start = self.decoder.input.recorded.len();
+        self.part.output.clear();
+        self.part.output.push(self.type_byte);
+        match get_layout(self.type_byte) {
+            None => _ = self.read_value()?,
+            Some((fields, [])) => self.record_fields(fields)?,
+            Some((prefix_fields, element_fields)) => {
+                if self.remaining_element_count == 0 {
+                    self.record_fields(prefix_fields)?;
+                    self.decoder.input.recorded[start..].clone_into(&mut self.value_prefix);
+                    self.remaining_element_count = self.decoder.read_length()?;
+                    start = self.decoder.input.recorded.len();
+                }
+                let mut element_count = 0;
+                while element_count < self.remaining_element_count
+                    && self.decoder.input.recorded.len() - start <= part_bytes
+                {
+                    self.record_fields(element_fields)?;
+                    element_count += 1;
+                }
+                self.remaining_element_count -= element_count;
+                self.part.output.extend(&self.value_prefix);
+                self.part.write_length(element_count);
+            }
+        }
+        self.part.output.extend_from_slice(&self.decoder.input.recorded[start..]);
+        Ok(self.remaining_element_count > 0)
+    }
+
+    /// Returns a type byte and an encoded value that has only the last part's elements. Pass it to
+    /// [`crate::decode_value`] or [`crate::finish_payload`].
+    pub fn get_value_part(&self) -> &[u8] {
+        &self.part.output
+    }
+
+    fn record_fields(&mut self, fields: &[Field]) -> Result<()> {
+        let decoder = &mut self.decoder;
+        for field in fields {
+            let length = match *field {
+                Field::Fixed(length) => length as u64,
+                Field::Length => decoder.read_length().map(|_| 0)?,
+                Field::TextScore => match decoder.read_array()? {
+                    [253..=255] => 0,
+                    [length] => length.into(),
+                },
+                Field::String => match decoder.read_array()? {
+                    [encoding @ 0xc0..=0xc2] => 1 << (encoding & 3),
+                    [0xc3] => (decoder.read_length()?, decoder.read_length()?).0,
+                    [first_byte] => decoder.finish_length(first_byte)?,
+                },
+            };
+            if length > MAX_STRING_BYTES {
+                return Err(RdbError::Invalid("string length"));
+            }
+            decoder.input.record_bytes(length as usize)?;
+        }
+        Ok(())
+    }
+
+    fn read_module_metadata(&mut self) -> Result<FileEntry> {
+        // Nine characters of 6 bits, then a version of 10 bits.
+        let module_id = self.decoder.read_length()?;
+        let get_character =
+            |index| MODULE_NAME_ALPHABET[(module_id >> (58 - 6 * index)) as usize % 64];
+        let name = (0..9).map(get_character).map(char::from).collect();
+        loop {
+            let field = match self.decoder.read_length()? {
+                0 => return Ok(FileEntry::ModuleMetadata(name)),
+                1 | 2 => Field::Length,
+                3 => Field::Fixed(4),
+                4 => Field::Fixed(8),
+                5 => Field::String,
+                _ => return Err(RdbError::Invalid("module field")),
+            };
+            self.record_fields(&[field])?;
+            self.decoder.input.update_digest(CHECKSUM_BLOCK_BYTES);
         }
     }
 }

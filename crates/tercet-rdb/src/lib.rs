@@ -12,9 +12,9 @@ mod packed;
 mod stream;
 mod value;
 
-pub use decoder::{decode_library_payload, decode_payload};
-pub use encoder::encode_library_payload;
-pub use file::{FileEntry, FileReader};
+pub use decoder::{decode_library_payload, decode_payload, decode_value};
+pub use encoder::{encode_library_payload, finish_payload};
+pub use file::{FileEntry, FileReader, KeyHeader};
 pub use value::{Bytes, HashField, MAX_FIELD_DEADLINE_MS, RdbValue};
 
 /// Input that cannot be decoded.
@@ -28,7 +28,7 @@ pub enum RdbError {
     #[error("RDB version {0} is not supported")]
     UnsupportedVersion(u16),
     /// Module data, or a type or opcode from a newer server.
-    #[error("RDB type {0} is not supported")]
+    #[error("RDB type {0} is not supported: it comes from a module or a newer server")]
     UnsupportedType(u8),
     #[error("RDB data has an invalid {0}")]
     Invalid(&'static str),

@@ -48,6 +48,8 @@ enum Command {
     Rebalance(admin::RebalanceArgs),
     /// Replace a controller by one at another address
     ReplaceController(admin::ReplaceControllerArgs),
+    /// Copy data from RDB files, or from a live Redis or Valkey cluster
+    Import(tercet_import::ImportArgs),
     /// Back up a cluster to a directory or S3
     Backup(tercet_backup::BackupArgs),
     /// Write a backup's keys to a cluster
@@ -88,6 +90,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::Drain(arguments) => admin::run_drain(arguments),
         Command::Rebalance(arguments) => admin::run_rebalance(arguments),
         Command::ReplaceController(arguments) => admin::run_replace_controller(arguments),
+        Command::Import(arguments) => tercet_import::run_import(arguments),
         Command::Backup(arguments) => tercet_backup::run_backup(arguments),
         Command::Restore(arguments) => tercet_backup::run_restore(arguments),
         Command::ListBackups(arguments) => tercet_backup::run_list_backups(arguments),

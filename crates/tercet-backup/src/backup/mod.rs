@@ -12,11 +12,11 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use increment::BackupWriter;
 use source::Source;
+use tercet_loader::connect_to_cluster;
 use tercet_net::NetworkConfig;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use crate::connect_to_cluster;
 use crate::location::{Location, LocationArgs};
 
 #[derive(Clone, Debug, clap::Args)]

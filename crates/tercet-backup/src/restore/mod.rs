@@ -17,14 +17,15 @@ use replay::{plan_batches, replay_batch};
 use tercet_cluster::ClusterId;
 use tercet_controller_client::ControllerClient;
 use tercet_data::{KeyHasher, SlotTable};
-use tercet_loader::{ClientArgs, Connector, Loader};
+use tercet_loader::{
+    CONTROLLER_TIMEOUT, ClientArgs, ClusterClient, Connector, Loader, connect_to_cluster,
+};
 use tercet_net::NetworkConfig;
 use tercet_net::clock::read_wall_clock_ms;
 use tokio::runtime::Runtime;
 
 use crate::format::{Manifest, SlotGroup, format_time};
 use crate::location::{Location, LocationArgs};
-use crate::{CONTROLLER_TIMEOUT, connect_to_cluster};
 
 const FUNCTIONS_KEY: &str = "compute/functions";
 const USERS_AND_SETTINGS_KEYS: [&str; 2] = ["compute/settings", "compute/users"];
@@ -116,9 +117,9 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         runtime.block_on(Backup::find(&location, args.backup_name.as_deref(), args.time))?;
     let (network, controller) = runtime.block_on(connect_to_cluster(&args.network))?;
     let connector = Connector::new(&args.client, &network)?;
-    let create_loader = || Loader::new(controller.clone(), connector.clone());
+    let client = ClusterClient::new(controller.clone(), connector);
     if !args.overwrite {
-        let key_count = runtime.block_on(create_loader().count_keys())?;
+        let key_count = runtime.block_on(client.count_keys())?;
         ensure!(
             key_count == 0,
             "the cluster has {key_count} keys; restore into an empty cluster, or pass --overwrite"
@@ -137,7 +138,7 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     };
     let run_job = || {
         runtime
-            .block_on(restore.run_job(create_loader()))
+            .block_on(restore.run_job(Loader::new(client.clone())))
             .inspect_err(|_| while restore.take_batch().is_some() {})
     };
     std::thread::scope(|scope| {

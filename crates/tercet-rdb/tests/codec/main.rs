@@ -6,8 +6,8 @@ use rand_chacha::ChaCha8Rng;
 use tercet_data::stream::StreamId;
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_rdb::{
-    FileEntry, FileReader, RdbError, RdbValue, decode_library_payload, decode_payload,
-    encode_library_payload,
+    FileEntry, FileReader, KeyHeader, RdbError, RdbValue, decode_library_payload, decode_payload,
+    decode_value, encode_library_payload,
 };
 
 /// The file, its number of function libraries, and whether it has field deadlines.
@@ -32,9 +32,23 @@ small-set a b
 small-sorted-set a=1.5 b=-inf
 stream 1-5:a=1 3-0:b=3 3-0:c=4 group:2";
 
-fn read_entries(file: &[u8]) -> Result<Vec<FileEntry>, RdbError> {
-    let mut reader = FileReader::new(file)?;
-    std::iter::from_fn(|| reader.read_entry().transpose()).collect()
+#[derive(Default)]
+struct Contents {
+    keys: Vec<(KeyHeader, RdbValue<'static>)>,
+    libraries: Vec<Vec<u8>>,
+    module_names: Vec<String>,
+}
+
+fn read_entries(file: &[u8]) -> Result<Contents, RdbError> {
+    let (mut reader, mut contents) = (FileReader::new(file)?, Contents::default());
+    while let Some(entry) = reader.read_entry()? {
+        match entry {
+            FileEntry::Key => contents.keys.push((reader.get_key().clone(), reader.read_value()?)),
+            FileEntry::FunctionLibrary(source) => contents.libraries.push(source),
+            FileEntry::ModuleMetadata(name) => contents.module_names.push(name),
+        }
+    }
+    Ok(contents)
 }
 
 fn format_deadline(deadline_ms: Option<u64>) -> String {
@@ -80,24 +94,12 @@ fn format_value(value: &RdbValue) -> String {
 #[test]
 fn reads_and_reencodes_the_snapshots_of_each_server() {
     for (file, library_count, has_field_deadlines) in FIXTURES {
-        let (mut lines, mut libraries) = (Vec::new(), Vec::new());
-        for entry in read_entries(file).unwrap() {
-            match entry {
-                FileEntry::FunctionLibrary(source) => libraries.push(source),
-                FileEntry::Key { key, deadline_ms, value, .. } => {
-                    let text = format_value(&value);
-                    assert_eq!(
-                        format_value(&decode_payload(&value.encode_payload()).unwrap()),
-                        text
-                    );
-                    lines.push(format!(
-                        "{}{} {text}",
-                        key.escape_ascii(),
-                        format_deadline(deadline_ms)
-                    ));
-                }
-            }
-        }
+        let Contents { keys, libraries, .. } = read_entries(file).unwrap();
+        let format_key = |(key, value): &(KeyHeader, RdbValue)| {
+            let deadline = format_deadline(key.deadline_ms);
+            format!("{}{deadline} {}", key.name.escape_ascii(), format_value(value))
+        };
+        let mut lines: Vec<_> = keys.iter().map(format_key).collect();
         lines.sort();
         let expected = if has_field_deadlines {
             EXPECTED_KEYS.into()
@@ -108,6 +110,38 @@ fn reads_and_reencodes_the_snapshots_of_each_server() {
         let payload = encode_library_payload(libraries.iter().map(Vec::as_slice));
         assert_eq!(decode_library_payload(&payload).unwrap(), libraries);
     }
+}
+
+#[test]
+fn parts_of_a_value_hold_each_element_once() {
+    let sort_words = |text: &str| {
+        let mut words: Vec<_> = text.split(' ').map(String::from).collect();
+        words.sort();
+        words
+    };
+    for (file, ..) in FIXTURES {
+        let mut expected_keys = read_entries(file).unwrap().keys.into_iter();
+        let mut reader = FileReader::new(file).unwrap();
+        while let Some(entry) = reader.read_entry().unwrap() {
+            let FileEntry::Key = entry else { continue };
+            let (mut parts, mut has_more) = (Vec::new(), true);
+            while has_more {
+                has_more = reader.read_value_part(0).unwrap();
+                parts.push(format_value(&decode_value(reader.get_value_part()).unwrap()));
+            }
+            let (key, value) = expected_keys.next().unwrap();
+            assert_eq!(sort_words(&parts.join(" ")), sort_words(&format_value(&value)));
+            assert!(parts.len() == 3 || !key.name.starts_with(b"large"));
+        }
+        assert_eq!(reader.get_offset(), file.len() as u64);
+    }
+}
+
+#[test]
+fn reports_the_module_that_wrote_metadata() {
+    let module_id = 0xb1c7_6dca_97b4_0001_u64.to_be_bytes();
+    let file = [b"REDIS0012\xf7\x81", &module_id[..], b"\x02\x01\x05\x02ab\0\xff", &[0; 8]];
+    assert_eq!(read_entries(&file.concat()).unwrap().module_names, ["scdtype0"]);
 }
 
 #[test]

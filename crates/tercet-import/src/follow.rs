@@ -1,0 +1,179 @@
+//! Following a live source, and the cut-over.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use futures_util::future::try_join_all;
+use tercet_loader::ClusterClient;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::libraries::Libraries;
+use crate::session::{POLL_INTERVAL, Session, Sink, run_with_progress};
+use crate::source::follower::{Follower, Progress};
+use crate::source::replication::Position;
+use crate::source::topology::Shard;
+use crate::target::set_import_clock;
+use crate::{ImportArgs, print_line};
+
+/// A cut-over is refused unless the source has taken no write for this long.
+const QUIET_PERIOD: Duration = Duration::from_millis(200);
+/// Allows for a source replica whose clock is behind, and that is promoted early in the import.
+const CLOCK_MARGIN_MS: i64 = 60_000;
+
+struct Migration {
+    followers: Vec<Arc<Follower>>,
+    sink: Arc<Sink>,
+    client: ClusterClient,
+}
+
+pub async fn follow_source(args: &ImportArgs, client: ClusterClient) -> Result<()> {
+    let cut_over_requests = signal(SignalKind::user_defined1())?;
+    let shards = Shard::discover_all(args).await?;
+    let times_ms = try_join_all(shards.iter().map(Shard::read_time_ms)).await?;
+    let clock_ms = times_ms.into_iter().min().expect("a shard exists") - CLOCK_MARGIN_MS;
+    let session = Session::start(args, client.clone(), clock_ms.try_into()?)?;
+    let sink = session.sink.clone();
+    let followers = shards.into_iter().map(|shard| Follower::new(shard, sink.clone())).collect();
+    let migration = Migration { followers, sink, client };
+    let import = async {
+        // As on a replica, only the source may expire keys. Otherwise a key would be lost whenever
+        // the command that extends its TTL arrives after the old deadline.
+        set_import_clock(&migration.client, clock_ms).await?;
+        tokio::select! {
+            Err(error) = try_join_all(migration.followers.iter().cloned().map(Follower::follow_shard)) => Err(error),
+            request_time = migration.serve_cut_over_requests(cut_over_requests) => Ok(request_time),
+        }
+    };
+    let result =
+        session.run(run_with_progress(import, async || migration.format_progress().await)).await;
+    let release_result = set_import_clock(&migration.client, 0).await;
+    if let Err(error) = &release_result {
+        tracing::error!("keys do not expire until this is done by hand: {error:#}");
+    }
+    let request_time = result?;
+    release_result?;
+    let ephemeral_count = migration.sum_progress(|progress| progress.ephemeral_command_count);
+    if ephemeral_count > 0 {
+        print_line(format_args!(
+            "{ephemeral_count} PUBLISH and SCRIPT commands were not forwarded."
+        ));
+    }
+    print_line(format_args!(
+        "Cut-over complete in {} ms, after {} keys and {} writes. Clients may now use Tercet.",
+        request_time.elapsed().as_millis(),
+        migration.sink.key_count.load(Relaxed),
+        migration.sum_progress(|progress| progress.write_count)
+    ));
+    Ok(())
+}
+
+/// Returns the bytes of the primary's stream up to `end` that `follower` has not queued.
+fn count_unread_bytes(follower: &Follower, end: &Position) -> Result<u64> {
+    let address = follower.shard.get_primary_address();
+    let position = follower.get_progress().position;
+    let position = position.with_context(|| format!("the snapshot of {address} is incomplete"))?;
+    ensure!(position.replication_id == end.replication_id, "not yet connected to {address}");
+    Ok(end.offset.saturating_sub(position.offset))
+}
+
+async fn read_end_position(follower: &Follower) -> Result<Position> {
+    Position::read_from_primary(&mut follower.shard.connect_to_primary().await?).await
+}
+
+/// Waits until `follower` has queued everything that its primary executed before this call.
+async fn wait_for_stream_end(follower: &Follower) -> Result<()> {
+    let end = read_end_position(follower).await?;
+    while count_unread_bytes(follower, &end)? > 0 {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+impl Migration {
+    fn sum_progress(&self, get_count: impl Fn(Progress) -> u64) -> u64 {
+        self.followers.iter().map(|follower| get_count(follower.get_progress())).sum()
+    }
+
+    /// Returns the time of the first request that succeeds.
+    async fn serve_cut_over_requests(&self, mut requests: Signal) -> Instant {
+        loop {
+            requests.recv().await;
+            let request_time = Instant::now();
+            match self.cut_over().await {
+                Ok(()) => return request_time,
+                Err(error) => {
+                    print_line(format_args!("Cut-over refused: {error:#}. Still following."))
+                }
+            }
+        }
+    }
+
+    async fn wait_for_stream_ends(&self) -> Result<()> {
+        try_join_all(self.followers.iter().map(|follower| wait_for_stream_end(follower))).await?;
+        Ok(())
+    }
+
+    async fn cut_over(&self) -> Result<()> {
+        self.wait_for_stream_ends().await?;
+        let quiet_start = Instant::now();
+        self.copy_libraries().await?;
+        self.sink.wait_for_commits().await;
+        tokio::time::sleep_until((quiet_start + QUIET_PERIOD).into()).await;
+        self.wait_for_stream_ends().await?;
+        self.sink.wait_for_commits().await;
+        for follower in &self.followers {
+            let (progress, address) =
+                (follower.get_progress(), follower.shard.get_primary_address());
+            ensure!(progress.position.is_some(), "{address} has started another snapshot");
+            ensure!(
+                progress.last_client_write_time.is_none_or(|time| time < quiet_start),
+                "clients still write to {address}"
+            );
+        }
+        Ok(())
+    }
+
+    async fn copy_libraries(&self) -> Result<()> {
+        let mut libraries = Libraries::default();
+        for follower in &self.followers {
+            let reply =
+                follower.shard.connect_to_primary().await?.call(&["FUNCTION", "DUMP"]).await?;
+            // Redis 6.2 has no functions.
+            if !reply.as_error().is_some_and(|error| error.starts_with("ERR unknown command")) {
+                libraries.add_dump(&reply)?;
+            }
+        }
+        libraries.load_into(&self.client).await.map(drop)
+    }
+
+    async fn format_progress(&self) -> String {
+        let queued_bytes = self.sink.queue.get_size_bytes();
+        let shard_count = self.followers.len() as u64;
+        let following_count = self.sum_progress(|progress| progress.position.is_some().into());
+        if following_count < shard_count {
+            return format!(
+                "Copying: {following_count} of {shard_count} snapshots read, {} keys, {}; {} queued.",
+                self.sink.key_count.load(Relaxed),
+                ByteSize(self.sink.snapshot_bytes.load(Relaxed)),
+                ByteSize(queued_bytes)
+            );
+        }
+        let lag = self.sink.queue.find_oldest_write().map_or(Duration::ZERO, |time| time.elapsed());
+        let queries = self.followers.iter().map(|follower| async move {
+            count_unread_bytes(follower, &read_end_position(follower).await?)
+        });
+        match try_join_all(queries).await {
+            Ok(unread_bytes) => format!(
+                "Following: {} writes, lag {} ms and {}. To cut over: kill -USR1 {}",
+                self.sum_progress(|progress| progress.write_count),
+                lag.as_millis(),
+                ByteSize(queued_bytes + unread_bytes.iter().sum::<u64>()),
+                std::process::id()
+            ),
+            Err(error) => format!("Lag unknown: {error:#}."),
+        }
+    }
+}

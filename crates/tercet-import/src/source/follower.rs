@@ -1,0 +1,167 @@
+//! Replication of one source shard, across disconnections and failovers of the source.
+
+use std::io::BufRead;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tercet_loader::Retry;
+use tercet_net::clock::read_wall_clock_ms;
+use tercet_resp::{RequestParser, hash_slot};
+
+use super::commands::{CommandKind, translate_command};
+use super::replication::{Position, ReplicationStream};
+use super::snapshot::{check_database, import_snapshot};
+use super::topology::Shard;
+use crate::quote_bytes;
+use crate::session::Sink;
+use crate::target::Write;
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+/// Each snapshot costs the source a fork, so an importer that cannot keep up must not loop.
+const MAX_SNAPSHOT_COUNT: u32 = 5;
+
+#[derive(Clone, Default)]
+pub struct Progress {
+    /// The end of the commands that are queued. `None` until a snapshot is complete.
+    pub position: Option<Position>,
+    pub write_count: u64,
+    pub ephemeral_command_count: u64,
+    /// When the last write arrived that expiry cannot have caused.
+    pub last_client_write_time: Option<Instant>,
+    database: u64,
+    snapshot_count: u32,
+}
+
+pub struct Follower {
+    pub shard: Shard,
+    sink: Arc<Sink>,
+    progress: Mutex<Progress>,
+}
+
+impl Follower {
+    pub fn new(shard: Shard, sink: Arc<Sink>) -> Arc<Self> {
+        Arc::new(Self { shard, sink, progress: Mutex::default() })
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        self.progress.lock().clone()
+    }
+
+    /// Returns only an error.
+    pub async fn follow_shard(self: Arc<Self>) -> Result<()> {
+        loop {
+            let (follower, mut stream) = (self.clone(), self.request_stream().await?);
+            let reader = move || (follower.read_stream(&mut stream), stream.is_disconnected());
+            let (result, is_disconnected) = tokio::task::spawn_blocking(reader).await?;
+            let address = self.shard.get_primary_address();
+            match result {
+                Err(error) if is_disconnected => {
+                    tracing::warn!(address, "reconnecting to the source: {}", error.root_cause());
+                }
+                result => return result.with_context(|| format!("source {address}")),
+            }
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn request_stream(&self) -> Result<ReplicationStream> {
+        let mut retry = Retry::default();
+        loop {
+            let attempt = async {
+                let connection = self.shard.connect_to_primary().await?;
+                ReplicationStream::request(connection, self.get_progress().position).await
+            };
+            match attempt.await {
+                Ok(stream) => return Ok(stream),
+                Err(error) => retry.wait_after(error).await?,
+            }
+        }
+    }
+
+    fn read_stream(&self, stream: &mut ReplicationStream) -> Result<()> {
+        let (mut position, has_snapshot) = stream.read_psync_reply()?;
+        if has_snapshot {
+            self.start_snapshot()?;
+            stream
+                .read_snapshot(|data| import_snapshot(data, Some(&self.shard.slots), &self.sink))?;
+        }
+        let mut progress = self.get_progress();
+        let (mut parser, mut input) = (RequestParser::default(), Vec::new());
+        loop {
+            progress.position = Some(position.clone());
+            *self.progress.lock() = progress.clone();
+            let chunk = stream.fill_buf()?;
+            let chunk_length = chunk.len();
+            input.extend_from_slice(chunk);
+            stream.consume(chunk_length);
+            let (mut offset, now_ms) = (0, read_wall_clock_ms());
+            while let Some(request) = parser.parse(&input[offset..])? {
+                let (arguments, bytes) = (&request.arguments, &input[offset..][..request.length]);
+                if !arguments.is_empty() {
+                    self.queue_command(arguments, bytes, now_ms, &mut progress).with_context(
+                        || {
+                            let words: Vec<_> =
+                                arguments.iter().take(2).map(|word| quote_bytes(word)).collect();
+                            format!("command {} at offset {}", words.join(" "), position.offset)
+                        },
+                    )?;
+                }
+                offset += request.length;
+                position.offset += request.length as u64;
+            }
+            input.drain(..offset);
+        }
+    }
+
+    fn start_snapshot(&self) -> Result<()> {
+        let mut progress = self.progress.lock();
+        (progress.position, progress.database) = (None, 0);
+        progress.snapshot_count += 1;
+        anyhow::ensure!(
+            progress.snapshot_count <= MAX_SNAPSHOT_COUNT,
+            "replication failed after each of {MAX_SNAPSHOT_COUNT} snapshots; raise the source's \
+             client-output-buffer-limit for replicas and its repl-backlog-size"
+        );
+        if progress.snapshot_count > 1 {
+            let address = self.shard.get_primary_address();
+            tracing::warn!(address, "the source cannot resume; copying the shard again");
+            self.clear_slots();
+        }
+        Ok(())
+    }
+
+    fn clear_slots(&self) {
+        self.shard.slots.iter().for_each(|slot| self.sink.queue.push_clear(slot));
+    }
+
+    fn queue_command(
+        &self,
+        arguments: &[&[u8]],
+        request: &[u8],
+        now_ms: u64,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let kind = translate_command(arguments, request, now_ms, |key, request| {
+            let slot = hash_slot(key);
+            check_database(progress.database)?;
+            self.shard.slots.check_contains(slot)?;
+            self.sink.queue.push_write(slot, Write::Command, key, request);
+            progress.write_count += 1;
+            Ok(())
+        })?;
+        match kind {
+            CommandKind::Write => progress.last_client_write_time = Some(Instant::now()),
+            CommandKind::Flush => {
+                if progress.database == 0 || arguments[0].eq_ignore_ascii_case(b"FLUSHALL") {
+                    self.clear_slots();
+                }
+            }
+            CommandKind::Select(database) => progress.database = database,
+            CommandKind::Ephemeral => progress.ephemeral_command_count += 1,
+            CommandKind::Deletion | CommandKind::Control => {}
+        }
+        Ok(())
+    }
+}

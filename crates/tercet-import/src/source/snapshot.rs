@@ -1,0 +1,87 @@
+//! Reading of an RDB snapshot, from a file or a replication stream.
+
+use std::io::BufRead;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use tercet_rdb::{FileEntry, FileReader};
+use tercet_resp::{Limits, hash_slot};
+
+use super::topology::SlotSet;
+use crate::libraries::Libraries;
+use crate::quote_bytes;
+use crate::session::Sink;
+use crate::target::Write;
+
+/// One command inserts this much of a collection, in a few milliseconds.
+const PART_BYTES: usize = 64 << 10;
+/// A payload adds a version and a checksum to the value.
+const MAX_VALUE_BYTES: usize = Limits::DEFAULT.max_argument_bytes - 10;
+
+/// Calls `read_value` for each key, and adds the key and the offset to errors.
+pub fn read_snapshot<R: BufRead>(
+    input: R,
+    libraries: &Mutex<Libraries>,
+    mut read_value: impl FnMut(&mut FileReader<R>) -> Result<()>,
+) -> Result<()> {
+    let mut reader = FileReader::new(input).context("at offset 0")?;
+    loop {
+        let offset = reader.get_offset();
+        match reader.read_entry().with_context(|| format!("at offset {}", reader.get_offset()))? {
+            None => return Ok(()),
+            Some(FileEntry::FunctionLibrary(code)) => libraries.lock().add_library(code)?,
+            Some(FileEntry::ModuleMetadata(module)) => {
+                tracing::warn!(module, offset, "module metadata, such as indexes, is not imported");
+            }
+            Some(FileEntry::Key) => check_database(reader.get_key().database)
+                .and_then(|()| read_value(&mut reader))
+                .with_context(|| {
+                    format!("key {} at offset {offset}", quote_bytes(&reader.get_key().name))
+                })?,
+        }
+    }
+}
+
+pub fn check_database(database: u64) -> Result<()> {
+    ensure!(database == 0, "it is in database {database}, and a cluster has only database 0");
+    Ok(())
+}
+
+/// Verifies the structure and the checksum.
+pub fn check_snapshot(input: impl BufRead) -> Result<()> {
+    read_snapshot(input, &Mutex::default(), |reader| {
+        while reader.read_value_part(PART_BYTES)? {}
+        Ok(())
+    })
+}
+
+/// Queues every key. `slots` are those of the source primary, or `None` for a file.
+pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink) -> Result<()> {
+    // A live source's libraries can change, so they are copied at the cut-over.
+    let libraries = if slots.is_some() { &Mutex::default() } else { &sink.libraries };
+    let mut reported_offset = 0;
+    read_snapshot(input, libraries, |reader| {
+        let (slot, deadline_ms) = (hash_slot(&reader.get_key().name), reader.get_key().deadline_ms);
+        slots.map_or(Ok(()), |slots| slots.check_contains(slot))?;
+        let is_expired = deadline_ms.is_some_and(|deadline_ms| deadline_ms <= sink.expiry_time_ms);
+        let (mut write, mut has_more) = (Write::Create { deadline_ms }, true);
+        while has_more {
+            has_more = reader.read_value_part(PART_BYTES)?;
+            let part = reader.get_value_part();
+            ensure!(
+                part.len() <= MAX_VALUE_BYTES,
+                "its {} bytes exceed the limit of {MAX_VALUE_BYTES} for a string or stream",
+                part.len()
+            );
+            if !is_expired {
+                sink.queue.push_write(slot, write, &reader.get_key().name, part);
+            }
+            write = Write::Extend { deadline_ms };
+            sink.snapshot_bytes.fetch_add(reader.get_offset() - reported_offset, Relaxed);
+            reported_offset = reader.get_offset();
+        }
+        if is_expired { &sink.expired_key_count } else { &sink.key_count }.fetch_add(1, Relaxed);
+        Ok(())
+    })
+}

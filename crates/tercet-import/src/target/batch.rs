@@ -1,0 +1,95 @@
+//! Consecutive writes to one slot, and their encoding as commands.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use tercet_loader::Pipeline;
+use tercet_rdb::{decode_value, finish_payload};
+
+use crate::quote_bytes;
+
+/// Tercet decodes a payload by its type byte, whatever its version.
+const PAYLOAD_VERSION: u16 = 11;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Write {
+    /// The data is an RDB value that creates the key.
+    Create { deadline_ms: Option<u64> },
+    /// The data is an RDB value with further elements of the key.
+    Extend { deadline_ms: Option<u64> },
+    /// The data is a RESP request.
+    Command,
+}
+
+struct Item {
+    write: Write,
+    key_length: u32,
+    data_length: u32,
+}
+
+pub struct Batch {
+    /// When the first write was queued.
+    pub start_time: Instant,
+    /// Whether the slot's keys are deleted before the writes.
+    pub clears_slot: bool,
+    items: Vec<Item>,
+    /// The key and data of each item.
+    bytes: Vec<u8>,
+}
+
+impl Batch {
+    pub fn new(clears_slot: bool) -> Self {
+        Self { start_time: Instant::now(), clears_slot, items: Vec::new(), bytes: Vec::new() }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.bytes.len() + self.items.len() * size_of::<Item>()
+    }
+
+    pub fn add_write(&mut self, write: Write, key: &[u8], data: &[u8]) {
+        let convert = |length| u32::try_from(length).expect("readers limit the size of a write");
+        let (key_length, data_length) = (convert(key.len()), convert(data.len()));
+        self.items.push(Item { write, key_length, data_length });
+        self.bytes.reserve(key.len() + data.len());
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(data);
+    }
+
+    /// Adds the commands to `pipeline`, and returns each write's key and command indexes.
+    pub fn encode_commands(
+        &self,
+        pipeline: &mut Pipeline,
+        overwrites: bool,
+    ) -> Result<Vec<(&[u8], Range<usize>)>> {
+        let (mut bytes, mut payload) = (&self.bytes[..], Vec::new());
+        let mut take_bytes = |length| bytes.split_off(..length as usize).expect("bytes were added");
+        let mut command_ranges = Vec::with_capacity(self.items.len());
+        pipeline.requests.reserve(self.bytes.len() + 80 * self.items.len() + 256);
+        for item in &self.items {
+            let (key, data) = (take_bytes(item.key_length), take_bytes(item.data_length));
+            let start_index = pipeline.command_count;
+            match item.write {
+                Write::Create { deadline_ms } => {
+                    data.clone_into(&mut payload);
+                    finish_payload(&mut payload, PAYLOAD_VERSION);
+                    let mut buffer = itoa::Buffer::new();
+                    let deadline = buffer.format(deadline_ms.unwrap_or(0)).as_bytes();
+                    let arguments = [b"RESTORE", key, deadline, &payload, b"ABSTTL", b"REPLACE"];
+                    pipeline.add_command(&arguments[..5 + usize::from(overwrites)]);
+                }
+                Write::Extend { deadline_ms } => {
+                    let value = decode_value(data)
+                        .with_context(|| format!("cannot decode key {}", quote_bytes(key)))?;
+                    pipeline.add_elements(key, &value, deadline_ms);
+                }
+                Write::Command => {
+                    pipeline.requests.extend_from_slice(data);
+                    pipeline.command_count += 1;
+                }
+            }
+            command_ranges.push((key, start_index..pipeline.command_count));
+        }
+        Ok(command_ranges)
+    }
+}

@@ -1,0 +1,182 @@
+//! Exactly-once execution of batches.
+//!
+//! Each slot has a *marker* key, and each transaction stores its unique ID there. An attempt first
+//! watches and reads the marker, and sends the transaction only if the ID is absent. Of all attempts
+//! that did not find the ID, at most one can execute, because it fails the others' watches. That
+//! includes an attempt that a paused node or the network delivers late.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use tercet_loader::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors};
+use tercet_resp::{SLOT_COUNT, Value, hash_slot};
+
+use super::WriteQueue;
+use super::batch::Batch;
+use crate::quote_bytes;
+
+const MARKER_PREFIX: &str = "tercet-import:";
+/// Far longer than the retries of a transaction. Markers expire only if the importer is killed.
+const MARKER_TTL_SECONDS: &[u8] = b"86400";
+const KEYS_PER_DELETION: &[u8] = b"1000";
+
+/// The marker key of each slot, named uniquely for this process.
+pub struct Markers(Vec<Vec<u8>>);
+
+impl Markers {
+    pub fn generate() -> Self {
+        let run_id: u32 = rand::random();
+        let mut keys = vec![Vec::new(); SLOT_COUNT.into()];
+        let (mut tags, mut remaining_count) = (0u32.., SLOT_COUNT);
+        while remaining_count > 0
+            && let Some(tag) = tags.next()
+        {
+            let key = &mut keys[usize::from(hash_slot(itoa::Buffer::new().format(tag).as_bytes()))];
+            if key.is_empty() {
+                *key = format!("{MARKER_PREFIX}{run_id:08x}:{{{tag}}}").into_bytes();
+                remaining_count -= 1;
+            }
+        }
+        Self(keys)
+    }
+
+    pub fn is_marker(key: &[u8]) -> bool {
+        key.starts_with(MARKER_PREFIX.as_bytes())
+    }
+
+    pub async fn delete_all(&self, client: &mut ClusterClient) -> Result<()> {
+        let encode = |(slot, key): (_, &Vec<u8>)| Pipeline::from_command(slot, &[b"DEL", key]);
+        let pipelines: Vec<_> = (0..).zip(&self.0).map(encode).collect();
+        let replies = client.execute_pipelines(&pipelines).await?;
+        match replies.iter().flatten().find_map(Value::as_error) {
+            Some(error) => bail!("cannot delete the keys {MARKER_PREFIX}*: {error}"),
+            None => Ok(()),
+        }
+    }
+}
+
+struct Transaction {
+    id: [u8; 16],
+    marker: Vec<u8>,
+    pipeline: Pipeline,
+}
+
+/// The index in the pipeline of a command that failed, and its error.
+type Failure = (usize, String);
+
+impl Transaction {
+    fn begin(slot: u16, markers: &Markers) -> Self {
+        let (id, marker): ([u8; 16], _) = (rand::random(), markers.0[usize::from(slot)].clone());
+        let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
+        pipeline.add_command(&[b"SET", &marker, &id, b"EX", MARKER_TTL_SECONDS]);
+        Self { id, marker, pipeline }
+    }
+
+    async fn commit(mut self, client: &mut ClusterClient) -> Result<Option<Failure>> {
+        self.pipeline.add_command(&[b"EXEC"]);
+        let (slot, mut retry) = (self.pipeline.slot, Retry::default());
+        loop {
+            let attempt = async {
+                let (address, mut connection) = client.take_connection(slot).await?;
+                let failure = tokio::select! {
+                    biased;
+                    result = self.try_commit(&mut connection) => result?,
+                    error = client.wait_for_owner_change(slot, &address) => return Err(error),
+                };
+                client.return_connection(address, connection);
+                Ok(failure)
+            };
+            match attempt.await {
+                Ok(failure) => return Ok(failure),
+                Err(error) => retry.wait_after(error).await?,
+            }
+        }
+    }
+
+    async fn try_commit(&self, connection: &mut Connection) -> Result<Option<Failure>> {
+        let mut check = Pipeline::from_command(self.pipeline.slot, &[b"WATCH", &self.marker]);
+        check.add_command(&[b"GET", &self.marker]);
+        let replies = connection.exchange(&[&check.requests], check.command_count).await?;
+        check_transient_errors(&replies)?;
+        if let Some(error) = replies.iter().find_map(Value::as_error) {
+            bail!("cannot read key {}: {error}", quote_bytes(&self.marker));
+        }
+        if replies[1].as_bytes() == Some(&self.id) {
+            connection.call(&["UNWATCH"]).await?;
+            return Ok(None);
+        }
+        let Pipeline { requests, command_count, .. } = &self.pipeline;
+        let replies = connection.exchange(&[requests], *command_count).await?;
+        check_transient_errors(&replies)?;
+        let results = &replies[command_count - 1];
+        ensure!(*results != Value::Null, io::Error::other("WATCH aborted the transaction"));
+        // MULTI has no element in the reply of EXEC.
+        let results = (1..).zip(results.as_array().unwrap_or_default());
+        let mut replies = replies.iter().enumerate().chain(results);
+        Ok(replies.find_map(|(index, reply)| Some((index, reply.as_error()?.to_owned()))))
+    }
+}
+
+pub struct SlotWriter {
+    pub client: ClusterClient,
+    pub markers: Arc<Markers>,
+    pub overwrites: bool,
+}
+
+impl SlotWriter {
+    /// Returns only an error.
+    pub async fn write_batches(mut self, queue: &WriteQueue) -> Result<()> {
+        loop {
+            let (slot, batch) = queue.take_batch().await;
+            self.write_batch(slot, &batch)
+                .await
+                .with_context(|| format!("cannot write to slot {slot}"))?;
+            queue.complete_batch(slot, &batch);
+        }
+    }
+
+    async fn write_batch(&mut self, slot: u16, batch: &Batch) -> Result<()> {
+        if batch.clears_slot {
+            self.clear_slot(slot).await?;
+        }
+        if batch.get_size_bytes() == 0 {
+            return Ok(());
+        }
+        let mut transaction = Transaction::begin(slot, &self.markers);
+        let command_ranges = batch.encode_commands(&mut transaction.pipeline, self.overwrites)?;
+        let Some((index, error)) = transaction.commit(&mut self.client).await? else {
+            return Ok(());
+        };
+        let write = command_ranges.iter().find(|(_, indexes)| indexes.contains(&index));
+        let key = quote_bytes(write.unwrap_or(&command_ranges[0]).0);
+        ensure!(
+            !error.starts_with("BUSYKEY"),
+            "key {key} is in the input twice, or another client has written it"
+        );
+        bail!("key {key}: {error}")
+    }
+
+    async fn clear_slot(&mut self, slot: u16) -> Result<()> {
+        let slot_text = slot.to_string();
+        let arguments =
+            [b"CLUSTER", &b"GETKEYSINSLOT"[..], slot_text.as_bytes(), KEYS_PER_DELETION];
+        let request = [Pipeline::from_command(slot, &arguments)];
+        loop {
+            let reply = self.client.execute_pipelines(&request).await?.remove(0).remove(0);
+            let keys = reply.as_array().with_context(|| format!("cannot list keys: {reply:?}"))?;
+            let mut transaction = Transaction::begin(slot, &self.markers);
+            let mut deletion = vec![&b"UNLINK"[..]];
+            deletion.extend(
+                keys.iter().filter_map(Value::as_bytes).filter(|key| *key != transaction.marker),
+            );
+            if deletion.len() == 1 {
+                return Ok(());
+            }
+            transaction.pipeline.add_command(&deletion);
+            if let Some((_, error)) = transaction.commit(&mut self.client).await? {
+                bail!("cannot delete keys: {error}");
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! `tercet import --verify`: compares each key of a source snapshot with the target's DUMP, then
+//! lists the target's keys to find those that the source lacks.
+
+mod compare;
+
+use std::io::BufRead;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result, bail, ensure};
+use compare::{Comparison, Version};
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use tercet_loader::{ClusterClient, Pipeline};
+use tercet_net::clock::read_wall_clock_ms;
+use tercet_resp::{SLOT_COUNT, Value, hash_slot};
+use tokio::sync::mpsc;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::files::{MAX_CONCURRENT_FILES, read_files};
+use crate::libraries::Libraries;
+use crate::session::run_with_progress;
+use crate::source::replication::ReplicationStream;
+use crate::source::snapshot::read_snapshot;
+use crate::source::topology::Shard;
+use crate::target::Markers;
+use crate::{ImportArgs, print_line, quote_bytes};
+
+const TASK_COUNT: usize = 8;
+const BATCH_BYTES: u64 = 256 << 10;
+const SLOTS_PER_LISTING: u16 = 16;
+const EXTRA_KEYS_PER_BATCH: usize = 256;
+const MAX_PRINTED_DIFFERENCES: u64 = 100;
+/// Allows for the difference between this machine's clock and the servers'.
+const CLOCK_TOLERANCE_MS: u64 = 1000;
+
+/// Keys, each with the source's version.
+type Batch = Vec<(Vec<u8>, Option<Version>)>;
+
+struct Verification {
+    ttl_tolerance_ms: u64,
+    /// The hashes of the source's keys, by slot.
+    key_hashes: Vec<Mutex<Vec<u64>>>,
+    libraries: Mutex<Libraries>,
+    key_count: AtomicU64,
+    difference_count: AtomicU64,
+}
+
+pub async fn verify_target(args: &ImportArgs, client: ClusterClient) -> Result<()> {
+    let verification = Arc::new(Verification {
+        ttl_tolerance_ms: args.ttl_tolerance_ms,
+        key_hashes: (0..SLOT_COUNT).map(|_| Mutex::default()).collect(),
+        libraries: Mutex::default(),
+        key_count: AtomicU64::new(0),
+        difference_count: AtomicU64::new(0),
+    });
+    let (sender, receiver) = mpsc::channel(TASK_COUNT);
+    let receiver = Arc::new(tokio::sync::Mutex::new(receiver));
+    let compare = try_join_all((0..TASK_COUNT).map(|_| {
+        let task =
+            tokio::spawn(verification.clone().compare_batches(client.clone(), receiver.clone()));
+        async { task.await? }
+    }));
+    let produce = async {
+        verification.read_source(args, &sender).await?;
+        verification.compare_libraries(&client).await?;
+        verification.find_extra_keys(client.clone(), sender).await
+    };
+    let work = async { tokio::try_join!(compare, produce) };
+    run_with_progress(work, async || verification.format_progress()).await?;
+    print_line(verification.format_progress());
+    ensure!(verification.difference_count.load(Relaxed) == 0, "the target differs from the source");
+    Ok(())
+}
+
+fn parse_version(replies: &[Value]) -> Result<Option<Version>> {
+    match replies {
+        [Value::Null, _] | [_, Value::Integer(-2)] => Ok(None),
+        [Value::Bulk(payload), Value::Integer(deadline_ms)] => {
+            Ok(Some((tercet_rdb::decode_payload(payload)?, (*deadline_ms).try_into().ok())))
+        }
+        _ => bail!("{}", replies.iter().find_map(Value::as_error).unwrap_or("unexpected reply")),
+    }
+}
+
+impl Verification {
+    fn format_progress(&self) -> String {
+        let [key_count, difference_count] =
+            [&self.key_count, &self.difference_count].map(|count| count.load(Relaxed));
+        format!("Compared {key_count} keys: {difference_count} differences.")
+    }
+
+    fn report_difference(&self, subject: &str, name: &[u8], description: &str) {
+        if self.difference_count.fetch_add(1, Relaxed) < MAX_PRINTED_DIFFERENCES {
+            print_line(format_args!("{subject} {} {description}.", quote_bytes(name)));
+        }
+    }
+
+    async fn read_source(
+        self: &Arc<Self>,
+        args: &ImportArgs,
+        sender: &mpsc::Sender<Batch>,
+    ) -> Result<()> {
+        if !args.rdb.is_empty() {
+            let (verification, sender) = (self.clone(), sender.clone());
+            let read_file = move |input| verification.send_snapshot(input, &sender);
+            return read_files(&args.rdb, MAX_CONCURRENT_FILES, read_file).await;
+        }
+        let read_shard = async |shard: Shard| {
+            let mut stream =
+                ReplicationStream::request(shard.connect_to_primary().await?, None).await?;
+            let (verification, sender) = (self.clone(), sender.clone());
+            let reader = tokio::task::spawn_blocking(move || {
+                stream.read_psync_reply()?;
+                stream.read_snapshot(|data| verification.send_snapshot(data, &sender))
+            });
+            reader.await?.with_context(|| format!("source {}", shard.get_primary_address()))
+        };
+        try_join_all(Shard::discover_all(args).await?.into_iter().map(&read_shard)).await.map(drop)
+    }
+
+    fn send_snapshot(&self, input: impl BufRead, sender: &mpsc::Sender<Batch>) -> Result<()> {
+        let send_batch = |batch| sender.blocking_send(batch).ok().context("the comparison failed");
+        let (mut batch, mut batch_offset) = (Batch::new(), 0);
+        read_snapshot(input, &self.libraries, |reader| {
+            let key = reader.get_key().clone();
+            self.key_hashes[usize::from(hash_slot(&key.name))].lock().push(xxh3_64(&key.name));
+            batch.push((key.name, Some((reader.read_value()?, key.deadline_ms))));
+            if reader.get_offset() - batch_offset > BATCH_BYTES {
+                batch_offset = reader.get_offset();
+                send_batch(std::mem::take(&mut batch))?;
+            }
+            Ok(())
+        })?;
+        send_batch(batch)
+    }
+
+    async fn compare_libraries(&self, client: &ClusterClient) -> Result<()> {
+        let mut target_libraries = Libraries::default();
+        target_libraries.add_dump(&client.call_each_node(&["FUNCTION", "DUMP"]).await?[0])?;
+        for header in self.libraries.lock().find_differences(&target_libraries) {
+            self.report_difference("Library", header, "is missing or different in the target");
+        }
+        Ok(())
+    }
+
+    async fn find_extra_keys(
+        &self,
+        mut client: ClusterClient,
+        sender: mpsc::Sender<Batch>,
+    ) -> Result<()> {
+        let encode_listing = |slot: u16| {
+            let slot_text = slot.to_string();
+            Pipeline::from_command(
+                slot,
+                &[b"CLUSTER", b"GETKEYSINSLOT", slot_text.as_bytes(), b"2147483647"],
+            )
+        };
+        for first_slot in (0..SLOT_COUNT).step_by(SLOTS_PER_LISTING.into()) {
+            let slots = first_slot..first_slot + SLOTS_PER_LISTING;
+            let pipelines: Vec<_> = slots.clone().map(encode_listing).collect();
+            for (slot, replies) in slots.zip(client.execute_pipelines(&pipelines).await?) {
+                let keys = replies[0].as_array();
+                let keys = keys.with_context(|| format!("cannot list slot {slot}: {replies:?}"))?;
+                let mut hashes = std::mem::take(&mut *self.key_hashes[usize::from(slot)].lock());
+                hashes.sort_unstable();
+                let is_extra = |key: &&[u8]| {
+                    hashes.binary_search(&xxh3_64(key)).is_err() && !Markers::is_marker(key)
+                };
+                let extra_keys: Vec<_> =
+                    keys.iter().filter_map(Value::as_bytes).filter(is_extra).collect();
+                for keys in extra_keys.chunks(EXTRA_KEYS_PER_BATCH) {
+                    let batch = keys.iter().map(|key| (key.to_vec(), None)).collect();
+                    sender.send(batch).await.ok().context("the comparison failed")?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn compare_batches(
+        self: Arc<Self>,
+        mut client: ClusterClient,
+        receiver: Arc<tokio::sync::Mutex<mpsc::Receiver<Batch>>>,
+    ) -> Result<()> {
+        loop {
+            let Some(batch) = receiver.lock().await.recv().await else { return Ok(()) };
+            let mut pipelines = Vec::with_capacity(batch.len());
+            for (key, _) in &batch {
+                let mut pipeline = Pipeline::from_command(hash_slot(key), &[b"DUMP", key]);
+                pipeline.add_command(&[b"PEXPIRETIME", key]);
+                pipelines.push(pipeline);
+            }
+            let replies = client.execute_pipelines(&pipelines).await?;
+            let comparison = Comparison {
+                expiry_time_ms: read_wall_clock_ms() + CLOCK_TOLERANCE_MS,
+                ttl_tolerance_ms: self.ttl_tolerance_ms,
+            };
+            self.key_count.fetch_add(batch.len() as u64, Relaxed);
+            for ((key, source), replies) in batch.into_iter().zip(replies) {
+                let target = parse_version(&replies)
+                    .with_context(|| format!("cannot read key {}", quote_bytes(&key)))?;
+                if let Some(description) = comparison.find_difference(source, target) {
+                    self.report_difference("Key", &key, description);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Routing of requests to slot owners, with retries across failovers.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use tercet_controller_client::ControllerClient;
+use tercet_net::{Network, NetworkConfig};
+use tercet_resp::Value;
+use tokio::time::{Instant, sleep};
+
+use crate::{Connection, Connector, Pipeline};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const TRANSIENT_ERRORS: [&str; 5] =
+    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "UNKNOWNOUTCOME"];
+pub const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn connect_to_cluster(config: &NetworkConfig) -> Result<(Network, ControllerClient)> {
+    let network = Network::for_admin(config)?;
+    let controller = ControllerClient::spawn(network.clone(), config.controllers.clone());
+    let topology = tokio::time::timeout(CONTROLLER_TIMEOUT, controller.read_topology())
+        .await
+        .ok()
+        .with_context(|| {
+            format!(
+                "no controller leader among {} answered within {CONTROLLER_TIMEOUT:?}",
+                config.controllers.join(",")
+            )
+        })?;
+    ensure!(!topology.slots.is_empty(), "the cluster has not assigned its slots yet");
+    Ok((network, controller))
+}
+
+/// The retries of one operation. An error is transient if it wraps an `io::Error`.
+#[derive(Default)]
+pub struct Retry {
+    first_failure_time: Option<Instant>,
+}
+
+impl Retry {
+    /// Returns `error` if it is permanent, or if the operation has been failing for too long.
+    pub async fn wait_after(&mut self, error: anyhow::Error) -> Result<()> {
+        if !error.is::<io::Error>() {
+            return Err(error);
+        }
+        tracing::debug!("retrying: {error:#}");
+        if self.first_failure_time.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT {
+            return Err(error.context(format!("retries failed for {RETRY_TIMEOUT:?}")));
+        }
+        sleep(RETRY_DELAY).await;
+        Ok(())
+    }
+}
+
+/// Turns a redirection, or an error reply that a failover causes, into a transient error.
+pub fn check_transient_errors(replies: &[Value]) -> Result<()> {
+    let is_transient = |error: &&str| TRANSIENT_ERRORS.iter().any(|code| error.starts_with(code));
+    match replies.iter().filter_map(Value::as_error).find(is_transient) {
+        Some(error) => Err(io::Error::other(error).into()),
+        None => Ok(()),
+    }
+}
+
+/// A client with at most one connection to each compute node. A clone opens its own.
+pub struct ClusterClient {
+    controller: ControllerClient,
+    connector: Connector,
+    /// By address.
+    connections: BTreeMap<String, Connection>,
+}
+
+impl Clone for ClusterClient {
+    fn clone(&self) -> Self {
+        Self::new(self.controller.clone(), self.connector.clone())
+    }
+}
+
+impl ClusterClient {
+    pub fn new(controller: ControllerClient, connector: Connector) -> Self {
+        Self { controller, connector, connections: BTreeMap::new() }
+    }
+
+    fn find_owner(&self, slot: u16) -> Result<String> {
+        match self.controller.get_topology().get_advertised_node(slot) {
+            Some((_, node)) => Ok(node.address.clone()),
+            None => Err(io::Error::other(format!("slot {slot} has no owner")).into()),
+        }
+    }
+
+    /// Returns the address of the owner of `slot`, and a connection for exclusive use.
+    pub async fn take_connection(&mut self, slot: u16) -> Result<(String, Connection)> {
+        let address = self.find_owner(slot)?;
+        let connection = match self.connections.remove(&address) {
+            Some(connection) => connection,
+            None => self.connector.connect(&address).await?,
+        };
+        Ok((address, connection))
+    }
+
+    /// Makes a connection that has no outstanding request or watch available for reuse.
+    pub fn return_connection(&mut self, address: String, connection: Connection) {
+        self.connections.insert(address, connection);
+    }
+
+    /// Returns a transient error once `address` no longer owns `slot`. This ends a wait for a paused
+    /// or unreachable node long before a timeout would.
+    pub async fn wait_for_owner_change(&self, slot: u16, address: &str) -> anyhow::Error {
+        loop {
+            sleep(RETRY_DELAY * 5).await;
+            if self.find_owner(slot).is_ok_and(|owner| owner != address) {
+                return io::Error::other(format!("slot {slot} has left {address}")).into();
+            }
+        }
+    }
+
+    /// Returns the replies of each pipeline. One that gets a transient error is repeated from its
+    /// start, so it must be idempotent.
+    pub async fn execute_pipelines(&mut self, pipelines: &[Pipeline]) -> Result<Vec<Vec<Value>>> {
+        let (mut replies, mut retry) = (vec![None; pipelines.len()], Retry::default());
+        while let Err(error) = self.execute_unanswered(pipelines, &mut replies).await {
+            retry.wait_after(error).await?;
+        }
+        Ok(replies.into_iter().flatten().collect())
+    }
+
+    async fn execute_unanswered(
+        &mut self,
+        pipelines: &[Pipeline],
+        replies: &mut [Option<Vec<Value>>],
+    ) -> Result<()> {
+        let mut indexes_by_address: BTreeMap<String, Vec<usize>> = BTreeMap::new();
+        for index in (0..pipelines.len()).filter(|&index| replies[index].is_none()) {
+            let address = self.find_owner(pipelines[index].slot)?;
+            indexes_by_address.entry(address).or_default().push(index);
+        }
+        let (connector, mut exchanges) = (&self.connector, Vec::new());
+        for (address, indexes) in indexes_by_address {
+            let connection = self.connections.remove(&address);
+            let requests: Vec<_> =
+                indexes.iter().map(|&index| &*pipelines[index].requests).collect();
+            let reply_count = indexes.iter().map(|&index| pipelines[index].command_count).sum();
+            exchanges.push(async move {
+                let mut connection = match connection {
+                    Some(connection) => connection,
+                    None => connector.connect(&address).await?,
+                };
+                let node_replies = connection.exchange(&requests, reply_count).await?;
+                anyhow::Ok((address, connection, indexes, node_replies.into_iter()))
+            });
+        }
+        let mut result = Ok(());
+        for exchange in join_all(exchanges).await {
+            match exchange {
+                Ok((address, connection, indexes, mut node_replies)) => {
+                    self.connections.insert(address, connection);
+                    for index in indexes {
+                        let count = pipelines[index].command_count;
+                        let pipeline_replies: Vec<_> = node_replies.by_ref().take(count).collect();
+                        match check_transient_errors(&pipeline_replies) {
+                            Ok(()) => replies[index] = Some(pipeline_replies),
+                            Err(error) => result = Err(error),
+                        }
+                    }
+                }
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    /// Sends an idempotent command to every live compute node. An error reply is an error.
+    pub async fn call_each_node(&self, arguments: &[impl AsRef<[u8]>]) -> Result<Vec<Value>> {
+        let mut retry = Retry::default();
+        loop {
+            match self.try_call_each_node(arguments).await {
+                Ok(replies) => return Ok(replies),
+                Err(error) => retry.wait_after(error).await?,
+            }
+        }
+    }
+
+    async fn try_call_each_node(&self, arguments: &[impl AsRef<[u8]>]) -> Result<Vec<Value>> {
+        let topology = self.controller.get_topology();
+        ensure!(topology.is_fully_claimed(), io::Error::other("some slots have no owner"));
+        let mut replies = Vec::new();
+        for node in topology.compute_nodes.values() {
+            if node.is_down {
+                continue;
+            }
+            let reply = self.connector.connect(&node.address).await?.call(arguments).await?;
+            check_transient_errors(std::slice::from_ref(&reply))?;
+            let name = arguments[0].as_ref().escape_ascii();
+            ensure!(reply.as_error().is_none(), "{} answered {name} with {reply:?}", node.address);
+            replies.push(reply);
+        }
+        ensure!(!replies.is_empty(), io::Error::other("every compute node is down"));
+        Ok(replies)
+    }
+
+    /// Returns the sum of the slot owners' `DBSIZE`.
+    pub async fn count_keys(&self) -> Result<u64> {
+        let replies = self.call_each_node(&["DBSIZE"]).await?;
+        Ok(replies.iter().filter_map(Value::as_integer).map(i64::unsigned_abs).sum())
+    }
+}

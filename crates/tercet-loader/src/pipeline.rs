@@ -1,0 +1,140 @@
+//! Encoded commands for one slot.
+
+use tercet_rdb::RdbValue;
+use tercet_resp::{DoubleBuffer, Protocol, ReplyWriter, encode_request};
+
+/// A larger collection is written in parts, so that no request exceeds the server's limit or
+/// occupies an event loop for long.
+const PART_BYTES: usize = 256 << 10;
+const ELEMENT_OVERHEAD_BYTES: usize = 16;
+
+pub struct Pipeline {
+    pub slot: u16,
+    pub requests: Vec<u8>,
+    pub command_count: usize,
+}
+
+/// Returns how many of the leading elements, given by their lengths, make one part.
+fn count_part_elements(lengths: impl Iterator<Item = usize>) -> usize {
+    let mut part_bytes = 0;
+    let has_space = |length: &usize| {
+        let preceding_bytes = part_bytes;
+        part_bytes += length + ELEMENT_OVERHEAD_BYTES;
+        preceding_bytes < PART_BYTES
+    };
+    lengths.take_while(has_space).count()
+}
+
+fn has_several_parts(value: &RdbValue) -> bool {
+    fn is_large(lengths: impl ExactSizeIterator<Item = usize>) -> bool {
+        lengths.len() > count_part_elements(lengths)
+    }
+    match value {
+        RdbValue::List(elements) | RdbValue::Set(elements) => {
+            is_large(elements.iter().map(|element| element.len()))
+        }
+        RdbValue::SortedSet(entries) => is_large(entries.iter().map(|(member, _)| member.len())),
+        RdbValue::Hash(fields) => {
+            is_large(fields.iter().map(|field| field.name.len() + field.value.len()))
+        }
+        RdbValue::String(_) | RdbValue::Stream(_) => false,
+    }
+}
+
+impl Pipeline {
+    pub fn new(slot: u16) -> Self {
+        Self { slot, requests: Vec::new(), command_count: 0 }
+    }
+
+    pub fn from_command(slot: u16, arguments: &[&[u8]]) -> Self {
+        let mut pipeline = Self::new(slot);
+        pipeline.add_command(arguments);
+        pipeline
+    }
+
+    pub fn add_command(&mut self, arguments: &[&[u8]]) {
+        encode_request(&mut self.requests, arguments);
+        self.command_count += 1;
+    }
+
+    /// Adds commands that replace `key`.
+    pub fn add_replacement(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
+        let mut buffer = itoa::Buffer::new();
+        let deadline = buffer.format(deadline_ms.unwrap_or(0)).as_bytes();
+        if let RdbValue::String(value) = value {
+            let arguments = [b"SET", key, value, b"PXAT", deadline];
+            self.add_command(&arguments[..if deadline_ms.is_some() { 5 } else { 3 }]);
+        } else if has_several_parts(value) {
+            self.add_command(&[b"DEL", key]);
+            self.add_elements(key, value, deadline_ms);
+        } else {
+            let payload = value.encode_payload();
+            self.add_command(&[b"RESTORE", key, deadline, &payload, b"REPLACE", b"ABSTTL"]);
+        }
+    }
+
+    /// Adds commands that extend `key` by the elements of a list, set, sorted set or hash.
+    pub fn add_elements(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
+        let mut buffer = itoa::Buffer::new();
+        match value {
+            RdbValue::List(elements) | RdbValue::Set(elements) => self.add_parts(
+                [if matches!(value, RdbValue::List(_)) { b"RPUSH" } else { b"SADD" }, key],
+                elements,
+                1,
+                |element| element.len(),
+                |writer, element| writer.write_bulk(element),
+            ),
+            RdbValue::SortedSet(entries) => self.add_parts(
+                [b"ZADD", key],
+                entries,
+                2,
+                |(member, _)| member.len(),
+                |writer, (member, score)| {
+                    writer.write_bulk(DoubleBuffer::new().format(*score).as_bytes());
+                    writer.write_bulk(member);
+                },
+            ),
+            RdbValue::Hash(fields) => {
+                self.add_parts(
+                    [b"HSET", key],
+                    fields,
+                    2,
+                    |field| field.name.len() + field.value.len(),
+                    |writer, field| {
+                        writer.write_bulk(&field.name);
+                        writer.write_bulk(&field.value);
+                    },
+                );
+                for field in fields {
+                    let Some(deadline_ms) = field.deadline_ms else { continue };
+                    let deadline = buffer.format(deadline_ms).as_bytes();
+                    self.add_command(&[b"HPEXPIREAT", key, deadline, b"FIELDS", b"1", &field.name]);
+                }
+            }
+            RdbValue::String(_) | RdbValue::Stream(_) => panic!("value is not a collection"),
+        }
+        // If the key has expired since its previous part, this deletes the new elements too.
+        if let Some(deadline_ms) = deadline_ms {
+            self.add_command(&[b"PEXPIREAT", key, buffer.format(deadline_ms).as_bytes()]);
+        }
+    }
+
+    fn add_parts<T>(
+        &mut self,
+        name_and_key: [&[u8]; 2],
+        mut elements: &[T],
+        arguments_per_element: usize,
+        get_length: impl Fn(&T) -> usize,
+        write_element: impl Fn(&mut ReplyWriter, &T),
+    ) {
+        let mut writer = ReplyWriter::new(&mut self.requests, Protocol::Resp2);
+        while !elements.is_empty() {
+            let count = count_part_elements(elements.iter().map(&get_length));
+            writer.write_array_header(name_and_key.len() + count * arguments_per_element);
+            name_and_key.iter().for_each(|argument| writer.write_bulk(argument));
+            elements[..count].iter().for_each(|element| write_element(&mut writer, element));
+            elements = &elements[count..];
+            self.command_count += 1;
+        }
+    }
+}

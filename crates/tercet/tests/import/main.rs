@@ -1,0 +1,8 @@
+//! `tercet import`, from real Redis and Valkey servers into real clusters.
+
+#[path = "../backup/support.rs"]
+#[expect(dead_code, reason = "shared with the backup tests")]
+mod data_set;
+mod files;
+mod live_source;
+mod support;

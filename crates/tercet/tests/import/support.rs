@@ -1,0 +1,76 @@
+use std::process::ExitStatus;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, ReferenceServer, wait_for_value, wait_until};
+
+pub fn start_source(program: &str, arguments: &[&str]) -> (ReferenceServer, ClusterClient) {
+    let arguments = [&["--repl-diskless-sync-delay", "0"], arguments].concat();
+    let server = ReferenceServer::start_in_cluster_mode(program, &arguments);
+    let client = ClusterClient::new(vec![server.address()]);
+    (server, client)
+}
+
+/// A running `tercet import --source`, and its target.
+pub struct Importer<'a> {
+    pub cluster: &'a mut Cluster,
+    pid: u32,
+    log_name: String,
+}
+
+impl<'a> Importer<'a> {
+    /// Returns once the snapshots have been read.
+    pub fn start(cluster: &'a mut Cluster, source_arguments: &[&str]) -> Self {
+        let mut command = cluster.build_command(&[&["import", "--source"], source_arguments].concat());
+        let log_name = format!("import-{}", rand::random::<u32>());
+        let pid = cluster.processes_mut().spawn(&mut command, &log_name);
+        let mut importer = Self { cluster, pid, log_name };
+        importer.wait_for_output("Following");
+        importer
+    }
+
+    pub fn read_output(&mut self) -> String {
+        self.cluster.processes_mut().read_log(&self.log_name)
+    }
+
+    fn get_exit_status(&mut self) -> Option<ExitStatus> {
+        self.cluster.processes_mut().get_exit_status(self.pid)
+    }
+
+    #[track_caller]
+    pub fn wait_for_output(&mut self, expected: &str) {
+        self.wait_for_output_after(0, expected);
+    }
+
+    /// Waits for a new progress line that shows every shard as connected.
+    #[track_caller]
+    pub fn wait_until_following(&mut self) {
+        let offset = self.read_output().len();
+        self.wait_for_output_after(offset, "Following");
+    }
+
+    #[track_caller]
+    fn wait_for_output_after(&mut self, offset: usize, expected: &str) {
+        wait_until(expected, DEFAULT_TIMEOUT, || {
+            assert_eq!(self.get_exit_status(), None, "{}", self.read_output());
+            self.read_output()[offset..].contains(expected)
+        });
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_raw(self.pid as i32).unwrap(), signal).unwrap();
+    }
+
+    #[track_caller]
+    pub fn assert_exit(mut self, expected_code: i32, expected_output: &str) -> String {
+        let status = wait_for_value("the importer exits", DEFAULT_TIMEOUT, || self.get_exit_status());
+        let output = self.read_output();
+        assert!(status.code() == Some(expected_code) && output.contains(expected_output), "{status}: {output}");
+        output
+    }
+
+    #[track_caller]
+    pub fn cut_over(self) -> String {
+        self.send_signal(Signal::USR1);
+        self.assert_exit(0, "Cut-over complete")
+    }
+}
