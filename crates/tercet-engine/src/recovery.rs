@@ -116,6 +116,9 @@ fn replay_wal<F: FileSystem>(shared: &Shared<F>, manifest: &Manifest) -> Result<
             let mut data = shared.slots.lock(entry.slot());
             match entry {
                 _ if sequence < data.state.next_sequence => {}
+                Entry::Write(write) if !data.state.log.accepts_write(&write) => {
+                    return Err(reader.create_error("the preceding batch contradicts the log"));
+                }
                 Entry::Write(write) => {
                     shared.counters.appended_bytes.add(data.apply_write(&write, sequence));
                 }

@@ -23,6 +23,14 @@ pub enum LogWrite {
 }
 
 impl LogWrite {
+    /// Leaves out a record's payload, which is user data.
+    fn format_summary(&self) -> String {
+        match self {
+            Self::Append(record) => format!("{:?}", record.header()),
+            _ => format!("{self:?}"),
+        }
+    }
+
     pub fn slot(&self) -> Slot {
         match self {
             Self::Append(record) => record.header().slot,
@@ -47,34 +55,46 @@ pub struct LogState {
 }
 
 impl LogState {
+    /// Returns whether `write` is valid in this state.
+    #[inline]
+    pub fn accepts_write(&self, write: &LogWrite) -> bool {
+        match *write {
+            LogWrite::Fence { epoch, .. } => epoch >= self.promised_epoch,
+            LogWrite::Truncate { last_lsn, .. } => {
+                (self.commit_lsn..=self.last_lsn).contains(&last_lsn)
+            }
+            LogWrite::Append(ref record) => {
+                let header = record.header();
+                let has_valid_epoch = match header.kind {
+                    RecordKind::EpochStart => header.epoch > self.history.last_epoch(),
+                    _ => header.epoch == self.history.last_epoch(),
+                };
+                has_valid_epoch && header.lsn == self.last_lsn + 1
+            }
+            LogWrite::Commit { lsn, .. } => lsn <= self.last_lsn,
+            LogWrite::PruneHistory { .. } => true,
+        }
+    }
+
     /// Panics if `write` is invalid in this state: the replica validates requests first.
     pub fn apply(&mut self, write: &LogWrite) {
+        assert!(self.accepts_write(write), "{} is invalid in {self:?}", write.format_summary());
         match *write {
             LogWrite::Fence { epoch, incarnation, .. } => {
-                assert!(epoch >= self.promised_epoch, "{write:?} lowers the promise of {self:?}");
                 self.promised_epoch = epoch;
                 self.promised_incarnation = incarnation;
             }
             LogWrite::Truncate { last_lsn, .. } => {
-                let is_valid = (self.commit_lsn..=self.last_lsn).contains(&last_lsn);
-                assert!(is_valid, "{write:?} is outside the uncommitted tail of {self:?}");
                 self.last_lsn = last_lsn;
                 self.history.truncate(last_lsn);
             }
             LogWrite::Append(ref record) => {
-                let header = record.header();
-                if header.kind == RecordKind::EpochStart {
+                if record.header().kind == RecordKind::EpochStart {
                     self.history.push(record.position());
                 }
-                let is_valid =
-                    header.lsn == self.last_lsn + 1 && header.epoch == self.history.last_epoch();
-                assert!(is_valid, "{header:?} does not follow {self:?}");
-                self.last_lsn = header.lsn;
+                self.last_lsn = record.header().lsn;
             }
-            LogWrite::Commit { lsn, .. } => {
-                assert!(lsn <= self.last_lsn, "{write:?} is past the end of {self:?}");
-                self.commit_lsn = self.commit_lsn.max(lsn);
-            }
+            LogWrite::Commit { lsn, .. } => self.commit_lsn = self.commit_lsn.max(lsn),
             LogWrite::PruneHistory { epoch, .. } => self.history.prune_before(epoch),
         }
     }

@@ -4,6 +4,8 @@
 use crate::format::{compute_checksum, read_u32};
 
 pub const HEADER_LENGTH: usize = 12;
+/// The limit of the LZ4 block format.
+pub const MAX_COMPRESSION_RATIO: usize = 255;
 const MAX_SKIPPED_BLOCK_COUNT: u32 = 32;
 
 /// The checksum covers the block's address, which detects misdirected and lost writes.
@@ -47,6 +49,9 @@ pub fn decode_block(block: &[u8], output: &mut Vec<u8>) -> bool {
         output.clear();
         output.extend_from_slice(stored);
         return true;
+    }
+    if length > stored.len() * MAX_COMPRESSION_RATIO {
+        return false;
     }
     output.resize(length, 0);
     lz4_flex::block::decompress_into(stored, output).is_ok_and(|actual| actual == length)

@@ -113,7 +113,17 @@ impl<F: FileSystem> Run<F> {
         check_version(&self.name, read_u32(footer, 12))?;
         let offset = read_u64(footer, 0);
         let end = offset.saturating_add(read_u32(footer, 8).into());
-        deserialize(&self.name, &self.read_block(offset, end, &mut buffer)?[HEADER_LENGTH..])
+        let block = self.read_block(offset, end, &mut buffer)?;
+        let directory: Directory = deserialize(&self.name, &block[HEADER_LENGTH..])?;
+        let is_valid = |(header, contents): &(SectionHeader, SectionContents)| {
+            usize::from(header.slot) < tercet_log::SLOT_COUNT
+                && header.base_lsn <= header.last_lsn
+                && contents.data_offset.saturating_add(contents.data_length) <= offset
+        };
+        if !directory.iter().all(is_valid) {
+            return Err(self.create_error(offset, "invalid directory"));
+        }
+        Ok(directory)
     }
 
     /// Returns the verified block at `offset`, which must not extend past `end`.
@@ -136,6 +146,7 @@ impl<F: FileSystem> Run<F> {
         handle: BlockHandle,
         buffer: &'a mut Vec<u8>,
     ) -> Result<&'a [u8]> {
+        self.check_range(handle.offset, handle.length as usize)?;
         buffer.resize(handle.length as usize, 0);
         self.file.read_cached(handle.offset, buffer).context("read", &self.name)?;
         self.counters.run_read_bytes.add(handle.length.into());
@@ -149,16 +160,22 @@ impl<F: FileSystem> Run<F> {
         Ok(block)
     }
 
+    /// Returns the end offset.
+    fn check_range(&self, offset: u64, length: usize) -> Result<u64> {
+        let end = offset.saturating_add(length as u64);
+        if end > self.file_length {
+            return Err(self.create_error(offset, "block extends past the end of the file"));
+        }
+        Ok(end)
+    }
+
     fn read_direct<'a>(
         &self,
         offset: u64,
         length: usize,
         buffer: &'a mut ReadBuffer,
     ) -> Result<&'a [u8]> {
-        let end = offset.saturating_add(length as u64);
-        if end > self.file_length {
-            return Err(self.create_error(offset, "block extends past the end of the file"));
-        }
+        let end = self.check_range(offset, length)?;
         if offset < buffer.range.start || end > buffer.range.end {
             let previous = std::mem::take(&mut buffer.range);
             let is_sequential = (previous.start..=previous.end).contains(&offset);
