@@ -20,7 +20,9 @@ const MAX_ZERO_COUNT: usize = 16;
 static SAMPLE_FILES: LazyLock<Vec<(String, Vec<u8>)>> = LazyLock::new(|| {
     let entries = std::fs::read_dir(SAMPLE_DIRECTORY).unwrap().map(Result::unwrap);
     let mut files: Vec<_> = entries
-        .map(|entry| (entry.file_name().into_string().unwrap(), std::fs::read(entry.path()).unwrap()))
+        .map(|entry| {
+            (entry.file_name().into_string().unwrap(), std::fs::read(entry.path()).unwrap())
+        })
         .collect();
     files.sort();
     files
@@ -45,7 +47,10 @@ impl MutableBytes {
         let mut locations = Vec::new();
         for (file_index, (name, bytes)) in SAMPLE_FILES.iter().enumerate() {
             for offset in (0..bytes.len()).filter(|_| name.starts_with(file_prefix)) {
-                if bytes[offset.saturating_sub(MAX_ZERO_COUNT)..=offset].iter().any(|&byte| byte != 0) {
+                if bytes[offset.saturating_sub(MAX_ZERO_COUNT)..=offset]
+                    .iter()
+                    .any(|&byte| byte != 0)
+                {
                     locations.push((file_index, offset));
                 }
             }
@@ -58,13 +63,18 @@ impl MutableBytes {
     pub fn run_engine(&self, input: &[u8], repair_checksums: impl Fn(u32, &[u8], &mut [u8])) {
         let mut files = SAMPLE_FILES.clone();
         for &[low, high, value] in input.as_chunks().0 {
-            let (file_index, offset) = self.0[usize::from(u16::from_le_bytes([low, high])) % self.0.len()];
+            let (file_index, offset) =
+                self.0[usize::from(u16::from_le_bytes([low, high])) % self.0.len()];
             files[file_index].1[offset] = value;
         }
         let file_system = SimulatedDisk::new(0).mount();
         for ((name, mut bytes), (_, original)) in files.into_iter().zip(&*SAMPLE_FILES) {
             if bytes != *original {
-                repair_checksums(name.split_once('-').unwrap().1.parse().unwrap(), original, &mut bytes);
+                repair_checksums(
+                    name.split_once('-').unwrap().1.parse().unwrap(),
+                    original,
+                    &mut bytes,
+                );
             }
             let mut buffer = AlignedBuffer::new(bytes.len());
             buffer.copy_from_slice(&bytes);
@@ -76,13 +86,24 @@ impl MutableBytes {
 
 /// Errors are expected. Panics, hangs and large allocations are not.
 fn read_and_compact(file_system: impl FileSystem) -> tercet_engine::Result<()> {
-    let config = EngineConfig { segment_bytes: 16 << 10, block_bytes: 1024, ..EngineConfig::minimal() };
+    let config =
+        EngineConfig { segment_bytes: 16 << 10, block_bytes: 1024, ..EngineConfig::minimal() };
     let (engine, _writer) = Engine::open(file_system, config, 1)?;
     engine.read_log(&[(SAMPLE_SLOT, 1)], false, &mut |_| ControlFlow::Continue(()));
-    let select_key = |key| Selection::Key { key_hash: SAMPLE_HASHER.hash_key(key), key, member_range: HashRange::ALL };
+    let select_key = |key| Selection::Key {
+        key_hash: SAMPLE_HASHER.hash_key(key),
+        key,
+        member_range: HashRange::ALL,
+    };
     for selection in [Selection::ALL, select_key(&b"board"[..]), select_key(b"session")] {
         for max_key_bytes in [None, Some(100)] {
-            let request = ScanRequest { slot: SAMPLE_SLOT, commit_lsn: 0, min_lsn: 0, selection, max_key_bytes };
+            let request = ScanRequest {
+                slot: SAMPLE_SLOT,
+                commit_lsn: 0,
+                min_lsn: 0,
+                selection,
+                max_key_bytes,
+            };
             _ = engine.create_scanner().scan(request, &mut |_| ControlFlow::Continue(()));
         }
     }

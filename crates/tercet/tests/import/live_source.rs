@@ -71,7 +71,9 @@ fn applies_each_write_once_across_target_failures() {
         let mut wait_for_progress = || {
             for key in &keys[..10] {
                 let old_value = client.call_until_success(["GET", key]);
-                wait_until(key, DEFAULT_TIMEOUT, || client.call_until_success(["GET", key]) != old_value);
+                wait_until(key, DEFAULT_TIMEOUT, || {
+                    client.call_until_success(["GET", key]) != old_value
+                });
             }
         };
         let cluster = &*importer.cluster;
@@ -95,7 +97,11 @@ fn applies_each_write_once_across_target_failures() {
     });
     importer.cut_over();
     for key in keys {
-        assert_eq!(client.call_until_success(["GET", key]).as_integer(), Some(round_count), "{key}");
+        assert_eq!(
+            client.call_until_success(["GET", key]).as_integer(),
+            Some(round_count),
+            "{key}"
+        );
     }
 }
 
@@ -138,7 +144,13 @@ fn follows_every_type_through_a_flush_and_both_kinds_of_resynchronization() {
     write_all_types(&mut source);
     call_all(
         &mut source,
-        &["SPOP large:SADD 9", "INCRBYFLOAT float 0.1", "PFADD sketch a b", "PFCOUNT sketch", "PUBLISH channel text"],
+        &[
+            "SPOP large:SADD 9",
+            "INCRBYFLOAT float 0.1",
+            "PFADD sketch a b",
+            "PFCOUNT sketch",
+            "PUBLISH channel text",
+        ],
     );
     assert!(importer.cut_over().contains("1 PUBLISH and SCRIPT commands were not forwarded"));
     assert!(read_all_types(&mut client) == read_all_types(&mut source));
@@ -163,10 +175,15 @@ fn follows_a_source_failover_and_refuses_a_resharding() {
     for command in ["GET a", "GET b", "GET c"] {
         wait_for_reply(&mut client, command, "2".into());
     }
-    let target_id = Connection::open(&servers.get_nodes()[1].address).unwrap().call(["CLUSTER", "MYID"]);
-    assert!(replica.call(["CLUSTER", "SETSLOT", "0", "MIGRATING", target_id.as_str().unwrap()]).is_ok());
+    let target_id =
+        Connection::open(&servers.get_nodes()[1].address).unwrap().call(["CLUSTER", "MYID"]);
+    assert!(
+        replica.call(["CLUSTER", "SETSLOT", "0", "MIGRATING", target_id.as_str().unwrap()]).is_ok()
+    );
     importer.send_signal(Signal::USR1);
-    wait_until("the resharding error", DEFAULT_TIMEOUT, || importer.read_output().contains("must not move slots"));
+    wait_until("the resharding error", DEFAULT_TIMEOUT, || {
+        importer.read_output().contains("must not move slots")
+    });
     importer.send_signal(Signal::TERM);
     importer.assert_exit(1, "the import is incomplete");
 }
@@ -175,11 +192,17 @@ fn follows_a_source_failover_and_refuses_a_resharding() {
 fn standalone_source_needs_its_password_and_single_slot_commands() {
     let mut cluster = Cluster::start();
     let mut client = cluster.connect();
-    let server = ReferenceServer::start("redis-server", &["--requirepass", "s3cret", "--repl-diskless-sync-delay", "0"]);
+    let server = ReferenceServer::start(
+        "redis-server",
+        &["--requirepass", "s3cret", "--repl-diskless-sync-delay", "0"],
+    );
     let (address, path) = (server.address(), cluster.directory().join("password"));
     assert_fails_with(cluster.build_command(&["import", "--source", &address]), "NOAUTH");
     std::fs::write(&path, "s3cret\n").unwrap();
-    let importer = Importer::start(&mut cluster, &[&address, "--source-password-file", path.to_str().unwrap()]);
+    let importer = Importer::start(
+        &mut cluster,
+        &[&address, "--source-password-file", path.to_str().unwrap()],
+    );
     let mut connection = server.connect();
     connection.call(["AUTH", "s3cret"]);
     connection.call(["MSET", "a", "1", "b", "2"]);

@@ -1,7 +1,9 @@
 use std::process::ExitStatus;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, ReferenceServer, wait_for_value, wait_until};
+use tercet_testkit::{
+    Cluster, ClusterClient, DEFAULT_TIMEOUT, ReferenceServer, wait_for_value, wait_until,
+};
 
 pub fn start_source(program: &str, arguments: &[&str]) -> (ReferenceServer, ClusterClient) {
     let arguments = [&["--repl-diskless-sync-delay", "0"], arguments].concat();
@@ -20,7 +22,8 @@ pub struct Importer<'a> {
 impl<'a> Importer<'a> {
     /// Returns once the snapshots have been read.
     pub fn start(cluster: &'a mut Cluster, source_arguments: &[&str]) -> Self {
-        let mut command = cluster.build_command(&[&["import", "--source"], source_arguments].concat());
+        let mut command =
+            cluster.build_command(&[&["import", "--source"], source_arguments].concat());
         let log_name = format!("import-{}", rand::random::<u32>());
         let pid = cluster.processes_mut().spawn(&mut command, &log_name);
         let mut importer = Self { cluster, pid, log_name };
@@ -62,9 +65,13 @@ impl<'a> Importer<'a> {
 
     #[track_caller]
     pub fn assert_exit(mut self, expected_code: i32, expected_output: &str) -> String {
-        let status = wait_for_value("the importer exits", DEFAULT_TIMEOUT, || self.get_exit_status());
+        let status =
+            wait_for_value("the importer exits", DEFAULT_TIMEOUT, || self.get_exit_status());
         let output = self.read_output();
-        assert!(status.code() == Some(expected_code) && output.contains(expected_output), "{status}: {output}");
+        assert!(
+            status.code() == Some(expected_code) && output.contains(expected_output),
+            "{status}: {output}"
+        );
         output
     }
 
