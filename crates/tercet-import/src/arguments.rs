@@ -9,7 +9,7 @@ use tercet_net::NetworkConfig;
 #[derive(Clone, Debug, clap::Args)]
 pub struct ImportArgs {
     /// RDB files to read, such as one from each source primary
-    #[arg(long, value_name = "FILE", num_args = 1.., required_unless_present = "source")]
+    #[arg(long, value_name = "FILE", num_args = 1..)]
     pub(crate) rdb: Vec<PathBuf>,
 
     /// A standalone primary, or any node of a cluster, to follow until SIGUSR1 requests the cut-over

@@ -31,6 +31,7 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
 }
 
 async fn select_mode(args: &ImportArgs) -> Result<()> {
+    ensure!(!args.rdb.is_empty() || args.source.is_some(), "pass --rdb FILE or --source HOST:PORT");
     for path in &args.rdb {
         std::fs::metadata(path).with_context(|| format!("cannot open {}", path.display()))?;
     }

@@ -86,6 +86,13 @@ impl Session {
         if expired_key_count > 0 {
             print_line(format_args!("{expired_key_count} keys had expired and were not written."));
         }
+        let lost_reply_count = self.markers.lost_reply_count.load(Relaxed);
+        if lost_reply_count > 0 {
+            print_line(format_args!(
+                "{lost_reply_count} transactions committed without a reply. Only --verify can show \
+                 whether Tercet refused a command in them."
+            ));
+        }
         let value = result.map_err(|error| error.context("the import is incomplete"))?;
         cleanup.map(|()| value)
     }

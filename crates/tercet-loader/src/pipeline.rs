@@ -4,8 +4,10 @@ use tercet_rdb::RdbValue;
 use tercet_resp::{DoubleBuffer, Protocol, ReplyWriter, encode_request};
 
 /// A larger collection is written in parts, so that no request exceeds the server's limit or
-/// occupies an event loop for long.
-const PART_BYTES: usize = 256 << 10;
+/// holds its slot for long. A server executes a part of many small elements off its event loops.
+const PART_BYTES: usize = 2 << 20;
+/// RESTORE always runs on an event loop.
+const MAX_RESTORE_BYTES: usize = 256 << 10;
 const ELEMENT_OVERHEAD_BYTES: usize = 16;
 
 pub struct Pipeline {
@@ -25,9 +27,9 @@ fn count_part_elements(lengths: impl Iterator<Item = usize>) -> usize {
     lengths.take_while(has_space).count()
 }
 
-fn has_several_parts(value: &RdbValue) -> bool {
-    fn is_large(lengths: impl ExactSizeIterator<Item = usize>) -> bool {
-        lengths.len() > count_part_elements(lengths)
+fn is_large_collection(value: &RdbValue) -> bool {
+    fn is_large(lengths: impl Iterator<Item = usize>) -> bool {
+        lengths.map(|length| length + ELEMENT_OVERHEAD_BYTES).sum::<usize>() > MAX_RESTORE_BYTES
     }
     match value {
         RdbValue::List(elements) | RdbValue::Set(elements) => {
@@ -64,7 +66,7 @@ impl Pipeline {
         if let RdbValue::String(value) = value {
             let arguments = [b"SET", key, value, b"PXAT", deadline];
             self.add_command(&arguments[..if deadline_ms.is_some() { 5 } else { 3 }]);
-        } else if has_several_parts(value) {
+        } else if is_large_collection(value) {
             self.add_command(&[b"DEL", key]);
             self.add_elements(key, value, deadline_ms);
         } else {

@@ -86,18 +86,21 @@ impl<R: Read> Decoder<R> {
         (0..count).try_for_each(|_| self.read_length().map(drop))
     }
 
-    fn read_bytes(&mut self, length: u64) -> Result<Vec<u8>> {
+    fn read_bytes(&mut self, length: u64) -> Result<Bytes<'static>> {
         if length > MAX_STRING_BYTES {
             return Err(RdbError::Invalid("string length"));
         }
-        let mut bytes = Vec::with_capacity(length.min(MAX_RESERVED_BYTES) as usize);
         if length <= MAX_RESERVED_BYTES {
-            bytes.resize(length as usize, 0);
-            self.input.read_exact(&mut bytes)?;
-        } else if self.input.by_ref().take(length).read_to_end(&mut bytes)? as u64 != length {
+            let mut result = Ok(());
+            let bytes =
+                Bytes::create(length as usize, |bytes| result = self.input.read_exact(bytes));
+            return Ok(result.map(|()| bytes)?);
+        }
+        let mut bytes = Vec::with_capacity(MAX_RESERVED_BYTES as usize);
+        if self.input.by_ref().take(length).read_to_end(&mut bytes)? as u64 != length {
             return Err(RdbError::Io(ErrorKind::UnexpectedEof.into()));
         }
-        Ok(bytes)
+        Ok(Bytes::Owned(bytes))
     }
 
     pub(crate) fn read_string(&mut self) -> Result<Bytes<'static>> {
@@ -115,12 +118,12 @@ impl<R: Read> Decoder<R> {
                     .flatten();
                 bytes
                     .filter(|bytes| bytes.len() as u64 == length)
-                    .map(Cow::from)
+                    .map(Bytes::Owned)
                     .ok_or(RdbError::Invalid("compressed string"))
             }
             [first_byte] => {
                 let length = self.finish_length(first_byte)?;
-                self.read_bytes(length).map(Cow::from)
+                self.read_bytes(length)
             }
         }
     }

@@ -4,6 +4,7 @@
 //! Redis 6.2 to 8 and Valkey 7 to 9 write. It trusts no length in its input. The encoder writes
 //! the plain encodings of RDB version 11 (Redis 7.2), or version 12 for a hash with field deadlines.
 
+mod bytes;
 mod decoder;
 mod encoder;
 mod file;
@@ -12,10 +13,11 @@ mod packed;
 mod stream;
 mod value;
 
+pub use bytes::Bytes;
 pub use decoder::{decode_library_payload, decode_payload, decode_value};
 pub use encoder::{encode_library_payload, finish_payload};
 pub use file::{FileEntry, FileReader, KeyHeader};
-pub use value::{Bytes, HashField, MAX_FIELD_DEADLINE_MS, RdbValue};
+pub use value::{HashField, MAX_FIELD_DEADLINE_MS, RdbValue};
 
 /// Input that cannot be decoded.
 #[derive(Debug, thiserror::Error)]

@@ -3,6 +3,7 @@
 use crate::{Bytes, RdbError, Result};
 
 const TERMINATOR: u8 = 0xff;
+const INITIAL_ELEMENT_CAPACITY: usize = 128;
 const LISTPACK_HEADER_BYTES: usize = 6;
 const ZIPLIST_HEADER_BYTES: usize = 10;
 
@@ -14,7 +15,7 @@ pub(crate) fn decode_signed(bytes: &[u8]) -> i64 {
 }
 
 pub(crate) fn format_integer(value: i64) -> Bytes<'static> {
-    value.to_string().into_bytes().into()
+    Bytes::copy_from_slice(itoa::Buffer::new().format(value).as_bytes())
 }
 
 pub(crate) fn parse_number<T: std::str::FromStr>(text: &[u8]) -> Result<T> {
@@ -26,7 +27,7 @@ fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
 }
 
 fn take_string(input: &mut &[u8], length: u32) -> Option<Bytes<'static>> {
-    Some(input.split_off(..length as usize)?.to_vec().into())
+    input.split_off(..length as usize).map(Bytes::copy_from_slice)
 }
 
 fn take_integer(input: &mut &[u8], width: usize) -> Option<Bytes<'static>> {
@@ -37,13 +38,17 @@ fn take_integer(input: &mut &[u8], width: usize) -> Option<Bytes<'static>> {
 fn decode_container(
     bytes: &[u8],
     header_bytes: usize,
-    take_element: fn(&mut &[u8]) -> Option<Bytes<'static>>,
+    take_element: impl Fn(&mut &[u8]) -> Option<Bytes<'static>>,
 ) -> Option<Vec<Bytes<'static>>> {
     if u32::from_le_bytes(*bytes.first_chunk()?) as usize != bytes.len() {
         return None;
     }
     let mut input = bytes.get(header_bytes..)?.strip_suffix(&[TERMINATOR])?;
-    std::iter::from_fn(|| (!input.is_empty()).then(|| take_element(&mut input))).collect()
+    let mut elements = Vec::with_capacity(INITIAL_ELEMENT_CAPACITY.min(input.len()));
+    while !input.is_empty() {
+        elements.push(take_element(&mut input)?);
+    }
+    Some(elements)
 }
 
 pub(crate) fn decode_listpack(bytes: &[u8]) -> Result<Vec<Bytes<'static>>> {

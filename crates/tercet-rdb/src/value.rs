@@ -5,10 +5,10 @@ use std::borrow::Cow;
 use tercet_data::stream::Stream;
 use tercet_data::{AccessError, End, ExpiryUpdate, Transaction, ValueView};
 
+use crate::Bytes;
+
 /// The latest deadline that a hash field can have. [`RdbValue::store`] clamps later ones.
 pub const MAX_FIELD_DEADLINE_MS: u64 = (1 << 53) - 1;
-
-pub type Bytes<'a> = Cow<'a, [u8]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HashField<'a> {
@@ -32,8 +32,8 @@ impl<'a> From<ValueView<'a>> for RdbValue<'a> {
     fn from(view: ValueView<'a>) -> Self {
         match view {
             ValueView::String(bytes) => Self::String(bytes.into()),
-            ValueView::List(list) => Self::List(list.iter().map(Cow::from).collect()),
-            ValueView::Set(set) => Self::Set(set.iter().map(Cow::from).collect()),
+            ValueView::List(list) => Self::List(list.iter().map(Bytes::from).collect()),
+            ValueView::Set(set) => Self::Set(set.iter().map(Bytes::from).collect()),
             ValueView::SortedSet(set) => {
                 Self::SortedSet(set.iter().map(|(member, score)| (member.into(), score)).collect())
             }
@@ -67,6 +67,10 @@ impl RdbValue<'_> {
             Self::SortedSet(entries) => {
                 let mut set = transaction.write_sorted_set(key)?;
                 entries.iter().for_each(|(member, score)| _ = set.insert(member, *score));
+            }
+            Self::Hash(fields) if fields.iter().all(|field| field.deadline_ms.is_none()) => {
+                let pairs = fields.iter().map(|field| (&*field.name, &*field.value));
+                transaction.write_hash(key)?.insert_all(pairs);
             }
             Self::Hash(fields) => {
                 let now_ms = transaction.now_ms();

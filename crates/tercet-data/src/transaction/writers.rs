@@ -121,6 +121,17 @@ impl HashWriter<'_> {
         self.insert_with_expiry(field, value, ExpiryUpdate::Clear)
     }
 
+    /// Like [`Self::insert`] for each pair, and faster for a new hash.
+    pub fn insert_all<'a>(
+        &mut self,
+        pairs: impl ExactSizeIterator<Item = (&'a [u8], &'a [u8])> + Clone,
+    ) {
+        let is_untouched = self.is_new() && self.is_empty() && !self.writer.entry().is_large();
+        if !is_untouched || !map::packed::fill(self.writer.begin_change(), pairs.clone()) {
+            pairs.for_each(|(field, value)| _ = self.insert(field, value));
+        }
+    }
+
     /// Returns whether `field` is new. A field deadline must be less than 2^53.
     pub fn insert_with_expiry(&mut self, field: &[u8], value: &[u8], expiry: ExpiryUpdate) -> bool {
         let deadline_ms = expiry.resolve(|| self.view().get_deadline(field));

@@ -14,8 +14,10 @@ use crate::quote_bytes;
 use crate::session::Sink;
 use crate::target::Write;
 
-/// One command inserts this much of a collection, in a few milliseconds.
-const PART_BYTES: usize = 64 << 10;
+/// RESTORE inserts this much of a collection, in a few milliseconds on an event loop.
+const FIRST_PART_BYTES: usize = 64 << 10;
+/// Enough small elements that the server inserts them on another thread.
+const PART_BYTES: usize = 1 << 20;
 /// A payload adds a version and a checksum to the value.
 const MAX_VALUE_BYTES: usize = Limits::DEFAULT.max_argument_bytes - 10;
 
@@ -67,7 +69,9 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
         let is_expired = deadline_ms.is_some_and(|deadline_ms| deadline_ms <= sink.expiry_time_ms);
         let (mut write, mut has_more) = (Write::Create { deadline_ms }, true);
         while has_more {
-            has_more = reader.read_value_part(PART_BYTES)?;
+            let is_first = matches!(write, Write::Create { .. });
+            has_more =
+                reader.read_value_part(if is_first { FIRST_PART_BYTES } else { PART_BYTES })?;
             let part = reader.get_value_part();
             ensure!(
                 part.len() <= MAX_VALUE_BYTES,

@@ -7,6 +7,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use tercet_loader::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors};
@@ -22,7 +23,11 @@ const MARKER_TTL_SECONDS: &[u8] = b"86400";
 const KEYS_PER_DELETION: &[u8] = b"1000";
 
 /// The marker key of each slot, named uniquely for this process.
-pub struct Markers(Vec<Vec<u8>>);
+pub struct Markers {
+    keys: Vec<Vec<u8>>,
+    /// Transactions whose commit only a marker confirmed.
+    pub lost_reply_count: AtomicU64,
+}
 
 impl Markers {
     pub fn generate() -> Self {
@@ -38,7 +43,7 @@ impl Markers {
                 remaining_count -= 1;
             }
         }
-        Self(keys)
+        Self { keys, lost_reply_count: AtomicU64::new(0) }
     }
 
     pub fn is_marker(key: &[u8]) -> bool {
@@ -47,7 +52,7 @@ impl Markers {
 
     pub async fn delete_all(&self, client: &mut ClusterClient) -> Result<()> {
         let encode = |(slot, key): (_, &Vec<u8>)| Pipeline::from_command(slot, &[b"DEL", key]);
-        let pipelines: Vec<_> = (0..).zip(&self.0).map(encode).collect();
+        let pipelines: Vec<_> = (0..).zip(&self.keys).map(encode).collect();
         let replies = client.execute_pipelines(&pipelines).await?;
         match replies.iter().flatten().find_map(Value::as_error) {
             Some(error) => bail!("cannot delete the keys {MARKER_PREFIX}*: {error}"),
@@ -56,21 +61,22 @@ impl Markers {
     }
 }
 
-struct Transaction {
+struct Transaction<'a> {
     id: [u8; 16],
-    marker: Vec<u8>,
+    marker: &'a [u8],
+    lost_reply_count: &'a AtomicU64,
     pipeline: Pipeline,
 }
 
 /// The index in the pipeline of a command that failed, and its error.
 type Failure = (usize, String);
 
-impl Transaction {
-    fn begin(slot: u16, markers: &Markers) -> Self {
-        let (id, marker): ([u8; 16], _) = (rand::random(), markers.0[usize::from(slot)].clone());
+impl<'a> Transaction<'a> {
+    fn begin(slot: u16, markers: &'a Markers) -> Self {
+        let (id, marker): ([u8; 16], _) = (rand::random(), &markers.keys[usize::from(slot)]);
         let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
-        pipeline.add_command(&[b"SET", &marker, &id, b"EX", MARKER_TTL_SECONDS]);
-        Self { id, marker, pipeline }
+        pipeline.add_command(&[b"SET", marker, &id, b"EX", MARKER_TTL_SECONDS]);
+        Self { id, marker, lost_reply_count: &markers.lost_reply_count, pipeline }
     }
 
     async fn commit(mut self, client: &mut ClusterClient) -> Result<Option<Failure>> {
@@ -95,15 +101,16 @@ impl Transaction {
     }
 
     async fn try_commit(&self, connection: &mut Connection) -> Result<Option<Failure>> {
-        let mut check = Pipeline::from_command(self.pipeline.slot, &[b"WATCH", &self.marker]);
-        check.add_command(&[b"GET", &self.marker]);
+        let mut check = Pipeline::from_command(self.pipeline.slot, &[b"WATCH", self.marker]);
+        check.add_command(&[b"GET", self.marker]);
         let replies = connection.exchange(&[&check.requests], check.command_count).await?;
         check_transient_errors(&replies)?;
         if let Some(error) = replies.iter().find_map(Value::as_error) {
-            bail!("cannot read key {}: {error}", quote_bytes(&self.marker));
+            bail!("cannot read key {}: {error}", quote_bytes(self.marker));
         }
         if replies[1].as_bytes() == Some(&self.id) {
             connection.call(&["UNWATCH"]).await?;
+            self.lost_reply_count.fetch_add(1, Ordering::Relaxed);
             return Ok(None);
         }
         let Pipeline { requests, command_count, .. } = &self.pipeline;

@@ -59,7 +59,9 @@ fn format_value(value: &RdbValue) -> String {
     let escape = |bytes: &[u8]| bytes.escape_ascii().to_string();
     let mut parts: Vec<_> = match value {
         RdbValue::String(bytes) => return escape(bytes),
-        RdbValue::List(elements) => return escape(&elements.join(&b' ')),
+        RdbValue::List(elements) => {
+            return elements.iter().map(|element| escape(element)).collect::<Vec<_>>().join(" ");
+        }
         RdbValue::Set(members) => members.iter().map(|member| escape(member)).collect(),
         RdbValue::SortedSet(entries) => {
             entries.iter().map(|(member, score)| format!("{}={score}", escape(member))).collect()
@@ -135,6 +137,15 @@ fn parts_of_a_value_hold_each_element_once() {
         }
         assert_eq!(reader.get_offset(), file.len() as u64);
     }
+}
+
+#[test]
+fn stores_the_last_value_of_a_repeated_field() {
+    let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(1)), Vec::new());
+    let mut transaction = table.begin(1, &mut effects);
+    let value = decode_value(b"\x04\x03\x01a\x011\x01b\x012\x01a\x013").unwrap();
+    value.store(&mut transaction, b"key").unwrap();
+    assert_eq!(format_value(&transaction.get_value(b"key").unwrap().unwrap().into()), "a=3 b=2");
 }
 
 #[test]

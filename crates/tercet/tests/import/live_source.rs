@@ -95,7 +95,7 @@ fn applies_each_write_once_across_target_failures() {
         drop(stop_sender);
         load.join().unwrap()
     });
-    importer.cut_over();
+    assert!(importer.cut_over().contains("transactions committed without a reply"));
     for key in keys {
         assert_eq!(
             client.call_until_success(["GET", key]).as_integer(),
@@ -144,15 +144,9 @@ fn follows_every_type_through_a_flush_and_both_kinds_of_resynchronization() {
     write_all_types(&mut source);
     call_all(
         &mut source,
-        &[
-            "SPOP large:SADD 9",
-            "INCRBYFLOAT float 0.1",
-            "PFADD sketch a b",
-            "PFCOUNT sketch",
-            "PUBLISH channel text",
-        ],
+        &["SPOP large:SADD 9", "INCRBYFLOAT float 0.1", "PFADD sketch a b", "PFCOUNT sketch"],
     );
-    assert!(importer.cut_over().contains("1 PUBLISH and SCRIPT commands were not forwarded"));
+    importer.cut_over();
     assert!(read_all_types(&mut client) == read_all_types(&mut source));
     cluster.run_command(&["import", "--verify", "--source", &server.address()]);
 }
@@ -199,12 +193,17 @@ fn standalone_source_needs_its_password_and_single_slot_commands() {
     let (address, path) = (server.address(), cluster.directory().join("password"));
     assert_fails_with(cluster.build_command(&["import", "--source", &address]), "NOAUTH");
     std::fs::write(&path, "s3cret\n").unwrap();
-    let importer = Importer::start(
-        &mut cluster,
-        &[&address, "--source-password-file", path.to_str().unwrap()],
-    );
+    let path = path.to_str().unwrap();
+    let arguments = [&address, "--source-user", "importer", "--source-password-file", path];
     let mut connection = server.connect();
     connection.call(["AUTH", "s3cret"]);
+    let user = "ACL SETUSER importer on >s3cret +psync +replconf +info +time +function|dump";
+    assert!(connection.call(user.split(' ').collect::<Vec<_>>()).is_ok());
+    let importer = Importer::start(&mut cluster, &arguments);
+    connection.call(["PUBLISH", "channel", "text"]);
+    assert!(importer.cut_over().contains("1 PUBLISH and SCRIPT commands were not forwarded"));
+
+    let importer = Importer::start(&mut cluster, &arguments);
     connection.call(["MSET", "a", "1", "b", "2"]);
     wait_for_reply(&mut client, "GET b", "2".into());
     connection.call(["RENAME", "a", "b"]);

@@ -88,6 +88,31 @@ pub(super) fn insert(
     Some(is_new)
 }
 
+/// Writes `pairs` to an empty map with one allocation. Returns false, and changes nothing, if they
+/// exceed the packed limits or a field may be repeated.
+pub(crate) fn fill<'a>(
+    buffer: &mut impl Buffer,
+    pairs: impl ExactSizeIterator<Item = (&'a [u8], &'a [u8])> + Clone,
+) -> bool {
+    let (mut hashes, mut length) = ([0; MAX_PACKED_COUNT], 1);
+    let Some(hashes) = hashes.get_mut(..pairs.len()) else { return false };
+    for (hash, (field, value)) in hashes.iter_mut().zip(pairs.clone()) {
+        *hash = xxhash_rust::xxh3::xxh3_64(field) as u32;
+        length += varint::get_prefixed_len(field) + varint::get_prefixed_len(value);
+    }
+    hashes.sort_unstable();
+    if length > MAX_PACKED_BYTES || hashes.windows(2).any(|pair| pair[0] == pair[1]) {
+        return false;
+    }
+    buffer.set_length(length);
+    let packed = buffer.bytes_mut();
+    packed[0] = hashes.len() as u8;
+    pairs.fold(&mut packed[1..], |output, (field, value)| {
+        varint::write_bytes(varint::write_bytes(output, field), value)
+    });
+    true
+}
+
 pub(super) fn remove(buffer: &mut impl Buffer, field: &[u8]) {
     if let Some((range, _)) = find(buffer.bytes(), field) {
         buffer.replace_range(range, 0);
