@@ -22,8 +22,7 @@ pub use value::{HashField, MAX_FIELD_DEADLINE_MS, RdbValue};
 /// Input that cannot be decoded.
 #[derive(Debug, thiserror::Error)]
 pub enum RdbError {
-    /// Includes truncated input.
-    #[error("cannot read RDB data: {0}")]
+    #[error("RDB data is truncated or unreadable")]
     Io(#[from] std::io::Error),
     #[error("RDB checksum is missing or does not match")]
     ChecksumMismatch,

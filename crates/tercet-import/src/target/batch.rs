@@ -1,6 +1,5 @@
 //! Consecutive writes to one slot, and their encoding as commands.
 
-use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -56,19 +55,21 @@ impl Batch {
         self.bytes.extend_from_slice(data);
     }
 
-    /// Adds the commands to `pipeline`, and returns each write's key and command indexes.
-    pub fn encode_commands(
-        &self,
-        pipeline: &mut Pipeline,
-        overwrites: bool,
-    ) -> Result<Vec<(&[u8], Range<usize>)>> {
+    pub fn get_key(&self, write_index: usize) -> &[u8] {
+        let get_length = |item: &Item| item.key_length as usize + item.data_length as usize;
+        let offset = self.items[..write_index].iter().map(get_length).sum();
+        &self.bytes[offset..][..self.items[write_index].key_length as usize]
+    }
+
+    /// Adds the commands to `pipeline`, and returns the index of each write's first command.
+    pub fn encode_commands(&self, pipeline: &mut Pipeline, overwrites: bool) -> Result<Vec<usize>> {
         let (mut bytes, mut payload) = (&self.bytes[..], Vec::new());
         let mut take_bytes = |length| bytes.split_off(..length as usize).expect("bytes were added");
-        let mut command_ranges = Vec::with_capacity(self.items.len());
+        let mut command_indexes = Vec::with_capacity(self.items.len());
         pipeline.requests.reserve(self.bytes.len() + 80 * self.items.len() + 256);
         for item in &self.items {
             let (key, data) = (take_bytes(item.key_length), take_bytes(item.data_length));
-            let start_index = pipeline.command_count;
+            command_indexes.push(pipeline.command_count);
             match item.write {
                 Write::Create { deadline_ms } => {
                     data.clone_into(&mut payload);
@@ -88,8 +89,7 @@ impl Batch {
                     pipeline.command_count += 1;
                 }
             }
-            command_ranges.push((key, start_index..pipeline.command_count));
         }
-        Ok(command_ranges)
+        Ok(command_indexes)
     }
 }

@@ -101,12 +101,20 @@ impl WriteQueue {
         (slot, batch)
     }
 
-    pub fn complete_batch(&self, slot: u16, batch: &Batch) {
+    /// Lets the writer of `slot` continue with a full batch. A large key bounds the duration of the
+    /// import, so it must not wait for every other slot between its batches.
+    pub fn take_next_batch(&self, slot: u16) -> Option<Batch> {
+        let batches = &mut self.state.lock().slots[usize::from(slot)].batches;
+        if batches.len() > 1 { batches.pop_front() } else { None }
+    }
+
+    /// `next_start_time` is that of the batch from [`Self::take_next_batch`], if there was one.
+    pub fn complete_batch(&self, slot: u16, batch: &Batch, next_start_time: Option<Instant>) {
         let mut state = self.state.lock();
         state.size_bytes -= batch.get_size_bytes();
         let queue = &mut state.slots[usize::from(slot)];
-        queue.active_start_time = None;
-        if !queue.batches.is_empty() {
+        queue.active_start_time = next_start_time;
+        if next_start_time.is_none() && !queue.batches.is_empty() {
             self.mark_ready(&mut state, slot);
         }
         self.space_available.notify_all();

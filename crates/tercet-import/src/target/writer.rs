@@ -61,25 +61,28 @@ impl Markers {
     }
 }
 
-struct Transaction<'a> {
+struct Transaction {
     id: [u8; 16],
-    marker: &'a [u8],
-    lost_reply_count: &'a AtomicU64,
+    markers: Arc<Markers>,
     pipeline: Pipeline,
 }
 
 /// The index in the pipeline of a command that failed, and its error.
 type Failure = (usize, String);
 
-impl<'a> Transaction<'a> {
-    fn begin(slot: u16, markers: &'a Markers) -> Self {
+impl Transaction {
+    fn begin(slot: u16, markers: &Arc<Markers>) -> Self {
         let (id, marker): ([u8; 16], _) = (rand::random(), &markers.keys[usize::from(slot)]);
         let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
         pipeline.add_command(&[b"SET", marker, &id, b"EX", MARKER_TTL_SECONDS]);
-        Self { id, marker, lost_reply_count: &markers.lost_reply_count, pipeline }
+        Self { id, markers: markers.clone(), pipeline }
     }
 
-    async fn commit(mut self, client: &mut ClusterClient) -> Result<Option<Failure>> {
+    fn get_marker(&self) -> &[u8] {
+        &self.markers.keys[usize::from(self.pipeline.slot)]
+    }
+
+    async fn commit(&mut self, client: &mut ClusterClient) -> Result<Option<Failure>> {
         self.pipeline.add_command(&[b"EXEC"]);
         let (slot, mut retry) = (self.pipeline.slot, Retry::default());
         loop {
@@ -101,16 +104,17 @@ impl<'a> Transaction<'a> {
     }
 
     async fn try_commit(&self, connection: &mut Connection) -> Result<Option<Failure>> {
-        let mut check = Pipeline::from_command(self.pipeline.slot, &[b"WATCH", self.marker]);
-        check.add_command(&[b"GET", self.marker]);
+        let marker = self.get_marker();
+        let mut check = Pipeline::from_command(self.pipeline.slot, &[b"WATCH", marker]);
+        check.add_command(&[b"GET", marker]);
         let replies = connection.exchange(&[&check.requests], check.command_count).await?;
         check_transient_errors(&replies)?;
         if let Some(error) = replies.iter().find_map(Value::as_error) {
-            bail!("cannot read key {}: {error}", quote_bytes(self.marker));
+            bail!("cannot read key {}: {error}", quote_bytes(marker));
         }
         if replies[1].as_bytes() == Some(&self.id) {
             connection.call(&["UNWATCH"]).await?;
-            self.lost_reply_count.fetch_add(1, Ordering::Relaxed);
+            self.markers.lost_reply_count.fetch_add(1, Ordering::Relaxed);
             return Ok(None);
         }
         let Pipeline { requests, command_count, .. } = &self.pipeline;
@@ -125,6 +129,21 @@ impl<'a> Transaction<'a> {
     }
 }
 
+struct EncodedBatch {
+    batch: Batch,
+    transaction: Transaction,
+    /// The index in the transaction of each write's first command.
+    command_indexes: Vec<usize>,
+}
+
+impl EncodedBatch {
+    fn new(slot: u16, batch: Batch, markers: &Arc<Markers>, overwrites: bool) -> Result<Self> {
+        let mut transaction = Transaction::begin(slot, markers);
+        let command_indexes = batch.encode_commands(&mut transaction.pipeline, overwrites)?;
+        Ok(Self { batch, transaction, command_indexes })
+    }
+}
+
 pub struct SlotWriter {
     pub client: ClusterClient,
     pub markers: Arc<Markers>,
@@ -136,27 +155,39 @@ impl SlotWriter {
     pub async fn write_batches(mut self, queue: &WriteQueue) -> Result<()> {
         loop {
             let (slot, batch) = queue.take_batch().await;
-            self.write_batch(slot, &batch)
-                .await
-                .with_context(|| format!("cannot write to slot {slot}"))?;
-            queue.complete_batch(slot, &batch);
+            let mut encoded = EncodedBatch::new(slot, batch, &self.markers, self.overwrites)?;
+            loop {
+                // The next batch is encoded while the server executes this one.
+                let next = queue.take_next_batch(slot).map(|batch| {
+                    let (markers, overwrites) = (self.markers.clone(), self.overwrites);
+                    let start_time = batch.start_time;
+                    let encode = move || EncodedBatch::new(slot, batch, &markers, overwrites);
+                    (start_time, tokio::task::spawn_blocking(encode))
+                });
+                let (next_start_time, next_encoding) = next.unzip();
+                self.write_batch(slot, &mut encoded)
+                    .await
+                    .with_context(|| format!("cannot write to slot {slot}"))?;
+                queue.complete_batch(slot, &encoded.batch, next_start_time);
+                let Some(next_encoding) = next_encoding else { break };
+                encoded = next_encoding.await??;
+            }
         }
     }
 
-    async fn write_batch(&mut self, slot: u16, batch: &Batch) -> Result<()> {
+    async fn write_batch(&mut self, slot: u16, encoded: &mut EncodedBatch) -> Result<()> {
+        let EncodedBatch { batch, transaction, command_indexes } = encoded;
         if batch.clears_slot {
             self.clear_slot(slot).await?;
         }
-        if batch.get_size_bytes() == 0 {
+        if command_indexes.is_empty() {
             return Ok(());
         }
-        let mut transaction = Transaction::begin(slot, &self.markers);
-        let command_ranges = batch.encode_commands(&mut transaction.pipeline, self.overwrites)?;
-        let Some((index, error)) = transaction.commit(&mut self.client).await? else {
+        let Some((failed_index, error)) = transaction.commit(&mut self.client).await? else {
             return Ok(());
         };
-        let write = command_ranges.iter().find(|(_, indexes)| indexes.contains(&index));
-        let key = quote_bytes(write.unwrap_or(&command_ranges[0]).0);
+        let write_index = command_indexes[1..].partition_point(|&index| index <= failed_index);
+        let key = quote_bytes(batch.get_key(write_index));
         ensure!(
             !error.starts_with("BUSYKEY"),
             "key {key} is in the input twice, or another client has written it"
@@ -175,7 +206,9 @@ impl SlotWriter {
             let mut transaction = Transaction::begin(slot, &self.markers);
             let mut deletion = vec![&b"UNLINK"[..]];
             deletion.extend(
-                keys.iter().filter_map(Value::as_bytes).filter(|key| *key != transaction.marker),
+                keys.iter()
+                    .filter_map(Value::as_bytes)
+                    .filter(|key| *key != transaction.get_marker()),
             );
             if deletion.len() == 1 {
                 return Ok(());

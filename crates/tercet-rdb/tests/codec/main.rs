@@ -150,9 +150,9 @@ fn stores_the_last_value_of_a_repeated_field() {
 
 #[test]
 fn reports_the_module_that_wrote_metadata() {
-    let module_id = 0xb1c7_6dca_97b4_0001_u64.to_be_bytes();
+    let module_id = 0xb1c7_6dca_97b4_d001_u64.to_be_bytes();
     let file = [b"REDIS0012\xf7\x81", &module_id[..], b"\x02\x01\x05\x02ab\0\xff", &[0; 8]];
-    assert_eq!(read_entries(&file.concat()).unwrap().module_names, ["scdtype0"]);
+    assert_eq!(read_entries(&file.concat()).unwrap().module_names, ["scdtype00"]);
 }
 
 #[test]

@@ -66,7 +66,7 @@ fn errors_name_the_key_or_offset() {
     let cases: [(&[u8], &[u8], &str); 6] = [
         (b"\x07\x04json", end, "key \"json\" at offset 9: RDB type 7 is not supported"),
         (b"\xfe\x03\0\x01k\x01v", end, "key \"k\" at offset 9: it is in database 3"),
-        (b"\0\x01k\x09v", b"", "key \"k\" at offset 9: cannot read RDB data"),
+        (b"\0\x01k\x09v", b"", "key \"k\" at offset 9: RDB data is truncated"),
         (b"\0\x01k\x01v", b"\xff12345678", "at offset 23: RDB checksum"),
         (b"\x10\x01k\x03bad", end, "key \"k\": ERR Bad data format"),
         (b"\0\x01k\x01v\0\x01k\x01w", end, "key \"k\" is in the input twice"),

@@ -1,0 +1,47 @@
+use std::collections::BTreeSet;
+
+use tercet_testkit::Cluster;
+
+use crate::{fetch_path, read_repository_file};
+
+fn find_metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
+    words.filter(|word| word.starts_with("tercet_") && !word.ends_with('_')).collect()
+}
+
+#[test]
+fn a_cluster_exports_each_metric_of_the_dashboard_alerts_and_manual() {
+    let cluster = Cluster::start();
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "value"]);
+    client.call(["LPOP", "key"]);
+    let metrics: String = cluster.nodes().iter().map(|node| fetch_path(node, "/metrics")).collect();
+    let exported: BTreeSet<_> =
+        metrics.lines().filter_map(|line| line.split(['{', ' ']).next()).collect();
+    assert!(metrics.contains("tercet_compute_errors_total{code=\"WRONGTYPE\"}"));
+    for path in [
+        "deploy/monitoring/alerts.yaml",
+        "deploy/monitoring/dashboard.json",
+        "docs/monitoring.md",
+        "docs/runbook.md",
+    ] {
+        let text = read_repository_file(path);
+        let expected = find_metric_names(&text);
+        assert!(!expected.is_empty(), "{path}");
+        assert_eq!(&expected - &exported, BTreeSet::new(), "{path}");
+        for matcher in text.split("{state=").skip(1) {
+            for state in matcher.split('"').nth(1).unwrap().split('|') {
+                assert!(metrics.contains(&format!("state=\"{state}\"")), "{path}: {state}");
+            }
+        }
+    }
+}
+
+#[test]
+fn each_alert_links_to_a_section_of_the_runbook() {
+    let runbook = read_repository_file("docs/runbook.md").to_lowercase().replace(' ', "-");
+    for alert in read_repository_file("deploy/monitoring/alerts.yaml").split("- alert:").skip(1) {
+        let anchor = alert.split_once("docs/runbook.md#").expect(alert).1.trim();
+        assert!(runbook.contains(&format!("\n##-{anchor}\n")), "{anchor}");
+    }
+}

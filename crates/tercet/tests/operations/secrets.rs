@@ -1,0 +1,46 @@
+use tercet_testkit::{Cluster, Connection, Role};
+
+use crate::fetch_path;
+
+#[test]
+fn no_secret_is_in_a_log_argv_status_or_metric() {
+    let directory = tempfile::tempdir().unwrap();
+    let [credentials, other_credentials] = ["own", "other"].map(|name| directory.path().join(name));
+    tercet_net::create_credentials(&credentials).unwrap();
+    tercet_net::create_credentials(&other_credentials).unwrap();
+    let read_secret = |name| std::fs::read_to_string(credentials.join(name)).unwrap();
+    let (password, private_key) = (read_secret("password"), read_secret("node-key.pem"));
+    let cluster = Cluster::builder()
+        .env("TERCET_CREDENTIALS", credentials.display())
+        .env("TERCET_LOG_LEVEL", "trace")
+        .start();
+
+    let mut connection = Connection::open(&cluster.get_addresses(Role::Compute)[0]).unwrap();
+    assert!(connection.call(["AUTH", "s3cret-wrong"]).as_error().is_some());
+    assert!(connection.call(["AUTH", password.trim()]).is_ok());
+    assert!(connection.call(["CONFIG", "SET", "slowlog-log-slower-than", "0"]).is_ok());
+    assert!(connection.call(["ACL", "SETUSER", "game", "on", ">s3cret-user", "+@all"]).is_ok());
+    assert!(connection.call(["CONFIG", "SET", "requirepass", "s3cret-default"]).is_ok());
+    assert!(connection.call(["AUTH", "game", "s3cret-user"]).is_ok());
+    assert_eq!(connection.call(["HELLO", "2", "AUTH", "game", "s3cret-user"]).as_error(), None);
+
+    let mut outputs = Vec::new();
+    for command in ["SLOWLOG GET -1", "ACL LOG", "ACL LIST", "CONFIG GET *", "INFO everything"] {
+        outputs.push(format!("{:?}", connection.call(command.split(' ').collect::<Vec<_>>())));
+    }
+    outputs.extend([cluster.run_command(&["status"]), cluster.run_command(&["status", "--json"])]);
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        outputs.push(cluster.read_log(index));
+        outputs.push(std::fs::read_to_string(format!("/proc/{}/cmdline", node.pid)).unwrap());
+        outputs.extend(["/metrics", "/", "/status.json"].map(|path| fetch_path(node, path)));
+    }
+    for secret in [password.trim(), private_key.lines().nth(2).unwrap(), "s3cret"] {
+        let mut lines = outputs.iter().flat_map(|output| output.lines());
+        assert_eq!(lines.find(|line| line.contains(secret)), None);
+    }
+
+    let mut status = cluster.build_command(&["status", "--controller-timeout", "1s"]);
+    assert!(
+        !status.env("TERCET_CREDENTIALS", other_credentials).output().unwrap().status.success()
+    );
+}
