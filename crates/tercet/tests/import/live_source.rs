@@ -157,7 +157,7 @@ fn follows_a_source_failover_and_refuses_a_resharding() {
     let mut client = cluster.connect();
     let (servers, address) = start_valkey_cluster(Replication::Async);
     let mut source = ClusterClient::new(vec![address.clone()]);
-    let mut importer = Importer::start(&mut cluster, &[&address]);
+    let importer = Importer::start(&mut cluster, &[&address]);
     call_all(&mut source, &["INCR a", "INCR b", "INCR c"]);
     let mut replica = Connection::open(&servers.get_nodes()[3].address).unwrap();
     assert!(replica.call(["CLUSTER", "FAILOVER"]).is_ok());
@@ -171,15 +171,21 @@ fn follows_a_source_failover_and_refuses_a_resharding() {
     }
     let target_id =
         Connection::open(&servers.get_nodes()[1].address).unwrap().call(["CLUSTER", "MYID"]);
-    assert!(
-        replica.call(["CLUSTER", "SETSLOT", "0", "MIGRATING", target_id.as_str().unwrap()]).is_ok()
-    );
+    // Valkey replicates this command before it executes it.
+    replica.call(["CLUSTER", "SETSLOT", "0", "MIGRATING", target_id.as_str().unwrap()]);
+    importer.assert_exit(1, "must not move slots");
+}
+
+#[test]
+fn refuses_the_cut_over_after_a_primary_has_lost_a_slot() {
+    let mut cluster = Cluster::start();
+    let (server, _) = start_source("redis-server", &[]);
+    let mut importer = Importer::start(&mut cluster, &[&server.address()]);
+    assert!(server.connect().call(["CLUSTER", "DELSLOTS", "0"]).is_ok());
     importer.send_signal(Signal::USR1);
-    wait_until("the resharding error", DEFAULT_TIMEOUT, || {
-        importer.read_output().contains("must not move slots")
-    });
+    importer.wait_for_output("Cut-over refused: the slots of");
     importer.send_signal(Signal::TERM);
-    importer.assert_exit(1, "the import is incomplete");
+    importer.assert_exit(1, "the import is incomplete: received SIGTERM");
 }
 
 #[test]
