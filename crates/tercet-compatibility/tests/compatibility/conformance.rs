@@ -16,7 +16,8 @@ const REDIS_PY_MODULES: [&str; 7] =
     ["commands", "scripting", "lock", "hash", "function", "pipeline", "cluster_transaction"];
 const REDIS_PY_MARKERS: &str =
     "not onlynoncluster and not redismod and not ssl and not replica and not fixed_client";
-const TCL_OPTIONS: &str = "--host 127.0.0.1 --cluster-mode --singledb --ignore-encoding --ignore-digest --durable --clients 1 --timeout 120";
+/// The timeout allows for single tests that make tens of thousands of sequential durable writes.
+const TCL_OPTIONS: &str = "--host 127.0.0.1 --cluster-mode --singledb --ignore-encoding --ignore-digest --durable --clients 1 --timeout 600";
 const TCL_TAGS: &str =
     "-slow -needs:debug -needs:repl -needs:save -needs:config-maxmemory -needs:pfdebug";
 
