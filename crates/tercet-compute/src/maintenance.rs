@@ -5,6 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use tercet_log::{Slot, Time};
+use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -25,6 +26,9 @@ const EXPIRY_BATCH_SIZE: usize = 64;
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// By this many failed checks in a row, the controller has given the slots to other nodes.
 const MAX_FAILED_LEASE_CHECKS: u32 = 3;
+const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Checks are counted instead of time, so that a pause of this process is not taken for isolation.
+const MAX_FAILED_CONTACT_CHECKS: u32 = 15;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Spawns the tasks on the current thread.
@@ -37,11 +41,13 @@ pub(crate) fn spawn_tasks(
     let worker = Worker::get_current(node, event_loops.handles().len());
     spawn_local(follow_topology(node));
     spawn_local(Bus::run_receiver(node, bus_listener));
-    spawn_local(client_listener.run(worker, event_loops));
+    let (isolation_sender, is_isolated) = watch::channel(false);
+    spawn_local(client_listener.run(worker, event_loops, is_isolated));
+    spawn_local(detect_isolation(node, isolation_sender));
     spawn_local(expire_keys(worker));
     spawn_local(measure_command_rate(node));
     spawn_local(trim_slots(node));
-    spawn_local(close_connections_when_isolated(node));
+    spawn_local(close_connections_without_leases(node));
     spawn_local(close_idle_connections(node));
 }
 
@@ -119,7 +125,7 @@ fn expire_slot(worker: &'static Worker, slot: Slot) -> bool {
 
 /// A node that is cut off from storage may not learn who replaced it. Closing its connections makes
 /// clients ask other nodes for the slot map.
-async fn close_connections_when_isolated(node: &'static Node) {
+async fn close_connections_without_leases(node: &'static Node) {
     let mut failed_check_count = 0;
     loop {
         // With `--read-mode quorum`, only a reading from before the last renewal is covered.
@@ -128,15 +134,42 @@ async fn close_connections_when_isolated(node: &'static Node) {
         let topology = node.controller.get_topology();
         let first_slots = topology.slots.ranges().iter().map(|(range, _)| range.first);
         let mut served_slots = first_slots.filter(|&slot| node.slots.is_served(slot)).peekable();
-        let is_isolated = served_slots.peek().is_some()
+        let has_no_lease = served_slots.peek().is_some()
             && served_slots.all(|slot| {
                 let result = node.slots.try_admit(slot, Access::Read, check_start, Waker::noop());
                 matches!(result, Err(Obstacle::NoLease | Obstacle::NoQuorum | Obstacle::Stalled))
             });
-        failed_check_count = if is_isolated { failed_check_count + 1 } else { 0 };
+        failed_check_count = if has_no_lease { failed_check_count + 1 } else { 0 };
         if failed_check_count == MAX_FAILED_LEASE_CHECKS {
             tracing::warn!("closing client connections, because no slot has a lease");
             node.clients.collect_all().iter().for_each(|client| client.request_close());
+        }
+    }
+}
+
+/// A node that hears from no storage node and no controller has only a stale slot map to offer. It
+/// refuses connections, because some clients ask other nodes for the map only when that happens.
+/// With two zones lost, a node still hears from its own zone's storage, and answers CLUSTERDOWN.
+async fn detect_isolation(node: &'static Node, isolation_sender: watch::Sender<bool>) {
+    let count_messages =
+        || node.ownership.replicator.count_lease_grants() + node.controller.count_leader_messages();
+    let (mut message_count, mut failed_check_count) = (0, 0_u32);
+    loop {
+        sleep(CONTACT_CHECK_INTERVAL).await;
+        let previous_count = std::mem::replace(&mut message_count, count_messages());
+        failed_check_count =
+            if message_count == previous_count { failed_check_count.saturating_add(1) } else { 0 };
+        let is_isolated = failed_check_count >= MAX_FAILED_CONTACT_CHECKS;
+        match (isolation_sender.send_replace(is_isolated), is_isolated) {
+            (false, true) => {
+                tracing::warn!("refusing clients, because no storage node or controller answers");
+            }
+            // Repeated for connections that were in their TLS handshake.
+            (true, true) => {
+                node.clients.collect_all().iter().for_each(|client| client.request_close())
+            }
+            (true, false) => tracing::info!("accepting clients again"),
+            (false, false) => {}
         }
     }
 }

@@ -4,6 +4,7 @@ mod discovery;
 mod session;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use tercet_cluster::message::{Request, Response};
@@ -28,6 +29,7 @@ pub struct ControllerClient {
     requests: mpsc::UnboundedSender<PendingRequest>,
     report: watch::Sender<Option<Report>>,
     topology: watch::Receiver<Arc<Topology>>,
+    leader_message_count: Arc<AtomicU64>,
 }
 
 impl ControllerClient {
@@ -43,8 +45,14 @@ impl ControllerClient {
             report_receiver,
             topology_sender,
         );
+        let leader_message_count = driver.leader_message_count.clone();
         tokio::spawn(driver.run());
-        Self { requests, report, topology }
+        Self { requests, report, topology, leader_message_count }
+    }
+
+    /// Includes heartbeats, so it increases while the client has a session with a leader.
+    pub fn count_leader_messages(&self) -> u64 {
+        self.leader_message_count.load(Ordering::Relaxed)
     }
 
     /// The version is 0 until a leader has been reached, and never decreases.

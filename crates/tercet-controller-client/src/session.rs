@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tercet_cluster::message::{
@@ -64,6 +65,7 @@ pub struct SessionDriver {
     pending_requests: BTreeMap<u64, PendingRequest>,
     next_request_id: u64,
     identity: Identity,
+    pub leader_message_count: Arc<AtomicU64>,
 }
 
 impl SessionDriver {
@@ -84,6 +86,7 @@ impl SessionDriver {
             pending_requests: BTreeMap::new(),
             next_request_id: 0,
             identity: Identity::Unregistered,
+            leader_message_count: Arc::default(),
         }
     }
 
@@ -150,6 +153,7 @@ impl SessionDriver {
                 result = flush => return result,
                 message = receiver.receive() => {
                     self.handle_message(message?, &mut sender)?;
+                    self.leader_message_count.fetch_add(1, Ordering::Relaxed);
                     silence_deadline = Instant::now() + LEADER_SILENCE_TIMEOUT;
                     discovery = None;
                 }

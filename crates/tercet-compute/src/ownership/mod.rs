@@ -67,6 +67,7 @@ pub struct Ownership {
     pub node_id: NodeId,
     pub incarnation: Incarnation,
     pub residency: Arc<ResidencyManager>,
+    pub replicator: Arc<Replicator>,
 }
 
 impl Ownership {
@@ -116,9 +117,16 @@ pub async fn start(
         identity,
     ));
     let thread_count = config.thread_count() as u32;
-    Reporter { node_id, thread_count, controller, slots, replicator, residency: residency.clone() }
-        .spawn(registry);
-    Ok(Arc::new(Ownership { node_id, incarnation, residency }))
+    Reporter {
+        node_id,
+        thread_count,
+        controller,
+        slots,
+        replicator: replicator.clone(),
+        residency: residency.clone(),
+    }
+    .spawn(registry);
+    Ok(Arc::new(Ownership { node_id, incarnation, residency, replicator }))
 }
 
 async fn watch_event_loops(event_loops: Arc<EventLoops>, replicator: Arc<Replicator>) {

@@ -87,6 +87,7 @@ pub(super) struct Leases {
     appender: Arc<Appender>,
     /// Renewals are the node's sign of life, so they stop while its event loops are stuck.
     pub is_suspended: AtomicBool,
+    pub grant_count: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -107,7 +108,13 @@ struct Link {
 
 impl Leases {
     pub fn new(read_mode: ReadMode, appender: Arc<Appender>) -> Self {
-        Self { read_mode, appender, is_suspended: AtomicBool::new(false), state: Mutex::default() }
+        Self {
+            read_mode,
+            appender,
+            is_suspended: AtomicBool::new(false),
+            grant_count: AtomicU64::new(0),
+            state: Mutex::default(),
+        }
     }
 
     pub fn add_claim(&self, claim: &Claim) -> Arc<SharedLease> {
@@ -207,6 +214,7 @@ impl Leases {
     }
 
     fn handle_grant(&self, node: NodeId, grant: &LeaseGrant) {
+        self.grant_count.fetch_add(1, Relaxed);
         let now = read_clocks();
         let state = &mut *self.state.lock();
         let outcome = state.holder.handle_grant(node, grant);

@@ -154,6 +154,11 @@ impl Replicator {
         self.shared.appender.take_commit_latencies()
     }
 
+    /// Counts the answers to renewals, which a node without slots also sends.
+    pub fn count_lease_grants(&self) -> u64 {
+        self.shared.leases.grant_count.load(Relaxed)
+    }
+
     pub fn collect_round_trips(&self) -> Vec<(NodeId, Duration)> {
         self.shared.leases.collect_round_trips()
     }

@@ -3,6 +3,7 @@
 mod connection;
 
 use std::io::{self, Write};
+use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +13,7 @@ use anyhow::Context;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use self::connection::serve_connection;
@@ -26,6 +28,7 @@ const LISTEN_BACKLOG: i32 = 65_535;
 /// File descriptors that clients may not take from connections to storage and controllers.
 const RESERVED_FILE_COUNT: usize = 512;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const LISTEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
 
@@ -62,10 +65,40 @@ impl ClientListener {
         Ok(Self { socket, tls_acceptor: tls_acceptor.transpose()? })
     }
 
+    /// Accepts connections, except that the kernel refuses them while `is_isolated` is true.
+    pub async fn run(
+        mut self,
+        worker: &'static Worker,
+        event_loops: Arc<EventLoops>,
+        mut is_isolated: watch::Receiver<bool>,
+    ) {
+        loop {
+            // A new registration, because the runtime never clears the readiness of a shutdown.
+            let listener =
+                TcpListener::from_std(self.socket).expect("the runtime accepts a listener");
+            tokio::select! {
+                () = Self::accept_connections(&listener, &self.tls_acceptor, worker, &event_loops) => {}
+                _ = is_isolated.wait_for(|&is_isolated| is_isolated) => {}
+            }
+            self.socket = listener.into_std().expect("the runtime releases a listener");
+            // On Linux this stops listening, and the socket stays bound.
+            SockRef::from(&self.socket).shutdown(Shutdown::Read).expect("the socket is listening");
+            _ = is_isolated.wait_for(|&is_isolated| !is_isolated).await;
+            while let Err(error) = SockRef::from(&self.socket).listen(LISTEN_BACKLOG) {
+                tracing::error!(%error, "cannot listen for clients again");
+                tokio::time::sleep(LISTEN_RETRY_DELAY).await;
+            }
+        }
+    }
+
     /// Gives each connection to the event loop that has the fewest.
-    pub async fn run(self, worker: &'static Worker, event_loops: Arc<EventLoops>) {
+    async fn accept_connections(
+        listener: &TcpListener,
+        tls_acceptor: &Option<TlsAcceptor>,
+        worker: &'static Worker,
+        event_loops: &EventLoops,
+    ) {
         let node = worker.node;
-        let listener = TcpListener::from_std(self.socket).expect("the runtime accepts a listener");
         loop {
             let accepted = listener.accept().await;
             let mut stream = match accepted.and_then(|(stream, _)| stream.into_std()) {
@@ -78,7 +111,7 @@ impl ClientListener {
             };
             if node.statistics.get_connection_count() >= node.config.max_clients {
                 worker.statistics.add(Total::RejectedConnections, 1);
-                if self.tls_acceptor.is_none() {
+                if tls_acceptor.is_none() {
                     _ = stream.write(b"-ERR max number of clients reached\r\n");
                 }
                 continue;
@@ -88,7 +121,7 @@ impl ClientListener {
                     .min_by_key(|(_, (_, statistics))| statistics.connection_count.load(Relaxed))
                     .expect("there is at least one event loop");
             statistics.connection_count.fetch_add(1, Relaxed);
-            let tls_acceptor = self.tls_acceptor.clone();
+            let tls_acceptor = tls_acceptor.clone();
             event_loop.spawn(async move {
                 let worker = Worker::get_current(node, index);
                 if let Err(error) = spawn_connection(worker, stream, tls_acceptor) {

@@ -1,6 +1,8 @@
 //! The promises under faults: real processes, recorded load and a checked history.
 //! `tercet-chaos list` prints the schedule of each scenario.
 
+mod isolation;
+
 use tercet_bench::experiment::{Experiment, System};
 use tercet_chaos::history::Outcome;
 use tercet_chaos::record::RecordConfig;
