@@ -8,6 +8,7 @@ use tercet_commands::{BlockRequest, CommandError, CommandResult, CommandSpec, Ha
 use tercet_log::Slot;
 use tercet_resp::ReplyWriter;
 
+use super::cross_slot::Aggregation;
 use crate::execution::{Execution, MissingKeys, OwnedCommand};
 use crate::metadata::{Metadata, MetadataKey};
 use crate::node::Node;
@@ -89,7 +90,10 @@ impl ServerContext<'_> {
             Handler::Server(command) => {
                 self.execute_server_command(command, spec, arguments).await.map(|()| None)
             }
-            _ => self.execute_data_command(spec, arguments).await,
+            _ if self.execution.get_slot().is_some() => {
+                self.execute_data_command(spec, arguments).await
+            }
+            _ => self.execute_without_slot(spec, arguments).await.map(|()| None),
         };
         let block_request = result.unwrap_or_else(|error| {
             self.reply.buffer.truncate(offset);
@@ -103,16 +107,26 @@ impl ServerContext<'_> {
         None
     }
 
-    /// A failed fetch rolls the execution back.
-    async fn execute_data_command(
+    /// Executes a command that has no keys, or keys in several slots.
+    async fn execute_without_slot(
+        &mut self,
+        spec: &'static CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult {
+        if let (Some(aggregation), Origin::Client) = (Aggregation::from_command(spec), self.origin)
+        {
+            return Box::pin(self.execute_across_slots(spec, arguments, aggregation)).await;
+        }
+        _ = spec.execute_without_slot(&mut self.reply, arguments);
+        Ok(())
+    }
+
+    /// Executes a command on the attached slot. A failed fetch rolls the execution back.
+    pub(super) async fn execute_data_command(
         &mut self,
         spec: &'static CommandSpec,
         arguments: &[&[u8]],
     ) -> CommandResult<Option<Box<BlockRequest>>> {
-        if self.execution.get_slot().is_none() {
-            _ = spec.execute_without_slot(&mut self.reply, arguments);
-            return Ok(None);
-        }
         loop {
             let outcome = if self.execution.is_long_running(spec, arguments) {
                 Box::pin(self.execution.offload_command(spec, arguments, &mut self.reply)).await

@@ -7,6 +7,7 @@ mod cluster;
 mod config;
 mod connection;
 mod context;
+mod cross_slot;
 mod diagnostics;
 mod info;
 mod keyspace;

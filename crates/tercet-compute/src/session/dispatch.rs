@@ -107,7 +107,7 @@ impl Batch {
             }
             state.check_permissions(spec, arguments, Origin::Client)?;
         }
-        let slot = spec.get_slot(arguments)?;
+        let slot = spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?;
         if let Some(slot) = slot {
             state.parking.check_refusal(slot)?;
         }

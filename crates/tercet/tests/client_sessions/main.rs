@@ -1,6 +1,7 @@
 //! The compute node's front end, as clients of a real cluster see it.
 
 mod blocking;
+mod cross_slot;
 mod introspection;
 mod keyspace;
 mod protocol;
