@@ -53,3 +53,9 @@ but the STORE commands and RESTORE do not know it before they run.
 
 A blocked XREADGROUP that is retried and finds nothing does not update its consumer's seen time. That write would
 wake the other blocked readers, whose retries would wake it again.
+
+## OBJECT IDLETIME
+
+It returned 0 for every key, which told a clean-up job that all keys were in use. A true value needs a timestamp in each
+entry, which has only a referenced bit, and would restart at every takeover because reads are not logged. It is now an
+error, as in Redis under an LFU policy. That costs one test of redis-py's suite, `test_object`.

@@ -17,6 +17,15 @@ impl CommandSpec {
     }
 }
 
+pub(crate) fn execute_lolwut(
+    _: &CommandSpec,
+    reply: &mut ReplyWriter,
+    _: &[&[u8]],
+) -> CommandResult {
+    reply.write_verbatim(b"txt", concat!("Tercet ver. ", env!("CARGO_PKG_VERSION"), "\n"));
+    Ok(())
+}
+
 pub(crate) fn execute_echo(
     _: &CommandSpec,
     reply: &mut ReplyWriter,

@@ -56,7 +56,7 @@ pub(crate) fn are_replies_equivalent(request: &Request, expected: &[u8], actual:
             },
         ),
         "spop" | "srandmember" | "hrandfield" | "zrandmember" | "dump" | "memory|usage"
-        | "object|encoding" | "object|refcount" | "object|idletime" => {
+        | "object|encoding" | "object|refcount" => {
             compare_leaves(&expected, &actual, &|left, _| left.as_error().is_none())
         }
         "ttl" | "expiretime" | "httl" | "hexpiretime" => {

@@ -127,6 +127,12 @@ pub(crate) fn execute_object_freq(context: &mut Context, arguments: &[&[u8]]) ->
     write_object_property(context, arguments, Err(message.into()))
 }
 
+pub(crate) fn execute_object_idletime(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let message =
+        "Access times are not tracked. To remove idle keys, renew a TTL with GETEX or EXPIRE.";
+    write_object_property(context, arguments, Err(message.into()))
+}
+
 pub(crate) fn execute_memory_usage(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let mut options = Options::new(&arguments[3..]);
     while options.take_flag("SAMPLES") {

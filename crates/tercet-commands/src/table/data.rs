@@ -25,7 +25,7 @@ const FIELD_DEADLINES: &str =
 const SAMPLE_LIMIT: &str =
     "A negative count is limited to 16,777,216 members and a reply of 512 MiB.";
 const NO_ACCESS_STATISTICS: &str =
-    "Access times and frequencies are not reported: the idle time is always 0.";
+    "Access times and frequencies are not recorded, so `OBJECT` returns an error for them.";
 const SORT_ORDER: &str =
     "`ALPHA` compares bytes in any locale. A set with `BY nosort` is in `ALPHA` order.";
 
@@ -94,7 +94,7 @@ fn define_key_commands() -> Vec<CommandSpec> {
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata)
                 .with_difference(NO_ACCESS_STATISTICS),
             define_help("object|help", "loading stale @keyspace"),
-            define_data("object|idletime", 3, "readonly @keyspace", bind!(key::write_object_property, Ok(0)))
+            define_data("object|idletime", 3, "readonly @keyspace", key::execute_object_idletime)
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata)
                 .with_difference(NO_ACCESS_STATISTICS),
             define_data("object|refcount", 3, "readonly @keyspace", bind!(key::write_object_property, Ok(1)))

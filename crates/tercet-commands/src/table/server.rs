@@ -210,6 +210,7 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_server("flushdb", -1, "write @keyspace @dangerous", FlushDb).with_tips("request_policy:all_shards response_policy:all_succeeded").with_difference("Atomic for each slot, not for the node."),
             define_server("info", -1, "loading stale @dangerous", Info).with_tips("nondeterministic_output request_policy:all_shards response_policy:special").with_difference("Omits fields that have no meaning here. Latency percentiles are rounded up to a power of two, and avg_ttl is 0."),
             define_server("lastsave", 1, "loading stale fast @admin @dangerous", LastSave).with_tips("nondeterministic_output").with_difference("Returns the current time, because every acknowledged write is durable."),
+            define_stateless("lolwut", -1, "readonly fast", introspection::execute_lolwut).with_difference("Prints only Tercet's version, and ignores its arguments."),
             define_container("latency").with_subcommands(vec![
                 define_server("latency|doctor", 2, "admin noscript loading stale", LatencyDoctor).with_tips("nondeterministic_output request_policy:all_nodes response_policy:special").with_difference("The text differs."),
                 define_server("latency|graph", 3, "admin noscript loading stale", LatencyGraph).with_tips("nondeterministic_output request_policy:all_nodes response_policy:special").with_difference("The text differs."),

@@ -56,3 +56,17 @@ fn formats_event_settings_canonically() {
     }
     assert_eq!(EventClasses::parse_setting(b"K?"), None);
 }
+
+#[test]
+fn object_idletime_is_refused_for_an_existing_key() {
+    let mut slot = crate::TestSlot::new();
+    slot.assert_reply("OBJECT IDLETIME key", "null");
+    slot.assert_reply("SET key value", "+OK");
+    assert!(format!("{:?}", slot.get_reply("OBJECT IDLETIME key")).contains("not tracked"));
+}
+
+#[test]
+fn lolwut_prints_the_version() {
+    let expected = format!("Tercet ver. {}\n", env!("CARGO_PKG_VERSION"));
+    assert_eq!(crate::TestSlot::new().get_reply("LOLWUT VERSION 5").as_str(), Some(&*expected));
+}
