@@ -1,0 +1,7 @@
+//! Checks of docs/guarantees.md that share no code with `tercet-chaos`.
+
+mod applications;
+mod faults;
+mod loading;
+mod replay;
+mod uncommitted_writes;
