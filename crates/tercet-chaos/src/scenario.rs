@@ -79,6 +79,8 @@ pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("wipe-storage", Available, "wipe:storage-0@0s+200ms kill:compute-0@0s; kill:zone-b@0s"),
     ("rollback-storage", Available, "snapshot:storage-0@0s partition:storage-2@1s+2s rollback:storage-0@3s+0s kill:compute-0@3s; kill:zone-b@0s"),
     ("rollback-without-witness", MayBeUnavailable, "snapshot:storage-0@0s kill:storage-2@1s+2200ms pause:storage-1@3s+5s kill:compute@3s+500ms rollback:storage-0@3s+0s"),
+    // The same, with the copy and the rollback between two periodic records of the disk marks.
+    ("rollback-before-mark-record", MayBeUnavailable, "snapshot:storage-0@0s kill:storage-2@300ms+1100ms pause:storage-1@1200ms+5s kill:compute@1200ms+500ms rollback:storage-0@1200ms+0s"),
     ("truncate-storage", Available, "truncate:storage-0@0s+200ms kill:compute-0@0s; kill:compute@0s+200ms"),
     ("corrupt-storage", Available, "corrupt:storage-0@0s+200ms kill:compute-0@0s; kill:compute@0s+200ms"),
     ("wipe-controller", Available, "wipe:controller-0@0s+200ms; kill:zone-b@0s"),

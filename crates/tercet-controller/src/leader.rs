@@ -14,7 +14,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tercet_cluster::message::{Request, Response};
 use tercet_cluster::planner::{PLAN_INTERVAL, Planner};
 use tercet_cluster::{
-    ClusterId, ClusterStatus, Command, CommandOutput, CommandResult, ControllerError, LeaderCommand,
+    ClientCommand, ClusterId, ClusterStatus, Command, CommandOutput, CommandResult,
+    ControllerError, LeaderCommand,
 };
 use tercet_log::Time;
 use tokio::runtime::Handle;
@@ -158,6 +159,9 @@ impl Leader {
             let mut commands = Vec::new();
             let mut replies = Vec::new();
             for Proposal { command, reply } in proposals.drain(..) {
+                if let Some(Command::Client(ClientCommand::RegisterStorage(_))) = command {
+                    commands.extend(self.planner.lock().take_unrecorded_marks());
+                }
                 replies.push((reply, command.is_some().then_some(commands.len())));
                 commands.extend(command);
             }

@@ -9,7 +9,7 @@ use super::Round;
 use super::liveness::Process;
 use super::takeover::SUSPICION_TIMEOUT;
 use super::timers::ConditionTimers;
-use crate::LeaderCommand;
+use crate::{Command, LeaderCommand};
 
 /// Counted from the expiry of the node's last report.
 const STORAGE_DOWN_TIMEOUT: Duration = Duration::from_millis(1250);
@@ -33,7 +33,8 @@ pub struct MembershipPlanner {
     down_nodes: ConditionTimers<NodeId>,
     /// See `LATE_REPORT_GRACE_PERIOD`.
     grace_deadline: Time,
-    recorded_marks: BTreeMap<NodeId, DiskMark>,
+    highest_marks: BTreeMap<NodeId, DiskMark>,
+    unrecorded_marks: BTreeMap<NodeId, DiskMark>,
     next_mark_time: Time,
 }
 
@@ -127,7 +128,7 @@ impl MembershipPlanner {
             removable.remove(&node);
         }
         for node in removable.into_iter().take(MAX_REMOVALS_PER_ROUND) {
-            self.recorded_marks.remove(&node);
+            self.highest_marks.remove(&node);
             round.push_command(LeaderCommand::RemoveNode(node));
         }
     }
@@ -137,14 +138,20 @@ impl MembershipPlanner {
             return;
         }
         self.next_mark_time = round.now + MARK_RECORD_INTERVAL;
-        let nodes = round.topology.storage_nodes.keys();
-        let marks: Vec<_> = nodes
-            .filter_map(|&node| Some((node, round.liveness.get_storage_report(node)?.mark)))
-            .filter(|&(node, mark)| self.recorded_marks.insert(node, mark) != Some(mark))
-            .collect();
-        if !marks.is_empty() {
-            round.push_command(LeaderCommand::RecordMarks(marks));
+        round.commands.extend(self.take_unrecorded_marks());
+    }
+
+    pub fn handle_mark(&mut self, node: NodeId, mark: DiskMark) {
+        let highest_mark = self.highest_marks.entry(node).or_default();
+        if mark > *highest_mark {
+            *highest_mark = mark;
+            self.unrecorded_marks.insert(node, mark);
         }
+    }
+
+    pub fn take_unrecorded_marks(&mut self) -> Option<Command> {
+        let marks = Vec::from_iter(std::mem::take(&mut self.unrecorded_marks));
+        (!marks.is_empty()).then_some(Command::Leader(LeaderCommand::RecordMarks(marks)))
     }
 }
 

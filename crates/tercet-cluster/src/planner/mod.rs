@@ -118,7 +118,14 @@ impl Planner {
         node: NodeId,
         report: Arc<StorageReport>,
     ) -> bool {
+        self.membership.handle_mark(node, report.mark);
         self.reports.record_storage_report(now, node, report)
+    }
+
+    /// The command to commit before a storage node's registration, so that its disk is compared
+    /// with its last report (I9).
+    pub fn take_unrecorded_marks(&mut self) -> Option<Command> {
+        self.membership.take_unrecorded_marks()
     }
 
     /// `report` is `None` for a plain heartbeat. A compute node gets slots only while it calls.

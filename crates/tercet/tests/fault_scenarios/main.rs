@@ -54,6 +54,7 @@ define_scenario_tests! {
     wipe_storage,
     rollback_storage,
     rollback_without_witness,
+    rollback_before_mark_record,
     truncate_storage,
     corrupt_storage,
     wipe_controller,
