@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use tercet_net::{NodeConfig, parse_address};
@@ -17,6 +18,16 @@ pub struct ComputeConfig {
     /// Number of event loops [default: one per core]
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
+
+    /// Least time between two polls of a busy event loop, up to 5ms. A longer one saves CPU time
+    /// and adds up to as much latency
+    #[arg(long, value_name = "DURATION", default_value = "100us", value_parser = parse_interval)]
+    pub poll_interval: Duration,
+
+    /// Least time between two batches of records under load, up to 5ms. A longer one saves CPU time
+    /// and adds up to twice as much write latency
+    #[arg(long, value_name = "DURATION", default_value = "200us", value_parser = parse_interval)]
+    pub replication_interval: Duration,
 
     #[command(flatten)]
     pub ownership: OwnershipConfig,
@@ -52,6 +63,12 @@ pub struct ComputeConfig {
     /// PEM certificate authority; makes clients present a certificate that it has signed
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     pub tls_client_authority: Option<PathBuf>,
+}
+
+fn parse_interval(text: &str) -> anyhow::Result<Duration> {
+    let interval = humantime::parse_duration(text)?;
+    anyhow::ensure!(interval <= Duration::from_millis(5), "expected at most 5ms");
+    Ok(interval)
 }
 
 impl ComputeConfig {

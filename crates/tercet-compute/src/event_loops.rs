@@ -1,9 +1,12 @@
 //! The threads that serve clients.
 
 use std::io;
+use std::time::Duration;
 
-use tercet_net::threads::spawn_runtime;
+use tercet_net::threads::spawn_configured_runtime;
 use tokio::runtime::Handle;
+
+use crate::moderation;
 
 /// One single-threaded runtime per thread. A task on one may call `spawn_local`.
 pub struct EventLoops {
@@ -11,8 +14,9 @@ pub struct EventLoops {
 }
 
 impl EventLoops {
-    pub fn start(thread_count: usize) -> io::Result<Self> {
-        let handles = (0..thread_count).map(|index| spawn_runtime(format!("event-loop-{index}")));
+    pub fn start(thread_count: usize, poll_interval: Duration) -> io::Result<Self> {
+        let handles = (0..thread_count)
+            .map(|index| spawn_moderated_runtime(format!("event-loop-{index}"), poll_interval));
         Ok(Self { handles: handles.collect::<io::Result<_>>()? })
     }
 
@@ -27,4 +31,13 @@ impl EventLoops {
             task.await.expect("event loops run until the process exits");
         }
     }
+}
+
+/// See [`moderation`] for `poll_interval`.
+pub(crate) fn spawn_moderated_runtime(name: String, poll_interval: Duration) -> io::Result<Handle> {
+    spawn_configured_runtime(name, move |builder| {
+        moderation::configure_runtime(builder, poll_interval);
+        // By default, a task that another thread has woken waits for 31 local ones.
+        builder.global_queue_interval(2);
+    })
 }

@@ -9,10 +9,19 @@ const BACKGROUND_NICENESS: i32 = 15;
 /// Starts a thread that runs a single-threaded runtime until the process exits. A task on it may
 /// call `spawn_local`.
 pub fn spawn_runtime(name: impl Into<String>) -> io::Result<Handle> {
+    spawn_configured_runtime(name, |_| {})
+}
+
+/// Like [`spawn_runtime`]. `configure` runs on the new thread.
+pub fn spawn_configured_runtime(
+    name: impl Into<String>,
+    configure: impl FnOnce(&mut Builder) + Send + 'static,
+) -> io::Result<Handle> {
     let name = name.into();
     let (sender, receiver) = std::sync::mpsc::channel();
     thread::Builder::new().name(name.clone()).spawn(move || {
         let mut builder = Builder::new_current_thread();
+        configure(&mut builder);
         match builder
             .enable_all()
             .thread_name(format!("{name}-pool"))

@@ -96,9 +96,7 @@ pub async fn start(
     tracing::info!(%node_id, "registered");
 
     let identity = (node_id, incarnation);
-    let handles = event_loops.handles().to_vec();
-    let (replicator, claim_events) =
-        Replicator::start(network.clone(), identity, config.ownership.read_mode, handles);
+    let (replicator, claim_events) = Replicator::start(network.clone(), identity, config)?;
     tokio::spawn(watch_event_loops(event_loops, replicator.clone()));
 
     let residency =

@@ -14,15 +14,19 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_log::message::{Hello, SlotProgress, WriterMessage};
 use tercet_log::writer::{Claim, Event, SlotStatus, Writer};
-use tercet_log::{DiskMark, Epoch, NodeId, Record, SLOT_COUNT, Slot, SlotRange, Time};
+use tercet_log::{DiskMark, Epoch, NodeId, RecordHeader, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_net::{Connection, Receiver, Sender};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
+use super::staging::{StagedBatch, Staging};
 use super::{ClaimEvent, SlotLog, read_clocks, read_time};
+use crate::moderation;
 
 /// Bounds the memory of records that wait for a quorum.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
+/// Bounds the records that one thread stages while the replication thread is not running.
+const MAX_STAGED_BYTES: usize = 16 << 20;
 const MAX_LATENCY_SAMPLES: usize = 1024;
 
 type Wakers = SmallVec<[Waker; 16]>;
@@ -31,10 +35,13 @@ pub(super) struct Appender {
     state: CachePadded<Mutex<State>>,
     is_congested: AtomicBool,
     timeout_changed: Notify,
+    staging: Staging,
+    records_staged: CachePadded<Notify>,
 }
 
 struct State {
     writer: Writer,
+    batch: StagedBatch,
     logs: Vec<Option<Arc<SlotLog>>>,
     links: BTreeMap<NodeId, LinkTask>,
     scheduled_timeout: Time,
@@ -49,26 +56,54 @@ struct LinkTask {
 }
 
 impl Appender {
-    pub fn new(claim_events: mpsc::UnboundedSender<ClaimEvent>) -> Self {
+    pub fn new(claim_events: mpsc::UnboundedSender<ClaimEvent>, thread_count: usize) -> Self {
         let state = State {
             writer: Writer::default(),
+            batch: StagedBatch::default(),
             logs: vec![None; SLOT_COUNT],
             links: BTreeMap::new(),
             scheduled_timeout: Time(0),
             commit_latencies: Vec::new(),
             claim_events,
         };
-        let (is_congested, timeout_changed) = Default::default();
-        Self { state: Mutex::new(state).into(), is_congested, timeout_changed }
+        let (is_congested, timeout_changed, records_staged) = Default::default();
+        // The maintenance thread appends too.
+        let staging = Staging::new(thread_count + 1);
+        Self {
+            state: Mutex::new(state).into(),
+            is_congested,
+            timeout_changed,
+            staging,
+            records_staged,
+        }
     }
 
     pub fn is_congested(&self) -> bool {
         self.is_congested.load(Relaxed)
     }
 
-    pub fn append(&self, record: Record) {
-        let now = read_time();
-        self.update(|state, _| state.writer.append(record, now));
+    #[inline]
+    pub fn append(&self, header: RecordHeader, payload: &[u8]) {
+        let (old_bytes, new_bytes) = self.staging.push_record(header, payload);
+        let is_full = new_bytes > MAX_STAGED_BYTES;
+        if is_full {
+            self.is_congested.store(true, Relaxed);
+        }
+        if old_bytes == 0 || is_full {
+            self.records_staged.notify_one();
+        }
+    }
+
+    /// Passes the staged records to the writer.
+    pub fn flush_staging(&self) {
+        self.update(|_, _| {});
+    }
+
+    pub async fn forward_records(self: Arc<Self>) {
+        loop {
+            self.records_staged.notified().await;
+            self.flush_staging();
+        }
     }
 
     pub fn claim(&self, claim: &Claim, logs: &[Arc<SlotLog>]) {
@@ -141,8 +176,6 @@ impl Appender {
         }
     }
 
-    /// The task is woken by the first append and runs after the event loop's other ready
-    /// connections, so one message carries all of their records.
     async fn send_messages(&self, mut sender: Sender, node: NodeId) -> io::Result<()> {
         loop {
             let message = poll_fn(|context| {
@@ -165,10 +198,12 @@ impl Appender {
         }
     }
 
-    /// Runs `operation`, publishes its consequences, and wakes tasks after releasing the lock.
+    /// Runs `operation` on a writer that has every record appended so far, publishes the
+    /// consequences, and wakes tasks after releasing the lock.
     fn update<T>(&self, operation: impl FnOnce(&mut State, &mut Wakers) -> T) -> T {
         let mut wakers = Wakers::new();
         let mut state = self.state.lock();
+        state.append_staged_records(&self.staging);
         let result = operation(&mut state, &mut wakers);
         state.publish_events(&mut wakers);
         let is_congested = state.writer.uncommitted_bytes() > MAX_UNCOMMITTED_BYTES;
@@ -185,6 +220,14 @@ impl Appender {
 }
 
 impl State {
+    fn append_staged_records(&mut self, staging: &Staging) {
+        staging.take_records(&mut self.batch);
+        if !self.batch.records.is_empty() {
+            moderation::record_events(self.batch.records.len());
+            self.writer.append_batch(&mut self.batch.records, read_time());
+        }
+    }
+
     fn find_log(&self, slot: Slot, epoch: Epoch) -> Option<&Arc<SlotLog>> {
         self.logs[usize::from(slot)].as_ref().filter(|log| log.epoch() == epoch)
     }

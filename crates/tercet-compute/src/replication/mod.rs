@@ -3,6 +3,7 @@
 mod appender;
 mod leases;
 mod slot_log;
+mod staging;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use self::appender::Appender;
 use self::leases::Leases;
 pub use self::leases::ReadMode;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
+use crate::ComputeConfig;
+use crate::event_loops::spawn_moderated_runtime;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
@@ -70,11 +73,11 @@ struct Shared {
     leases: Leases,
 }
 
-/// Append connections run on the event loops, so that a write crosses no thread on a node with
-/// one loop. Lease connections run on the caller's runtime, which client load cannot delay.
+/// Append connections run on one thread of their own, so that the writer's state stays in one
+/// cache. Lease connections run on the caller's runtime, which client load cannot delay.
 pub struct Replicator {
     shared: Arc<Shared>,
-    event_loops: Vec<Handle>,
+    append_runtime: Handle,
     /// `None` keeps the link closed.
     link_addresses: Mutex<BTreeMap<NodeId, watch::Sender<Option<String>>>>,
 }
@@ -83,26 +86,34 @@ impl Replicator {
     pub fn start(
         network: Network,
         (node_id, incarnation): (NodeId, Incarnation),
-        read_mode: ReadMode,
-        event_loops: Vec<Handle>,
-    ) -> (Arc<Self>, mpsc::UnboundedReceiver<ClaimEvent>) {
+        config: &ComputeConfig,
+    ) -> std::io::Result<(Arc<Self>, mpsc::UnboundedReceiver<ClaimEvent>)> {
+        let append_runtime =
+            spawn_moderated_runtime("replication".to_owned(), config.replication_interval)?;
         let (event_sender, event_receiver) = mpsc::unbounded_channel();
-        let appender = Arc::new(Appender::new(event_sender));
+        let appender = Arc::new(Appender::new(event_sender, config.thread_count()));
+        append_runtime.spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
-        let leases = Leases::new(read_mode, appender.clone());
+        let leases = Leases::new(config.ownership.read_mode, appender.clone());
         let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
-        (Arc::new(Self { shared, event_loops, link_addresses: Mutex::default() }), event_receiver)
+        Ok((
+            Arc::new(Self { shared, append_runtime, link_addresses: Mutex::default() }),
+            event_receiver,
+        ))
     }
 
     /// Keeps links open to exactly these storage nodes.
     pub fn set_storage_nodes(&self, addresses: &BTreeMap<NodeId, String>) {
         let mut link_addresses = self.link_addresses.lock();
         for &node in addresses.keys() {
-            let event_loop = &self.event_loops[link_addresses.len() % self.event_loops.len()];
             link_addresses.entry(node).or_insert_with(|| {
                 let (sender, address) = watch::channel(None);
                 let shared = &self.shared;
-                event_loop.spawn(shared.clone().run_link(node, Service::Append, address.clone()));
+                self.append_runtime.spawn(shared.clone().run_link(
+                    node,
+                    Service::Append,
+                    address.clone(),
+                ));
                 tokio::spawn(shared.clone().run_link(node, Service::Lease, address));
                 sender
             });

@@ -1,27 +1,20 @@
 //! The front end's handle on one slot's log, for one epoch.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::task::{Poll, Waker};
 
-use bytes::BytesMut;
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tercet_log::lease_holder::ClockReading;
 use tercet_log::writer::SlotStatus;
-use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot};
+use tercet_log::{Epoch, Lsn, RecordHeader, RecordKind, Slot};
 
 use super::ClaimEvent;
 use super::appender::Appender;
 use super::leases::SharedLease;
-
-const ARENA_CAPACITY: usize = 32 << 10;
-
-thread_local! {
-    static RECORD_ARENA: RefCell<BytesMut> = RefCell::default();
-}
 
 /// Why a record's commit cannot be confirmed. In both cases it may still commit (I7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +33,7 @@ pub struct SlotLog {
     status: AtomicCell<SlotStatus>,
     last_lsn: AtomicU64,
     commit_lsn: AtomicU64,
-    waiters: Mutex<Vec<(Lsn, Waker)>>,
+    waiters: Mutex<SmallVec<[(Lsn, Waker); 1]>>,
     lease: Arc<SharedLease>,
     appender: Arc<Appender>,
 }
@@ -91,23 +84,17 @@ impl SlotLog {
     }
 
     /// Replicates one record. The caller holds the slot lock, which orders the LSNs, and `payload`
-    /// is at most [`Record::MAX_PAYLOAD_LENGTH`] bytes long.
+    /// is at most [`tercet_log::Record::MAX_PAYLOAD_LENGTH`] bytes long.
     pub fn append(&self, kind: RecordKind, payload: &[u8], now: ClockReading) -> Lsn {
         let lsn = self.last_lsn() + 1;
         self.last_lsn.store(lsn, Relaxed);
         let timestamp_ms = self.resolve_wall_clock_ms(now);
         let header = RecordHeader { slot: self.slot, epoch: self.epoch, lsn, kind, timestamp_ms };
-        let length = Record::HEADER_LENGTH + payload.len();
-        let record = RECORD_ARENA.with_borrow_mut(|arena| {
-            if length > ARENA_CAPACITY / 4 {
-                return Record::new(header, payload);
-            }
-            if arena.capacity() < length {
-                *arena = BytesMut::with_capacity(ARENA_CAPACITY);
-            }
-            Record::encode(header, payload, arena)
-        });
-        self.appender.append(record);
+        self.appender.append(header, payload);
+        if self.status() == SlotStatus::Stalled {
+            // The outcome will be reported as unknown, so the stall must last until this commits.
+            self.appender.flush_staging();
+        }
         lsn
     }
 
@@ -153,7 +140,7 @@ impl SlotLog {
     pub(super) fn publish_commit(&self, lsn: Lsn, wakers: &mut impl Extend<Waker>) {
         let mut waiters = self.waiters.lock();
         self.commit_lsn.store(lsn, Release);
-        wakers.extend(waiters.extract_if(.., |waiter| waiter.0 <= lsn).map(|waiter| waiter.1));
+        wakers.extend(waiters.drain_filter(|waiter| waiter.0 <= lsn).map(|waiter| waiter.1));
     }
 
     pub(super) fn publish_status(&self, status: SlotStatus, wakers: &mut impl Extend<Waker>) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use super::wake_queue::create_queued_waker;
 use crate::clients::Endpoints;
 use crate::session::Session;
 use crate::worker::Worker;
@@ -42,7 +43,7 @@ pub(super) async fn serve_connection(
     let mut connection = Connection {
         worker,
         stream,
-        session: Session::new(worker, endpoints, waker),
+        session: Session::new(worker, endpoints, create_queued_waker(waker)),
         needs_flush: false,
         coalescing_timer: None,
         is_timer_running: false,

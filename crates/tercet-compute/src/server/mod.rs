@@ -1,6 +1,7 @@
 //! Accepts client connections and balances them over the event loops.
 
 mod connection;
+mod wake_queue;
 
 use std::io::{self, Write};
 use std::net::Shutdown;

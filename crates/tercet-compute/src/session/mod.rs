@@ -25,6 +25,7 @@ pub(crate) use self::parking::make_disk_full_error;
 use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::clients::{Client, Endpoints};
+use crate::moderation::EventSource;
 use crate::replication::{ClockReading, read_clocks};
 use crate::statistics::Total;
 use crate::worker::{TIME_SLICE, Worker};
@@ -59,6 +60,7 @@ pub(crate) struct Session {
     /// A clock reading taken after all of `input` arrived.
     arrival: ClockReading,
     batch_end: BatchEnd,
+    event_source: EventSource,
 }
 
 impl Session {
@@ -80,6 +82,7 @@ impl Session {
             input: Vec::new(),
             input_offset: 0,
             batch_end: BatchEnd::InputExhausted,
+            event_source: EventSource::default(),
         }
     }
 
@@ -89,6 +92,7 @@ impl Session {
         if !received.is_empty() {
             self.arrival = *now.insert(read_clocks());
             self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
+            self.event_source.record_event();
             self.worker.statistics.add(Total::Reads, 1);
             self.worker.statistics.add(Total::InputBytes, received.len());
         }

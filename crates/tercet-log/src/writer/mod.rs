@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
+use tercet_prefetch::prefetch_value;
+
 use self::links::Links;
 use self::outbox::{Entry, Outbox};
 use self::slot::{Phase, SlotWriter};
@@ -32,6 +34,7 @@ pub const MAX_REPLICA_LAG_BYTES: usize = 32 << 20;
 /// The delay before repeating a rejected request that the slot's service depends on.
 const URGENT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const BACKGROUND_RETRY_DELAY: Duration = Duration::from_millis(250);
+const PREFETCH_COUNT: usize = 16;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Slots that the controller has assigned to this node.
@@ -169,6 +172,18 @@ impl Writer {
         self.uncommitted_bytes += record.as_bytes().len();
         self.append_times.push_back((SlotProgress { slot, epoch, lsn }, now));
         writer.append(record, &mut self.links);
+    }
+
+    /// Appends all of `records`, and overlaps the cache misses on their slots.
+    pub fn append_batch(&mut self, records: &mut Vec<Record>, now: Time) {
+        let mut records = records.drain(..);
+        while records.len() > 0 {
+            let next_records = records.as_slice().iter().take(PREFETCH_COUNT);
+            next_records
+                .filter_map(|record| self.slots.get(record.header().slot))
+                .for_each(prefetch_value);
+            records.by_ref().take(PREFETCH_COUNT).for_each(|record| self.append(record, now));
+        }
     }
 
     pub fn handle_connected(&mut self, node: NodeId) {

@@ -177,7 +177,13 @@ impl SlotWriter {
         let (slot, epoch) = (self.slot, self.epoch);
         self.broadcast(links, Entry::Commit(SlotProgress { slot, epoch, lsn }));
         let committed_count = self.tail.len() - (self.last_lsn - lsn) as usize;
-        self.tail.drain(..committed_count).map(|record| record.as_bytes().len()).sum()
+        let lengths = self.tail.drain(..committed_count).map(|record| record.as_bytes().len());
+        let committed_bytes = lengths.sum();
+        if self.tail.is_empty() {
+            // A buffer from the allocator is in the cache at the next append; this one is not.
+            self.tail = VecDeque::new();
+        }
+        committed_bytes
     }
 
     fn broadcast(&self, links: &mut Links, entry: Entry) {
