@@ -28,9 +28,27 @@ pub(crate) enum Residency {
     /// The members of ZADD, which follow a variable number of options.
     ScoredMembers,
     WholeKey,
+    /// `WholeKey`, for a command that first looks up the member in argument 2.
+    WholeKeyByMember,
 }
 
 impl CommandSpec {
+    /// Calls `visit(key, member)` for each lookup that the command starts with, for prefetching.
+    #[inline]
+    pub fn visit_lookups(&self, arguments: &[&[u8]], mut visit: impl FnMut(&[u8], Option<&[u8]>)) {
+        match self.residency {
+            Residency::Members { .. } | Residency::ScoredMembers => {
+                self.visit_requirements(arguments, |key, requirement| match requirement {
+                    Requirement::Member(member) => visit(key, Some(member)),
+                    _ => visit(key, None),
+                });
+            }
+            Residency::WholeKeyByMember => visit(arguments[1], Some(arguments[2])),
+            _ if self.has_single_key => visit(arguments[1], None),
+            _ => self.get_keys(arguments).for_each(|key| visit(key, None)),
+        }
+    }
+
     /// Calls `visit(key, requirement)` for everything that the command reads. A key that is only
     /// overwritten is not visited, and a key may be visited more than once.
     #[inline]
@@ -67,7 +85,7 @@ impl CommandSpec {
             Residency::Metadata => {
                 self.get_keys(arguments).for_each(|key| visit(key, Requirement::Metadata))
             }
-            Residency::WholeKey => {
+            Residency::WholeKey | Residency::WholeKeyByMember => {
                 self.get_keys(arguments).for_each(|key| visit(key, Requirement::WholeKey))
             }
         }

@@ -10,6 +10,7 @@ use tercet_scripting::Interpreter;
 use tokio::runtime::Handle;
 
 use crate::node::Node;
+use crate::slots::Prefetcher;
 use crate::statistics::ThreadStatistics;
 
 /// How long one task may run before the other tasks of its thread get a turn.
@@ -33,6 +34,7 @@ pub(crate) struct Worker {
     pub read_buffer: RefCell<Box<[u8]>>,
     /// A suspended script keeps its interpreter and stack, so a thread may need several.
     pub idle_interpreters: RefCell<Vec<(Interpreter, DefaultStack)>>,
+    pub prefetcher: RefCell<Prefetcher>,
     buffer_pool: RefCell<BufferPool>,
     thread_index: usize,
     offload_thread: OnceCell<Option<Handle>>,
@@ -49,6 +51,7 @@ impl Worker {
             statistics: &node.statistics.threads[thread_index],
             read_buffer: RefCell::new(vec![0; READ_BUFFER_BYTES].into()),
             idle_interpreters: RefCell::default(),
+            prefetcher: RefCell::default(),
             buffer_pool: RefCell::default(),
             thread_index,
             offload_thread: OnceCell::new(),

@@ -220,9 +220,10 @@ fn run_sorted_set(count: u64) {
             .update(member, |score| Some(score.unwrap_or(0.0) + increment));
     };
     let prefetch_pipeline = |table: &SlotTable, index, is_prefetched| {
-        for prefetch in [SlotTable::prefetch_member_bucket, SlotTable::prefetch_member] {
-            get_pipeline(index, is_prefetched)
-                .for_each(|index| prefetch(table, HASHER.hash_key(b"key"), &draw_member(index)));
+        for step in tercet_data::MemberPrefetchStep::ALL {
+            get_pipeline(index, is_prefetched).for_each(|index| {
+                _ = table.prefetch_member(HASHER.hash_key(b"key"), &draw_member(index), step)
+            });
         }
     };
     measure_each("ZADD, new member", count, |index| {

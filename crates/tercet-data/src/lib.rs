@@ -20,8 +20,8 @@ mod varint;
 pub use effect::EffectError;
 pub use hasher::{KeyHasher, hash_member};
 pub use table::{
-    FetchTicket, Garbage, KeyBuilder, LoadedKey, LoadedSegment, Residency, SegmentBuilder,
-    SlotTable,
+    FetchTicket, Garbage, KeyBuilder, LoadedKey, LoadedSegment, MemberPrefetchStep, Residency,
+    SegmentBuilder, SlotTable,
 };
 pub use transaction::{
     AccessError, ExpiryUpdate, HashWriter, KeyEvent, KeyMetadata, ListWriter, SetWriter,

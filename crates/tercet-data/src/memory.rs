@@ -1,32 +1,12 @@
-//! Allocation sizes, prefetching and resizable byte buffers.
+//! Allocation sizes and resizable byte buffers.
 
 use std::ops::Range;
-
-pub(crate) const CACHE_LINE_BYTES: usize = 64;
 
 /// Rounds `size` up to a jemalloc size class. There are four classes per doubling.
 #[inline]
 pub(crate) const fn round_to_size_class(size: usize) -> usize {
     let step_mask = if size <= 128 { 15 } else { size.next_power_of_two() / 8 - 1 };
     (size + step_mask) & !step_mask
-}
-
-/// Starts loading the cache lines of `byte_count` bytes at `address`, which need not be valid.
-#[inline]
-pub(crate) fn prefetch(address: *const u8, byte_count: usize) {
-    let mut offset = 0;
-    while offset < byte_count {
-        let line = address.wrapping_add(offset);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a prefetch never faults and has no observable effect.
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T0>(line.cast());
-        }
-        #[cfg(not(target_arch = "x86_64"))]
-        let _ = line;
-        offset += CACHE_LINE_BYTES;
-    }
 }
 
 /// Storage for a packed encoding: an entry's inline payload, or a node of a large collection.

@@ -142,7 +142,9 @@ impl SizeClass {
     unsafe fn return_blocks(self, blocks: &[Block]) {
         // SAFETY: a block is `page_offset` bytes into its page.
         let get_page = |block: &Block| unsafe { block.address.sub(block.page_offset.into()) };
-        blocks.iter().for_each(|block| memory::prefetch(get_page(block).as_ptr(), 1));
+        blocks
+            .iter()
+            .for_each(|block| tercet_prefetch::prefetch_bytes(get_page(block).as_ptr(), 1));
         let mut empty_pages = SmallVec::<[_; BATCH_LENGTH]>::new();
         let mut pages = OPEN_PAGES[self.index()].lock();
         for block in blocks {

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 
 use crate::hash_index::Item;
-use crate::memory::{self, Buffer};
+use crate::memory::Buffer;
 use crate::slab::{self, Block};
 
 const HEADER_BYTES: usize = size_of::<u32>();
@@ -111,7 +111,7 @@ impl ThinBytes {
     #[inline]
     pub fn prefetch_contents(&self) {
         let size_hint = self.0.addr().get() & SIZE_HINT_MASK;
-        memory::prefetch(self.address(), (size_hint + 1) * SIZE_HINT_UNIT);
+        tercet_prefetch::prefetch_bytes(self.address(), (size_hint + 1) * SIZE_HINT_UNIT);
     }
 }
 
@@ -195,8 +195,8 @@ impl Item for ThinBytes {
 
     #[inline]
     fn prefetch_key(&self) {
-        memory::prefetch(self.address(), 1);
-        memory::prefetch(self.address().wrapping_add(40), 1);
+        tercet_prefetch::prefetch_bytes(self.address(), 1);
+        tercet_prefetch::prefetch_bytes(self.address().wrapping_add(40), 1);
     }
 }
 

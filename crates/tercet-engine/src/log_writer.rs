@@ -13,6 +13,7 @@ use crate::wal::{Reset, WalWriter, encode_reset, encode_write};
 /// Entries that need no sync are written anyway once they reach this size.
 const MAX_DEFERRED_BYTES: usize = 1 << 20;
 const MAX_IDLE_BUFFER_BYTES: usize = 16 << 20;
+const PREFETCH_COUNT: usize = 32;
 
 /// The only handle that changes logs.
 ///
@@ -44,6 +45,8 @@ impl<F: FileSystem> LogWriter<F> {
             self.batch.len() >= MAX_DEFERRED_BYTES || !writes.iter().all(is_deferrable);
         let first_sequence = self.log_entries(writes, encode_write, needs_sync)?;
         let mut appended_bytes = 0;
+        let chunks = writes.chunks(PREFETCH_COUNT);
+        let writes = chunks.inspect(|chunk| self.shared.slots.prefetch_for_writes(chunk)).flatten();
         for (sequence, write) in (first_sequence..).zip(writes) {
             appended_bytes += self.shared.slots.lock(write.slot()).apply_write(write, sequence);
         }

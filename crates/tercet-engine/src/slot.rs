@@ -128,6 +128,20 @@ impl<F: FileSystem> SlotTable<F> {
         group[usize::from(slot) % GROUP_SIZE].lock()
     }
 
+    /// Starts loading what applying `writes` will touch: the slots, then their memtables' ends.
+    pub fn prefetch_for_writes(&self, writes: &[LogWrite]) {
+        for index in writes.iter().map(|write| usize::from(write.slot())) {
+            if let Some(group) = self.groups[index / GROUP_SIZE].get() {
+                tercet_prefetch::prefetch_value(&group[index % GROUP_SIZE]);
+            }
+        }
+        for write in writes {
+            if let LogWrite::Append(record) = write {
+                self.lock(write.slot()).memtable.prefetch_end(record.as_bytes().len());
+            }
+        }
+    }
+
     pub fn get_log_state(&self, slot: Slot) -> LogState {
         match self.groups[usize::from(slot) / GROUP_SIZE].get() {
             Some(_) => self.lock(slot).state.log.clone(),

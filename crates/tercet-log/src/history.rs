@@ -1,6 +1,7 @@
 //! Epoch histories, which locate the point where two logs diverge.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Epoch, Lsn};
 
@@ -18,7 +19,7 @@ pub struct LogPosition {
 /// A replica adds an entry only together with the record, so it never holds an epoch's history
 /// without a record of that epoch. Old entries are pruned once no replica can diverge there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct EpochHistory(Vec<LogPosition>);
+pub struct EpochHistory(SmallVec<[LogPosition; 1]>);
 
 impl EpochHistory {
     pub fn entries(&self) -> &[LogPosition] {

@@ -152,6 +152,16 @@ impl RecordBatch {
         Self(encoded.into())
     }
 
+    /// Yields the slot of each record, unverified, for prefetching.
+    pub fn peek_slots(&self) -> impl Iterator<Item = Slot> {
+        let mut input = &self.0[..];
+        std::iter::from_fn(move || {
+            let fixed = input.split_off(..Record::HEADER_LENGTH)?;
+            input.split_off(..u32::from_le_bytes(read_array(fixed, 4)) as usize)?;
+            Some(u16::from_le_bytes(read_array(fixed, 28)))
+        })
+    }
+
     /// Verifies and yields each record. An error is the last item.
     pub fn decode(self) -> impl Iterator<Item = Result<Record, RecordError>> {
         let mut input = self.0;

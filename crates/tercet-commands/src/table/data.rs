@@ -180,7 +180,8 @@ fn define_string_commands() -> Vec<CommandSpec> {
 #[rustfmt::skip]
 fn define_hash_commands() -> Vec<CommandSpec> {
     vec![
-        define_data("hdel", -3, "write fast @hash", hash::execute_hdel).with_key("RW delete"),
+        define_data("hdel", -3, "write fast @hash", hash::execute_hdel).with_key("RW delete")
+            .with_residency(WholeKeyByMember),
         define_data("hexists", 3, "readonly fast @hash", hash::execute_hexists)
             .with_key("RO").with_residency(Members { first: 2, step: 1 }),
         define_data("hexpire", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, Seconds))
@@ -301,7 +302,8 @@ fn define_set_commands() -> Vec<CommandSpec> {
             .with_key("RW access delete").with_tips("nondeterministic_output"),
         define_data("srandmember", -2, "readonly @set", set::execute_srandmember)
             .with_key("RO access").with_tips("nondeterministic_output").with_difference(SAMPLE_LIMIT),
-        define_data("srem", -3, "write fast @set", set::execute_srem).with_key("RW delete"),
+        define_data("srem", -3, "write fast @set", set::execute_srem).with_key("RW delete")
+            .with_residency(WholeKeyByMember),
         define_data("sscan", -3, "readonly @set", bind!(scan::execute_scan, ValueType::Set))
             .with_key("RO access").with_tips("nondeterministic_output"),
         define_data("sunion", -2, "readonly @set", bind!(set::execute_combine, Union))
@@ -358,8 +360,10 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
         define_data("zrangestore", -5, "write denyoom @sortedset", range::execute_zrangestore)
             .with_key("OW update").with_keys(Index(2), "RO access"),
         define_data("zrank", -3, "readonly fast @sortedset", bind!(sorted_set::execute_zrank, Front))
-            .with_key("RO access"),
-        define_data("zrem", -3, "write fast @sortedset", sorted_set::execute_zrem).with_key("RW delete"),
+            .with_key("RO access")
+            .with_residency(WholeKeyByMember),
+        define_data("zrem", -3, "write fast @sortedset", sorted_set::execute_zrem).with_key("RW delete")
+            .with_residency(WholeKeyByMember),
         define_data("zremrangebylex", 4, "write @sortedset", bind!(range::execute_zremrange, Lex))
             .with_key("RW delete"),
         define_data("zremrangebyrank", 4, "write @sortedset", bind!(range::execute_zremrange, Rank))
@@ -373,7 +377,8 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
         define_data("zrevrangebyscore", -4, "readonly @sortedset", bind!(range::execute_zrange, Some((Score, Back))))
             .with_key("RO access"),
         define_data("zrevrank", -3, "readonly fast @sortedset", bind!(sorted_set::execute_zrank, Back))
-            .with_key("RO access"),
+            .with_key("RO access")
+            .with_residency(WholeKeyByMember),
         define_data("zscan", -3, "readonly @sortedset", bind!(scan::execute_scan, ValueType::SortedSet))
             .with_key("RO access").with_tips("nondeterministic_output"),
         define_data("zscore", 3, "readonly fast @sortedset", sorted_set::execute_zscore)

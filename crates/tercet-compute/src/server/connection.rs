@@ -70,6 +70,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// waker, because the runtime takes a short read to mean that the socket is empty.
     #[inline]
     fn poll_turn(&mut self, context: &mut Context) -> Poll<io::Result<TurnEnd>> {
+        self.session.prefetch_state();
         for is_first_pass in [true, false] {
             let accepted_input = self.session.accepts_input();
             let mut storage = self.worker.read_buffer.borrow_mut();
@@ -79,6 +80,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             if is_first_pass || !is_drained {
                 if accepted_input && !is_drained && buffer.filled().is_empty() {
                     self.session.handle_end_of_input();
+                } else if !buffer.filled().is_empty()
+                    && self.session.try_defer_input(buffer.filled())
+                {
+                    // The task moves to the end of the run queue.
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
                 }
                 self.session.advance(buffer.filled());
                 let is_writable = self.poll_write(context)?.is_ready();

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use quanta::Instant;
+use tercet_prefetch::prefetch_value;
 use tercet_resp::{Limits, Protocol, RequestParser};
 
 use self::dispatch::{Batch, Dispatch};
@@ -25,13 +26,16 @@ pub(crate) use self::parking::make_disk_full_error;
 use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::clients::{Client, Endpoints};
-use crate::moderation::EventSource;
+use crate::moderation::{EventSource, is_thread_busy};
 use crate::replication::{ClockReading, read_clocks};
 use crate::statistics::Total;
 use crate::worker::{TIME_SLICE, Worker};
 
 /// While a command waits, input is read up to this size, so that a disconnection is noticed.
 const READ_AHEAD_BYTES: usize = 1 << 20;
+
+/// A longer pipeline is a large enough batch by itself.
+const MAX_DEFERRED_REQUEST_COUNT: usize = 6;
 
 /// Why the last batch stopped.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +61,8 @@ pub(crate) struct Session {
     /// Input that was not executed in the turn that read it.
     input: Vec<u8>,
     input_offset: usize,
+    /// The length of the next requests that the prefetcher has seen.
+    scanned_length: usize,
     /// A clock reading taken after all of `input` arrived.
     arrival: ClockReading,
     batch_end: BatchEnd,
@@ -81,22 +87,56 @@ impl Session {
             sent_bytes: 0,
             input: Vec::new(),
             input_offset: 0,
+            scanned_length: 0,
             batch_end: BatchEnd::InputExhausted,
             event_source: EventSource::default(),
         }
     }
 
+    /// Call before a read, whose system call then hides these cache misses.
+    #[inline]
+    pub fn prefetch_state(&self) {
+        prefetch_value(self);
+        prefetch_value(&*self.client);
+        self.state.as_deref().map(prefetch_value);
+    }
+
+    /// Takes the bytes just `received` only if they should execute after the thread's other ready
+    /// connections have been read, so that the cache misses of all their commands overlap.
+    #[inline]
+    pub fn try_defer_input(&mut self, received: &[u8]) -> bool {
+        let is_authenticated = self.state.as_ref().is_some_and(|state| state.is_authenticated);
+        if !is_authenticated || !self.input.is_empty() || !is_thread_busy() {
+            return false;
+        }
+        let request_count;
+        (request_count, self.scanned_length) =
+            self.worker.prefetcher.borrow_mut().scan_requests(&self.worker.node.slots, received);
+        if !(1..=MAX_DEFERRED_REQUEST_COUNT).contains(&request_count)
+            || self.scanned_length < received.len()
+        {
+            return false;
+        }
+        self.record_arrival(received);
+        self.input = self.worker.take_buffer();
+        self.input.extend_from_slice(received);
+        true
+    }
+
+    #[inline]
+    fn record_arrival(&mut self, received: &[u8]) -> ClockReading {
+        self.arrival = read_clocks();
+        self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
+        self.event_source.record_event();
+        self.worker.statistics.add(Total::Reads, 1);
+        self.worker.statistics.add(Total::InputBytes, received.len());
+        self.client.activity.input_bytes.add(received.len() as u64);
+        self.arrival
+    }
+
     /// Takes the bytes just `received`, if any, and executes commands for one time slice.
     pub fn advance(&mut self, received: &[u8]) {
-        let mut now = None;
-        if !received.is_empty() {
-            self.arrival = *now.insert(read_clocks());
-            self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
-            self.event_source.record_event();
-            self.worker.statistics.add(Total::Reads, 1);
-            self.worker.statistics.add(Total::InputBytes, received.len());
-        }
-        self.client.activity.input_bytes.add(received.len() as u64);
+        let now = (!received.is_empty()).then(|| self.record_arrival(received));
         self.replies.start_batch();
         self.poll_operation();
         if self.input.is_empty() {
@@ -150,6 +190,15 @@ impl Session {
             {
                 break BatchEnd::Interrupted;
             }
+            if (offset == 0 || self.scanned_length == 0) && state.is_authenticated {
+                let (slots, mut prefetcher) =
+                    (&state.node.slots, self.worker.prefetcher.borrow_mut());
+                if self.scanned_length == 0 {
+                    (_, self.scanned_length) = prefetcher.scan_requests(slots, &input[offset..]);
+                }
+                prefetcher.finish_lookups(slots);
+                batch.command_start = Instant::now();
+            }
             let request = match self.parser.parse(&input[offset..]) {
                 Ok(Some(request)) => request,
                 Ok(None) => break BatchEnd::InputExhausted,
@@ -177,6 +226,7 @@ impl Session {
                 }
             }
             offset += length;
+            self.scanned_length = self.scanned_length.saturating_sub(length);
         };
         offset
     }

@@ -99,7 +99,16 @@ impl ReplyQueue {
     pub fn poll_commits(&mut self, waker: &Waker) {
         while let Some(reply) = self.pending.front() {
             match reply.dependency.poll_commit(waker) {
-                Poll::Ready(Ok(())) => drop(self.pending.pop_front()),
+                Poll::Ready(Ok(())) => {
+                    if reply.dependency.is_write {
+                        // They are still in this thread's cache.
+                        self.worker
+                            .node
+                            .slots
+                            .free_committed_undo_records(reply.dependency.log.slot());
+                    }
+                    self.pending.pop_front();
+                }
                 Poll::Ready(Err(_)) => self.replace_failed_replies(waker),
                 Poll::Pending => return,
             }

@@ -39,7 +39,7 @@ impl<T> TaskLock<T> {
     /// Takes the lock, or registers `waker` for the next unlock.
     #[inline]
     pub(crate) fn poll_lock(&self, waker: &Waker) -> Poll<TaskLockGuard<'_, T>> {
-        match self.try_lock() {
+        match self.try_lock_with_spin() {
             Some(guard) => Poll::Ready(guard),
             None => self.poll_contended(waker),
         }
@@ -49,13 +49,19 @@ impl<T> TaskLock<T> {
         std::future::poll_fn(|context| self.poll_lock(context.waker())).await
     }
 
+    /// Fails only if the holder is slower than most commands.
+    #[inline]
+    pub(crate) fn try_lock_with_spin(&self) -> Option<TaskLockGuard<'_, T>> {
+        self.try_lock().or_else(|| self.spin_for_lock())
+    }
+
     #[cold]
-    fn poll_contended(&self, waker: &Waker) -> Poll<TaskLockGuard<'_, T>> {
+    fn spin_for_lock(&self) -> Option<TaskLockGuard<'_, T>> {
         for _ in 0..SPIN_COUNT {
             let state = self.state.load(Ordering::Relaxed);
             if state & LOCKED == 0 {
                 if let Some(guard) = self.try_lock() {
-                    return Poll::Ready(guard);
+                    return Some(guard);
                 }
             } else if state & HAS_WAITERS != 0 {
                 // Another task has already exhausted its spins on this holder.
@@ -63,6 +69,11 @@ impl<T> TaskLock<T> {
             }
             std::hint::spin_loop();
         }
+        None
+    }
+
+    #[cold]
+    fn poll_contended(&self, waker: &Waker) -> Poll<TaskLockGuard<'_, T>> {
         // Holding `waiters` orders the push before the wake-up of an unlock that sees the flag.
         let mut waiters = self.waiters.lock();
         if self.state.fetch_or(LOCKED | HAS_WAITERS, Ordering::Acquire) & LOCKED == 0 {

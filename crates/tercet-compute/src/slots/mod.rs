@@ -3,6 +3,7 @@
 mod admission;
 mod lock;
 mod observers;
+mod prefetch;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +15,7 @@ use tercet_log::{SLOT_COUNT, Slot, Time};
 pub(crate) use self::admission::{Access, LockedSlot, Obstacle};
 use self::lock::{TaskLock, TaskLockGuard};
 pub(crate) use self::observers::{Observers, WatchFlag};
+pub(crate) use self::prefetch::Prefetcher;
 use crate::pubsub::Subscriptions;
 use crate::replication::{SlotLog, read_time};
 use crate::statistics::SlotStatistics;
@@ -153,14 +155,19 @@ impl Slots {
 
     /// Frees the undo records that no command has freed, because their slots are idle.
     pub(crate) fn free_undo_records(&self) {
-        for (slot, cell) in (0..).zip(&self.cells) {
-            if cell.has_undo_records.load(Relaxed)
-                && let Some(mut state) = cell.state.try_lock()
-                && let Some(OwnedSlot { table, log, .. }) = &mut state.owned
-            {
-                table.advance_commit(log.commit_lsn());
-                self.finish_table_update(slot, table);
-            }
+        (0..SLOT_COUNT as Slot).for_each(|slot| self.free_committed_undo_records(slot));
+    }
+
+    /// Does nothing if the slot is locked, because its next command frees them too.
+    #[inline]
+    pub(crate) fn free_committed_undo_records(&self, slot: Slot) {
+        let cell = self.get_cell(slot);
+        if cell.has_undo_records.load(Relaxed)
+            && let Some(mut state) = cell.state.try_lock()
+            && let Some(OwnedSlot { table, log, .. }) = &mut state.owned
+        {
+            table.advance_commit(log.commit_lsn());
+            self.finish_table_update(slot, table);
         }
     }
 

@@ -10,7 +10,6 @@ use std::ops::{Index, IndexMut, RangeInclusive};
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
-use crate::memory;
 use segment::Segment;
 
 /// A full segment has 1,024 buckets.
@@ -117,7 +116,7 @@ impl<T: Item> HashIndex<T> {
     pub fn prefetch_bucket(&self, hash: u64) {
         let segment = &self.segments[self.find_segment(hash)];
         let home = segment.buckets.as_ptr().wrapping_add(segment.get_home(segment.get_tag(hash)));
-        memory::prefetch(home.cast(), 2 * memory::CACHE_LINE_BYTES);
+        tercet_prefetch::prefetch_bytes(home.cast(), tercet_prefetch::CACHE_LINE_BYTES + 1);
     }
 
     /// Calls `is_match` on the items whose tag matches `hash`, until it returns true.

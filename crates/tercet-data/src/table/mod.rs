@@ -69,6 +69,19 @@ impl Footprint {
     }
 }
 
+/// The dependent cache misses between a large collection and one of its members.
+#[derive(Clone, Copy)]
+pub enum MemberPrefetchStep {
+    Bucket,
+    /// What the bucket refers to.
+    Reference,
+    Leaf,
+}
+
+impl MemberPrefetchStep {
+    pub const ALL: [Self; 3] = [Self::Bucket, Self::Reference, Self::Leaf];
+}
+
 /// The keys of one slot. An empty table allocates nothing.
 pub struct SlotTable {
     hasher: KeyHasher,
@@ -201,22 +214,19 @@ impl SlotTable {
         });
     }
 
-    /// Third prefetch step, for large collections: reads the entry and requests a member's bucket.
-    pub fn prefetch_member_bucket(&self, key_hash: u64, member: &[u8]) {
-        match self.find_large_candidate(key_hash) {
-            Some(LargeValue::Map(map)) => map.prefetch_bucket(member),
-            Some(LargeValue::SortedSet(tree)) => tree.prefetch_bucket(member),
-            _ => {}
+    /// The later prefetch steps, which read the entry. Returns whether the next one has work.
+    #[inline]
+    pub fn prefetch_member(&self, key_hash: u64, member: &[u8], step: MemberPrefetchStep) -> bool {
+        use MemberPrefetchStep::*;
+        match (self.find_large_candidate(key_hash), step) {
+            (Some(LargeValue::Map(map)), Bucket) => map.prefetch_bucket(member),
+            (Some(LargeValue::Map(map)), Reference) => map.prefetch_pair(member),
+            (Some(LargeValue::SortedSet(tree)), Bucket) => tree.prefetch_bucket(member),
+            (Some(LargeValue::SortedSet(tree)), Reference) => tree.prefetch_leaf_header(member),
+            (Some(LargeValue::SortedSet(tree)), Leaf) => tree.prefetch_leaf(member),
+            _ => return false,
         }
-    }
-
-    /// Fourth prefetch step: reads a member's bucket and requests the member.
-    pub fn prefetch_member(&self, key_hash: u64, member: &[u8]) {
-        match self.find_large_candidate(key_hash) {
-            Some(LargeValue::Map(map)) => map.prefetch_pair(member),
-            Some(LargeValue::SortedSet(tree)) => tree.prefetch_leaf(member),
-            _ => {}
-        }
+        true
     }
 
     fn find_large_candidate(&self, key_hash: u64) -> Option<&LargeValue> {

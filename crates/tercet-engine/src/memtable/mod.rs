@@ -13,6 +13,7 @@ use tercet_log::Lsn;
 
 /// Bounds what a reader copies under the slot lock and searches linearly.
 const MAX_OPEN_CHUNK_BYTES: usize = 256 << 10;
+const MAX_PREFETCHED_BYTES: usize = 512;
 
 #[derive(Clone)]
 pub struct Memtable {
@@ -46,6 +47,13 @@ impl Memtable {
 
     pub fn base_lsn(&self) -> Lsn {
         self.base_lsn
+    }
+
+    /// Starts loading the first bytes that the append of a record of `length` bytes will write.
+    #[inline]
+    pub fn prefetch_end(&self, length: usize) {
+        let length = length.min(self.open.capacity() - self.open.len()).min(MAX_PREFETCHED_BYTES);
+        tercet_prefetch::prefetch_bytes(self.open.as_ptr_range().end, length);
     }
 
     #[inline]

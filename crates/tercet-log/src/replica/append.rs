@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
+use tercet_prefetch::prefetch_value;
 
 use super::slot::Stream;
 use super::{ConnectionId, DiskSpace, Replica};
@@ -83,6 +84,8 @@ impl Replica {
                 }
             }
             WriterMessage::Append { records, commits } => {
+                let slots = records.peek_slots().chain(commits.iter().map(|commit| commit.slot));
+                slots.filter_map(|slot| self.slots.get(slot)).for_each(prefetch_value);
                 for record in records.decode() {
                     self.handle_record(connection, record?)?;
                 }

@@ -1,7 +1,8 @@
 //! The inner node of the counted B+ tree.
 
+use tercet_prefetch::prefetch_value;
+
 use super::Element;
-use crate::memory;
 
 /// A branch splits when it reaches this many children.
 pub(super) const BRANCH_CAPACITY: usize = 64;
@@ -51,8 +52,10 @@ impl Branch {
 
     #[inline]
     pub fn prefetch_children(&self) {
+        prefetch_value(&self.parent_id);
+        prefetch_value(&self.members);
         for array in [&self.ids, &self.element_counts] {
-            memory::prefetch(array.as_ptr().cast(), size_of_val(array));
+            prefetch_value(array);
         }
     }
 
@@ -71,7 +74,7 @@ impl Branch {
     /// The index of the child whose range contains the element.
     #[inline]
     pub fn route_element(&self, member: &[u8], score: f64) -> usize {
-        memory::prefetch(self.scores.as_ptr().cast(), size_of_val(&self.scores));
+        prefetch_value(&self.scores);
         self.prefetch_children();
         let scores = &self.scores[1..self.len()];
         // A linear count has no dependent loads, so its cache misses overlap.

@@ -5,7 +5,7 @@ use rayon::prelude::*;
 use super::member_index::{LeafReference, MemberIndex};
 use super::tree::MAX_LEAF_ELEMENTS;
 use super::{PackedSortedSet, Tree, packed};
-use crate::{hash_member, memory, varint};
+use crate::{hash_member, varint};
 
 const OFFSET_BITS: u32 = 40;
 /// Keeps a leaf's 32-bit offsets from overflowing when members are huge.
@@ -44,7 +44,7 @@ pub(crate) fn build_tree(key_hash: u64, mut buffers: Vec<ElementBuffer>) -> Tree
         |address: usize| varint::read_bytes(&mut get_suffix(address)).expect("address is valid");
     let prefetch_members = |elements: &[(f64, usize)]| {
         for &(_, address) in elements.iter().take(MAX_LEAF_ELEMENTS) {
-            memory::prefetch(get_suffix(address).as_ptr(), 1);
+            tercet_prefetch::prefetch_bytes(get_suffix(address).as_ptr(), 1);
         }
     };
 

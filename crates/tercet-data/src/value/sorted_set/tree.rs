@@ -101,6 +101,13 @@ impl Tree {
         self.index.references.prefetch_bucket(self.hash_member(member));
     }
 
+    pub fn prefetch_leaf_header(&self, member: &[u8]) {
+        self.index.find(self.hash_member(member), |leaf_id| {
+            tercet_prefetch::prefetch_value(&self.leaves[leaf_id]);
+            true
+        });
+    }
+
     pub fn prefetch_leaf(&self, member: &[u8]) {
         self.index.find(self.hash_member(member), |leaf_id| {
             self.prefetch_leaf_and_parent(leaf_id);
