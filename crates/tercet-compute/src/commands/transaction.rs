@@ -81,8 +81,7 @@ impl ServerContext<'_> {
         if self.session.transaction.is_some() {
             return Err("MULTI calls can not be nested".into());
         }
-        self.session.transaction = Some(QueuedTransaction::default());
-        self.session.client.activity.transaction_length.set(1);
+        self.session.begin_transaction();
         self.reply.write_ok();
         Ok(())
     }

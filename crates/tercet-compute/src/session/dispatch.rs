@@ -1,5 +1,7 @@
 //! Validates each request, and executes it at once if nothing needs waiting for.
 
+use std::time::Duration;
+
 use quanta::Instant;
 use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Handler, Outcome, ServerCommand,
@@ -68,6 +70,16 @@ impl Batch {
         state.client.activity.last_command.set(spec.index as u64 + 1);
         let slot = self.validate_command(state, spec, arguments)?;
         match (spec.handler, slot) {
+            (Handler::Server(Multi), _)
+                if state.transaction.is_none() && self.can_execute_inline(state, false) =>
+            {
+                state.begin_transaction();
+                let offset = replies.get_offset();
+                replies.get_writer(state.protocol).write_ok();
+                state.record_call(None, (spec, arguments), &[], self.end_command(), Origin::Client);
+                replies.finish_reply(offset, None, state.finish_command());
+                return Ok(Dispatch::Completed);
+            }
             (Handler::Server(Exec | Discard | Multi | Watch | Quit | Reset), _) => {}
             _ if state.transaction.is_some() => {
                 queue_command(state, OwnedCommand::new(spec, slot, arguments))?;
@@ -122,6 +134,20 @@ impl Batch {
         Ok(slot)
     }
 
+    /// Whether neither MONITOR nor CLIENT PAUSE applies to the command.
+    #[inline]
+    fn can_execute_inline(&self, state: &SessionState, is_write: bool) -> bool {
+        !state.node.monitors.is_active()
+            && !state.node.pause.is_active(self.now.monotonic, is_write)
+    }
+
+    /// Returns the command's execution time.
+    #[inline]
+    fn end_command(&mut self) -> Duration {
+        let end = Instant::now();
+        end - std::mem::replace(&mut self.command_start, end)
+    }
+
     /// The hot path. Returns false, with no reply written, if the command must wait.
     #[inline]
     fn try_execute(
@@ -135,9 +161,8 @@ impl Batch {
         let node = state.node;
         let access = Access::from_command(spec);
         if spec.flags.contains(CommandFlags::BLOCKING)
-            || node.monitors.is_active()
             || (access == Access::Insert && node.ownership.is_out_of_memory())
-            || node.pause.is_active(self.now.monotonic, access != Access::Read)
+            || !self.can_execute_inline(state, access != Access::Read)
         {
             return false;
         }
@@ -157,8 +182,7 @@ impl Batch {
             return false;
         }
         state.track_keys(&mut execution, spec, arguments);
-        let end = Instant::now();
-        let duration = end - std::mem::replace(&mut self.command_start, end);
+        let duration = self.end_command();
         let encoded = &reply.buffer[offset..];
         state.record_call(Some(slot), (spec, arguments), encoded, duration, Origin::Client);
         let dependency = execution.finish().unwrap_or_else(|error| {

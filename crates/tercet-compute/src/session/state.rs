@@ -248,6 +248,11 @@ impl SessionState {
         }
     }
 
+    pub fn begin_transaction(&mut self) {
+        self.transaction = Some(QueuedTransaction::default());
+        self.client.activity.transaction_length.set(1);
+    }
+
     pub fn take_transaction(&mut self) -> Option<QueuedTransaction> {
         self.client.activity.transaction_length.set(0);
         self.client.activity.transaction_bytes.set(0);
