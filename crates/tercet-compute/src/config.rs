@@ -24,11 +24,6 @@ pub struct ComputeConfig {
     #[arg(long, value_name = "DURATION", default_value = "100us", value_parser = parse_interval)]
     pub poll_interval: Duration,
 
-    /// Least time between two batches of records under load, up to 5ms. A longer one saves CPU time
-    /// and adds up to twice as much write latency
-    #[arg(long, value_name = "DURATION", default_value = "200us", value_parser = parse_interval)]
-    pub replication_interval: Duration,
-
     #[command(flatten)]
     pub ownership: OwnershipConfig,
 

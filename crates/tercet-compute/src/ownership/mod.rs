@@ -96,7 +96,8 @@ pub async fn start(
     tracing::info!(%node_id, "registered");
 
     let identity = (node_id, incarnation);
-    let (replicator, claim_events) = Replicator::start(network.clone(), identity, config)?;
+    let (replicator, claim_events) =
+        Replicator::start(network.clone(), identity, config, &event_loops)?;
     tokio::spawn(watch_event_loops(event_loops, replicator.clone()));
 
     let residency =

@@ -12,21 +12,20 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tercet_log::message::{Hello, SlotProgress, WriterMessage};
+use tercet_log::message::{Hello, ReplicaMessage, SlotProgress, WriterMessage};
 use tercet_log::writer::{Claim, Event, SlotStatus, Writer};
 use tercet_log::{DiskMark, Epoch, NodeId, RecordHeader, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_net::{Connection, Receiver, Sender};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
-use super::staging::{StagedBatch, Staging};
+use super::staging::{BatchState, StagedBatch, Staging};
 use super::{ClaimEvent, SlotLog, read_clocks, read_time};
 use crate::moderation;
 
 /// Bounds the memory of records that wait for a quorum.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
-/// Bounds the records that one thread stages while the replication thread is not running.
-const MAX_STAGED_BYTES: usize = 16 << 20;
 const MAX_LATENCY_SAMPLES: usize = 1024;
 
 type Wakers = SmallVec<[Waker; 16]>;
@@ -36,7 +35,8 @@ pub(super) struct Appender {
     is_congested: AtomicBool,
     timeout_changed: Notify,
     staging: Staging,
-    records_staged: CachePadded<Notify>,
+    has_own_thread: bool,
+    flush_requested: CachePadded<Notify>,
 }
 
 struct State {
@@ -56,7 +56,11 @@ struct LinkTask {
 }
 
 impl Appender {
-    pub fn new(claim_events: mpsc::UnboundedSender<ClaimEvent>, thread_count: usize) -> Self {
+    pub fn new(
+        claim_events: mpsc::UnboundedSender<ClaimEvent>,
+        thread_count: usize,
+        has_own_thread: bool,
+    ) -> Self {
         let state = State {
             writer: Writer::default(),
             batch: StagedBatch::default(),
@@ -66,7 +70,7 @@ impl Appender {
             commit_latencies: Vec::new(),
             claim_events,
         };
-        let (is_congested, timeout_changed, records_staged) = Default::default();
+        let (is_congested, timeout_changed, flush_requested) = Default::default();
         // The maintenance thread appends too.
         let staging = Staging::new(thread_count + 1);
         Self {
@@ -74,7 +78,8 @@ impl Appender {
             is_congested,
             timeout_changed,
             staging,
-            records_staged,
+            has_own_thread,
+            flush_requested,
         }
     }
 
@@ -82,26 +87,36 @@ impl Appender {
         self.is_congested.load(Relaxed)
     }
 
+    /// The first record of a batch queues a task behind the thread's ready connections, so that one
+    /// message carries all of their records. Batches therefore grow with the load.
     #[inline]
-    pub fn append(&self, header: RecordHeader, payload: &[u8]) {
-        let (old_bytes, new_bytes) = self.staging.push_record(header, payload);
-        let is_full = new_bytes > MAX_STAGED_BYTES;
-        if is_full {
-            self.is_congested.store(true, Relaxed);
+    pub fn append(self: &Arc<Self>, header: RecordHeader, payload: &[u8], now: Time) {
+        match self.staging.push_record(header, payload, now) {
+            BatchState::Started => match Handle::try_current() {
+                Ok(runtime) => {
+                    let appender = self.clone();
+                    runtime.spawn(async move { appender.request_flush() });
+                }
+                Err(_) => self.request_flush(),
+            },
+            BatchState::Growing => {}
+            BatchState::Due => self.request_flush(),
+            BatchState::Full => self.flush_staging(),
         }
-        if old_bytes == 0 || is_full {
-            self.records_staged.notify_one();
-        }
+    }
+
+    fn request_flush(&self) {
+        if self.has_own_thread { self.flush_requested.notify_one() } else { self.flush_staging() }
     }
 
     /// Passes the staged records to the writer.
     pub fn flush_staging(&self) {
-        self.update(|_, _| {});
+        self.update(|state, _| state.append_staged_records(&self.staging));
     }
 
     pub async fn forward_records(self: Arc<Self>) {
         loop {
-            self.records_staged.notified().await;
+            self.flush_requested.notified().await;
             self.flush_staging();
         }
     }
@@ -194,18 +209,19 @@ impl Appender {
         loop {
             let message = receiver.receive().await?;
             let now = read_time();
-            self.update(|state, _| state.writer.handle_message(node, message, now));
+            self.update(|state, _| {
+                state.prefetch_logs(&message);
+                state.writer.handle_message(node, message, now);
+            });
         }
     }
 
-    /// Runs `operation` on a writer that has every record appended so far, publishes the
-    /// consequences, and wakes tasks after releasing the lock.
+    /// Runs `operation`, publishes its consequences, and wakes tasks after releasing the lock.
     fn update<T>(&self, operation: impl FnOnce(&mut State, &mut Wakers) -> T) -> T {
         let mut wakers = Wakers::new();
         let mut state = self.state.lock();
-        state.append_staged_records(&self.staging);
         let result = operation(&mut state, &mut wakers);
-        state.publish_events(&mut wakers);
+        state.publish_events(&self.staging, &mut wakers);
         let is_congested = state.writer.uncommitted_bytes() > MAX_UNCOMMITTED_BYTES;
         if is_congested != self.is_congested() {
             self.is_congested.store(is_congested, Relaxed);
@@ -228,11 +244,20 @@ impl State {
         }
     }
 
+    fn prefetch_logs(&self, message: &ReplicaMessage) {
+        if let ReplicaMessage::Acknowledged { slots, .. } = message {
+            let get_log =
+                |progress: &SlotProgress| self.logs.get(usize::from(progress.slot))?.as_deref();
+            slots.iter().filter_map(get_log).for_each(tercet_prefetch::prefetch_value);
+        }
+    }
+
     fn find_log(&self, slot: Slot, epoch: Epoch) -> Option<&Arc<SlotLog>> {
         self.logs[usize::from(slot)].as_ref().filter(|log| log.epoch() == epoch)
     }
 
-    fn publish_events(&mut self, wakers: &mut Wakers) {
+    fn publish_events(&mut self, staging: &Staging, wakers: &mut Wakers) {
+        let mut has_stalled = false;
         while let Some(event) = self.writer.poll_event() {
             match event {
                 Event::Committed(SlotProgress { slot, epoch, lsn }) => {
@@ -248,9 +273,14 @@ impl State {
                 }
                 Event::StatusChanged { slot, epoch, status } => {
                     self.publish_status(slot, epoch, status, wakers);
+                    has_stalled |= status == SlotStatus::Stalled;
                 }
                 Event::Disconnect(node) => self.links[&node].disconnect.notify_one(),
             }
+        }
+        if has_stalled {
+            // Staged records have an unknown outcome too, so the stall must last until they commit.
+            self.append_staged_records(staging);
         }
         while let Some(node) = self.writer.poll_ready_node() {
             wakers.extend(self.links.get_mut(&node).and_then(|link| link.sender_waker.take()));

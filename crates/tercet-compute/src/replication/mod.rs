@@ -26,8 +26,10 @@ use self::leases::Leases;
 pub use self::leases::ReadMode;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
 use crate::ComputeConfig;
-use crate::event_loops::spawn_moderated_runtime;
+use crate::event_loops::{EventLoops, spawn_moderated_runtime};
 
+/// This many event loops would contend for the writer's lock.
+const MIN_LOOP_COUNT_FOR_OWN_THREAD: usize = 4;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -73,11 +75,12 @@ struct Shared {
     leases: Leases,
 }
 
-/// Append connections run on one thread of their own, so that the writer's state stays in one
-/// cache. Lease connections run on the caller's runtime, which client load cannot delay.
+/// Append connections run on the event loops of a small node, which saves wake-ups, and on a thread
+/// of their own on a large one. Lease connections run on the caller's runtime, which client load
+/// cannot delay.
 pub struct Replicator {
     shared: Arc<Shared>,
-    append_runtime: Handle,
+    append_runtimes: Vec<Handle>,
     /// `None` keeps the link closed.
     link_addresses: Mutex<BTreeMap<NodeId, watch::Sender<Option<String>>>>,
 }
@@ -87,17 +90,22 @@ impl Replicator {
         network: Network,
         (node_id, incarnation): (NodeId, Incarnation),
         config: &ComputeConfig,
+        event_loops: &EventLoops,
     ) -> std::io::Result<(Arc<Self>, mpsc::UnboundedReceiver<ClaimEvent>)> {
-        let append_runtime =
-            spawn_moderated_runtime("replication".to_owned(), config.replication_interval)?;
+        let has_own_thread = config.thread_count() >= MIN_LOOP_COUNT_FOR_OWN_THREAD;
+        let append_runtimes = if has_own_thread {
+            vec![spawn_moderated_runtime("replication".to_owned(), config.poll_interval)?]
+        } else {
+            event_loops.handles().to_vec()
+        };
         let (event_sender, event_receiver) = mpsc::unbounded_channel();
-        let appender = Arc::new(Appender::new(event_sender, config.thread_count()));
-        append_runtime.spawn(appender.clone().forward_records());
+        let appender = Arc::new(Appender::new(event_sender, config.thread_count(), has_own_thread));
+        append_runtimes[0].spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
         let leases = Leases::new(config.ownership.read_mode, appender.clone());
         let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
         Ok((
-            Arc::new(Self { shared, append_runtime, link_addresses: Mutex::default() }),
+            Arc::new(Self { shared, append_runtimes, link_addresses: Mutex::default() }),
             event_receiver,
         ))
     }
@@ -106,14 +114,11 @@ impl Replicator {
     pub fn set_storage_nodes(&self, addresses: &BTreeMap<NodeId, String>) {
         let mut link_addresses = self.link_addresses.lock();
         for &node in addresses.keys() {
+            let runtime = &self.append_runtimes[link_addresses.len() % self.append_runtimes.len()];
             link_addresses.entry(node).or_insert_with(|| {
                 let (sender, address) = watch::channel(None);
                 let shared = &self.shared;
-                self.append_runtime.spawn(shared.clone().run_link(
-                    node,
-                    Service::Append,
-                    address.clone(),
-                ));
+                runtime.spawn(shared.clone().run_link(node, Service::Append, address.clone()));
                 tokio::spawn(shared.clone().run_link(node, Service::Lease, address));
                 sender
             });

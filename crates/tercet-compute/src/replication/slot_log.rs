@@ -90,7 +90,7 @@ impl SlotLog {
         self.last_lsn.store(lsn, Relaxed);
         let timestamp_ms = self.resolve_wall_clock_ms(now);
         let header = RecordHeader { slot: self.slot, epoch: self.epoch, lsn, kind, timestamp_ms };
-        self.appender.append(header, payload);
+        self.appender.append(header, payload, now.monotonic);
         if self.status() == SlotStatus::Stalled {
             // The outcome will be reported as unknown, so the stall must last until this commits.
             self.appender.flush_staging();

@@ -1,22 +1,37 @@
-//! Passes records from the threads that execute commands to the replication thread.
+//! Passes records from the threads that execute commands to the writer, in batches.
 //!
 //! Each thread has a shard of its own, so an append touches no cache line that another event loop
 //! writes. The records are encoded and checksummed when they are taken.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tercet_log::{Record, RecordHeader};
+use tercet_log::{Record, RecordHeader, Time};
 
 /// A larger payload is encoded at once, in an allocation of its own, to save a copy.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 8 << 10;
 const MAX_RETAINED_PAYLOAD_BYTES: usize = 1 << 20;
 /// A record keeps its whole arena allocated.
 const ARENA_CAPACITY: usize = 32 << 10;
+
+/// Bounds the wait of a record on an event loop with a long queue.
+const MAX_BATCH_AGE: Duration = Duration::from_millis(2);
+/// Bounds the records that the writer's limit on uncommitted bytes does not count yet.
+const MAX_BATCH_BYTES: usize = 4 << 20;
+
+/// The state of the calling thread's batch after an append.
+pub(super) enum BatchState {
+    Started,
+    Growing,
+    /// Reported once per [`MAX_BATCH_AGE`].
+    Due,
+    Full,
+}
 
 #[derive(Default)]
 struct Shard {
@@ -25,6 +40,7 @@ struct Shard {
     payloads: Vec<u8>,
     large_records: Vec<Record>,
     record_bytes: usize,
+    deadline: Time,
 }
 
 pub(super) struct Staging {
@@ -45,9 +61,8 @@ impl Staging {
         Self { shards: (0..shard_count).map(|_| CachePadded::default()).collect() }
     }
 
-    /// Returns the size of the records in the caller's shard, before and after.
     #[inline]
-    pub fn push_record(&self, header: RecordHeader, payload: &[u8]) -> (usize, usize) {
+    pub fn push_record(&self, header: RecordHeader, payload: &[u8], now: Time) -> BatchState {
         static NEXT_THREAD_INDEX: AtomicUsize = AtomicUsize::new(0);
         thread_local! {
             static THREAD_INDEX: usize = NEXT_THREAD_INDEX.fetch_add(1, Relaxed);
@@ -61,9 +76,16 @@ impl Staging {
             shard.headers.push((header, payload.len()));
             shard.payloads.extend_from_slice(payload);
         }
-        let old_bytes = shard.record_bytes;
+        let is_first = shard.record_bytes == 0;
         shard.record_bytes += Record::HEADER_LENGTH + payload.len();
-        (old_bytes, shard.record_bytes)
+        if shard.record_bytes > MAX_BATCH_BYTES {
+            return BatchState::Full;
+        }
+        if !is_first && now < shard.deadline {
+            return BatchState::Growing;
+        }
+        shard.deadline = now + MAX_BATCH_AGE;
+        if is_first { BatchState::Started } else { BatchState::Due }
     }
 
     /// Moves all records to `batch`.
@@ -115,7 +137,7 @@ mod tests {
             *lsn += 1;
             let (epoch, kind) = (Epoch(1), RecordKind::Effects);
             let header = RecordHeader { slot: 7, epoch, lsn: *lsn, kind, timestamp_ms: 0 };
-            staging.push_record(header, &build_payload(*lsn));
+            staging.push_record(header, &build_payload(*lsn), Time(0));
         };
         std::thread::scope(|scope| {
             for _ in 0..THREAD_COUNT {
