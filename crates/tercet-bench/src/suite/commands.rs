@@ -51,8 +51,8 @@ const FAMILIES: &[Family] = &[
     },
     Family {
         name: "set",
-        setup: "SADD KEY [ m<member> ]",
-        reads: &["SISMEMBER KEY m<member>", "SRANDMEMBER KEY 5", "SINTERCARD 2 KEY KEY LIMIT 100"],
+        setup: "SADD KEY [ m<member> ] & SADD KEY:other [ m<member> ]",
+        reads: &["SISMEMBER KEY m<member>", "SRANDMEMBER KEY 5", "SINTERCARD 2 KEY KEY:other LIMIT 100"],
         writes: &["SADD KEY m<member> & SREM KEY m<member>"],
     },
     Family {
@@ -129,7 +129,7 @@ pub(super) fn run_cases(
     {
         let family_flags = format!(
             "{COMMON_FLAGS} {size_flags} --setup '{}'",
-            wrap_command("direct", family.setup)
+            wrap_command("direct", family.setup).replace(" & ", "' --setup '")
         );
         for system in [Tercet, ValkeyMemory, RedisMemory, ValkeyDurable, RedisDurable] {
             // The cases of a family share one preloaded cluster.
