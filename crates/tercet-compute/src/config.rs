@@ -2,7 +2,6 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use bytesize::ByteSize;
 use tercet_net::{NodeConfig, parse_address};
@@ -18,11 +17,6 @@ pub struct ComputeConfig {
     /// Number of event loops [default: one per core]
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
-
-    /// Least time between two polls of a busy event loop, up to 5ms. A longer one saves CPU time
-    /// and adds up to as much latency
-    #[arg(long, value_name = "DURATION", default_value = "100us", value_parser = parse_interval)]
-    pub poll_interval: Duration,
 
     #[command(flatten)]
     pub ownership: OwnershipConfig,
@@ -58,12 +52,6 @@ pub struct ComputeConfig {
     /// PEM certificate authority; makes clients present a certificate that it has signed
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     pub tls_client_authority: Option<PathBuf>,
-}
-
-fn parse_interval(text: &str) -> anyhow::Result<Duration> {
-    let interval = humantime::parse_duration(text)?;
-    anyhow::ensure!(interval <= Duration::from_millis(5), "expected at most 5ms");
-    Ok(interval)
 }
 
 impl ComputeConfig {

@@ -1,12 +1,9 @@
 //! The threads that serve clients.
 
 use std::io;
-use std::time::Duration;
 
 use tercet_net::threads::spawn_configured_runtime;
 use tokio::runtime::Handle;
-
-use crate::moderation;
 
 /// One single-threaded runtime per thread. A task on one may call `spawn_local`.
 pub struct EventLoops {
@@ -14,9 +11,9 @@ pub struct EventLoops {
 }
 
 impl EventLoops {
-    pub fn start(thread_count: usize, poll_interval: Duration) -> io::Result<Self> {
-        let handles = (0..thread_count)
-            .map(|index| spawn_moderated_runtime(format!("event-loop-{index}"), poll_interval));
+    pub fn start(thread_count: usize) -> io::Result<Self> {
+        let handles =
+            (0..thread_count).map(|index| spawn_event_loop(format!("event-loop-{index}")));
         Ok(Self { handles: handles.collect::<io::Result<_>>()? })
     }
 
@@ -33,11 +30,7 @@ impl EventLoops {
     }
 }
 
-/// See [`moderation`] for `poll_interval`.
-pub(crate) fn spawn_moderated_runtime(name: String, poll_interval: Duration) -> io::Result<Handle> {
-    spawn_configured_runtime(name, move |builder| {
-        moderation::configure_runtime(builder, poll_interval);
-        // By default, a task that another thread has woken waits for 31 local ones.
-        builder.global_queue_interval(2);
-    })
+pub(crate) fn spawn_event_loop(name: String) -> io::Result<Handle> {
+    // By default, a task that another thread has woken waits for 31 local ones.
+    spawn_configured_runtime(name, |builder| _ = builder.global_queue_interval(2))
 }

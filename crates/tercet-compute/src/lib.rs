@@ -14,7 +14,6 @@ mod execution;
 mod maintenance;
 mod metadata;
 mod metrics;
-mod moderation;
 mod node;
 pub mod ownership;
 mod pubsub;
@@ -62,7 +61,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     let controller =
         ControllerClient::spawn(network.clone(), config.node.network.controllers.clone());
     let slots = Arc::new(Slots::start()?);
-    let event_loops = Arc::new(EventLoops::start(config.thread_count(), config.poll_interval)?);
+    let event_loops = Arc::new(EventLoops::start(config.thread_count())?);
     let mut registry = Registry::with_prefix("tercet_compute");
     let dependencies = Dependencies {
         network: network.clone(),

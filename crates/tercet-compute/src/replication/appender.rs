@@ -22,7 +22,6 @@ use tokio::time::timeout;
 
 use super::staging::{BatchState, StagedBatch, Staging};
 use super::{ClaimEvent, SlotLog, read_clocks, read_time};
-use crate::moderation;
 
 /// Bounds the memory of records that wait for a quorum.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
@@ -238,10 +237,7 @@ impl Appender {
 impl State {
     fn append_staged_records(&mut self, staging: &Staging) {
         staging.take_records(&mut self.batch);
-        if !self.batch.records.is_empty() {
-            moderation::record_events(self.batch.records.len());
-            self.writer.append_batch(&mut self.batch.records, read_time());
-        }
+        self.writer.append_batch(&mut self.batch.records, read_time());
     }
 
     fn prefetch_logs(&self, message: &ReplicaMessage) {

@@ -26,7 +26,7 @@ use self::leases::Leases;
 pub use self::leases::ReadMode;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
 use crate::ComputeConfig;
-use crate::event_loops::{EventLoops, spawn_moderated_runtime};
+use crate::event_loops::{EventLoops, spawn_event_loop};
 
 /// This many event loops would contend for the writer's lock.
 const MIN_LOOP_COUNT_FOR_OWN_THREAD: usize = 4;
@@ -94,7 +94,7 @@ impl Replicator {
     ) -> std::io::Result<(Arc<Self>, mpsc::UnboundedReceiver<ClaimEvent>)> {
         let has_own_thread = config.thread_count() >= MIN_LOOP_COUNT_FOR_OWN_THREAD;
         let append_runtimes = if has_own_thread {
-            vec![spawn_moderated_runtime("replication".to_owned(), config.poll_interval)?]
+            vec![spawn_event_loop("replication".to_owned())?]
         } else {
             event_loops.handles().to_vec()
         };

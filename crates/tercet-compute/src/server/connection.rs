@@ -80,12 +80,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             if is_first_pass || !is_drained {
                 if accepted_input && !is_drained && buffer.filled().is_empty() {
                     self.session.handle_end_of_input();
-                } else if !buffer.filled().is_empty()
-                    && self.session.try_defer_input(buffer.filled())
-                {
-                    // The task moves to the end of the run queue.
-                    context.waker().wake_by_ref();
-                    return Poll::Pending;
                 }
                 self.session.advance(buffer.filled());
                 let is_writable = self.poll_write(context)?.is_ready();

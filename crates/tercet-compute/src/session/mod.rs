@@ -26,16 +26,12 @@ pub(crate) use self::parking::make_disk_full_error;
 use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::clients::{Client, Endpoints};
-use crate::moderation::{EventSource, is_thread_busy};
 use crate::replication::{ClockReading, read_clocks};
 use crate::statistics::Total;
 use crate::worker::{TIME_SLICE, Worker};
 
 /// While a command waits, input is read up to this size, so that a disconnection is noticed.
 const READ_AHEAD_BYTES: usize = 1 << 20;
-
-/// A longer pipeline is a large enough batch by itself.
-const MAX_DEFERRED_REQUEST_COUNT: usize = 6;
 
 /// Why the last batch stopped.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,7 +62,6 @@ pub(crate) struct Session {
     /// A clock reading taken after all of `input` arrived.
     arrival: ClockReading,
     batch_end: BatchEnd,
-    event_source: EventSource,
 }
 
 impl Session {
@@ -89,7 +84,6 @@ impl Session {
             input_offset: 0,
             scanned_length: 0,
             batch_end: BatchEnd::InputExhausted,
-            event_source: EventSource::default(),
         }
     }
 
@@ -101,33 +95,10 @@ impl Session {
         self.state.as_deref().map(prefetch_value);
     }
 
-    /// Takes the bytes just `received` only if they should execute after the thread's other ready
-    /// connections have been read, so that the cache misses of all their commands overlap.
-    #[inline]
-    pub fn try_defer_input(&mut self, received: &[u8]) -> bool {
-        let is_authenticated = self.state.as_ref().is_some_and(|state| state.is_authenticated);
-        if !is_authenticated || !self.input.is_empty() || !is_thread_busy() {
-            return false;
-        }
-        let request_count;
-        (request_count, self.scanned_length) =
-            self.worker.prefetcher.borrow_mut().scan_requests(&self.worker.node.slots, received);
-        if !(1..=MAX_DEFERRED_REQUEST_COUNT).contains(&request_count)
-            || self.scanned_length < received.len()
-        {
-            return false;
-        }
-        self.record_arrival(received);
-        self.input = self.worker.take_buffer();
-        self.input.extend_from_slice(received);
-        true
-    }
-
     #[inline]
     fn record_arrival(&mut self, received: &[u8]) -> ClockReading {
         self.arrival = read_clocks();
         self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
-        self.event_source.record_event();
         self.worker.statistics.add(Total::Reads, 1);
         self.worker.statistics.add(Total::InputBytes, received.len());
         self.client.activity.input_bytes.add(received.len() as u64);
@@ -190,13 +161,10 @@ impl Session {
             {
                 break BatchEnd::Interrupted;
             }
-            if (offset == 0 || self.scanned_length == 0) && state.is_authenticated {
-                let (slots, mut prefetcher) =
-                    (&state.node.slots, self.worker.prefetcher.borrow_mut());
-                if self.scanned_length == 0 {
-                    (_, self.scanned_length) = prefetcher.scan_requests(slots, &input[offset..]);
-                }
-                prefetcher.finish_lookups(slots);
+            if self.scanned_length == 0 && state.is_authenticated {
+                let mut prefetcher = self.worker.prefetcher.borrow_mut();
+                self.scanned_length =
+                    prefetcher.prefetch_requests(&state.node.slots, &input[offset..]);
                 batch.command_start = Instant::now();
             }
             let request = match self.parser.parse(&input[offset..]) {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::task::{Poll, Waker};
 
+use tercet_prefetch::prefetch_value;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use crate::execution::CommitDependency;
@@ -97,22 +98,27 @@ impl ReplyQueue {
     /// Releases the replies whose records have committed, and registers `waker` for the next.
     #[inline]
     pub fn poll_commits(&mut self, waker: &Waker) {
-        while let Some(reply) = self.pending.front() {
-            match reply.dependency.poll_commit(waker) {
+        if self.pending.front().is_none_or(|reply| reply.dependency.poll_commit(waker).is_pending())
+        {
+            return;
+        }
+        let next_replies = self.pending.iter().take(RETAINED_PENDING_CAPACITY);
+        next_replies.for_each(|reply| prefetch_value(&*reply.dependency.log));
+        let (slots, mut prefetcher) =
+            (&self.worker.node.slots, self.worker.prefetcher.borrow_mut());
+        while let Some(PendingReply { dependency, .. }) = self.pending.front() {
+            match dependency.poll_commit(waker) {
                 Poll::Ready(Ok(())) => {
-                    if reply.dependency.is_write {
-                        // They are still in this thread's cache.
-                        self.worker
-                            .node
-                            .slots
-                            .free_committed_undo_records(reply.dependency.log.slot());
+                    if dependency.is_write {
+                        prefetcher.add_committed_slot(slots, dependency.log.slot());
                     }
                     self.pending.pop_front();
                 }
                 Poll::Ready(Err(_)) => self.replace_failed_replies(waker),
-                Poll::Pending => return,
+                Poll::Pending => break,
             }
         }
+        prefetcher.free_undo_records(slots);
     }
 
     /// Replaces every reply whose commit cannot be confirmed with an error, in one pass.

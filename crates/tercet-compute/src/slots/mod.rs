@@ -23,10 +23,11 @@ use crate::tracking::Tracking;
 
 const NO_EXPIRY: u64 = u64::MAX;
 
+#[repr(C)]
 pub(crate) struct OwnedSlot {
-    pub table: SlotTable,
     pub log: Arc<SlotLog>,
     pub observers: Option<Box<Observers>>,
+    pub table: SlotTable,
 }
 
 #[derive(Default)]
@@ -49,6 +50,18 @@ struct SlotCell {
     state: TaskLock<SlotState>,
 }
 
+/// Every command reads a random cell, so huge pages save it a page table walk.
+fn allocate_cells() -> Box<[SlotCell]> {
+    let mut cells = Vec::<SlotCell>::with_capacity(SLOT_COUNT);
+    let page_size = rustix::param::page_size();
+    let start = cells.as_mut_ptr().map_addr(|address| address.next_multiple_of(page_size));
+    let length = SLOT_COUNT * size_of::<SlotCell>() - page_size;
+    // SAFETY: the range is inside the allocation, and this advice does not change its contents.
+    unsafe { libc::madvise(start.cast(), length, libc::MADV_HUGEPAGE) };
+    cells.resize_with(SLOT_COUNT, SlotCell::default);
+    cells.into()
+}
+
 /// The interface between the front end, which executes commands, and the ownership module, which
 /// decides what is served. Calls wait for the slot's lock, which a long script may hold.
 pub struct Slots {
@@ -68,7 +81,7 @@ impl Slots {
             .name("deallocator".to_owned())
             .spawn(move || garbage.into_iter().for_each(drop))?;
         Ok(Self {
-            cells: (0..SLOT_COUNT).map(|_| SlotCell::default()).collect(),
+            cells: allocate_cells(),
             next_expiries_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(NO_EXPIRY)).collect(),
             garbage_sender,
             tracking: Tracking::default(),
@@ -155,20 +168,20 @@ impl Slots {
 
     /// Frees the undo records that no command has freed, because their slots are idle.
     pub(crate) fn free_undo_records(&self) {
-        (0..SLOT_COUNT as Slot).for_each(|slot| self.free_committed_undo_records(slot));
+        for (slot, cell) in (0..).zip(&self.cells) {
+            if cell.has_undo_records.load(Relaxed)
+                && let Some(mut state) = cell.state.try_lock()
+                && let Some(owned) = &mut state.owned
+            {
+                self.advance_commit(slot, owned);
+            }
+        }
     }
 
-    /// Does nothing if the slot is locked, because its next command frees them too.
     #[inline]
-    pub(crate) fn free_committed_undo_records(&self, slot: Slot) {
-        let cell = self.get_cell(slot);
-        if cell.has_undo_records.load(Relaxed)
-            && let Some(mut state) = cell.state.try_lock()
-            && let Some(OwnedSlot { table, log, .. }) = &mut state.owned
-        {
-            table.advance_commit(log.commit_lsn());
-            self.finish_table_update(slot, table);
-        }
+    fn advance_commit(&self, slot: Slot, OwnedSlot { table, log, .. }: &mut OwnedSlot) {
+        table.advance_commit(log.commit_lsn());
+        self.finish_undo_update(slot, table);
     }
 
     /// Invalidates at most one cached key of each slot, until at most `max_key_count` are tracked.
@@ -260,9 +273,13 @@ impl Slots {
         if published.load(Relaxed) != next_expiry_ms {
             published.store(next_expiry_ms, Relaxed);
         }
-        let cell = self.get_cell(slot);
-        cell.statistics.copy_table_sizes(Some(table));
-        cell.has_undo_records.store(table.has_uncommitted_writes(), Relaxed);
+        self.get_statistics(slot).copy_table_sizes(Some(table));
+        self.finish_undo_update(slot, table);
+    }
+
+    #[inline]
+    fn finish_undo_update(&self, slot: Slot, table: &mut SlotTable) {
+        self.get_cell(slot).has_undo_records.store(table.has_uncommitted_writes(), Relaxed);
         if let Some(garbage) = table.take_garbage() {
             self.drop_in_background(garbage);
         }

@@ -6,18 +6,22 @@
 use std::ops::Range;
 
 use tercet_commands::resolve_command;
-use tercet_data::MemberPrefetchStep;
+use tercet_data::{MemberPrefetchStep, SlotTable};
 use tercet_log::Slot;
-use tercet_prefetch::{prefetch_for_write, prefetch_value};
+use tercet_prefetch::{CACHE_LINE_BYTES, prefetch_bytes, prefetch_for_write, prefetch_value};
 use tercet_resp::{RequestParser, hash_slot};
 
-use super::{OwnedSlot, Slots};
+use super::{OwnedSlot, SlotCell, Slots};
 
 /// With these limits, what one scan prefetches stays in the cache until it is used.
 const MAX_LOOKUPS_PER_SCAN: usize = 32;
 const MAX_SCANNED_BYTES: usize = 32 << 10;
 
+/// The fields that a read uses come first in a [`SlotCell`] and in its table.
+const CELL_READ_BYTES: usize = 4 * CACHE_LINE_BYTES;
+
 /// `key` and `member` are ranges of [`Prefetcher::names`].
+#[derive(Default)]
 struct Lookup {
     slot: Slot,
     is_write: bool,
@@ -33,35 +37,31 @@ pub(crate) struct Prefetcher {
 }
 
 impl Prefetcher {
-    /// Queues the lookups of the first requests of `input`. Returns their count and their length.
-    pub fn scan_requests(&mut self, slots: &Slots, input: &[u8]) -> (usize, usize) {
+    /// Prefetches for the first requests of `input`, and returns their length.
+    pub fn prefetch_requests(&mut self, slots: &Slots, input: &[u8]) -> usize {
         let input = &input[..input.len().min(MAX_SCANNED_BYTES)];
-        let max_lookup_count = self.lookups.len() + MAX_LOOKUPS_PER_SCAN;
         let mut parser = RequestParser::default();
-        let (mut request_count, mut length) = (0, 0);
-        while self.lookups.len() < max_lookup_count
+        let mut length = 0;
+        while self.lookups.len() < MAX_LOOKUPS_PER_SCAN
             && let Ok(Some(request)) = parser.parse(&input[length..])
         {
-            (request_count, length) = (request_count + 1, length + request.length);
+            length += request.length;
             if request.arguments.len() > 1 {
-                self.add_request(slots, &request.arguments, max_lookup_count);
+                self.add_request(slots, &request.arguments);
             }
         }
-        (request_count, length)
+        self.finish_lookups(slots);
+        length
     }
 
     #[inline]
-    fn add_request(&mut self, slots: &Slots, arguments: &[&[u8]], max_lookup_count: usize) {
+    fn add_request(&mut self, slots: &Slots, arguments: &[&[u8]]) {
         let Ok(spec) = resolve_command(arguments) else { return };
         spec.visit_lookups(arguments, |key, member| {
-            if self.lookups.len() < max_lookup_count {
-                let slot = hash_slot(key);
-                let cell = slots.get_cell(slot);
-                prefetch_for_write(&cell.statistics);
-                prefetch_for_write(&cell.state);
-                prefetch_value(cell);
+            if self.lookups.len() < MAX_LOOKUPS_PER_SCAN {
+                let (slot, is_write) = (hash_slot(key), spec.is_write());
+                prefetch_cell(slots.get_cell(slot), is_write);
                 let (key, member) = (self.copy_name(key), member.map(|name| self.copy_name(name)));
-                let is_write = spec.is_write();
                 self.lookups.push(Lookup { slot, is_write, key_hash: 0, key, member });
             }
         });
@@ -73,8 +73,7 @@ impl Prefetcher {
         self.names.len() - name.len()..self.names.len()
     }
 
-    /// Takes the remaining steps of all queued lookups.
-    pub fn finish_lookups(&mut self, slots: &Slots) {
+    fn finish_lookups(&mut self, slots: &Slots) {
         let Self { lookups, names } = self;
         if lookups.len() > 1 {
             run_step(slots, lookups, |OwnedSlot { table, log, .. }, lookup| {
@@ -101,6 +100,45 @@ impl Prefetcher {
         lookups.clear();
         names.clear();
     }
+
+    /// Queues a slot for [`Self::free_undo_records`], which must be the next other call.
+    #[inline]
+    pub fn add_committed_slot(&mut self, slots: &Slots, slot: Slot) {
+        if self.lookups.last().is_some_and(|last| last.slot == slot) {
+            return;
+        }
+        if self.lookups.len() == MAX_LOOKUPS_PER_SCAN {
+            self.free_undo_records(slots);
+        }
+        prefetch_cell(slots.get_cell(slot), false);
+        self.lookups.push(Lookup { slot, ..Lookup::default() });
+    }
+
+    /// Frees committed undo records in a batch. Each slot's next command would do so too, but with
+    /// cache misses that nothing overlaps.
+    pub fn free_undo_records(&mut self, slots: &Slots) {
+        if self.lookups.len() > 1 {
+            for prefetch in [SlotTable::prefetch_undo_log, SlotTable::prefetch_pre_image] {
+                run_step(slots, &mut self.lookups, |owned, _| {
+                    prefetch(&owned.table);
+                    owned.table.has_uncommitted_writes()
+                });
+            }
+        }
+        run_step(slots, &mut self.lookups, |owned, lookup| {
+            slots.advance_commit(lookup.slot, owned);
+            false
+        });
+    }
+}
+
+#[inline]
+fn prefetch_cell(cell: &SlotCell, is_write: bool) {
+    prefetch_for_write(&cell.statistics);
+    prefetch_for_write(&cell.state);
+    let start = 2 * CACHE_LINE_BYTES;
+    let end = if is_write { size_of::<SlotCell>() } else { CELL_READ_BYTES };
+    prefetch_bytes(std::ptr::from_ref(cell).cast::<u8>().wrapping_add(start), end - start);
 }
 
 /// Keeps the lookups for which `take_step` returns true. Drops those whose slot stays locked.
@@ -108,7 +146,7 @@ impl Prefetcher {
 fn run_step(
     slots: &Slots,
     lookups: &mut Vec<Lookup>,
-    mut take_step: impl FnMut(&OwnedSlot, &mut Lookup) -> bool,
+    mut take_step: impl FnMut(&mut OwnedSlot, &mut Lookup) -> bool,
 ) {
     let (mut locked_slot, mut guard) = (None, None);
     lookups.retain_mut(|lookup| {
@@ -116,7 +154,7 @@ fn run_step(
             drop(guard.take());
             guard = slots.get_cell(lookup.slot).state.try_lock_with_spin();
         }
-        let owned = guard.as_ref().and_then(|state| state.owned.as_ref());
+        let owned = guard.as_mut().and_then(|state| state.owned.as_mut());
         owned.is_some_and(|owned| take_step(owned, lookup))
     });
 }

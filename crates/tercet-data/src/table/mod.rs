@@ -83,19 +83,21 @@ impl MemberPrefetchStep {
 }
 
 /// The keys of one slot. An empty table allocates nothing.
+// The fields that a read uses come first, so that it touches few cache lines.
+#[repr(C)]
 pub struct SlotTable {
     hasher: KeyHasher,
-    pub(crate) entries: HashIndex<Entry>,
-    entry_bytes: usize,
-    expiring_key_count: usize,
-    evicted_key_count: usize,
-    expiry: ExpirySchedule,
-    pub(crate) versions: Versions,
     /// `None` if every key of the slot has an entry.
     unloaded: Option<Box<UnloadedKeys>>,
+    evicted_key_count: usize,
+    garbage: Garbage,
+    pub(crate) entries: HashIndex<Entry>,
+    pub(crate) versions: Versions,
+    entry_bytes: usize,
+    expiring_key_count: usize,
+    expiry: ExpirySchedule,
     fetches: Fetches,
     eviction_cursor: u64,
-    garbage: Garbage,
 }
 
 impl SlotTable {
@@ -227,6 +229,18 @@ impl SlotTable {
             _ => return false,
         }
         true
+    }
+
+    /// First prefetch step for [`Self::advance_commit`].
+    #[inline]
+    pub fn prefetch_undo_log(&self) {
+        self.versions.prefetch_undo_log();
+    }
+
+    /// Second prefetch step for [`Self::advance_commit`].
+    #[inline]
+    pub fn prefetch_pre_image(&self) {
+        self.versions.prefetch_pre_image();
     }
 
     fn find_large_candidate(&self, key_hash: u64) -> Option<&LargeValue> {

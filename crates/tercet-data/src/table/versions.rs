@@ -8,10 +8,12 @@ use std::collections::VecDeque;
 
 use hashbrown::HashTable;
 use smallvec::SmallVec;
+use tercet_prefetch::prefetch_value;
 
 use super::Garbage;
 use crate::End;
 use crate::entry::Entry;
+use crate::hash_index::Item;
 use crate::value::map::FieldUndo;
 use crate::value::sorted_set::ScoreUndo;
 
@@ -105,6 +107,25 @@ pub(crate) struct KeyHistory {
 }
 
 impl KeyHistory {
+    #[inline]
+    fn has_key(&self, key_hash: u64, key: &[u8]) -> bool {
+        self.key_hash == key_hash && *self.key == *key
+    }
+
+    /// Discards the oldest uncommitted undo record. Returns whether it was the last.
+    #[inline]
+    fn commit_undo(&mut self, garbage: &mut Garbage) -> bool {
+        let undo = std::mem::replace(&mut self.undo_log[self.committed_count], Undo::Unavailable);
+        self.key_level_count -= usize::from(undo.is_key_level());
+        undo.discard(garbage);
+        self.committed_count += 1;
+        let is_last = self.committed_count == self.undo_log.len();
+        if !is_last && self.committed_count > self.undo_log.len() / 2 {
+            self.undo_log.drain(..std::mem::take(&mut self.committed_count));
+        }
+        is_last
+    }
+
     /// The committed version (`Some(None)` if absent), or `None` if a read needs the latest view.
     pub fn get_committed<'a>(
         &'a self,
@@ -138,13 +159,59 @@ struct PendingUndo {
     history_id: Option<u64>,
 }
 
+/// Most slots have at most one history, which then needs no hash table.
 #[derive(Default)]
+struct Histories {
+    first: Option<Box<KeyHistory>>,
+    others: HashTable<KeyHistory>,
+}
+
+impl Histories {
+    #[inline]
+    fn find(&self, key_hash: u64, key: &[u8]) -> Option<&KeyHistory> {
+        let has_key = |history: &KeyHistory| history.has_key(key_hash, key);
+        (self.first.as_deref().filter(|first| has_key(first)))
+            .or_else(|| self.others.find(key_hash, has_key))
+    }
+
+    #[inline]
+    fn get_or_insert(
+        &mut self,
+        key_hash: u64,
+        key: &[u8],
+        create_history: impl FnOnce() -> KeyHistory,
+    ) -> &mut KeyHistory {
+        let has_key = |history: &KeyHistory| history.has_key(key_hash, key);
+        if self.first.as_deref().map_or(self.others.is_empty(), has_key) {
+            return self.first.get_or_insert_with(|| Box::new(create_history()));
+        }
+        let entry = self.others.entry(key_hash, has_key, |history| history.key_hash);
+        entry.or_insert_with(create_history).into_mut()
+    }
+
+    /// Commits the oldest undo record of the history `id`, and removes a history that ends.
+    #[inline]
+    fn commit_undo(&mut self, key_hash: u64, id: u64, garbage: &mut Garbage) {
+        if self.first.as_ref().is_some_and(|first| first.id == id) {
+            self.first.take_if(|first| first.commit_undo(garbage));
+        } else if let Ok(mut entry) = self.others.find_entry(key_hash, |history| history.id == id) {
+            if entry.get_mut().commit_undo(garbage) {
+                entry.remove();
+            }
+        } else {
+            unreachable!("history {id} has a pending undo record");
+        }
+    }
+}
+
+#[derive(Default)]
+#[repr(C)]
 pub(crate) struct Versions {
     pub is_enabled: bool,
     pending_clear_count: u32,
     /// One element per undo record, in log order.
     pending: VecDeque<PendingUndo>,
-    histories: HashTable<KeyHistory>,
+    histories: Histories,
     /// Identifies the record that is being built.
     record_number: u64,
     last_history_id: u64,
@@ -163,7 +230,22 @@ impl Versions {
 
     #[inline]
     pub fn find(&self, key_hash: u64, key: &[u8]) -> Option<&KeyHistory> {
-        self.histories.find(key_hash, |history| *history.key == *key)
+        self.histories.find(key_hash, key)
+    }
+
+    #[inline]
+    pub fn prefetch_undo_log(&self) {
+        self.pending.front().map(prefetch_value);
+        self.histories.first.as_deref().map(prefetch_value);
+    }
+
+    #[inline]
+    pub fn prefetch_pre_image(&self) {
+        if let Some(history) = &self.histories.first
+            && let Undo::PreImage(Some(entry)) = &history.undo_log[history.committed_count]
+        {
+            entry.prefetch_key();
+        }
     }
 
     #[inline]
@@ -184,12 +266,7 @@ impl Versions {
                 key_level_count: 0,
             }
         };
-        let slot = self.histories.entry(
-            key_hash,
-            |history| *history.key == *key,
-            |history| history.key_hash,
-        );
-        let history = slot.or_insert_with(create_history).into_mut();
+        let history = self.histories.get_or_insert(key_hash, key, create_history);
         // A record commits as a whole, so no read needs a state inside it.
         if history.last_record_number == self.record_number
             && matches!(history.undo_log.last(), Some(Undo::PreImage(_) | Undo::Unavailable))
@@ -232,25 +309,9 @@ impl Versions {
 
     pub fn advance_commit(&mut self, commit_lsn: u64, garbage: &mut Garbage) {
         while let Some(pending) = self.pending.pop_front_if(|pending| pending.lsn <= commit_lsn) {
-            let Some(id) = pending.history_id else {
-                self.pending_clear_count -= 1;
-                continue;
-            };
-            let Ok(mut slot) =
-                self.histories.find_entry(pending.key_hash, |history| history.id == id)
-            else {
-                unreachable!("history {id} has a pending undo record");
-            };
-            let history = slot.get_mut();
-            history.key_level_count -=
-                usize::from(history.undo_log[history.committed_count].is_key_level());
-            std::mem::replace(&mut history.undo_log[history.committed_count], Undo::Unavailable)
-                .discard(garbage);
-            history.committed_count += 1;
-            if history.committed_count == history.undo_log.len() {
-                slot.remove();
-            } else if history.committed_count > history.undo_log.len() / 2 {
-                history.undo_log.drain(..std::mem::take(&mut history.committed_count));
+            match pending.history_id {
+                Some(id) => self.histories.commit_undo(pending.key_hash, id, garbage),
+                None => self.pending_clear_count -= 1,
             }
         }
         if self.pending.is_empty() {

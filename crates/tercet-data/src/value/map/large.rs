@@ -46,7 +46,11 @@ impl LargeMap {
     #[inline]
     fn find(&self, field: &[u8]) -> (u64, Option<Position>) {
         let hash = hash_member(self.key_hash, field);
-        (hash, self.pairs.find(hash, |pair| split_pair(pair).0 == field))
+        let has_field = |pair: &ThinBytes| {
+            pair.prefetch_contents();
+            split_pair(pair).0 == field
+        };
+        (hash, self.pairs.find(hash, has_field))
     }
 
     #[inline]
