@@ -208,7 +208,7 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_refused("failover", -1, "admin noscript stale", USE_DRAIN),
             define_server("flushall", -1, "write @keyspace @dangerous", FlushAll).with_tips("request_policy:all_shards response_policy:all_succeeded").with_difference("Atomic for each slot, not for the node."),
             define_server("flushdb", -1, "write @keyspace @dangerous", FlushDb).with_tips("request_policy:all_shards response_policy:all_succeeded").with_difference("Atomic for each slot, not for the node."),
-            define_server("info", -1, "loading stale @dangerous", Info).with_tips("nondeterministic_output request_policy:all_shards response_policy:special").with_difference("Omits fields that have no meaning here. Latency percentiles are rounded up to a power of two, and avg_ttl is 0."),
+            define_server("info", -1, "loading stale @dangerous", Info).with_tips("nondeterministic_output request_policy:all_shards response_policy:special").with_difference("Omits fields that have no meaning here. Latency percentiles are rounded up to a power of two, used_memory_peak is the peak resident size, and avg_ttl is 0."),
             define_server("lastsave", 1, "loading stale fast @admin @dangerous", LastSave).with_tips("nondeterministic_output").with_difference("Returns the current time, because every acknowledged write is durable."),
             define_stateless("lolwut", -1, "readonly fast", introspection::execute_lolwut).with_difference("Prints only Tercet's version, and ignores its arguments."),
             define_container("latency").with_subcommands(vec![
@@ -291,6 +291,9 @@ pub(super) fn define_groups() -> Vec<Group> {
         ]),
         ("generic", vec![
             define_server("keys", 2, "readonly @keyspace @dangerous", Keys).with_tips("request_policy:all_shards nondeterministic_output_order").with_difference("Atomic for each slot, not for the node."),
+            define_refused("restore-asking", -4, "write denyoom @keyspace @dangerous", "Use RESTORE."),
+            define_refused("pfdebug", 3, "write denyoom admin @hyperloglog", "Use GET to read a sketch."),
+            define_refused("pfselftest", 1, "admin @hyperloglog", "Use `tercet-differential`."),
             define_refused("migrate", -6, "write @keyspace @dangerous", "Use DUMP and RESTORE."),
             define_refused("move", 3, "write fast @keyspace", ONE_DATABASE),
             define_server("randomkey", 1, "readonly @keyspace", RandomKey).with_tips("request_policy:all_shards response_policy:special nondeterministic_output").with_difference("Chooses a non-empty slot first, so keys in small slots are more likely."),
