@@ -87,7 +87,7 @@ impl BitInterval {
 }
 
 /// The baseline x86-64 instruction set has no population count.
-#[multiversion::multiversion(targets("x86_64+avx2+popcnt"))]
+#[multiversion::multiversion(targets("x86_64+avx512vpopcntdq+popcnt", "x86_64+avx2+popcnt"))]
 fn count_ones(bytes: &[u8]) -> usize {
     let (words, remainder) = bytes.as_chunks();
     words.iter().map(|word| u64::from_ne_bytes(*word).count_ones() as usize).sum::<usize>()

@@ -138,20 +138,32 @@ fn intersect_sets<'a>(sets: Vec<Option<SetView<'a>>>) -> impl Iterator<Item = &'
     candidates.filter(move |member| sets[1..].iter().all(|set| set.contains(member)))
 }
 
+/// Returns the largest of `sets` and its index.
+fn find_largest_set<'a>(sets: &[Option<SetView<'a>>]) -> Option<(usize, SetView<'a>)> {
+    let present_sets = sets.iter().enumerate().filter_map(|(index, set)| Some((index, (*set)?)));
+    present_sets.max_by_key(|(_, set)| set.len())
+}
+
+/// Returns the distinct members of `sets` that `largest`, at `largest_index`, lacks. The largest
+/// set of a union needs no deduplication, so only the others are hashed.
+fn iterate_other_members<'a>(
+    mut sets: Vec<Option<SetView<'a>>>,
+    largest_index: usize,
+    largest: SetView<'a>,
+) -> impl Iterator<Item = &'a [u8]> {
+    sets.swap_remove(largest_index);
+    let mut seen_members =
+        HashSet::with_capacity(find_largest_set(&sets).map_or(0, |(_, set)| set.len()));
+    let members = sets.into_iter().flatten().flat_map(|set| set.iter());
+    members.filter(move |&member| !largest.contains(member) && seen_members.insert(member))
+}
+
 fn combine_sets<'a>(sets: Vec<Option<SetView<'a>>>, operation: SetOperation) -> Vec<&'a [u8]> {
     match operation {
         SetOperation::Intersection => intersect_sets(sets).collect(),
         SetOperation::Union => {
-            // The largest set needs no deduplication, so only the others are hashed.
-            let mut sets: Vec<_> = sets.into_iter().flatten().collect();
-            sets.sort_by_key(|set| set.len());
-            let Some(largest) = sets.pop() else { return Vec::new() };
-            let mut seen_members = HashSet::with_capacity(sets.last().map_or(0, |set| set.len()));
-            let others = sets
-                .iter()
-                .flat_map(|set| set.iter())
-                .filter(|&member| !largest.contains(member) && seen_members.insert(member));
-            largest.iter().chain(others).collect()
+            let Some((index, largest)) = find_largest_set(&sets) else { return Vec::new() };
+            largest.iter().chain(iterate_other_members(sets, index, largest)).collect()
         }
         SetOperation::Difference => {
             let mut members: Vec<_> = sets[0].iter().flat_map(|set| set.iter()).collect();
@@ -187,7 +199,14 @@ pub(crate) fn execute_store(
     arguments: &[&[u8]],
     operation: SetOperation,
 ) -> CommandResult {
-    let members = combine_sets(get_sets(context.transaction, &arguments[2..])?, operation);
+    let sets = get_sets(context.transaction, &arguments[2..])?;
+    // A union starts as a copy of its largest source, which is faster than inserting each member.
+    let (base_key, members) = match (operation, find_largest_set(&sets)) {
+        (SetOperation::Union, Some((index, largest))) if arguments[2 + index] != arguments[1] => {
+            (Some(arguments[2 + index]), iterate_other_members(sets, index, largest).collect())
+        }
+        _ => (None, combine_sets(sets, operation)),
+    };
     let members: Vec<_> = members.into_iter().map(<[u8]>::to_vec).collect();
     let event = match operation {
         SetOperation::Union => "sunionstore",
@@ -195,9 +214,15 @@ pub(crate) fn execute_store(
         SetOperation::Difference => "sdiffstore",
     };
     let key = arguments[1];
-    store_collection(context, key, (EventClasses::SET, event), |transaction| {
-        insert_members(transaction, key, &members)
-    })
+    let write_result = |transaction: &mut Transaction| {
+        if let Some(base_key) = base_key {
+            transaction.copy(base_key, key)?;
+            transaction.set_deadline(key, None)?;
+        }
+        insert_members(transaction, key, &members)?;
+        Ok(transaction.get_set(key)?.map_or(0, |set| set.len()))
+    };
+    store_collection(context, key, (EventClasses::SET, event), write_result)
 }
 
 /// Parses the `[LIMIT limit]` that ends SINTERCARD and ZINTERCARD.

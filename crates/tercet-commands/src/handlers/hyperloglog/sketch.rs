@@ -56,7 +56,51 @@ impl Run {
     }
 }
 
-#[multiversion::multiversion(targets("x86_64+avx2"))]
+/// The run of a sparse sketch that holds a register.
+struct RunPosition {
+    run: Run,
+    size: usize,
+    offset: usize,
+    previous_offset: usize,
+    /// The register's index within `run`.
+    index: usize,
+}
+
+/// Returns the number of one-byte runs that `bytes` starts with, and their total length.
+#[inline]
+fn measure_short_runs(bytes: [u8; 8]) -> (usize, usize) {
+    const LOW_BITS: u64 = 0x0101_0101_0101_0101;
+    let word = u64::from_le_bytes(bytes);
+    let zero_run_flags = !word >> 7 & LOW_BITS;
+    let long_run_flags = word >> 6 & zero_run_flags;
+    let prefix_mask = long_run_flags.wrapping_sub(1) & !long_run_flags;
+    let lengths = word & prefix_mask & ((LOW_BITS * 0x03) | (zero_run_flags * 0x3c));
+    // The sum can exceed 255, so the multiplication adds 16-bit lanes.
+    let pair_sums = (lengths + (lengths >> 8)) & 0x00ff_00ff_00ff_00ff;
+    let run_count = long_run_flags.trailing_zeros() as usize / 8;
+    (run_count, run_count + (pair_sums.wrapping_mul(0x0001_0001_0001_0001) >> 48) as usize)
+}
+
+/// Returns `None` if the sparse `sketch` ends before register `index`.
+fn find_run(sketch: &[u8], mut index: usize) -> Option<RunPosition> {
+    let (mut previous_offset, mut offset) = (HEADER_BYTES, HEADER_BYTES);
+    loop {
+        if let Some(&bytes) = sketch[offset..].first_chunk()
+            && let (run_count @ 1.., length) = measure_short_runs(bytes)
+            && length <= index
+        {
+            (previous_offset, offset, index) =
+                (offset + run_count - 1, offset + run_count, index - length);
+        }
+        let (run, size) = Run::decode(&sketch[offset..])?;
+        if index < run.length {
+            return Some(RunPosition { run, size, offset, previous_offset, index });
+        }
+        (previous_offset, offset, index) = (offset, offset + size, index - run.length);
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512vbmi+avx512vl", "x86_64+avx2"))]
 fn merge_dense_registers(packed: &[u8], registers: &mut Registers) {
     // Unpacking a block and then merging it gives two loops that the compiler vectorizes.
     for (block, targets) in
@@ -72,7 +116,7 @@ fn merge_dense_registers(packed: &[u8], registers: &mut Registers) {
     }
 }
 
-#[multiversion::multiversion(targets("x86_64+avx2"))]
+#[multiversion::multiversion(targets("x86_64+avx512vbmi+avx512vl", "x86_64+avx2"))]
 fn pack_registers(registers: &Registers, packed: &mut [u8]) {
     for (&[first, second, third, fourth], target) in
         registers.as_chunks().0.iter().zip(packed.as_chunks_mut().0)
@@ -163,24 +207,12 @@ impl Sketch<Vec<u8>> {
     }
 
     /// Returns `None` if the update needs the dense encoding.
-    fn raise_sparse_register(
-        &mut self,
-        mut index: usize,
-        value: u8,
-    ) -> CommandResult<Option<bool>> {
+    fn raise_sparse_register(&mut self, index: usize, value: u8) -> CommandResult<Option<bool>> {
         if value > MAX_SPARSE_VALUE {
             return Ok(None);
         }
-        let (mut previous_offset, mut offset) = (HEADER_BYTES, HEADER_BYTES);
-        let (run, size) = loop {
-            let Some((run, size)) = Run::decode(&self.0[offset..]) else {
-                return Err(CORRUPT_SKETCH);
-            };
-            if index < run.length {
-                break (run, size);
-            }
-            (previous_offset, offset, index) = (offset, offset + size, index - run.length);
-        };
+        let RunPosition { run, size, offset, previous_offset, index } =
+            find_run(&self.0, index).ok_or(CORRUPT_SKETCH)?;
         if run.value >= value {
             return Ok(Some(false));
         }
