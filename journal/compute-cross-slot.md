@@ -27,3 +27,9 @@ does not own all slots, even if it owns those of the keys: otherwise success wou
 
 A reply can have only one commit dependency, so the command itself waits, and pipelined cross-slot writes take one commit
 each. Commands within one slot gain no work: the check is in the error branch of the slot computation.
+
+## A bug in the first version
+
+A slot's keys execute as single-key commands, and each chose between the committed and the latest view. With a transaction
+on `{a}x` and `{a}y` uncommitted, and no committed version of the large `{a}y`, `MGET {a}x {a}y other` returned half of the
+transaction. A slot with several keys now always reads the latest view and waits for its commit.

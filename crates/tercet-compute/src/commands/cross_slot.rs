@@ -104,7 +104,8 @@ impl ServerContext<'_> {
             (self.reply.get_offset(), self.execution.uses_committed_view);
         let mut result = Ok(());
         for (&slot, commands) in &slots {
-            self.execution.uses_committed_view = may_read_committed;
+            // The view is chosen per command, and two views of one slot could split a transaction (P4).
+            self.execution.uses_committed_view = may_read_committed && commands.commands.len() == 1;
             result =
                 self.execute_slot_commands(slot, commands, &mut results, &mut time_slice).await;
             if result.is_err() {
