@@ -45,6 +45,13 @@ of the first session was `1`. Redis 7.2.11 answers the pipeline `SADD s 1`, `ZAD
 error, and sorts again after `ZADD z XX 0.5 a`: a stale `errno`. Tercet does not copy this. Accepting the error in the
 comparison would hide real differences and let STORE's destination diverge, so the test sends that ZADD before each SORT.
 
+The next run, of 11.6M commands, had two differences:
+
+- Redis's SORT reads a number only up to a NUL, so an element that starts with one counts as 0. Tercet now does the same,
+  and follows `strtod` for a leading vertical tab and for subnormal numbers.
+- A mutation removed `ANY` from `GEOSEARCHSTORE ... COUNT 2 ANY`, and two members tied for second. Redis does not specify
+  which it keeps, so the test now omits that form on keys that can have ties.
+
 ## Limits that Redis lacks
 
 Each member effect repeats its key, so SADD with a 1 MB key and 100,000 members would log 100 GB. Keys of

@@ -77,6 +77,12 @@ impl Request {
                 "hsetex" | "hgetex" => {
                     self.has_argument("PXAT") && self.has_argument("9223372036854775807")
                 }
+                // Redis's partial sort selects arbitrarily among members at equal distance.
+                name if name.starts_with("geo") => {
+                    self.has_argument("COUNT")
+                        && !self.has_argument("ANY")
+                        && !self.command[1].ends_with(b"}distinct")
+                }
                 "xadd" => self.has_argument("*"),
                 "hscan" | "sscan" | "zscan" => {
                     self.command[2] != b"0"

@@ -63,16 +63,23 @@ impl<'a> SortOptions<'a> {
     }
 }
 
+/// Parses `element` as C's `strtod` does: up to a NUL, after whitespace, and without a range error.
+fn parse_score(element: &[u8]) -> Option<f64> {
+    let text = element.split(|&byte| byte == 0).next()?;
+    if text.is_empty() {
+        return Some(0.0);
+    }
+    let start = text.iter().position(|byte| !matches!(byte, b' ' | b'\t'..=b'\r'))?;
+    parse_double(&text[start..]).ok().filter(|score| !score.is_subnormal())
+}
+
 fn sort_numerically(elements: &mut Vec<&[u8]>) -> CommandResult {
     let mut entries = Vec::with_capacity(elements.len());
     for element in elements.drain(..) {
         let score =
-            if element.is_empty() { Ok(0.0) } else { parse_double(element.trim_ascii_start()) };
+            parse_score(element).ok_or("One or more scores can't be converted into double")?;
         // Adding zero converts -0 to 0, which `total_cmp` would otherwise distinguish.
-        entries.push((
-            score.map_err(|_| "One or more scores can't be converted into double")? + 0.0,
-            element,
-        ));
+        entries.push((score + 0.0, element));
     }
     entries.sort_unstable_by(|left, right| {
         left.0.total_cmp(&right.0).then_with(|| left.1.cmp(right.1))

@@ -25,6 +25,21 @@ fn every_data_command_matches_its_reference() {
     }
 }
 
+#[test]
+fn sort_parses_numbers_as_redis_does() {
+    let mut requests = Vec::new();
+    for element in ["\0x", "7\0x", " \0", " ", "", "\x0b7", "7 ", "1e-310", "1e999", "inf", "0x10"]
+    {
+        requests.push(Request::new(&["RPUSH", "key", "5", element]));
+        // Clears Redis's `errno`.
+        requests.push(Request::new(&["ZADD", "{key}errno", "XX", "0.5", "member"]));
+        requests.extend([Request::new(&["SORT", "key"]), Request::new(&["DEL", "key"])]);
+    }
+    let batch = Batch { hash_tag: "{key}", protocol: Protocol::Resp2, requests: &requests };
+    let expected = Reference::start(ReferenceProgram::Redis).execute_batch(batch).0;
+    assert_eq!(InProcessServer::default().execute_batch(batch), expected);
+}
+
 /// Removes the subcommands, which are compared separately, and the notes of key specifications.
 fn parse_command_info(reply: &[u8]) -> Option<Vec<Value>> {
     let reply = Value::parse(reply).unwrap()?.0;
