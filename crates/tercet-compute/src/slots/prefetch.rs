@@ -11,7 +11,8 @@ use tercet_log::Slot;
 use tercet_prefetch::{CACHE_LINE_BYTES, prefetch_bytes, prefetch_for_write, prefetch_value};
 use tercet_resp::{RequestParser, hash_slot};
 
-use super::{OwnedSlot, SlotCell, Slots};
+use super::lock::TaskLockGuard;
+use super::{OwnedSlot, SlotCell, SlotState, Slots};
 
 /// With these limits, what one scan prefetches stays in the cache until it is used.
 const MAX_LOOKUPS_PER_SCAN: usize = 32;
@@ -37,7 +38,8 @@ pub(crate) struct Prefetcher {
 }
 
 impl Prefetcher {
-    /// Prefetches for the first requests of `input`, and returns their length.
+    /// Prefetches for the first requests of `input`, and returns their length. Returns 0 if most
+    /// of their slots were locked, so that the caller tries again after the next request.
     pub fn prefetch_requests(&mut self, slots: &Slots, input: &[u8]) -> usize {
         let input = &input[..input.len().min(MAX_SCANNED_BYTES)];
         let mut parser = RequestParser::default();
@@ -50,8 +52,10 @@ impl Prefetcher {
                 self.add_request(slots, &request.arguments);
             }
         }
-        self.finish_lookups(slots);
-        length
+        let lookup_count = self.lookups.len();
+        let mut runner = StepRunner::new(slots);
+        self.finish_lookups(&mut runner);
+        if runner.contended_count > lookup_count / 2 { 0 } else { length }
     }
 
     #[inline]
@@ -73,10 +77,11 @@ impl Prefetcher {
         self.names.len() - name.len()..self.names.len()
     }
 
-    fn finish_lookups(&mut self, slots: &Slots) {
+    fn finish_lookups(&mut self, runner: &mut StepRunner) {
+        let slots = runner.slots;
         let Self { lookups, names } = self;
         if lookups.len() > 1 {
-            run_step(slots, lookups, |OwnedSlot { table, log, .. }, lookup| {
+            runner.run_step(lookups, |OwnedSlot { table, log, .. }, lookup| {
                 lookup.key_hash = table.hasher().hash_key(&names[lookup.key.clone()]);
                 table.prefetch_bucket(lookup.key_hash);
                 if lookup.is_write {
@@ -86,12 +91,12 @@ impl Prefetcher {
                 prefetch_value(&**log);
                 true
             });
-            run_step(slots, lookups, |owned, lookup| {
+            runner.run_step(lookups, |owned, lookup| {
                 owned.table.prefetch_entry(lookup.key_hash);
                 lookup.member.is_some()
             });
             for step in MemberPrefetchStep::ALL {
-                run_step(slots, lookups, |owned, lookup| {
+                runner.run_step(lookups, |owned, lookup| {
                     let member = &names[lookup.member.clone().unwrap_or_default()];
                     owned.table.prefetch_member(lookup.key_hash, member, step)
                 });
@@ -117,15 +122,16 @@ impl Prefetcher {
     /// Frees committed undo records in a batch. Each slot's next command would do so too, but with
     /// cache misses that nothing overlaps.
     pub fn free_undo_records(&mut self, slots: &Slots) {
+        let mut runner = StepRunner::new(slots);
         if self.lookups.len() > 1 {
             for prefetch in [SlotTable::prefetch_undo_log, SlotTable::prefetch_pre_image] {
-                run_step(slots, &mut self.lookups, |owned, _| {
+                runner.run_step(&mut self.lookups, |owned, _| {
                     prefetch(&owned.table);
                     owned.table.has_uncommitted_writes()
                 });
             }
         }
-        run_step(slots, &mut self.lookups, |owned, lookup| {
+        runner.run_step(&mut self.lookups, |owned, lookup| {
             slots.advance_commit(lookup.slot, owned);
             false
         });
@@ -141,20 +147,34 @@ fn prefetch_cell(cell: &SlotCell, is_write: bool) {
     prefetch_bytes(std::ptr::from_ref(cell).cast::<u8>().wrapping_add(start), end - start);
 }
 
-/// Keeps the lookups for which `take_step` returns true. Drops those whose slot stays locked.
-#[inline]
-fn run_step(
-    slots: &Slots,
-    lookups: &mut Vec<Lookup>,
-    mut take_step: impl FnMut(&mut OwnedSlot, &mut Lookup) -> bool,
-) {
-    let (mut locked_slot, mut guard) = (None, None);
-    lookups.retain_mut(|lookup| {
-        if locked_slot.replace(lookup.slot) != Some(lookup.slot) {
-            drop(guard.take());
-            guard = slots.get_cell(lookup.slot).state.try_lock_with_spin();
-        }
-        let owned = guard.as_mut().and_then(|state| state.owned.as_mut());
-        owned.is_some_and(|owned| take_step(owned, lookup))
-    });
+/// Keeps a slot locked until a lookup names another, so a pipeline on a hot slot locks it once.
+struct StepRunner<'a> {
+    slots: &'a Slots,
+    last_slot: Option<Slot>,
+    guard: Option<TaskLockGuard<'a, SlotState>>,
+    contended_count: usize,
+}
+
+impl<'a> StepRunner<'a> {
+    fn new(slots: &'a Slots) -> Self {
+        Self { slots, last_slot: None, guard: None, contended_count: 0 }
+    }
+
+    /// Keeps the lookups for which `take_step` returns true. Drops those whose slot stays locked.
+    #[inline]
+    fn run_step(
+        &mut self,
+        lookups: &mut Vec<Lookup>,
+        mut take_step: impl FnMut(&mut OwnedSlot, &mut Lookup) -> bool,
+    ) {
+        lookups.retain_mut(|lookup| {
+            if self.last_slot.replace(lookup.slot) != Some(lookup.slot) {
+                drop(self.guard.take());
+                self.guard = self.slots.get_cell(lookup.slot).state.try_lock_with_spin();
+            }
+            self.contended_count += usize::from(self.guard.is_none());
+            let owned = self.guard.as_mut().and_then(|state| state.owned.as_mut());
+            owned.is_some_and(|owned| take_step(owned, lookup))
+        });
+    }
 }
