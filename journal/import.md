@@ -28,7 +28,7 @@ stopped, so there is an alert for it.
 ## Speed
 
 The goal is half the time in which one Valkey loads the same file. `crates/tercet-import/benchmark.sh`
-measures both. All figures here are for a fifth of the game data set (1.2M keys, three sorted sets of 1M
+measures both. Unless stated, figures are for a fifth of the game data set (1.2M keys, three sorted sets of 1M
 members, 329 MiB) and the reference cluster, on a 32-core machine and disk that were busy with builds, at a
 load average of 30 to 50. **They do not show the goal.** In the one paired run, of the first version, Valkey
 took 4.7 s and the import 4.8 s.
@@ -48,6 +48,11 @@ round-robin order gave a large key one batch per pass over all other slots.
 On one machine the disk is the limit. Each of six storage nodes wrote about 244 MB of WAL and 270 MB of
 runs, nine times the file in all, which takes 1.3 s at this disk's best 2.3 GB/s. One node spent 2.6 s of a
 4.3 s import in WAL writes. With the data directories in memory, that fell to 0.3 s of 3.1 s.
+
+The full data set (6M keys, 1.6 GiB), with the data directories in memory and a load average of 60, took
+23.6 and 19.6 s, against Valkey's 21.2 and 16.9 s. The last 7 to 10 s ran at about 30 MiB/s, presumably
+on one sorted set that had waited for its turn. Slots with a large key are now served first. That change
+has not been measured.
 
 ## Mistakes that the tests found
 

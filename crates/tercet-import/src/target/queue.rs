@@ -25,6 +25,8 @@ struct State {
     /// in that order spreads the writers over the nodes, even if the input is sorted by slot.
     ready_slots: BTreeSet<u16>,
     cursor: u16,
+    /// Slots that have received part of a large key, reversed likewise. They are served first.
+    priority_slots: BTreeSet<u16>,
     size_bytes: usize,
 }
 
@@ -39,7 +41,13 @@ pub struct WriteQueue {
 impl WriteQueue {
     pub fn new(capacity_bytes: usize) -> Self {
         let slots = (0..SLOT_COUNT).map(|_| SlotQueue::default()).collect();
-        let state = State { slots, ready_slots: BTreeSet::new(), cursor: 0, size_bytes: 0 };
+        let state = State {
+            slots,
+            ready_slots: BTreeSet::new(),
+            cursor: 0,
+            priority_slots: BTreeSet::new(),
+            size_bytes: 0,
+        };
         Self {
             state: Mutex::new(state),
             capacity_bytes,
@@ -61,6 +69,9 @@ impl WriteQueue {
         batch.add_write(write, key, data);
         let added_bytes = batch.get_size_bytes() - old_size_bytes;
         state.size_bytes += added_bytes;
+        if let Write::Extend { .. } = write {
+            state.priority_slots.insert(slot.reverse_bits());
+        }
     }
 
     /// Queues the deletion of every key in `slot`.
@@ -90,10 +101,15 @@ impl WriteQueue {
     pub async fn take_batch(&self) -> (u16, Batch) {
         self.ready_permits.acquire().await.expect("the semaphore is never closed").forget();
         let state = &mut *self.state.lock();
-        let next = state.ready_slots.range(state.cursor..).next().or(state.ready_slots.first());
-        let reversed_slot = *next.expect("each permit has a ready slot");
+        let mut priority_slots = std::iter::from_fn(|| state.priority_slots.pop_first());
+        let priority_slot = priority_slots.find(|slot| state.ready_slots.contains(slot));
+        let reversed_slot = priority_slot.unwrap_or_else(|| {
+            let next = state.ready_slots.range(state.cursor..).next().or(state.ready_slots.first());
+            let next = *next.expect("each permit has a ready slot");
+            state.cursor = next + 1;
+            next
+        });
         state.ready_slots.remove(&reversed_slot);
-        state.cursor = reversed_slot + 1;
         let slot = reversed_slot.reverse_bits();
         let queue = &mut state.slots[usize::from(slot)];
         let batch = queue.batches.pop_front().expect("a ready slot has a batch");
