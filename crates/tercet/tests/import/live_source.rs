@@ -156,6 +156,13 @@ fn follows_a_source_failover_and_refuses_a_resharding() {
     let mut cluster = Cluster::start();
     let mut client = cluster.connect();
     let (servers, address) = start_valkey_cluster(Replication::Async);
+    // Valkey ignores a failover request from a node that it does not yet know as a replica.
+    for node in servers.get_nodes() {
+        let mut connection = Connection::open(&node.address).unwrap();
+        wait_until("the node knows every replica", DEFAULT_TIMEOUT, || {
+            connection.call(["CLUSTER", "NODES"]).as_str().unwrap().matches("slave").count() == 3
+        });
+    }
     let mut source = ClusterClient::new(vec![address.clone()]);
     let importer = Importer::start(&mut cluster, &[&address]);
     call_all(&mut source, &["INCR a", "INCR b", "INCR c"]);
