@@ -23,7 +23,7 @@ fn force_recovery_through_zone_a(cluster: &mut Cluster) {
 }
 
 #[test]
-fn adds_and_drains_compute_nodes_without_errors() {
+fn adds_and_drains_compute_nodes_without_unknown_outcomes() {
     let mut cluster = Cluster::start();
     let workload = CounterWorkload::start(&cluster);
     cluster.add_node(Role::Compute, "c");
@@ -64,7 +64,7 @@ fn refuses_to_drain_last_or_unknown_node() {
 }
 
 #[test]
-fn adds_and_drains_storage_nodes_without_errors() {
+fn adds_and_drains_storage_nodes_without_unknown_outcomes() {
     let mut cluster = Cluster::start();
     let workload = CounterWorkload::start(&cluster);
     let old_nodes = cluster.find_nodes(Role::Storage);

@@ -62,7 +62,7 @@ fn serves_without_errors_while_all_controllers_are_down() {
     let mut cluster = Cluster::start();
     let controllers = find_controllers(&cluster);
     let expected_ranges = wait_until_healthy(&cluster).ranges;
-    let workload = CounterWorkload::start(&cluster);
+    let workload = CounterWorkload::start_with_refusal_limit(&cluster, Duration::ZERO);
     cluster.kill_nodes(&controllers);
     let error = run_failing_command(&cluster, &["status", "--controller-timeout", "3s"]);
     assert!(error.contains("no controller leader answered within 3s"), "{error}");

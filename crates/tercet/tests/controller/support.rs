@@ -83,7 +83,13 @@ pub struct CounterWorkload {
 }
 
 impl CounterWorkload {
+    /// Accepts TRYAGAIN for as long as a slot may be changing owner.
     pub fn start(cluster: &Cluster) -> Self {
+        Self::start_with_refusal_limit(cluster, MAX_REFUSAL_DURATION)
+    }
+
+    /// TRYAGAIN is an error once it has lasted `max_refusal_duration`.
+    pub fn start_with_refusal_limit(cluster: &Cluster, max_refusal_duration: Duration) -> Self {
         let mut client = cluster.connect();
         let mut counters = [Counter::default(); COUNTER_COUNT];
         let mut errors = Vec::new();
@@ -95,7 +101,7 @@ impl CounterWorkload {
                     Ok(reply)
                         if reply.as_error().is_some_and(|text| text.starts_with("TRYAGAIN"))
                             && counter.refusal_time.get_or_insert_with(Instant::now).elapsed()
-                                < MAX_REFUSAL_DURATION => {}
+                                < max_refusal_duration => {}
                     result => {
                         counter.unknown_count += 1;
                         errors.push(format!("{result:?}"));
