@@ -34,3 +34,5 @@ while its peers have them. `restart-during-storage-partition` has a gap of 3.9 s
 
 Not covered: a replica that is rebuilding after a rollback counts as writable. An owner that reaches only it and one
 other replica waits for the rebuild.
+
+Seed 18015 was the full-disk form: its episode had a gap of 13.7 s under a 13 s partition before, and 2.4 s after.

@@ -47,3 +47,6 @@ direct writes have already reached the virtual disk. Without the fence check, a 
 write acknowledged, since replicas also tell it of the fence unasked. For the same reason
 `pause-compute` counts no rejected append. With its inbound traffic held past the resume
 (`pause:compute-0@0s+15s one-way:others/compute-0@300ms+15s`), unmodified storage rejected 63.
+
+A complete run of `--processes` reported `NotLinearizable` for the second acknowledgement and the stale-disk
+check, and only a node's panic for truncation. With the lease ignored, storage rejected 300 appends.
