@@ -110,7 +110,9 @@ impl LoopDisk {
 
     pub fn release_space(&mut self) -> anyhow::Result<()> {
         self.thaw()?;
-        Ok(std::fs::remove_file(self.get_mount_point().join(BALLAST_FILE_NAME))?)
+        std::fs::remove_file(self.get_mount_point().join(BALLAST_FILE_NAME))?;
+        // Otherwise a later power loss restores the file.
+        Ok(File::open(self.get_mount_point())?.sync_all()?)
     }
 
     /// Discards unsynced data and metadata. All I/O then fails until [`Self::remount`].
