@@ -90,3 +90,22 @@ fn key_outlives_its_old_deadline_while_the_renewal_commits() {
         true
     });
 }
+
+/// SETRANGE keeps no committed version of a large string, so only the first key has one.
+#[test]
+fn read_across_slots_does_not_see_half_of_a_transaction() {
+    repeat_until_interleaved(|cluster, [mut writer, mut reader]| {
+        let large_value = "0".repeat(100_000);
+        cluster.connect().call_until_success(["MSET", "key", "0", "{key}large", &large_value]);
+        with_delayed_commits(cluster, || {
+            send_lines(&mut writer, "MULTI\nSET key 1\nSETRANGE {key}large 0 1\nEXEC");
+            sleep(STEP_DURATION);
+            send_lines(&mut reader, "MGET key {key}large other");
+            sleep(STEP_DURATION);
+        });
+        let [.., transaction] = [(); 4].map(|()| writer.receive());
+        let Ok(Value::Array(values)) = reader.receive() else { return false };
+        assert_eq!(values[0].as_bytes().unwrap()[0], values[1].as_bytes().unwrap()[0]);
+        matches!(transaction, Ok(Value::Array(_)))
+    });
+}

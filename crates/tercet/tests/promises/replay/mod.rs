@@ -110,7 +110,12 @@ fn record_and_check(builder: ClusterBuilder, shapes: &[(usize, usize)], phase_co
 
 #[test]
 fn every_type_is_linearizable_under_faults() {
-    record_and_check(Cluster::builder(), &[(4, 1), (12, 8), (150, 8), (600, 8), (600, 80)], 1);
+    // From four event loops on, replication has a thread of its own.
+    record_and_check(
+        Cluster::builder().threads(4),
+        &[(4, 1), (12, 8), (150, 8), (600, 8), (600, 80)],
+        1,
+    );
 }
 
 #[test]

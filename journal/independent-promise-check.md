@@ -1,0 +1,93 @@
+# Independent promise check
+
+## Problem
+
+The authors' tests share the authors' assumptions. This check was made by a reviewer who wrote none of the product
+or of `tercet-chaos`. Neither `tercet-chaos` nor the simulator covered streams, sets, large keys while they load,
+undeclared keys in scripts, blocking pops, events, client-side caching, or what a client's retry does to order.
+
+## What is promised, and how it was checked
+
+| Source | Promise | Check |
+|---|---|---|
+| P1, P3 | No acknowledged write is lost | Each is in the final order. All keys are read back before and after every process is killed |
+| P2, I1, I5, I6 | Linearizable reads of committed data | Replay on Valkey |
+| P4, I2, scripting.md | Transactions and scripts are atomic; a killed script has no effect | Replay |
+| I7, compute.md | A refused write never takes effect; the outcome after `UNKNOWNOUTCOME` is final | Replay |
+| I8, compute.md | Pipeline order, also when the client retries | Replay; retried pipelines |
+| compute.md | WATCH, blocking pops, events after the commit, invalidation, expiry | One small application each |
+| P5 | Service within 10 s | Hand-written `tercet-chaos` schedules, five client libraries under partitions, `loading.rs`. The new recorder does not time gaps |
+| P6 | No write without two zones | Writes sent while all storage is paused are then destroyed, so an acknowledgement would show as a loss. The exact case of two zones is left to `tercet-chaos` |
+| I3, I4, I9 to I12, backup.md | | Not checked independently. The replica, writer, storage server and controller admission were read; the engine, backup and import were not |
+
+## The checker
+
+Porcupine with a model of every type would need a second implementation of about 80 commands, and a search. Instead
+each write is a transaction or script that also appends its ID to a list. The list is the order, Valkey is the model,
+and each read gets the earliest state that explains it. The cost: this workload has no write outside a transaction
+or script. The applications and `tercet-chaos` have those.
+
+**The first version could not see dirty reads.** With committed-version reads removed from the server, it passed.
+Its faults left every uncommitted record on one replica, the next owner adopted them, and reading a write early
+is linearizable if it commits. A fault that pauses all storage and then kills it with all compute nodes was added. The same
+server then failed in five slots of five.
+
+Two workloads were changed before they landed, because they checked too little. With 1 MB of memory and every key
+hot, nearly all writes got `OOM`, so slots now take turns. Large keys under 16 MB gave 532 writes in two rounds, so the
+limit is 24 MB, and a run must have 200 acknowledged writes, not 1,000.
+
+## Findings
+
+The recorded runs found no violation. Every finding came from reading code, and was then reproduced.
+
+| Finding | Measured | Cause | State |
+|---|---|---|---|
+| MGET across slots saw half of a transaction in one slot | `[old, new]` | It chose the committed or latest view per key | Fixed in 9efb84d |
+| A pipelined write overtook one that got `TRYAGAIN` | Reversed list after a retry | A refusal ended after 500 ms, even for input that had already arrived | Fixed in d17382b |
+| A script that wrote and then used a large list never succeeded | 58 refusals in 15 s | Its rollback cancelled the list's load | Fixed in 7afd30b |
+| A deposed owner answered nothing for a slot | 56 s | A script held the lock and retried a fenced read; discarding the slot needed the lock | Fixed in 7afd30b |
+| A stalled disk, then a plain restart of another zone, blocked takeover | 18.5 s, then 1.5 s | A node that still reports was never recorded as down | Fixed in a46f9f4 |
+| The same, with a storage node cut off from compute nodes only | Over 20 s | The same | Fixed in e3628f5 |
+| node-redis stayed with an isolated compute node | 22 s, then 2.2 s | The node accepted connections and served its old slot map | Fixed in 4b0cb1e |
+| The same, when the node's whole zone is partitioned | All 16 s; ioredis 3.0 s | The node cannot tell this from the loss of two zones | Open; in docs/guarantees.md |
+| A lagging replica that cannot reach its peers, then a zone loss | Over 20 s | Replicas catch up only from each other | Two faulty zones, outside P5 |
+
+The reading missed one bug that a fault scenario then found: a disk rolled back within 5 s of its last recorded mark
+lost writes while a second zone was down (fixed in 2d855a3).
+
+Wrong guesses: a suspected race between staged records and a commit timeout was already guarded. Empty and 3 MB keys
+and members, a 200 MB string and 512 MB bitmaps were all read back correctly after
+a takeover. Eight other hand-written fault schedules had gaps of at most 4.8 s.
+
+## Traps
+
+The 13 traps of fencing and recovery, and those of leases, snapshots and WAL recycling, had tests. Four had none
+that forced the interleaving on a real cluster, and now do: WATCH behind an uncommitted write, a pop's timeout during its
+commit, a renewal across the old deadline, and a script's failed fetch. All four passed at once.
+
+## Changes to fault tests
+
+| Commit | Change | As strict as the promise? |
+|---|---|---|
+| 571cb0f | A faster search in `tercet-chaos` | Yes. Porcupine still checks the order found, on intervals inside the recorded ones, so a wrong search cannot pass a history |
+| faf4458 | Late expiry is judged by a read's send time | Yes. The old rule rejected legal histories |
+| ebda461 | Probe writes to each slot | Yes. A gap now measures the server |
+| 842bcdb | Read-only clients, more settings, `OOM` as a refusal | Yes. An `OOM` write must have no effect, and the 10 s limit applies |
+| 76bfc9e, b3a1977, 8866521 | Faults end before the final reads; more simulated faults; waiting for SIGSTOP | Yes |
+| 844979c | The simulator cancels drains that leave a zone no target; the scrub test waits for a second flush | Yes. Nothing promises a replacement without a target |
+| e3df1cb | The simulator stopped checking that intact disks have no corrupt slots | **No.** Restored in a46f9f4, except for disks with injected I/O errors |
+| 5ad1685 | The controller tests accept `TRYAGAIN` for 10 s | For P5, yes. **Not** for the test with all controllers down, which allows no error. Restored in 33dfb1b. These tests no longer require a handoff without `TRYAGAIN` |
+| e39e3f4 and later | GLIDE, redis-rs and fred reconnect after a timeout in the failover test | For the server, yes. These clients do not leave a paused node by themselves, as docs/clients.md says |
+
+## Recorded runs
+
+`PROMISES_ROUNDS=N cargo test -p tercet --test promises -- --test-threads 1 --nocapture`, development build, on a
+loaded 32-core machine.
+
+| Product commit | Rounds | Faults | Replayed reads | Acknowledged writes | `UNKNOWNOUTCOME` applied, not applied | Application operations | Violations |
+|---|---|---|---|---|---|---|---|
+| 7afd30b | 3 | 180 | 929,090 | 274,519 | 139, 6 | 458,722 | 0 |
+| c9343b8, on two cores | 1 | 60 | 236,729 | 59,872 | 65, 0 | 117,342 | 0, besides the MGET test |
+| aa1fb2c, after the last fix | 1 | 60 | 314,388 | 109,643 | 51, 1 | 205,355 | 0 |
+
+The faults are signals to processes on one machine: no network, disk or clock faults.
