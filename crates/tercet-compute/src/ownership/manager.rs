@@ -1,6 +1,6 @@
 //! Carries out the ownership state machine's decisions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -40,6 +40,7 @@ struct PendingClaim {
 #[derive(Default)]
 struct PendingPreload {
     snapshot: Option<Snapshot>,
+    is_ready: bool,
     /// Dropping it cancels the preload.
     token: Arc<()>,
 }
@@ -52,7 +53,7 @@ struct CatchUp {
 }
 
 enum TaskResult {
-    Preloaded(BTreeMap<Slot, Weak<()>>, Snapshots),
+    Preloaded(BTreeMap<Slot, Weak<()>>, Snapshots, Preload),
     CaughtUp(Epoch, CatchUp),
     Drained(Vec<Arc<SlotLog>>),
     /// The last record of an abandoned table has committed, or failed to.
@@ -69,6 +70,9 @@ pub(super) struct Manager {
     tasks: JoinSet<TaskResult>,
     claims: BTreeMap<Slot, Box<PendingClaim>>,
     preloads: BTreeMap<Slot, PendingPreload>,
+    ready_batches: VecDeque<Vec<Slot>>,
+    /// The slots that were last reported as ready for their handoff.
+    active_batch: Vec<Slot>,
     catch_ups: BTreeMap<(Epoch, ReplicaSet), CatchUp>,
     unloaded_slots: BTreeMap<ReplicaSet, Vec<Slot>>,
     served_logs: BTreeMap<Slot, Arc<SlotLog>>,
@@ -94,6 +98,8 @@ impl Manager {
             tasks: JoinSet::new(),
             claims: BTreeMap::new(),
             preloads: BTreeMap::new(),
+            ready_batches: VecDeque::new(),
+            active_batch: Vec::new(),
             catch_ups: BTreeMap::new(),
             unloaded_slots: BTreeMap::new(),
             served_logs: BTreeMap::new(),
@@ -119,7 +125,7 @@ impl Manager {
                     self.spawn_catch_ups();
                 }
                 Some(result) = self.tasks.join_next() => match result.expect("a panic aborts") {
-                    TaskResult::Preloaded(tokens, snapshots) => self.handle_preloaded(&tokens, snapshots),
+                    TaskResult::Preloaded(tokens, snapshots, preload) => self.handle_preloaded(&tokens, snapshots, preload),
                     TaskResult::CaughtUp(epoch, catch_up) => self.handle_caught_up(epoch, catch_up).await,
                     TaskResult::Drained(logs) => self.handle_drained(&logs),
                     TaskResult::Settled(log, Ok(())) => self.reload_slot(log).await,
@@ -129,6 +135,7 @@ impl Manager {
             self.serve_completed_claims().await;
             let actions = self.ownership.take_actions();
             self.execute_actions(actions).await;
+            self.start_next_handoff();
             for slots in std::mem::take(&mut self.unloaded_slots).into_values() {
                 self.residency.load_in_background(&slots);
             }
@@ -229,16 +236,48 @@ impl Manager {
         self.slots.drop_in_background(snapshots);
     }
 
-    fn handle_preloaded(&mut self, tokens: &BTreeMap<Slot, Weak<()>>, mut snapshots: Snapshots) {
+    fn handle_preloaded(
+        &mut self,
+        tokens: &BTreeMap<Slot, Weak<()>>,
+        mut snapshots: Snapshots,
+        preload: Preload,
+    ) {
         let mut ready_slots = Vec::new();
         for (&slot, _) in tokens.iter().filter(|(_, token)| token.strong_count() > 0) {
-            self.preloads.entry(slot).or_default().snapshot = snapshots.remove(&slot);
-            ready_slots.push((slot, ()));
+            let pending = self.preloads.entry(slot).or_default();
+            (pending.snapshot, pending.is_ready) = (snapshots.remove(&slot), true);
+            ready_slots.push(slot);
         }
         self.slots.drop_in_background(snapshots);
-        if !ready_slots.is_empty() {
+        match preload {
+            Preload::AllKeys => self.ready_batches.push_back(ready_slots),
+            // An evacuation is urgent.
+            Preload::LargeKeys => self.report_ready(&ready_slots),
+        }
+    }
+
+    /// Batches that are handed off together all pause for as long as their sum takes.
+    fn start_next_handoff(&mut self) {
+        let is_preloaded =
+            |slot: &Slot| self.preloads.get(slot).is_some_and(|preload| preload.is_ready);
+        if self.active_batch.iter().any(|slot| is_preloaded(slot) || self.claims.contains_key(slot))
+        {
+            return;
+        }
+        self.active_batch.clear();
+        while self.active_batch.is_empty()
+            && let Some(batch) = self.ready_batches.pop_front()
+        {
+            self.active_batch.extend(batch.into_iter().filter(is_preloaded));
+        }
+        self.report_ready(&self.active_batch);
+    }
+
+    fn report_ready(&self, slots: &[Slot]) {
+        if !slots.is_empty() {
             let (target, incarnation) = self.identity;
-            let ranges = SlotRange::coalesce(ready_slots).iter().map(|entry| entry.0).collect();
+            let ranges = SlotRange::coalesce(slots.iter().map(|&slot| (slot, ())));
+            let ranges = ranges.iter().map(|entry| entry.0).collect();
             self.controller.submit_command(ClientCommand::HandoffReady {
                 target,
                 incarnation,
@@ -323,7 +362,7 @@ impl Manager {
         let residency = self.residency.clone();
         let task = async move {
             let snapshots = residency.preload_slots(&tokens, preload).await;
-            TaskResult::Preloaded(tokens, snapshots)
+            TaskResult::Preloaded(tokens, snapshots, preload)
         };
         self.tasks.spawn_on(task, &self.residency.loader_runtime);
     }

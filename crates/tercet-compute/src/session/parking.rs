@@ -15,10 +15,11 @@ use tercet_log::{Slot, Time};
 use super::SessionState;
 use crate::execution::{MissingKeys, make_no_quorum_error, make_unserved_error};
 use crate::node::MemoryState;
+use crate::node::Node;
 use crate::replication::read_time;
 use crate::slots::{Access, LockedSlot, Obstacle};
 
-/// Covers a planned handoff, and is below the shortest default timeout of a client (250 ms).
+/// Below the shortest default timeout of a client (250 ms).
 const PARK_TIMEOUT: Duration = Duration::from_millis(150);
 /// Covers several lease renewals.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -108,6 +109,8 @@ impl SessionState {
         }
         let mut start_time = None;
         loop {
+            // Read before the redirect check, which then sees the end of any handoff that this misses.
+            let is_planned = start_time.is_some() && is_change_planned(node, slot);
             let obstacle =
                 match node.slots.try_admit(slot, access, self.arrival, &self.client.waker) {
                     Ok(locked) => return Ok(locked),
@@ -131,6 +134,9 @@ impl SessionState {
                 Obstacle::NoLease => (Some(LEASE_TIMEOUT), TIMEOUT_CHECK_INTERVAL),
                 Obstacle::NotServed { since: Some(since) } if now > since + LONG_INTERRUPTION => {
                     return Err(self.refuse_slot(slot, make_unserved_error(slot)));
+                }
+                Obstacle::NotServed { .. } if is_planned => {
+                    (Some(LONG_INTERRUPTION), RETRY_INTERVAL)
                 }
                 Obstacle::NotServed { .. } | Obstacle::NoQuorum => {
                     (Some(PARK_TIMEOUT), RETRY_INTERVAL)
@@ -188,6 +194,14 @@ impl SessionState {
         }
         Ok(())
     }
+}
+
+/// Most clients pass TRYAGAIN to the application, so a slow planned change delays commands instead.
+fn is_change_planned(node: &Node, slot: Slot) -> bool {
+    let topology = node.controller.get_topology();
+    let placement = topology.slots.get(slot);
+    placement
+        .is_some_and(|placement| placement.handoff.is_some() || placement.replica_change.is_some())
 }
 
 pub(crate) fn make_disk_full_error(slot: Slot) -> CommandError {
