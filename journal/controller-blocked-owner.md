@@ -32,7 +32,17 @@ A related defect: a storage node that reached the controllers but no compute nod
 a restart in another zone left claims waiting for its promise (20.7 s). It is now down after 2 s without renewals
 while its peers have them. `restart-during-storage-partition` has a gap of 3.9 s.
 
-Not covered: a replica that is rebuilding after a rollback counts as writable. An owner that reaches only it and one
-other replica waits for the rebuild.
+## A rebuilding replica
+
+At first a rebuilding replica counted as writable. Soak seed 20005 then broke P5 by up to 16.9 s: zone c was cut off
+from zone b, and its storage node lost its data, so zone c's owner could commit only after the rebuild. It now
+counts as not writable, and such an owner is replaced.
+
+By reading, the rebuild itself was slow because `TooOld` from the reachable peer sent a slot's next request to the
+unreachable one, where each batch of 512 slots waited for its own 1 s timeout. One timeout now redirects all waiting
+slots. The two changes were not measured separately.
+
+The same soak (seed 13010) stopped a storage node with ENOSPC on a pre-written WAL segment. The rollback just before
+had restored the segments as sparse files. A node now allocates such holes when it starts.
 
 Seed 18015 was the full-disk form: its episode had a gap of 13.7 s under a 13 s partition before, and 2.4 s after.

@@ -36,8 +36,13 @@ pub struct StorageReport {
 }
 
 impl StorageReport {
-    pub fn is_writable(&self) -> bool {
+    pub fn is_disk_usable(&self) -> bool {
         !self.is_disk_stalled && !self.is_disk_full
+    }
+
+    /// A replica that has lost data acknowledges nothing until it is rebuilt.
+    pub fn is_writable(&self) -> bool {
+        self.is_disk_usable() && self.stale_slot_count == 0
     }
 }
 

@@ -185,7 +185,7 @@ impl<'a> Liveness<'a> {
         reports.filter(|report| predicate(report)).nth(QUORUM_SIZE - 1).is_some()
     }
 
-    /// The zones whose replica reports a disk that is neither stalled nor full.
+    /// The zones whose replica is not stalled, full or rebuilding.
     pub fn find_writable_zones(&self, placement: &Placement) -> ZoneSet {
         let mut zones = ZoneSet::default();
         for (zone_index, &node) in placement.replicas.iter().enumerate() {
@@ -208,7 +208,7 @@ impl<'a> Liveness<'a> {
         let has_candidate = self.compute.values().any(ComputeHealth::is_available);
         topology.slots.ranges().iter().any(|(_, placement)| {
             if has_candidate {
-                !self.has_replica_quorum(placement, StorageReport::is_writable)
+                !self.has_replica_quorum(placement, StorageReport::is_disk_usable)
                     && placement
                         .replicas
                         .iter()

@@ -1,10 +1,10 @@
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{Advice, OFlags};
+use rustix::fs::{Advice, FallocateFlags, OFlags};
 
 use super::{File, FileSystem};
 
@@ -31,6 +31,9 @@ impl LocalFileSystem {
             ),
             TryLockError::Error(error) => error,
         })?;
+        for entry in fs::read_dir(&path)? {
+            allocate_holes(&entry?)?;
+        }
         Ok(Self { path, directory: Arc::new(directory) })
     }
 
@@ -47,6 +50,17 @@ impl LocalFileSystem {
         rustix::fs::fadvise(&cached, 0, None, Advice::Random)?;
         Ok(LocalFile { direct, cached })
     }
+}
+
+/// Copying a data directory can make its pre-written WAL segments sparse. On a full disk, a write
+/// to a hole would then fail, which stops the process.
+fn allocate_holes(entry: &fs::DirEntry) -> io::Result<()> {
+    let metadata = entry.metadata()?;
+    if metadata.is_file() && metadata.blocks() * 512 < metadata.len() {
+        let file = OpenOptions::new().write(true).open(entry.path())?;
+        rustix::fs::fallocate(file, FallocateFlags::empty(), 0, metadata.len())?;
+    }
+    Ok(())
 }
 
 impl FileSystem for LocalFileSystem {
@@ -115,5 +129,19 @@ impl File for LocalFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.direct.metadata()?.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn opening_allocates_sparse_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = fs::File::create(directory.path().join("wal-000000000000")).unwrap();
+        file.set_len(1 << 20).unwrap();
+        LocalFileSystem::new(directory.path()).unwrap();
+        assert!(file.metadata().unwrap().blocks() * 512 >= 1 << 20);
     }
 }

@@ -294,12 +294,29 @@ impl Replica {
             for slot in slots {
                 self.finish_slot_copy(id, slot, Some(Duration::ZERO), now);
             }
+        } else if let Some(copy) = self.catch_up.copies.get(&id)
+            && !copy.slots.is_empty()
+        {
+            self.avoid_peer(copy.peer);
         }
         while let Some(&slot) = self.catch_up.copies.get(&id).and_then(|copy| copy.slots.first()) {
             self.finish_slot_copy(id, slot, None, now);
         }
         self.catch_up.copies.remove(&id);
         self.catch_up.lower_deadline(now);
+    }
+
+    /// Sends the slots that wait for a retry at `peer`, which did not answer, to their other peer.
+    /// Otherwise each batch of them would wait for a timeout of its own.
+    fn avoid_peer(&mut self, peer: NodeId) {
+        for &slot in &self.catch_up.pending_slots {
+            if let Some(state) = self.slots.get_mut(slot)
+                && state.peers.contains(&peer)
+                && let Some(failed_peer) = &mut state.catch_up.last_failed_peer
+            {
+                *failed_peer = peer;
+            }
+        }
     }
 
     /// Applies `snapshot` to the slot's state, unless that could remove an acknowledged record.

@@ -56,6 +56,7 @@ define_scenario_tests! {
     rollback_without_witness,
     rollback_before_mark_record,
     truncate_storage,
+    rebuild_in_partition,
     corrupt_storage,
     wipe_controller,
     rollback_controller,
