@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 const LOCKED: u8 = 1;
 const HAS_WAITERS: u8 = 2;
 
-/// A few microseconds: longer than most commands, shorter than a cross-thread wake-up.
-const SPIN_COUNT: usize = 200;
+/// Tens of microseconds: longer than the prefetching of a pipeline, and about the CPU time of
+/// parking a task and waking it from another thread.
+const SPIN_COUNT: usize = 1500;
 
 /// An unfair asynchronous mutex. Unlocking wakes every waiter and hands the lock to none, because
 /// a lock handed to a task that is not running would stall a hot slot for a scheduling delay.
