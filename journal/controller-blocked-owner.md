@@ -40,7 +40,13 @@ counts as not writable, and such an owner is replaced.
 
 By reading, the rebuild itself was slow because `TooOld` from the reachable peer sent a slot's next request to the
 unreachable one, where each batch of 512 slots waited for its own 1 s timeout. One timeout now redirects all waiting
-slots. The two changes were not measured separately.
+slots. The two changes were not measured separately. Together they take the seed's longest gap from 17.9 and 19.0 s to
+2.8 and 6.0 s. The scenario `rebuild-in-partition` has the same faults but passes without the fix, so only
+`tercet-chaos soak --runs 1 --seed 20005` reproduces the bug.
+
+Review found that the first fix went too far. The reported count includes slots that are merely unverified after a
+restart, so with another disk stalled no quorum looked writable and no owner was replaced. A replica with stale slots
+is now avoided only when the others form a quorum.
 
 The same soak (seed 13010) stopped a storage node with ENOSPC on a pre-written WAL segment. The rollback just before
 had restored the segments as sparse files. A node now allocates such holes when it starts.

@@ -92,6 +92,7 @@ pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("stall-disk-with-partitioned-leader", Available, "stall-disk:storage-1@0s partition:compute-1,leader/storage-0@0s+12s"),
     ("fill-disk-in-partition", Available, "fill-disk:storage-1@0s partition:compute-1/storage-0@0s+12s"),
     ("rebuild-in-partition", Available, "partition:zone-b/zone-c@4s+14s truncate:storage-2@4500ms+500ms"),
+    ("restart-during-stall-and-partition", Available, "stall-disk:storage-1@0s partition:compute-1/storage-0@0s+16s kill:storage-0@500ms+200ms"),
     ("restart-during-disk-stall", Available, "stall-disk:storage-0@0s kill:storage-1@500ms+200ms; stall-disk:storage-0@0s kill:storage-1@500ms+200ms kill:compute-2@500ms"),
     ("stall-two-disks", NoQuorum, "stall-disk:zone-a,zone-b@0s+5s"),
     ("fill-disk", Available, "fill-disk:zone-a@0s+11s; kill:zone-b@0s"),

@@ -185,11 +185,22 @@ impl<'a> Liveness<'a> {
         reports.filter(|report| predicate(report)).nth(QUORUM_SIZE - 1).is_some()
     }
 
+    /// A replica with stale slots is avoided only if the others form a quorum. It may just have
+    /// restarted, and then needs no more than an owner that reaches it.
+    fn select_writable_test(&self, placement: &Placement) -> fn(&StorageReport) -> bool {
+        if self.has_replica_quorum(placement, StorageReport::is_writable) {
+            StorageReport::is_writable
+        } else {
+            StorageReport::is_disk_usable
+        }
+    }
+
     /// The zones whose replica is not stalled, full or rebuilding.
     pub fn find_writable_zones(&self, placement: &Placement) -> ZoneSet {
         let mut zones = ZoneSet::default();
+        let is_writable = self.select_writable_test(placement);
         for (zone_index, &node) in placement.replicas.iter().enumerate() {
-            if self.get_storage_report(node).is_some_and(StorageReport::is_writable) {
+            if self.get_storage_report(node).is_some_and(is_writable) {
                 zones.insert(zone_index);
             }
         }
@@ -227,9 +238,10 @@ impl<'a> Liveness<'a> {
     /// Whether a quorum of the replicas is writable, but the assigned owner does not reach one.
     /// Renewals do not show this, because a replica grants leases without its disk.
     pub fn is_owner_blocked(&self, placement: &Placement) -> bool {
-        self.has_replica_quorum(placement, |report| report.is_writable() && !report.is_abstaining)
+        let is_writable = self.select_writable_test(placement);
+        self.has_replica_quorum(placement, |report| is_writable(report) && !report.is_abstaining)
             && !self.has_replica_quorum(placement, |report| {
-                report.is_writable() && is_owner_healthy(placement, report)
+                is_writable(report) && is_owner_healthy(placement, report)
             })
     }
 }

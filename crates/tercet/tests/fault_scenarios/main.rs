@@ -70,6 +70,8 @@ define_scenario_tests! {
     #[ignore = "requires root"]
     fill_disk_in_partition,
     #[ignore = "requires root"]
+    restart_during_stall_and_partition,
+    #[ignore = "requires root"]
     restart_during_disk_stall,
     #[ignore = "requires root"]
     stall_two_disks,
