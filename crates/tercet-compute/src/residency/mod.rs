@@ -153,6 +153,7 @@ impl ResidencyManager {
     /// Gives the slot of `log` a new table, or keeps the one that the front end holds.
     pub(crate) async fn install_table(&self, table: Option<SlotTable>, log: Arc<SlotLog>) {
         let slot = log.slot();
+        assert!(log.commit_lsn() > 0, "slot {slot} would be loaded with min_lsn 0");
         let id = self.get_table_id(slot).filter(|_| table.is_none());
         let id = id.unwrap_or_else(|| TableId {
             slot,
