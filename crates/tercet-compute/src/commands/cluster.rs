@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_commands::{CommandError, CommandResult, ServerCommand};
-use tercet_log::{Epoch, NodeId, SLOT_COUNT, SlotRange};
+use tercet_log::{Epoch, NodeId, SLOT_COUNT, Slot, SlotRange};
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::keyspace::parse_slot;
@@ -24,6 +24,7 @@ pub(crate) struct TopologyReplies(Mutex<CachedReplies>);
 #[derive(Default)]
 struct CachedReplies {
     topology_version: u64,
+    unadvertised_slots: Vec<Slot>,
     replies: HashMap<(ServerCommand, Protocol), Arc<Vec<u8>>>,
 }
 
@@ -31,16 +32,22 @@ impl TopologyReplies {
     fn get_reply(&self, node: &Node, command: ServerCommand, protocol: Protocol) -> Arc<Vec<u8>> {
         let mut cache = self.0.lock();
         let topology = node.controller.get_topology();
-        if std::mem::replace(&mut cache.topology_version, topology.version) != topology.version {
+        let unadvertised_slots = find_unadvertised_slots(node, &topology);
+        if cache.topology_version != topology.version
+            || cache.unadvertised_slots != unadvertised_slots
+        {
+            cache.topology_version = topology.version;
+            cache.unadvertised_slots.clone_from(&unadvertised_slots);
             cache.replies.clear();
         }
         let encode_reply = || {
             let mut encoded = Vec::new();
             let reply = &mut ReplyWriter::new(&mut encoded, protocol);
             let (own_id, uses_tls) = (node.ownership.node_id, node.config.tls_key.is_some());
-            let shards = collect_shards(&topology, own_id);
+            let ranges = collect_ranges(&topology, own_id, &unadvertised_slots);
+            let shards = collect_shards(&topology, &ranges, own_id);
             match command {
-                ServerCommand::ClusterSlots => write_slots(&topology, reply),
+                ServerCommand::ClusterSlots => write_slots(&topology, &ranges, reply),
                 ServerCommand::ClusterShards => write_shards(&shards, uses_tls, reply),
                 _ => reply.write_verbatim(b"txt", format_nodes(&shards, own_id)),
             }
@@ -48,6 +55,28 @@ impl TopologyReplies {
         };
         cache.replies.entry((command, protocol)).or_insert_with(encode_reply).clone()
     }
+}
+
+/// Slots that this node has claimed and serves. If it is cut off from the controllers before it
+/// sees them advertised, other nodes redirect clients here, so its own map must agree.
+fn find_unadvertised_slots(node: &Node, topology: &Topology) -> Vec<Slot> {
+    let claims = topology.slots.ranges().iter().filter(|(_, placement)| {
+        placement.assigned_owner.node == node.ownership.node_id && !placement.is_claimed()
+    });
+    claims.flat_map(|(range, _)| range.iter()).filter(|&slot| node.slots.is_served(slot)).collect()
+}
+
+fn collect_ranges(
+    topology: &Topology,
+    own_id: NodeId,
+    unadvertised_slots: &[Slot],
+) -> Vec<(SlotRange, NodeId)> {
+    SlotRange::coalesce(SlotRange::ALL.iter().filter_map(|slot| {
+        match unadvertised_slots.binary_search(&slot) {
+            Ok(_) => Some((slot, own_id)),
+            Err(_) => Some((slot, topology.slots.get(slot)?.advertised_owner?.node)),
+        }
+    }))
 }
 
 struct Shard {
@@ -64,13 +93,17 @@ fn format_node_name(topology: &Topology, node: NodeId) -> String {
 
 /// The nodes that are up or advertised. A failed owner stays listed, and healthy, until its slots
 /// are served elsewhere, because some clients refuse to start if a slot has no owner.
-fn collect_shards(topology: &Topology, own_id: NodeId) -> BTreeMap<NodeId, Shard> {
+fn collect_shards(
+    topology: &Topology,
+    ranges: &[(SlotRange, NodeId)],
+    own_id: NodeId,
+) -> BTreeMap<NodeId, Shard> {
     let mut shards = BTreeMap::new();
     for (&id, node) in &topology.compute_nodes {
         let name = format_node_name(topology, id);
         shards.insert(id, Shard { name, node: node.clone(), ranges: Vec::new(), epoch: Epoch(0) });
     }
-    for (range, id) in topology.get_advertised_ranges() {
+    for &(range, id) in ranges {
         shards.entry(id).and_modify(|shard| shard.ranges.push(range));
     }
     for owner in topology.slots.ranges().iter().filter_map(|range| range.1.advertised_owner) {
@@ -80,10 +113,9 @@ fn collect_shards(topology: &Topology, own_id: NodeId) -> BTreeMap<NodeId, Shard
     shards
 }
 
-fn write_slots(topology: &Topology, reply: &mut ReplyWriter) {
-    let ranges = topology.get_advertised_ranges();
+fn write_slots(topology: &Topology, ranges: &[(SlotRange, NodeId)], reply: &mut ReplyWriter) {
     reply.write_array_header(ranges.len());
-    for (range, id) in ranges {
+    for &(range, id) in ranges {
         let (host, port) = split_address(&topology.compute_nodes[&id].address);
         reply.write_array_header(3);
         reply.write_integer(range.first.into());
@@ -174,7 +206,7 @@ impl ServerContext<'_> {
 
     pub(super) fn execute_cluster_info(&mut self) {
         let (topology, own_id) = (self.node.controller.get_topology(), self.node.ownership.node_id);
-        let shards = collect_shards(&topology, own_id);
+        let shards = collect_shards(&topology, &topology.get_advertised_ranges(), own_id);
         let ranges = shards.values().flat_map(|shard| &shard.ranges);
         let slot_count: usize = ranges.map(|range| range.slot_count()).sum();
         self.write_text(format!(
