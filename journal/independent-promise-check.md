@@ -88,6 +88,26 @@ loaded 32-core machine.
 |---|---|---|---|---|---|---|---|
 | 7afd30b | 3 | 180 | 929,090 | 274,519 | 139, 6 | 458,722 | 0 |
 | c9343b8, on two cores | 1 | 60 | 236,729 | 59,872 | 65, 0 | 117,342 | 0, besides the MGET test |
-| aa1fb2c, after the last fix | 1 | 60 | 314,388 | 109,643 | 51, 1 | 205,355 | 0 |
+| aa1fb2c | 1 | 60 | 314,388 | 109,643 | 51, 1 | 205,355 | 0 |
+| 81c2a30, with `--test-threads 3` | 1 | 60 | 325,773 | 97,449 | 55, 0 | 160,508 | 0 |
 
 The faults are signals to processes on one machine: no network, disk or clock faults.
+
+## Repeat at 81c2a30
+
+All 16 tests passed on the first run. The product changes since aa1fb2c were also read.
+
+**The earlier checks missed a bug that lost acknowledged writes.** Recovery was reported before the commit LSN was
+published, so a scan could use `min_lsn` 0 and install a lagging replica's state. The soak found it (fixed in 5229b10).
+An assertion in `install_table` now guards it, but no test forces that interleaving, so this run says little about
+the fix. Reading found no other `min_lsn` that is too low: fetches and scans take it from the slot's commit LSN, and a
+preload, which uses 0, is installed only if it has reached the adopted LSN.
+
+| Finding, by reading | State |
+|---|---|
+| Since fd2487f a restarted replica counted as not writable while one owner could not reach it. With another disk stalled, that owner was never replaced | Fixed in 3cca90b, without a reproduction before the fix. `restart-during-stall-and-partition` now has a gap of 5.28 s, and `rebuild-in-partition` of 5.39 s (one run each) |
+| A storage node with sparse files on a full disk fails to start, and the ENOSPC error names no file | Open, not reproduced |
+| A queued handoff batch does not follow the log. If its catch-up takes over 300 ms, the slots still behind are loaded again | Open, not reproduced. It costs latency only |
+
+No fault test was weakened. 4cc8272 makes the end of a `fill-disk` fault survive a power loss, as the schedule
+specifies. 08a3e59 excludes a Tcl test that needs access times, which docs/commands.md lists as not recorded.
