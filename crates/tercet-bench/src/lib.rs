@@ -7,6 +7,7 @@
 
 pub mod experiment;
 pub mod generator;
+pub mod part;
 pub mod plot;
 mod poller;
 pub mod report;

@@ -66,8 +66,8 @@ impl Report {
         self.series.iter().map(|second| get_value(&second.unaffected)).fold(0.0, f64::max)
     }
 
-    /// Adds the report of a generator that ran at the same time. The series is dropped, because
-    /// percentiles cannot be merged.
+    /// Adds the report of a generator that ran at the same time. Totals are exact. In the series,
+    /// each percentile is the highest of any generator, which is an upper bound.
     pub fn merge(&mut self, other: Self) {
         self.duration_seconds = self.duration_seconds.max(other.duration_seconds);
         self.outcomes.merge(&other.outcomes);
@@ -77,11 +77,23 @@ impl Report {
         self.max_unavailability_seconds =
             self.max_unavailability_seconds.max(other.max_unavailability_seconds);
         self.outages.extend(other.outages);
+        self.outages.sort_by(|left, right| {
+            left.slot
+                .cmp(&right.slot)
+                .then(right.duration_seconds.total_cmp(&left.duration_seconds))
+        });
+        self.outages.dedup_by_key(|outage| outage.slot);
         self.steal_percent = self.steal_percent.max(other.steal_percent);
         for (role, usage) in other.usage {
             self.usage.entry(role).or_default().add(&usage);
         }
-        self.series.clear();
+        self.series.resize(self.series.len().max(other.series.len()), Second::default());
+        for (second, other_second) in self.series.iter_mut().zip(other.series) {
+            second.all.merge_upper_bound(other_second.all);
+            second.unaffected.merge_upper_bound(other_second.unaffected);
+            second.cpu_seconds += other_second.cpu_seconds;
+            second.rss_bytes += other_second.rss_bytes;
+        }
         self.error_samples.extend(other.error_samples);
     }
 

@@ -1,5 +1,6 @@
 //! Every request and reply of a run, and their file format.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::Context;
@@ -9,7 +10,7 @@ use smallvec::SmallVec;
 use crate::model::{Command, Reply};
 
 /// The magic number and the format version.
-const FILE_HEADER: &[u8] = b"TRCTHIST\x01";
+const FILE_HEADER: &[u8] = b"TRCTHIST\x02";
 
 /// Microseconds since the start of the recording, on the recorder's monotonic clock.
 pub type Timestamp = i64;
@@ -90,8 +91,20 @@ impl Operation {
     }
 }
 
+/// Relates a history to the others of a distributed run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartInfo {
+    pub run_id: u32,
+    pub index: u16,
+    pub count: u16,
+    /// Bounds of the reference clock's Unix time at timestamp 0, in microseconds. They include the
+    /// drift between the clocks during the run.
+    pub start_time: RangeInclusive<i64>,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
+    pub part: Option<PartInfo>,
     /// The wall-clock time of timestamp 0, for comparison with the servers' logs.
     pub start_unix_micros: u64,
     pub addresses: Vec<String>,
@@ -112,7 +125,7 @@ impl History {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
         let body = bytes
             .strip_prefix(FILE_HEADER)
-            .with_context(|| format!("{path:?} is not a history of format version 1"))?;
+            .with_context(|| format!("{path:?} is not a history of format version 2"))?;
         postcard::from_bytes(body).with_context(|| format!("{path:?} is damaged"))
     }
 

@@ -7,6 +7,7 @@
 
 pub mod check;
 pub mod history;
+pub mod merge;
 pub mod model;
 pub mod record;
 pub mod runner;

@@ -1,16 +1,19 @@
 //! The `tercet-chaos` command line.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
+use anyhow::Context;
 use clap::Parser;
 use humantime::Duration;
+use rayon::prelude::*;
 use tercet_bench::generator::Endpoint;
 use tercet_chaos::check::{CheckConfig, check_history};
 use tercet_chaos::history::History;
-use tercet_chaos::record::{RecordConfig, record_history};
+use tercet_chaos::merge::merge_histories;
+use tercet_chaos::record::{DistributedConfig, RecordConfig, record_history};
 use tercet_chaos::scenario::{Expectation, NAMED_SCENARIOS, Scenario};
 use tercet_chaos::soak::{BatchConfig, Totals, run_batch};
 
@@ -41,11 +44,23 @@ enum Command {
         output: PathBuf,
         #[command(flatten)]
         config: RecordConfig,
+        #[command(flatten)]
+        distributed: Option<DistributedConfig>,
+    },
+    /// Combine the histories of all parts of a run into one, allowing for their clock offsets
+    Merge {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        #[arg(long, value_name = "PATH")]
+        output: PathBuf,
     },
     /// Check recorded histories
     Check {
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// Also print when slots acknowledged no write for a second or more
+        #[arg(long)]
+        timeline: bool,
         #[command(flatten)]
         config: CheckConfig,
     },
@@ -109,6 +124,10 @@ fn run_scenarios(mut texts: Vec<String>, batch: &BatchConfig) -> anyhow::Result<
     Ok(run_batch(batch, |_| scenarios.next()))
 }
 
+fn create_output_file(path: &Path) -> anyhow::Result<std::fs::File> {
+    std::fs::File::create_new(path).with_context(|| format!("cannot create {path:?}"))
+}
+
 fn main() -> anyhow::Result<ExitCode> {
     let command = Command::parse();
     tercet_bench::resources::raise_file_limit()?;
@@ -139,11 +158,10 @@ fn main() -> anyhow::Result<ExitCode> {
         }
         Command::Run { scenarios, batch } => print_totals(run_scenarios(scenarios, &batch)?),
         Command::Soak(args) => print_totals(run_soak(&args)),
-        Command::Record { endpoint, duration, output, config } => {
+        Command::Record { endpoint, duration, output, config, distributed } => {
+            let config = RecordConfig { distributed, ..config };
             // Reports an unwritable path before the run instead of after it.
-            anyhow::Context::with_context(std::fs::File::create_new(&output), || {
-                format!("cannot create {output:?}")
-            })?;
+            create_output_file(&output)?;
             let result = record_history(&endpoint, &config, |_| std::thread::sleep(*duration));
             let (history, ()) = result.inspect_err(|_| drop(std::fs::remove_file(&output)))?;
             history.write_file(&output)?;
@@ -153,10 +171,30 @@ fn main() -> anyhow::Result<ExitCode> {
                 history.format_time(0)
             );
         }
-        Command::Check { files, config } => {
+        Command::Merge { files, output } => {
+            let histories: Vec<_> =
+                files.par_iter().map(|path| History::read_file(path)).collect::<Result<_, _>>()?;
+            let bounds =
+                histories.iter().filter_map(|history| Some(&history.part.as_ref()?.start_time));
+            let uncertainty = bounds.map(|bounds| bounds.end() - bounds.start()).max();
+            let history = merge_histories(histories)?;
+            create_output_file(&output)?;
+            history.write_file(&output)?;
+            println!(
+                "merged {} operations from Unix time {:.3}, with a clock uncertainty of {} µs",
+                history.operations.len(),
+                history.start_unix_micros as f64 / 1e6,
+                uncertainty.unwrap_or(0),
+            );
+        }
+        Command::Check { files, timeline, config } => {
             for path in files {
                 let verdict = check_history(&History::read_file(&path)?, &config);
                 println!("{}: {verdict}", path.display());
+                for (second, (count, longest)) in verdict.gaps_by_second.iter().filter(|_| timeline)
+                {
+                    println!("  from {second} s: {count} gaps, the longest {longest:.2?}");
+                }
                 has_passed &= verdict.violations.is_empty() && verdict.acknowledged_write_count > 0;
             }
             println!("{}", if has_passed { "PASS" } else { "FAIL" });

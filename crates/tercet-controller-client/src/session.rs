@@ -238,12 +238,14 @@ impl SessionDriver {
             ServerMessage::Heartbeat => {}
             ServerMessage::Snapshot(bytes) => {
                 self.topology.send_replace(postcard::from_bytes(&bytes).map_err(io::Error::other)?);
+                tracing::info!(version = self.topology.borrow().version, "topology updated");
             }
             ServerMessage::Delta(bytes) => {
                 let delta = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
                 // Updating a copy keeps the channel's lock free for serving threads.
                 let mut topology = Topology::clone(&self.topology.borrow());
                 topology.apply_delta(&delta).map_err(io::Error::other)?;
+                tracing::info!(version = topology.version, "topology updated");
                 self.topology.send_replace(Arc::new(topology));
             }
             ServerMessage::Response { request_id, response } => {

@@ -15,7 +15,7 @@ use tercet_cluster::message::{Request, Response};
 use tercet_cluster::planner::{PLAN_INTERVAL, Planner};
 use tercet_cluster::{
     ClientCommand, ClusterId, ClusterStatus, Command, CommandOutput, CommandResult,
-    ControllerError, LeaderCommand,
+    ControllerError, LeaderCommand, Topology,
 };
 use tercet_log::Time;
 use tokio::runtime::Handle;
@@ -137,6 +137,23 @@ async fn wait_for_broadcast(session_runtime: &Handle) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Names every node that loses slots, which the truncated log of commands does not.
+fn log_takeovers(topology: &Topology, commands: &[Command]) {
+    let (mut owners, mut claimants) = (BTreeSet::new(), BTreeSet::new());
+    for command in commands {
+        let &Command::Leader(LeaderCommand::Assign { range, node, .. }) = command else { continue };
+        for (_, placement) in topology.slots.iter_range(range) {
+            if placement.assigned_owner.node != node {
+                let addresses = if placement.is_claimed() { &mut owners } else { &mut claimants };
+                addresses.insert(&topology.compute_nodes[&placement.assigned_owner.node].address);
+            }
+        }
+    }
+    if !owners.is_empty() || !claimants.is_empty() {
+        tracing::warn!(?owners, ?claimants, "taking slots over");
+    }
+}
+
 impl Leader {
     /// One entry is in flight at a time. So the planner always sees the effect of its previous
     /// commands, and the proposals that arrive meanwhile share the next entry.
@@ -183,7 +200,9 @@ impl Leader {
                 _ = reply
                     .send(index.map_or(Ok(CommandOutput::Applied), |index| results[index].clone()));
             }
-            if self.node.history.borrow().topology.version != old_version {
+            let version = self.node.history.borrow().topology.version;
+            if version != old_version {
+                tracing::info!(version, "topology committed");
                 next_plan_time = earliest_plan_time;
                 if self.get_session_count() >= MIN_PACED_SESSION_COUNT {
                     wait_for_broadcast(session_runtime).await?;
@@ -203,6 +222,7 @@ impl Leader {
             commands.push(Command::Leader(LeaderCommand::SetControllerAddresses(addresses)));
         }
         self.record_decisions(&commands);
+        log_takeovers(&topology, &commands);
         commands
     }
 

@@ -141,6 +141,14 @@ pub struct LoadConfig {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub affected_nodes: Vec<String>,
 
+    /// Start at this UTC time, such as 2027-01-31T12:00:00Z, together with other generators
+    #[arg(long, value_name = "TIME")]
+    pub start_at: Option<humantime::Timestamp>,
+
+    /// Preload only this part of the data set; other machines write the other parts
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    pub preload_part: crate::part::Part,
+
     /// Print each second's figures to standard error
     #[arg(long)]
     pub progress: bool,
@@ -196,6 +204,9 @@ impl<'a> Run<'a> {
 
     /// Sends `workload` until it is exhausted or the duration has passed.
     pub fn execute(&self, workload: &impl Workload) -> anyhow::Result<Report> {
+        if let Some(Err(remaining)) = self.config.start_at.as_ref().map(|time| time.elapsed()) {
+            std::thread::sleep(remaining.duration());
+        }
         let slot_map = self.endpoint.read_slot_map()?;
         if slot_map.is_empty() {
             bail!("CLUSTER SLOTS is empty on {:?}", self.endpoint.addresses);

@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 
 use super::{Replies, Round, Routing, Workload};
 use crate::generator::{Endpoint, LoadConfig, Run};
+use crate::part::Part;
 
 /// The number of members that one command adds to a collection.
 pub(super) const MEMBERS_PER_COMMAND: u32 = 100;
@@ -18,6 +19,20 @@ pub(super) trait DataSet: Sync {
     fn get_command_count(&self) -> u64;
     fn get_slot(&self, command_index: u64) -> u16;
     fn encode_command(&self, command_index: u64, output: &mut Vec<u8>);
+}
+
+impl<D: DataSet> DataSet for (&D, Part) {
+    fn get_command_count(&self) -> u64 {
+        self.1.count_items(self.0.get_command_count())
+    }
+
+    fn get_slot(&self, command_index: u64) -> u16 {
+        self.0.get_slot(self.1.get_item_index(command_index))
+    }
+
+    fn encode_command(&self, command_index: u64, output: &mut Vec<u8>) {
+        self.0.encode_command(self.1.get_item_index(command_index), output);
+    }
 }
 
 struct Preload<'a, D> {
@@ -55,6 +70,7 @@ pub(super) fn write_data_set(
     load: &LoadConfig,
     data_set: &impl DataSet,
 ) -> anyhow::Result<()> {
+    let data_set = &(data_set, load.preload_part);
     let config = LoadConfig {
         rate: 0,
         duration: Duration::from_hours(24),

@@ -91,6 +91,8 @@ pub struct Verdict {
     pub failure_counts: BTreeMap<String, u64>,
     /// The longest time for which a slot acknowledged no write, outside the permitted outages.
     pub max_unavailability: Duration,
+    /// The number and the longest of such gaps of at least a second, by the second of their start.
+    pub gaps_by_second: BTreeMap<Timestamp, (u64, Duration)>,
     /// Sorted by kind.
     pub violations: Vec<Violation>,
 }
@@ -146,8 +148,15 @@ pub fn check_history(history: &History, config: &CheckConfig) -> Verdict {
         );
     }
     for (slot, times) in write_times {
-        let gap = find_longest_gap(times, &config.outages);
-        let duration = Duration::from_micros((gap.end - gap.start) as u64);
+        let gaps = find_gaps(times, &config.outages);
+        let get_duration =
+            |gap: &Range<Timestamp>| Duration::from_micros((gap.end - gap.start) as u64);
+        for gap in gaps.iter().filter(|gap| get_duration(gap).as_secs() > 0) {
+            let (count, longest) = verdict.gaps_by_second.entry(gap.start / 1_000_000).or_default();
+            (*count, *longest) = (*count + 1, get_duration(gap).max(*longest));
+        }
+        let gap = gaps.into_iter().max_by_key(get_duration).unwrap_or_default();
+        let duration = get_duration(&gap);
         verdict.max_unavailability = verdict.max_unavailability.max(duration);
         if duration > *config.max_unavailability {
             let description = format!(
@@ -204,8 +213,8 @@ fn check_operation(operation: &Operation, config: &CheckConfig) -> Option<Violat
     (balance?.checked_add(gems?) != Some(0)).then_some(ViolationKind::CurrencyNotConserved)
 }
 
-/// Returns the longest interval between consecutive `times` that overlaps none of `outages`.
-fn find_longest_gap(mut times: Vec<Timestamp>, outages: &[Range<Timestamp>]) -> Range<Timestamp> {
+/// Returns the intervals between consecutive `times` that overlap none of `outages`.
+fn find_gaps(mut times: Vec<Timestamp>, outages: &[Range<Timestamp>]) -> Vec<Range<Timestamp>> {
     let end_time = times.iter().copied().max().unwrap_or(0);
     times.extend(
         outages
@@ -215,8 +224,7 @@ fn find_longest_gap(mut times: Vec<Timestamp>, outages: &[Range<Timestamp>]) -> 
     );
     times.sort_unstable();
     let gaps = times.windows(2).map(|pair| pair[0]..pair[1]);
-    let counted_gaps = gaps.filter(|gap| !outages.iter().any(|outage| outage.contains(&gap.start)));
-    counted_gaps.max_by_key(|gap| gap.end - gap.start).unwrap_or_default()
+    gaps.filter(|gap| !outages.iter().any(|outage| outage.contains(&gap.start))).collect()
 }
 
 fn find_group_violation(

@@ -9,17 +9,21 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use smallvec::smallvec;
 
 use super::session::Session;
 use super::workload::{SlotGroups, generate_number, generate_operation, generate_read_operation};
 use super::{RETRY_DELAY, Recorder};
-use crate::history::{Method, Outcome};
+use crate::history::{Method, Outcome, Timestamp};
 use crate::model::Command;
 
 const SLOT_MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PIPELINE_LENGTH: u32 = 24;
+/// A distributed recorder has a low rate per node, at which long pipelines would be seconds apart.
+const MAX_DISTRIBUTED_PIPELINE_LENGTH: u32 = 6;
+/// A distributed recorder writes to each slot at least this often, in addition to its rate.
+const PROBE_INTERVAL: Timestamp = 400_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct ClientKind {
@@ -44,18 +48,26 @@ pub(super) fn send_load(
     let rng: &mut SmallRng = &mut rand::make_rng();
     let (mut owned_slots, mut next_refresh_time) = (Vec::new(), Instant::now());
     let mut is_idle = true;
+    let max_pipeline_length =
+        if recorder.is_distributed { MAX_DISTRIBUTED_PIPELINE_LENGTH } else { MAX_PIPELINE_LENGTH };
     while !recorder.is_stopping.load(Relaxed) {
         let start_time = Instant::now();
         if is_idle && start_time >= next_refresh_time {
             owned_slots = session.read_owned_slots()?;
             next_refresh_time = start_time + SLOT_MAP_REFRESH_INTERVAL;
         }
+        if recorder.is_distributed && is_idle && owned_slots.is_empty() {
+            std::thread::sleep(SLOT_MAP_REFRESH_INTERVAL);
+            enqueue_owner_lookup(recorder, &mut session, rng);
+            is_idle = session.exchange()?;
+            continue;
+        }
         let mut groups = choose_slot(recorder, &owned_slots, rng);
         if kind.is_writer && is_idle && rng.random_ratio(1, 10) {
             purchase_with_watch(&mut session, groups, rng)?;
         }
         let pipeline_length =
-            if rng.random_ratio(1, 4) { 1 } else { rng.random_range(2..=MAX_PIPELINE_LENGTH) };
+            if rng.random_ratio(1, 4) { 1 } else { rng.random_range(2..=max_pipeline_length) };
         for _ in 0..pipeline_length {
             enqueue_operation(&mut session, groups, kind, rng);
             if rng.random_ratio(1, 3) {
@@ -63,7 +75,10 @@ pub(super) fn send_load(
             }
         }
         if kind.is_writer {
-            enqueue_probe(recorder, &mut session, &owned_slots, rng);
+            enqueue_probes(recorder, &mut session, &owned_slots, rng);
+        }
+        if recorder.is_distributed {
+            enqueue_owner_lookup(recorder, &mut session, rng);
         }
         // A silent node is sent further pipelines. If it is paused, it finds on waking requests
         // that were made after its successor's writes.
@@ -104,7 +119,7 @@ fn choose_slot<'a>(
 
 /// Writes to the owned slot that was probed longest ago, so that a gap between a slot's
 /// acknowledged writes measures the server and not the random choice of slots.
-fn enqueue_probe(
+fn enqueue_probes(
     recorder: &Recorder,
     session: &mut Session,
     owned_slots: &[u16],
@@ -112,17 +127,28 @@ fn enqueue_probe(
 ) {
     let owned_groups =
         owned_slots.iter().map(|&slot| &recorder.slots[recorder.get_slot_index(slot)]);
-    let Some(groups) = owned_groups.min_by_key(|groups| groups.last_probe_time.load(Relaxed))
-    else {
-        return;
+    let now = recorder.get_time();
+    let get_probe_time = |groups: &&SlotGroups| groups.last_probe_time.load(Relaxed);
+    let probed_groups: Vec<_> = if recorder.is_distributed {
+        owned_groups.filter(|groups| get_probe_time(groups) <= now - PROBE_INTERVAL).collect()
+    } else {
+        owned_groups.min_by_key(get_probe_time).into_iter().collect()
     };
-    groups.last_probe_time.store(recorder.get_time(), Relaxed);
-    if let Some(group) = groups.reserve_write() {
-        session.enqueue(
-            group,
-            Method::Direct,
-            smallvec![Command::IncrementCounter(generate_number(rng))],
-        );
+    for groups in probed_groups {
+        groups.last_probe_time.store(now, Relaxed);
+        if let Some(group) = groups.reserve_write() {
+            let commands = smallvec![Command::IncrementCounter(generate_number(rng))];
+            session.enqueue(group, Method::Direct, commands);
+        }
+    }
+}
+
+/// Reads a slot without a recent write. If it has moved to an unknown node, the reply names that.
+fn enqueue_owner_lookup(recorder: &Recorder, session: &mut Session, rng: &mut SmallRng) {
+    let cutoff_time = recorder.get_time() - 2 * PROBE_INTERVAL;
+    let is_silent = |groups: &&SlotGroups| groups.last_write_time.load(Relaxed) < cutoff_time;
+    if let Some(groups) = recorder.slots.iter().filter(is_silent).choose(rng) {
+        session.enqueue(groups.get_current_group(), Method::Direct, smallvec![Command::GetCounter]);
     }
 }
 

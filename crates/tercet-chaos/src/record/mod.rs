@@ -1,23 +1,25 @@
 //! Puts a cluster under load and records every request and reply.
 
 mod client;
+mod distributed;
 mod session;
 mod wire;
 mod workload;
 
 use std::collections::BTreeSet;
-use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Mutex, RwLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use tercet_bench::generator::Endpoint;
 use tercet_resp::SLOT_COUNT;
 
 use self::client::{CLIENT_KINDS, ClientKind};
+pub use self::distributed::DistributedConfig;
 use self::session::Session;
-use self::workload::SlotGroups;
-use crate::history::{Commands, GroupId, History, Method, Operation, Timestamp};
+use self::workload::{MAX_UNRESOLVED_WRITE_COUNT, SlotGroups};
+use crate::history::{Commands, GroupId, History, Method, Operation, PartInfo, Timestamp};
 use crate::model::SNAPSHOT;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -42,6 +44,9 @@ pub struct RecordConfig {
     /// How long the final reads wait for the cluster to serve
     #[arg(long, default_value_t = Self::default().final_read_timeout)]
     pub final_read_timeout: humantime::Duration,
+
+    #[arg(skip)]
+    pub distributed: Option<DistributedConfig>,
 }
 
 impl Default for RecordConfig {
@@ -51,12 +56,16 @@ impl Default for RecordConfig {
             slots: 128,
             max_rate: 50_000,
             final_read_timeout: Duration::from_secs(60).into(),
+            distributed: None,
         }
     }
 }
 
 pub struct Recorder {
     endpoint: Endpoint,
+    /// The nodes under load. A distributed recorder adds those to which it is redirected.
+    addresses: RwLock<Vec<String>>,
+    is_distributed: bool,
     /// Part of every key, so that recorders do not interfere with each other or with other data.
     run_id: u32,
     start_time: Instant,
@@ -87,51 +96,105 @@ pub fn record_history<T>(
     config: &RecordConfig,
     during_load: impl FnOnce(&Recorder) -> T,
 ) -> anyhow::Result<(History, T)> {
-    let owners = endpoint.read_slot_map()?.into_iter().map(|owner| owner.address);
-    let addresses: BTreeSet<String> = owners.chain(endpoint.addresses.iter().cloned()).collect();
-    let client_count = addresses.len() * usize::from(config.clients_per_node);
-    let offset = rand::random_range(0..SLOT_COUNT / config.slots);
-    let get_slot = |index: u16| {
-        (u32::from(index) * u32::from(SLOT_COUNT) / u32::from(config.slots)) as u16 + offset
-    };
+    let distributed = config.distributed.as_ref();
+    let clock_origin = Instant::now();
+    let measure_clock =
+        || distributed.map(|config| config.measure_start_time(endpoint, clock_origin)).transpose();
+    let initial_bounds = measure_clock()?;
+    let recorder = &Recorder::new(endpoint, config)?;
     let mut history = History {
         start_unix_micros: SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64,
-        addresses: addresses.into_iter().collect(),
-        slots: (0..config.slots).map(get_slot).collect(),
+        slots: recorder.slots.iter().map(|groups| groups.slot).collect(),
         ..History::default()
     };
-    let recorder = &Recorder {
-        endpoint: Endpoint { addresses: history.addresses.clone(), ..endpoint.clone() },
-        run_id: rand::random(),
-        start_time: Instant::now(),
-        operation_interval: Duration::from_secs(client_count as u64) / config.max_rate,
-        slots: history.slots.iter().copied().map(SlotGroups::new).collect(),
-
-        next_connection_id: 0.into(),
-        is_stopping: false.into(),
-        operations: Mutex::default(),
-    };
-    let node_count = history.addresses.len();
     let result = std::thread::scope(|scope| {
         let _guard = StopGuard(recorder);
-        for index in 0..client_count {
-            scope.spawn(move || {
-                recorder.run_client(
-                    index % node_count,
-                    CLIENT_KINDS[index / node_count % CLIENT_KINDS.len()],
-                )
-            });
-        }
+        scope.spawn(|| recorder.run_clients(config.clients_per_node.into()));
         let result = during_load(recorder);
         history.load_end_time = recorder.get_time();
         result
     });
     recorder.read_all_groups(*config.final_read_timeout);
+    history.addresses.clone_from(&recorder.addresses.read().unwrap());
     history.operations = recorder.operations.lock().unwrap().drain(..).flatten().collect();
+    if let (Some(config), Some(first), Some(last)) = (distributed, initial_bounds, measure_clock()?)
+    {
+        let delay = (recorder.start_time - clock_origin).as_micros() as i64;
+        history.part = Some(PartInfo {
+            run_id: config.run_id,
+            index: config.part.index,
+            count: config.part.count,
+            start_time: first.start().min(last.start()) + delay
+                ..=first.end().max(last.end()) + delay,
+        });
+    }
     Ok((history, result))
 }
 
 impl Recorder {
+    fn new(endpoint: &Endpoint, config: &RecordConfig) -> anyhow::Result<Self> {
+        let distributed = config.distributed.as_ref();
+        let run_id = distributed.map_or_else(rand::random, |config| config.run_id);
+        let (slot_count, total_count) = (u32::from(config.slots), u32::from(SLOT_COUNT));
+        let offset = run_id % (total_count / slot_count);
+        let get_slot = |index| (index * total_count / slot_count + offset) as u16;
+        let mut slots: Vec<_> = (0..slot_count).map(get_slot).collect();
+        let mut owners = endpoint.read_slot_map()?;
+        let mut max_unresolved_write_count = MAX_UNRESOLVED_WRITE_COUNT;
+        if let Some(config) = distributed {
+            slots = config.select_slots(&slots);
+            owners.retain(|owner| slots.iter().any(|slot| owner.slots.contains(slot)));
+            // Two recorders can write to one group.
+            max_unresolved_write_count /= 2;
+        }
+        let addresses: BTreeSet<String> = owners
+            .into_iter()
+            .map(|owner| owner.address)
+            .chain(endpoint.addresses.clone())
+            .collect();
+        let client_count = addresses.len() * usize::from(config.clients_per_node);
+        let create_groups = |slot| SlotGroups::new(slot, max_unresolved_write_count);
+        Ok(Self {
+            endpoint: endpoint.clone(),
+            addresses: RwLock::new(addresses.into_iter().collect()),
+            is_distributed: distributed.is_some(),
+            run_id,
+            start_time: Instant::now(),
+            operation_interval: Duration::from_secs(client_count as u64) / config.max_rate,
+            slots: slots.into_iter().map(create_groups).collect(),
+            next_connection_id: 0.into(),
+            is_stopping: false.into(),
+            operations: Mutex::default(),
+        })
+    }
+
+    fn get_node_count(&self) -> usize {
+        self.addresses.read().unwrap().len()
+    }
+
+    fn add_node(&self, address: String) {
+        let mut addresses = self.addresses.write().unwrap();
+        if !addresses.contains(&address) {
+            addresses.push(address);
+        }
+    }
+
+    /// Keeps clients running for every node, until the load ends.
+    fn run_clients(&self, clients_per_node: usize) {
+        std::thread::scope(|scope| {
+            let mut node_indexes = 0..0;
+            while !self.is_stopping.load(Relaxed) {
+                node_indexes.end = self.get_node_count();
+                for node_index in &mut node_indexes {
+                    for &kind in CLIENT_KINDS.iter().cycle().take(clients_per_node) {
+                        scope.spawn(move || self.run_client(node_index, kind));
+                    }
+                }
+                std::thread::sleep(RETRY_DELAY);
+            }
+        });
+    }
+
     pub fn convert_time(&self, time: Instant) -> Timestamp {
         (time - self.start_time).as_micros() as Timestamp
     }
@@ -195,7 +258,7 @@ impl Recorder {
                 .collect();
         let deadline = Instant::now() + timeout;
         while !unread_groups.is_empty() && Instant::now() < deadline {
-            for node_index in 0..self.endpoint.addresses.len() {
+            for node_index in 0..self.get_node_count() {
                 let _ = self.read_groups_from_node(node_index, &mut unread_groups);
             }
             std::thread::sleep(RETRY_DELAY);
@@ -209,10 +272,14 @@ impl Recorder {
     ) -> anyhow::Result<()> {
         let mut session = Session::open(self, node_index, FINAL_READ_TIMEOUT)?;
         let owned_slots = session.read_owned_slots()?;
+        // The reply for a group of another node names that node, which may be unknown so far.
+        let first_group = unread_groups.first().copied().filter(|_| self.is_distributed);
         let groups: Vec<_> = unread_groups
             .iter()
             .copied()
-            .filter(|group| owned_slots.binary_search(&group.slot).is_ok())
+            .filter(|&group| {
+                owned_slots.binary_search(&group.slot).is_ok() || Some(group) == first_group
+            })
             .collect();
         for pipeline in groups.chunks(FINAL_READ_PIPELINE_LENGTH) {
             pipeline.iter().for_each(|&group| {

@@ -5,6 +5,8 @@ use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tercet_bench::generator::parse_redirect;
+use tercet_resp::Value;
 use tercet_testkit::Connection;
 
 use super::Recorder;
@@ -18,6 +20,7 @@ const READ_TIMEOUT: Duration = Duration::from_millis(200);
 pub(super) struct Session<'a> {
     recorder: &'a Recorder,
     connection: Connection,
+    address: String,
     node_index: usize,
     connection_id: u32,
     timeout: Duration,
@@ -25,7 +28,7 @@ pub(super) struct Session<'a> {
     output: Vec<u8>,
     /// Each operation without an outcome, with its reply count.
     pending: VecDeque<(Operation, usize)>,
-    replies: Vec<tercet_resp::Value>,
+    replies: Vec<Value>,
     pub completed: Vec<Operation>,
 }
 
@@ -36,11 +39,11 @@ impl<'a> Session<'a> {
         node_index: usize,
         timeout: Duration,
     ) -> anyhow::Result<Self> {
+        let address = recorder.addresses.read().unwrap()[node_index].clone();
         Ok(Self {
             recorder,
-            connection: recorder
-                .endpoint
-                .connect_to(&recorder.endpoint.addresses[node_index], CONNECT_TIMEOUT)?,
+            connection: recorder.endpoint.connect_to(&address, CONNECT_TIMEOUT)?,
+            address,
             node_index,
             connection_id: recorder.next_connection_id.fetch_add(1, Relaxed),
             timeout,
@@ -54,10 +57,28 @@ impl<'a> Session<'a> {
 
     /// Returns the slots under load that this node advertises as its own. Nothing may be pending.
     pub fn read_owned_slots(&mut self) -> io::Result<Vec<u16>> {
+        if self.recorder.is_distributed {
+            return self.read_served_slots();
+        }
         let mut slot_map = self.borrow_connection().read_slot_map()?;
-        slot_map.retain(|owner| owner.address == self.recorder.endpoint.addresses[self.node_index]);
+        slot_map.retain(|owner| owner.address == self.address);
         let slots = self.recorder.slots.iter().map(|groups| groups.slot);
         Ok(slots.filter(|slot| slot_map.iter().any(|owner| owner.slots.contains(slot))).collect())
+    }
+
+    /// Avoids `CLUSTER SLOTS`, whose reply has 90 bytes for each node of the cluster.
+    fn read_served_slots(&mut self) -> io::Result<Vec<u16>> {
+        let slots = &self.recorder.slots;
+        let [first, last] = [0, slots.len() - 1].map(|index| slots[index].slot.to_string());
+        let request = ["CLUSTER", "SLOT-STATS", "SLOTSRANGE", &first, &last];
+        let reply = self.borrow_connection().try_call(request)?;
+        let rows = (reply.as_array())
+            .ok_or_else(|| io::Error::other(format!("{request:?} returned {reply:?}")))?;
+        let served_slots =
+            rows.iter().filter_map(|row| Some(row.as_array()?.first()?.as_integer()? as u16));
+        let is_under_load =
+            |slot: &u16| slots.binary_search_by_key(slot, |groups| groups.slot).is_ok();
+        Ok(served_slots.filter(is_under_load).collect())
     }
 
     /// Returns the connection, for a request that is not recorded. Nothing may be pending.
@@ -113,6 +134,12 @@ impl<'a> Session<'a> {
             if self.replies.len() == *reply_count {
                 operation.outcome =
                     decode_outcome(operation.method, &operation.commands, &self.replies);
+                if self.recorder.is_distributed
+                    && let Some(owner) =
+                        self.replies.iter().filter_map(Value::as_error).find_map(parse_redirect)
+                {
+                    self.recorder.add_node(owner.address);
+                }
                 self.replies.clear();
                 self.complete_oldest();
             }

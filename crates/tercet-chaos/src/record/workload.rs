@@ -15,7 +15,7 @@ use crate::model::{Command, MEMBER_COUNT, SNAPSHOT};
 const OPERATIONS_PER_GROUP: u32 = 200;
 /// The checker's search is exponential in a group's writes of unknown outcome, so a group with
 /// this many unknown or outstanding writes receives only reads.
-const MAX_UNRESOLVED_WRITE_COUNT: u32 = 6;
+pub(super) const MAX_UNRESOLVED_WRITE_COUNT: u32 = 6;
 const MAX_READ_ONLY_DURATION: Duration = Duration::from_millis(500);
 /// A Unix time in milliseconds in the year 2255.
 const DISTANT_DEADLINE: i64 = 9_000_000_000_000;
@@ -94,15 +94,17 @@ pub(super) struct SlotGroups {
     pub last_probe_time: AtomicI64,
     /// The latest call time of an acknowledged write.
     pub last_write_time: AtomicI64,
+    max_unresolved_write_count: u32,
     current: Mutex<CurrentGroup>,
 }
 
 impl SlotGroups {
-    pub fn new(slot: u16) -> Self {
+    pub fn new(slot: u16, max_unresolved_write_count: u32) -> Self {
         Self {
             slot,
             last_probe_time: 0.into(),
             last_write_time: AtomicI64::new(-1),
+            max_unresolved_write_count,
             current: Mutex::default(),
         }
     }
@@ -114,7 +116,7 @@ impl SlotGroups {
     /// Returns the current group, if it accepts another write.
     pub fn reserve_write(&self) -> Option<GroupId> {
         let mut current = self.current.lock().unwrap();
-        if current.unresolved_write_count == MAX_UNRESOLVED_WRITE_COUNT {
+        if current.unresolved_write_count == self.max_unresolved_write_count {
             if current.read_only_since.get_or_insert_with(Instant::now).elapsed()
                 < MAX_READ_ONLY_DURATION
             {

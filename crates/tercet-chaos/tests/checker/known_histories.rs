@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tercet_chaos::check::ViolationKind::{self, *};
 use tercet_chaos::check::{CheckConfig, check_history};
-use tercet_chaos::history::{GroupId, History, Method, Operation, Outcome};
+use tercet_chaos::history::{GroupId, History, Method, Operation, Outcome, PartInfo};
+use tercet_chaos::merge::merge_histories;
 use tercet_chaos::model::Command::{self, *};
 
 const OK: &[Option<i64>] = &[];
@@ -68,6 +69,36 @@ fn read_may_miss_a_concurrent_write_but_not_an_acknowledged_one() {
         find_violations(&[write, build_success(11..15, GetRegister, &[None])]),
         [NotLinearizable]
     );
+}
+
+fn build_part(index: u16, start_time: Range<i64>, operations: &[Operation]) -> History {
+    let start_time = start_time.start * 1000..=start_time.end * 1000;
+    let part = Some(PartInfo { run_id: 1, index, count: 2, start_time });
+    History { part, addresses: vec![format!("node:{index}")], ..build_history(operations) }
+}
+
+#[test]
+fn merged_read_is_stale_only_beyond_clock_uncertainty() {
+    let writer = build_part(0, 1000..1002, &[build_success(100..110, SetRegister(1), OK)]);
+    let read = [build_success(100..101, GetRegister, &[None])];
+    let check_with_reader_start = |start_time| {
+        let parts = vec![writer.clone(), build_part(1, start_time, &read)];
+        find_violations(&merge_histories(parts).unwrap().operations)
+    };
+    assert_eq!(check_with_reader_start(1011..1050), []);
+    assert_eq!(check_with_reader_start(1013..1050), [NotLinearizable]);
+    assert!(merge_histories(vec![writer.clone()]).is_err());
+    assert!(merge_histories(vec![writer.clone(), writer]).is_err());
+}
+
+#[test]
+fn merge_keeps_exact_order_in_slot_of_one_recorder() {
+    let operations =
+        [build_success(0..10, SetRegister(1), OK), build_success(11..15, GetRegister, &[None])];
+    let other =
+        History { slots: vec![1], operations: Vec::new(), ..build_part(1, 0..50, &operations) };
+    let merged = merge_histories(vec![build_part(0, 0..50, &operations), other]).unwrap();
+    assert_eq!(find_violations(&merged.operations), [NotLinearizable]);
 }
 
 #[test]
