@@ -206,6 +206,8 @@ pub enum ReadOperation {
     ReadLog { starts: Vec<(Slot, Lsn)>, committed_only: bool },
     /// Like `Scan`, but only the keys whose estimated size exceeds `min_key_bytes`.
     ScanLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
+    /// A hint that fetches of these slots will follow. It is answered with no item.
+    PrepareFetches { slots: Vec<Slot> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -49,10 +49,15 @@ impl FetchClient {
         Self { reader, runtime, links: Mutex::default(), mean_latency: Mutex::default() }
     }
 
-    /// Connects to the slot's replicas, so that the first fetch waits for no handshake.
-    pub fn open_links(&self, slot: Slot) {
-        for node in self.reader.rank_replicas(slot) {
-            self.get_link(node);
+    /// Spares the first fetches of `slots`, which share their replicas, a handshake and reads of
+    /// index blocks. The third replica is rarely asked, so it reads none.
+    pub fn prepare_fetches(&self, slots: &[Slot]) {
+        let links = self.reader.rank_replicas(slots[0]).map(|node| self.get_link(node));
+        for link in &links[..2] {
+            let (reply, response) = oneshot::channel();
+            _ = link.try_send((ReadOperation::PrepareFetches { slots: slots.to_vec() }, reply));
+            // A request without a waiter counts as cancelled.
+            self.runtime.spawn(response);
         }
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, SlotTable, hash_member};
 use tercet_log::{HashRange, Slot};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::ResidencyManager;
@@ -21,6 +21,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(2);
 const LARGE_KEY_WAIT: Duration = Duration::from_millis(150);
 const MAX_AWAITED_KEY_BYTES: u64 = 16 << 20;
 const MAX_FETCHED_MEMBERS: usize = 1024;
+/// Commands that may wait for members of one loading key; more get `Loading`. A member costs a
+/// disk read per section, so a busy key would otherwise occupy the disks and the clients' pools.
+const MAX_MEMBER_WAITERS: usize = 8;
 /// A script that has written waits even for a large key: giving up reloads the slot, which would
 /// restart that key's load.
 const SCRIPT_FETCH_TIMEOUT: Duration = Duration::from_secs(60);
@@ -36,7 +39,7 @@ pub enum FetchError {
 #[derive(Clone)]
 pub(super) enum Progress {
     Started,
-    Large { ticket: FetchTicket, wait_deadline: Instant },
+    Large { ticket: FetchTicket, wait_deadline: Instant, member_permits: Arc<Semaphore> },
     Finished(Result<(), FetchError>),
 }
 
@@ -155,9 +158,10 @@ impl ResidencyManager {
             match progress {
                 Progress::Finished(result) => return result,
                 Progress::Started => _ = receiver.changed().await,
-                Progress::Large { ticket, .. }
+                Progress::Large { ticket, member_permits, .. }
                     if (1..=MAX_FETCHED_MEMBERS).contains(&members.len()) =>
                 {
+                    let _permit = member_permits.try_acquire().or(Err(FetchError::Loading))?;
                     let fetches =
                         members.iter().map(|member| self.fetch_member(slot, &key, &ticket, member));
                     return try_join_all(fetches).await.map(drop);
@@ -184,7 +188,11 @@ impl ResidencyManager {
             Ok(FetchedKey::Large { estimated_bytes }) => {
                 let wait_deadline = Instant::now()
                     + LARGE_KEY_WAIT * u32::from(estimated_bytes <= MAX_AWAITED_KEY_BYTES);
-                progress.send_replace(Progress::Large { ticket: ticket.clone(), wait_deadline });
+                progress.send_replace(Progress::Large {
+                    ticket: ticket.clone(),
+                    wait_deadline,
+                    member_permits: Arc::new(Semaphore::new(MAX_MEMBER_WAITERS)),
+                });
                 tokio::select! {
                     result = self.load_large_key(slot, key, estimated_bytes) => result,
                     () = self.wait_until_revoked(slot, &ticket) => return Ok(()),

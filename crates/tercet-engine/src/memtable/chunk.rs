@@ -18,7 +18,7 @@ pub struct Chunk {
 
 /// Effect offsets, built by the first read that selects a part of the slot.
 #[derive(Default)]
-struct ChunkIndex {
+pub struct ChunkIndex {
     entries: Vec<(IndexKey, u32)>,
     clear_offsets: Vec<u32>,
 }
@@ -83,8 +83,7 @@ impl Chunk {
         selection: Selection<'_>,
         mut visit: impl FnMut(Effect<'a>, u32),
     ) -> Result<(), EffectError> {
-        let index =
-            self.index.get_or_init(|| self.build_index()).as_ref().map_err(|error| *error)?;
+        let index = self.get_index()?;
         let (keys, members) = (selection.key_range(), selection.member_range());
         let key_level = IndexKey::new(keys.first, 0);
         let key_level_offsets =
@@ -99,6 +98,10 @@ impl Chunk {
             }
         }
         Ok(())
+    }
+
+    pub fn get_index(&self) -> Result<&ChunkIndex, EffectError> {
+        self.index.get_or_init(|| self.build_index()).as_ref().map_err(|error| *error)
     }
 
     fn build_index(&self) -> Result<ChunkIndex, EffectError> {

@@ -13,6 +13,8 @@ use tercet_log::Lsn;
 
 /// Bounds what a reader copies under the slot lock and searches linearly.
 const MAX_OPEN_CHUNK_BYTES: usize = 256 << 10;
+/// A fetch searches a smaller open chunk linearly, and seals and indexes a larger one.
+const MAX_SEARCHED_BYTES: usize = 16 << 10;
 const MAX_PREFETCHED_BYTES: usize = 512;
 
 #[derive(Clone)]
@@ -113,6 +115,13 @@ impl Memtable {
         MemtableSnapshot { chunks }
     }
 
+    pub fn create_snapshot_for_fetch(&mut self) -> MemtableSnapshot {
+        if self.open.len() > MAX_SEARCHED_BYTES {
+            self.seal();
+        }
+        self.create_snapshot()
+    }
+
     pub fn create_snapshot(&self) -> MemtableSnapshot {
         let mut copy = self.clone();
         copy.seal();
@@ -125,6 +134,12 @@ pub struct MemtableSnapshot {
 }
 
 impl MemtableSnapshot {
+    /// Indexes the chunks that the memtable shares. A read of an invalid chunk reports its error.
+    pub fn build_indexes(&self) {
+        let shared_chunks = self.chunks.iter().filter(|chunk| Arc::strong_count(chunk) > 1);
+        shared_chunks.for_each(|chunk| _ = chunk.get_index());
+    }
+
     /// The size of the records up to `last_lsn`.
     pub fn count_bytes(&self, last_lsn: Lsn) -> u64 {
         self.get_records(0, last_lsn).map(|records| records.len() as u64).sum()

@@ -1,6 +1,7 @@
 //! The read interface. A reader holds a slot's lock only to take a snapshot of it.
 
 mod log;
+mod prepare;
 mod scan;
 
 pub use log::SegmentSummaries;

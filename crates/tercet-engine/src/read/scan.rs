@@ -49,7 +49,7 @@ struct SlotSnapshot<F: FileSystem> {
 }
 
 impl<F: FileSystem> SlotSnapshot<F> {
-    fn new(slot: Slot, data: &SlotData<F>, lsn: Lsn) -> Self {
+    fn new(slot: Slot, data: &mut SlotData<F>, lsn: Lsn) -> Self {
         let mut history = data.state.log.history.clone();
         history.truncate(lsn);
         Self {
@@ -57,7 +57,7 @@ impl<F: FileSystem> SlotSnapshot<F> {
             generation: data.state.generation,
             lsn,
             history,
-            memtable: data.memtable.create_snapshot(),
+            memtable: data.memtable.create_snapshot_for_fetch(),
             sections: data.sections().to_vec(),
         }
     }
@@ -126,13 +126,13 @@ impl<F: FileSystem> Scanner<F> {
     ) -> Result<()> {
         let ScanRequest { slot, min_lsn, selection, max_key_bytes, .. } = request;
         let snapshot = {
-            let data = self.engine.shared.slots.lock(slot);
+            let mut data = self.engine.shared.slots.lock(slot);
             let commit_lsn =
                 request.commit_lsn.clamp(data.state.log.commit_lsn, data.state.log.last_lsn);
             if commit_lsn < min_lsn {
                 return Err(EngineError::Behind { slot, commit_lsn, min_lsn });
             }
-            SlotSnapshot::new(slot, &data, commit_lsn)
+            SlotSnapshot::new(slot, &mut data, commit_lsn)
         };
         let member_range = selection.member_range();
         let mut output = ItemOutput {

@@ -146,11 +146,19 @@ impl<F: FileSystem> Run<F> {
         handle: BlockHandle,
         buffer: &'a mut Vec<u8>,
     ) -> Result<&'a [u8]> {
-        self.check_range(handle.offset, handle.length as usize)?;
-        buffer.resize(handle.length as usize, 0);
-        self.file.read_cached(handle.offset, buffer).context("read", &self.name)?;
-        self.counters.run_read_bytes.add(handle.length.into());
+        let end = handle.offset.saturating_add(handle.length.into());
+        self.read_cached(handle.offset..end, buffer)?;
         self.verify_block(buffer, handle.offset)
+    }
+
+    /// Reads unverified bytes through the page cache.
+    pub fn read_cached(&self, range: Range<u64>, buffer: &mut Vec<u8>) -> Result<()> {
+        let length = range.end - range.start;
+        self.check_range(range.start, length as usize)?;
+        buffer.resize(length as usize, 0);
+        self.file.read_cached(range.start, buffer).context("read", &self.name)?;
+        self.counters.run_read_bytes.add(length);
+        Ok(())
     }
 
     fn verify_block<'a>(&self, block: &'a [u8], offset: u64) -> Result<&'a [u8]> {

@@ -110,6 +110,11 @@ impl<F: FileSystem> StorageNode<F> {
                 let filter = SizeFilter::Above(min_key_bytes);
                 self.scan_slots(node_check, targets, Selection::ALL, filter, &mut writer);
             }
+            ReadOperation::PrepareFetches { ref slots } => {
+                let mut slots = slots.clone();
+                slots.retain(|&slot| usize::from(slot) < tercet_log::SLOT_COUNT);
+                _ = self.engine.prepare_fetches(&slots).map_err(convert_error);
+            }
             ReadOperation::ReadLog { ref starts, committed_only } => {
                 self.read_logs(node_check, starts, committed_only, &mut writer);
             }

@@ -32,6 +32,7 @@ impl Metrics {
     pub fn count_read(&self, operation: &ReadOperation) {
         match operation {
             ReadOperation::Fetch { .. } => self.fetches.inc(),
+            ReadOperation::PrepareFetches { .. } => return,
             ReadOperation::Scan { .. } | ReadOperation::ScanLargeKeys { .. } => self.scans.inc(),
             ReadOperation::ReadLog { .. } => self.log_reads.inc(),
         };
