@@ -20,10 +20,8 @@ const CASE_DURATION: Duration = Duration::from_millis(400);
 fn main() -> io::Result<()> {
     let file = tempfile::tempfile()?;
     fcntl_setfl(&file, OFlags::DIRECT)?;
-    let buffers = [
-        ("small", create_buffer(Advice::NoHugePage)?),
-        ("huge", create_buffer(Advice::HugePage)?),
-    ];
+    let buffers =
+        [("small", create_buffer(Advice::NoHugePage)?), ("huge", create_buffer(Advice::HugePage)?)];
     write_with_pwrite(&file, &buffers[0].1, 0)?;
     let mut ring = IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(4)?;
     for length in [4 << 10, 32 << 10, 256 << 10, 1 << 20] {

@@ -12,8 +12,9 @@ use crate::engine::Shared;
 use crate::error::Result;
 use crate::format::{FileKind, serialize};
 use crate::fs::{FileSystem, write_checked_file};
+use crate::memtable::Memtable;
 use crate::run::Run;
-use crate::slot::SlotState;
+use crate::slot::{SlotData, SlotState};
 
 pub const MANIFEST_NAME: &str = "manifest";
 
@@ -41,6 +42,14 @@ pub struct StoredSlot {
     pub flushed_lsn: Lsn,
     /// The records after `flushed_lsn`, copied forward so that they pin no WAL segment.
     pub records: Bytes,
+}
+
+impl StoredSlot {
+    pub fn restore_log<F: FileSystem>(&self, data: &mut SlotData<F>) {
+        let last_lsn = self.state.log.last_lsn;
+        data.memtable = Memtable::from_records(self.flushed_lsn, last_lsn, self.records.to_vec());
+        data.state.clone_from(&self.state);
+    }
 }
 
 /// Changes are made in memory first and then committed. Until a commit succeeds, the previous

@@ -13,7 +13,7 @@ use crate::fs::FileSystem;
 use crate::log_writer::LogWriter;
 use crate::read::SegmentSummaries;
 use crate::recovery::recover;
-use crate::slot::SlotTable;
+use crate::slot_table::SlotTable;
 use crate::statistics::{Counters, EngineStatistics, SharedU64};
 use crate::wal::Wal;
 
@@ -28,8 +28,8 @@ impl<F: FileSystem> Clone for Engine<F> {
     }
 }
 
-/// Lock order: `flush_lock`, `planner` or `next_scrub_id`; then `catalog`; then one slot. The log
-/// writer and readers take only slot locks.
+/// Lock order: `flush_lock`, `planner` or `next_scrub_id`; then `catalog`; then `slots`. The log
+/// writer and readers take only the locks of `slots`.
 pub(crate) struct Shared<F: FileSystem> {
     pub fs: Arc<F>,
     pub config: EngineConfig,
@@ -47,6 +47,8 @@ pub(crate) struct Shared<F: FileSystem> {
     pub segment_summaries: SegmentSummaries,
     pub is_flush_requested: AtomicBool,
     pub is_disk_full: AtomicBool,
+    /// A slot was marked as corrupt at some time.
+    pub has_found_corruption: AtomicBool,
     /// Something changed since the planner last found no work. Planning visits every section.
     pub needs_planning: AtomicBool,
     pub flush_lock: Mutex<()>,
@@ -84,8 +86,9 @@ impl<F: FileSystem> Shared<F> {
     /// Marks the slot if `error` shows that its data is unusable. Returns whether it does.
     pub fn record_slot_error(&self, slot: Slot, generation: u64, error: &EngineError) -> bool {
         let has_invalid_effects = matches!(error, EngineError::InvalidEffects { .. });
-        let mut data = self.slots.lock(slot);
+        let mut data = self.slots.lock_sections(slot);
         if data.state.generation == generation {
+            self.has_found_corruption.fetch_or(error.is_unreadable(), Ordering::Relaxed);
             data.is_corrupt |= error.is_unreadable();
             data.has_invalid_effects |= has_invalid_effects;
         }
@@ -115,7 +118,9 @@ impl<F: FileSystem> Engine<F> {
     /// and unflushed records are intact. Installing a snapshot or removing the slot repairs it.
     pub fn get_corrupt_slots(&self) -> Vec<Slot> {
         let mut slots = Vec::new();
-        self.shared.slots.for_each(|slot, data| slots.extend(data.is_corrupt.then_some(slot)));
+        if self.shared.has_found_corruption.load(Ordering::Relaxed) {
+            self.shared.slots.for_each(|slot, data| slots.extend(data.is_corrupt.then_some(slot)));
+        }
         slots
     }
 

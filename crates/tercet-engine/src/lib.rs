@@ -1,6 +1,6 @@
 //! Everything that a storage node keeps on disk: a small LSM tree with a merge operator.
 //!
-//! The [`LogWriter`] appends to one WAL that all slots share, and then to each slot's memtable. A
+//! The [`LogWriter`] appends to one WAL that all slots share, and queues the writes in memory. A
 //! *flush* sorts and reduces the committed records into a *run file*, which has one *section* per
 //! slot. A *merge* combines a slot's sections of one level, and a *checkpoint* combines all of
 //! them. The *manifest* lists the run files and names the *state file*, which holds each slot's
@@ -25,9 +25,11 @@ mod recovery;
 mod run;
 mod selection;
 mod slot;
+mod slot_table;
 mod snapshot;
 mod statistics;
 mod wal;
+mod write_queue;
 
 pub use config::EngineConfig;
 pub use engine::Engine;

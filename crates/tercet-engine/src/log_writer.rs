@@ -9,11 +9,11 @@ use crate::fs::FileSystem;
 use crate::run::Section;
 use crate::snapshot::StagedSnapshot;
 use crate::wal::{Reset, WalWriter, encode_reset, encode_write};
+use crate::write_queue::{get_record_length, is_deferrable};
 
 /// Entries that need no sync are written anyway once they reach this size.
 const MAX_DEFERRED_BYTES: usize = 1 << 20;
 const MAX_IDLE_BUFFER_BYTES: usize = 16 << 20;
-const PREFETCH_COUNT: usize = 32;
 
 /// The only handle that changes logs.
 ///
@@ -44,13 +44,9 @@ impl<F: FileSystem> LogWriter<F> {
         let needs_sync =
             self.batch.len() >= MAX_DEFERRED_BYTES || !writes.iter().all(is_deferrable);
         let first_sequence = self.log_entries(writes, encode_write, needs_sync)?;
-        let mut appended_bytes = 0;
-        let chunks = writes.chunks(PREFETCH_COUNT);
-        let writes = chunks.inspect(|chunk| self.shared.slots.prefetch_for_writes(chunk)).flatten();
-        for (sequence, write) in (first_sequence..).zip(writes) {
-            appended_bytes += self.shared.slots.lock(write.slot()).apply_write(write, sequence);
-        }
-        self.shared.counters.appended_bytes.add(appended_bytes);
+        self.shared.slots.enqueue_writes(writes, first_sequence);
+        let appended_bytes: usize = writes.iter().map(get_record_length).sum();
+        self.shared.counters.appended_bytes.add(appended_bytes as u64);
         self.shared.applied_position.set(self.wal_position());
         Ok(())
     }
@@ -120,9 +116,4 @@ impl<F: FileSystem> LogWriter<F> {
         self.batch_entry_count = 0;
         Ok(first_sequence)
     }
-}
-
-/// Whether `write` is idempotent and harmless to lose in a crash.
-pub(crate) fn is_deferrable(write: &LogWrite) -> bool {
-    matches!(write, LogWrite::Commit { .. } | LogWrite::PruneHistory { .. })
 }

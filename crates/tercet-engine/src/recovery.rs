@@ -11,8 +11,8 @@ use crate::engine::Shared;
 use crate::error::{EngineError, IoContext, Result};
 use crate::format::{FileKind, deserialize, serialize};
 use crate::fs::{File, FileSystem, PAGE_SIZE, read_checked_file, write_checked_file};
-use crate::memtable::Memtable;
 use crate::run::Run;
+use crate::slot_table::SlotTable;
 use crate::statistics::SharedU64;
 use crate::wal::{Entry, Wal, WalReader, decode_entry};
 
@@ -35,8 +35,8 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
             manifest.replay_position,
         )?,
         fs,
+        slots: SlotTable::new(config.memtable_bytes as usize),
         config,
-        slots: crate::slot::SlotTable::new(),
         catalog: Mutex::new(Catalog {
             runs: BTreeMap::new(),
             state_file_ids: manifest.state_file_id.into_iter().collect(),
@@ -51,6 +51,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         segment_summaries: Default::default(),
         is_flush_requested: false.into(),
         is_disk_full: false.into(),
+        has_found_corruption: false.into(),
         needs_planning: true.into(),
         flush_lock: Mutex::default(),
         planner: Mutex::default(),
@@ -96,11 +97,8 @@ fn load_state_file<F: FileSystem>(shared: &Shared<F>, id: u64) -> Result<()> {
     let contents = read_checked_file(&*shared.fs, &name)?
         .ok_or_else(|| EngineError::corrupt(&name, 0, "file is missing"))?;
     for stored in deserialize::<Vec<StoredSlot>>(&name, &contents)? {
-        let StoredSlot { slot, state, flushed_lsn, records } = stored;
-        shared.counters.appended_bytes.add(records.len() as u64);
-        let mut data = shared.slots.lock(slot);
-        data.memtable = Memtable::from_records(flushed_lsn, state.log.last_lsn, records.into());
-        data.state = state;
+        shared.counters.appended_bytes.add(stored.records.len() as u64);
+        stored.restore_log(&mut shared.slots.lock(stored.slot));
     }
     Ok(())
 }

@@ -1,17 +1,14 @@
 //! The in-memory state of each slot.
 
-use std::sync::OnceLock;
-
-use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use tercet_log::Lsn;
 use tercet_log::durable::{LogState, LogWrite};
-use tercet_log::{Lsn, SLOT_COUNT, Slot};
 
 use crate::fs::FileSystem;
-use crate::log_writer::is_deferrable;
 use crate::memtable::Memtable;
 use crate::run::Section;
 use crate::wal::Reset;
+use crate::write_queue::{GROUP_SIZE, QueuedWrite, WriteQueue, is_deferrable};
 
 /// The part of a slot that the state file stores.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -38,7 +35,7 @@ pub struct SlotData<F: FileSystem> {
 }
 
 impl<F: FileSystem> SlotData<F> {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self {
             state: SlotState::default(),
             memtable: Memtable::new(0),
@@ -52,6 +49,12 @@ impl<F: FileSystem> SlotData<F> {
         &self.sections
     }
 
+    /// Returns a copy that has no sections.
+    pub fn copy_log(&mut self) -> Self {
+        self.memtable.seal();
+        Self { state: self.state.clone(), memtable: self.memtable.clone(), ..Self::new() }
+    }
+
     /// Returns the number of bytes added to the memtable.
     #[inline]
     pub fn apply_write(&mut self, write: &LogWrite, sequence: u64) -> u64 {
@@ -63,7 +66,7 @@ impl<F: FileSystem> SlotData<F> {
         }
         match *write {
             LogWrite::Append(ref record) => {
-                self.memtable.append(record.as_bytes());
+                self.memtable.append(record.as_bytes(), 0);
                 return record.as_bytes().len() as u64;
             }
             LogWrite::Truncate { last_lsn, .. } if last_lsn < previous_last_lsn => {
@@ -107,57 +110,26 @@ impl<F: FileSystem> SlotData<F> {
     }
 }
 
-const GROUP_SIZE: usize = 64;
-
-type Group<F> = Box<[Mutex<SlotData<F>>]>;
-
-/// All slots, allocated in groups on first use. No lock is held during I/O.
-pub struct SlotTable<F: FileSystem> {
-    groups: Box<[OnceLock<Group<F>>]>,
-}
-
-impl<F: FileSystem> SlotTable<F> {
-    pub fn new() -> Self {
-        Self { groups: (0..SLOT_COUNT / GROUP_SIZE).map(|_| OnceLock::new()).collect() }
-    }
-
-    #[inline]
-    pub fn lock(&self, slot: Slot) -> MutexGuard<'_, SlotData<F>> {
-        let group = self.groups[usize::from(slot) / GROUP_SIZE]
-            .get_or_init(|| (0..GROUP_SIZE).map(|_| Mutex::new(SlotData::new())).collect());
-        group[usize::from(slot) % GROUP_SIZE].lock()
-    }
-
-    /// Starts loading what applying `writes` will touch: the slots, then their memtables' ends.
-    pub fn prefetch_for_writes(&self, writes: &[LogWrite]) {
-        for index in writes.iter().map(|write| usize::from(write.slot())) {
-            if let Some(group) = self.groups[index / GROUP_SIZE].get() {
-                tercet_prefetch::prefetch_value(&group[index % GROUP_SIZE]);
+/// Applies `writes` to the slots of their group.
+pub fn apply_queue<F: FileSystem>(slots: &mut [SlotData<F>], writes: &WriteQueue) {
+    let capacity_hint = 2 * writes.record_bytes / GROUP_SIZE;
+    // A slot has no other entry between its last one and the queue's, so either sequence number
+    // makes replay skip the same entries.
+    let last_sequence = writes.next_sequence.saturating_sub(1);
+    writes.visit_writes(|index, write| {
+        let data = &mut slots[index];
+        let log = &mut data.state.log;
+        match write {
+            QueuedWrite::Record(record) => {
+                log.last_lsn += 1;
+                data.state.next_sequence = writes.next_sequence;
+                data.memtable.append(record, capacity_hint);
             }
-        }
-        for write in writes {
-            if let LogWrite::Append(record) = write {
-                self.lock(write.slot()).memtable.prefetch_end(record.as_bytes().len());
+            QueuedWrite::Commit(lsn) => {
+                assert!(lsn <= log.last_lsn, "commit of lsn {lsn} is invalid in {log:?}");
+                log.commit_lsn = log.commit_lsn.max(lsn);
             }
+            QueuedWrite::Other(write) => _ = data.apply_write(write, last_sequence),
         }
-    }
-
-    pub fn get_log_state(&self, slot: Slot) -> LogState {
-        match self.groups[usize::from(slot) / GROUP_SIZE].get() {
-            Some(_) => self.lock(slot).state.log.clone(),
-            None => LogState::default(),
-        }
-    }
-
-    /// Locks each slot that was ever written, one at a time and in ascending order.
-    pub fn for_each(&self, mut visit: impl FnMut(Slot, &mut SlotData<F>)) {
-        for (group_index, group) in self.groups.iter().enumerate() {
-            for (index, data) in group.get().into_iter().flatten().enumerate() {
-                let mut data = data.lock();
-                if data.state.next_sequence != 0 {
-                    visit((group_index * GROUP_SIZE + index) as Slot, &mut data);
-                }
-            }
-        }
-    }
+    });
 }

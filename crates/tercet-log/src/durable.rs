@@ -31,6 +31,7 @@ impl LogWrite {
         }
     }
 
+    #[inline]
     pub fn slot(&self) -> Slot {
         match self {
             Self::Append(record) => record.header().slot,

@@ -51,7 +51,7 @@ impl<F: FileSystem> Engine<F> {
 
         let mut catalog = shared.catalog.lock();
         for section in run.get_sections() {
-            shared.slots.lock(section.slot).insert_section(section);
+            shared.slots.lock_sections(section.slot).insert_section(section);
         }
         catalog.runs.insert(run.id, run);
         match step.is_checkpoint {

@@ -4,15 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tercet_data::effect::EffectClass;
+use tercet_log::Slot;
+use tercet_log::durable::LogState;
 
 use crate::catalog::StoredSlot;
-use crate::engine::Engine;
+use crate::engine::{Engine, Shared};
 use crate::error::{EngineError, Result};
 use crate::format::{FileKind, serialize};
 use crate::fs::{FileSystem, write_checked_file};
 use crate::memtable::MemtableSnapshot;
 use crate::run::{Run, RunWriter, Section, SectionHeader};
 use crate::selection::Selection;
+use crate::slot::{SlotData, apply_queue};
+use crate::write_queue::{GROUP_COUNT, GROUP_SIZE};
 
 /// One slot as of the moment when the flush visited it.
 struct FlushInput<F: FileSystem> {
@@ -25,7 +29,9 @@ struct FlushInput<F: FileSystem> {
 impl<F: FileSystem> Engine<F> {
     /// Cheap enough to call after each write.
     pub fn needs_flush_step(&self) -> bool {
-        self.exceeds_flush_thresholds(1) || self.shared.is_flush_requested.load(Ordering::Relaxed)
+        self.exceeds_flush_thresholds(1)
+            || self.shared.is_flush_requested.load(Ordering::Relaxed)
+            || self.shared.slots.has_long_queue()
     }
 
     /// Whether appends must pause until a flush completes, to bound memory and the WAL.
@@ -51,6 +57,7 @@ impl<F: FileSystem> Engine<F> {
         let _guard = self.shared.flush_lock.lock();
         let is_requested = self.shared.is_flush_requested.swap(false, Ordering::Relaxed);
         if !(self.exceeds_flush_thresholds(1) || (is_requested && self.has_unflushed_changes())) {
+            self.shared.slots.apply_long_queues();
             return Ok(false);
         }
         self.flush(pace).inspect_err(|_| self.request_flush())?;
@@ -58,12 +65,12 @@ impl<F: FileSystem> Engine<F> {
     }
 
     fn has_unflushed_changes(&self) -> bool {
-        let wal = &self.shared.wal;
-        let mut has_changes = wal.replay_position.get() < wal.durable_position.get();
-        self.shared.slots.for_each(|_, data| {
-            has_changes |= data.memtable.base_lsn() < data.state.log.commit_lsn;
-        });
-        has_changes
+        let Shared { wal, slots, .. } = &*self.shared;
+        let has_committed_records =
+            |data: &SlotData<F>| data.memtable.base_lsn() < data.state.log.commit_lsn;
+        wal.replay_position.get() < wal.durable_position.get()
+            || (0..GROUP_COUNT)
+                .any(|index| slots.lock_and_apply(index).slots.iter().any(has_committed_records))
     }
 
     /// The caller holds `flush_lock`.
@@ -73,35 +80,15 @@ impl<F: FileSystem> Engine<F> {
         // then tells replay which entries to skip.
         let appended_bytes = shared.counters.appended_bytes.get();
         let replay_position = shared.applied_position.get();
-        let mut inputs = self.capture_slots();
+        let mut runs = Vec::new();
+        let (stored_slots, state_file_id) = self
+            .write_files(&mut runs, pace)
+            .inspect_err(|_| runs.iter().for_each(|run| shared.remove_obsolete_file(&run.name)))?;
         shared.flushed_position.set(shared.wal.durable_position.get());
 
-        let run = self.write_run(&mut inputs, pace)?;
-        let copy_records = |FlushInput { mut stored, memtable, .. }| {
-            let records = memtable.get_records(stored.flushed_lsn, stored.state.log.last_lsn);
-            stored.records = records.collect::<Vec<_>>().concat().into();
-            stored
-        };
-        let stored_slots: Vec<StoredSlot> = inputs.into_iter().map(copy_records).collect();
-        let state_file_id = shared.allocate_id();
-        let name = FileKind::State.format_name(state_file_id);
-        write_checked_file(&*shared.fs, &name, &serialize(&stored_slots))
-            .inspect_err(|_| run.iter().for_each(|run| shared.remove_obsolete_file(&run.name)))?;
-
         let mut catalog = shared.catalog.lock();
-        let mut sections = run.iter().flat_map(Run::get_sections).peekable();
-        for stored in &stored_slots {
-            let section = sections.next_if(|section| section.slot == stored.slot);
-            let mut data = shared.slots.lock(stored.slot);
-            if data.state.generation == stored.state.generation {
-                let flushed_records = data.memtable.trim(stored.flushed_lsn);
-                section.into_iter().for_each(|section| data.insert_section(section));
-                // Appends must not wait for the deallocation.
-                drop(data);
-                drop(flushed_records);
-            }
-        }
-        catalog.runs.extend(run.iter().map(|run| (run.id, run.clone())));
+        self.install_sections(&stored_slots, &runs);
+        catalog.runs.extend(runs.into_iter().map(|run| (run.id, run)));
         catalog.state_file_ids.push(state_file_id);
         catalog.replay_position = replay_position;
         shared.counters.flushed_bytes.set(appended_bytes);
@@ -109,54 +96,102 @@ impl<F: FileSystem> Engine<F> {
         catalog.commit(shared)
     }
 
-    fn capture_slots(&self) -> Vec<FlushInput<F>> {
-        let mut inputs = Vec::new();
-        self.shared.slots.for_each(|slot, data| {
-            data.memtable.seal();
+    /// Writes the committed records to `runs`, and all else to a state file. Returns that file's
+    /// contents and ID.
+    fn write_files(
+        &self,
+        runs: &mut Vec<Arc<Run<F>>>,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<(Vec<StoredSlot>, u64)> {
+        let shared = &self.shared;
+        let mut writer = RunWriter::create(shared)?;
+        let mut stored_slots = Vec::new();
+        for mut input in (0..GROUP_COUNT).flat_map(|index| self.capture_group(index)) {
+            let LogState { commit_lsn, last_lsn, .. } = input.stored.state.log;
+            if input.stored.flushed_lsn != commit_lsn {
+                match write_section(&input, &mut writer, pace) {
+                    Ok(()) => input.stored.flushed_lsn = commit_lsn,
+                    // The records are kept in the state file, and the other slots are unaffected.
+                    Err(error @ EngineError::InvalidEffects { .. }) => {
+                        tracing::error!(%error, "cannot flush a slot");
+                        writer.abandon_section();
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            let records = input.memtable.get_records(input.stored.flushed_lsn, last_lsn);
+            input.stored.records = records.collect::<Vec<_>>().concat().into();
+            stored_slots.push(input.stored);
+        }
+        if writer.section_count() > 0 {
+            runs.push(writer.finish(pace)?);
+        }
+        let state_file_id = shared.allocate_id();
+        let name = FileKind::State.format_name(state_file_id);
+        write_checked_file(&*shared.fs, &name, &serialize(&stored_slots))?;
+        Ok((stored_slots, state_file_id))
+    }
+
+    /// Applies the group's queued writes to a copy of its slots. Unlike the slots' own memtables,
+    /// the copy is freed before the next group, which reuses the memory while it is in the cache.
+    fn capture_group(&self, group_index: usize) -> impl Iterator<Item = FlushInput<F>> {
+        let summarize_sections = |data: &SlotData<F>| {
             let has_large_keys = |section: &&Section<F>| !section.contents().large_keys.is_empty();
-            inputs.push(FlushInput {
+            let sections = data.sections();
+            (!sections.is_empty(), sections.iter().filter(has_large_keys).cloned().collect())
+        };
+        let mut group = self.shared.slots.freeze_group(group_index);
+        let mut copies: Vec<_> = group.slots.iter_mut().map(SlotData::copy_log).collect();
+        let summaries: Vec<_> = group.slots.iter().map(summarize_sections).collect();
+        let frozen_writes = group.frozen_writes.clone();
+        drop(group);
+        if let Some(writes) = frozen_writes {
+            apply_queue(&mut copies, &writes);
+        }
+
+        let slots = ((group_index * GROUP_SIZE) as Slot..).zip(copies).zip(summaries);
+        slots.filter_map(|((slot, mut data), (has_sections, sections_with_large_keys))| {
+            data.memtable.seal();
+            (data.state.next_sequence != 0).then(|| FlushInput {
                 stored: StoredSlot {
                     slot,
-                    state: data.state.clone(),
+                    state: data.state,
                     flushed_lsn: data.memtable.base_lsn(),
                     records: Default::default(),
                 },
                 memtable: data.memtable.create_snapshot(),
-                has_sections: !data.sections().is_empty(),
-                sections_with_large_keys: data
-                    .sections()
-                    .iter()
-                    .filter(has_large_keys)
-                    .cloned()
-                    .collect(),
-            });
-        });
-        inputs
+                has_sections,
+                sections_with_large_keys,
+            })
+        })
     }
 
-    /// Writes the committed records, and advances each input's `flushed_lsn`.
-    fn write_run(
-        &self,
-        inputs: &mut [FlushInput<F>],
-        pace: &mut dyn FnMut(usize),
-    ) -> Result<Option<Arc<Run<F>>>> {
-        let mut writer = RunWriter::create(&self.shared)?;
-        for input in inputs {
-            let commit_lsn = input.stored.state.log.commit_lsn;
-            if input.stored.flushed_lsn == commit_lsn {
-                continue;
-            }
-            match write_section(input, &mut writer, pace) {
-                Ok(()) => input.stored.flushed_lsn = commit_lsn,
-                // The records are kept in the state file, and the other slots are unaffected.
-                Err(error @ EngineError::InvalidEffects { .. }) => {
-                    tracing::error!(%error, "cannot flush a slot");
-                    writer.abandon_section();
+    /// Replaces the flushed records of each slot with its section.
+    fn install_sections(&self, stored_slots: &[StoredSlot], runs: &[Arc<Run<F>>]) {
+        let get_group_index = |stored: &StoredSlot| usize::from(stored.slot) / GROUP_SIZE;
+        let mut sections = runs.iter().flat_map(Run::get_sections).peekable();
+        for stored_slots in stored_slots.chunk_by(|a, b| get_group_index(a) == get_group_index(b)) {
+            let mut flushed_records = Vec::new();
+            let mut group = self.shared.slots.lock_group(get_group_index(&stored_slots[0]));
+            let frozen_writes = group.frozen_writes.take();
+            for stored in stored_slots {
+                let section = sections.next_if(|section| section.slot == stored.slot);
+                let data = &mut group.slots[usize::from(stored.slot) % GROUP_SIZE];
+                if data.state.generation != stored.state.generation {
+                    continue;
                 }
-                Err(error) => return Err(error),
+                match frozen_writes {
+                    Some(_) => stored.restore_log(data),
+                    None => flushed_records.push(data.memtable.trim(stored.flushed_lsn)),
+                }
+                section.into_iter().for_each(|section| data.insert_section(section));
+            }
+            // Readers must not wait for the deallocation.
+            drop(group);
+            if let Some(writes) = frozen_writes {
+                self.shared.slots.release_frozen_writes(writes);
             }
         }
-        (writer.section_count() > 0).then(|| writer.finish(pace)).transpose()
     }
 }
 

@@ -27,7 +27,12 @@ impl<F: FileSystem> Engine<F> {
         let mut buffers = <[ReadBuffer; 2]>::default();
         for section in run.get_sections() {
             let is_live = || {
-                shared.slots.lock(section.slot).sections().iter().any(|live| live.is_same(&section))
+                shared
+                    .slots
+                    .lock_sections(section.slot)
+                    .sections()
+                    .iter()
+                    .any(|live| live.is_same(&section))
             };
             if is_live()
                 && let Err(error) = verify_section(&section, &mut buffers, pace)

@@ -11,18 +11,18 @@ use std::sync::Arc;
 use chunk::Chunk;
 use tercet_log::Lsn;
 
+use crate::format::read_u64;
+
 /// Bounds what a reader copies under the slot lock and searches linearly.
 const MAX_OPEN_CHUNK_BYTES: usize = 256 << 10;
 /// A fetch searches a smaller open chunk linearly, and seals and indexes a larger one.
 const MAX_SEARCHED_BYTES: usize = 16 << 10;
-const MAX_PREFETCHED_BYTES: usize = 512;
+const RECORD_LSN_OFFSET: usize = 8;
 
 #[derive(Clone)]
 pub struct Memtable {
     sealed: Vec<Arc<Chunk>>,
     open: Vec<u8>,
-    /// The size of the last sealed chunk, which predicts that of the next.
-    capacity_hint: usize,
     /// The LSN before the first record.
     base_lsn: Lsn,
     last_lsn: Lsn,
@@ -30,19 +30,12 @@ pub struct Memtable {
 
 impl Memtable {
     pub fn new(base_lsn: Lsn) -> Self {
-        Self {
-            sealed: Vec::new(),
-            capacity_hint: 0,
-            open: Vec::new(),
-            base_lsn,
-            last_lsn: base_lsn,
-        }
+        Self { sealed: Vec::new(), open: Vec::new(), base_lsn, last_lsn: base_lsn }
     }
 
     /// `records` are the encoded records after `base_lsn`, up to `last_lsn`.
     pub fn from_records(base_lsn: Lsn, last_lsn: Lsn, records: Vec<u8>) -> Self {
-        let mut memtable =
-            Self { sealed: Vec::new(), capacity_hint: 0, open: records, base_lsn, last_lsn };
+        let mut memtable = Self { sealed: Vec::new(), open: records, base_lsn, last_lsn };
         memtable.seal();
         memtable
     }
@@ -51,21 +44,15 @@ impl Memtable {
         self.base_lsn
     }
 
-    /// Starts loading the first bytes that the append of a record of `length` bytes will write.
+    /// `capacity_hint` is the expected size of this and the following records.
     #[inline]
-    pub fn prefetch_end(&self, length: usize) {
-        let length = length.min(self.open.capacity() - self.open.len()).min(MAX_PREFETCHED_BYTES);
-        tercet_prefetch::prefetch_bytes(self.open.as_ptr_range().end, length);
-    }
-
-    #[inline]
-    pub fn append(&mut self, record: &[u8]) {
+    pub fn append(&mut self, record: &[u8], capacity_hint: usize) {
+        assert_eq!(read_u64(record, RECORD_LSN_OFFSET), self.last_lsn + 1, "gap in the log");
         if self.open.len() + record.len() > MAX_OPEN_CHUNK_BYTES {
             self.seal();
         }
         if self.open.is_empty() {
-            let capacity = (self.capacity_hint + self.capacity_hint / 4).min(MAX_OPEN_CHUNK_BYTES);
-            self.open.reserve(capacity.max(record.len()));
+            self.open.reserve(capacity_hint.min(MAX_OPEN_CHUNK_BYTES).max(record.len()));
         }
         self.open.extend_from_slice(record);
         self.last_lsn += 1;
@@ -78,7 +65,6 @@ impl Memtable {
     pub fn seal(&mut self) {
         if !self.open.is_empty() {
             let records = std::mem::take(&mut self.open);
-            self.capacity_hint = records.len();
             self.sealed.push(Arc::new(Chunk::new(
                 self.get_open_base_lsn(),
                 self.last_lsn,

@@ -1,0 +1,143 @@
+//! All slots, in groups that share a lock and a [`WriteQueue`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tercet_log::Slot;
+use tercet_log::durable::{LogState, LogWrite};
+
+use crate::fs::FileSystem;
+use crate::slot::{SlotData, apply_queue};
+use crate::write_queue::{GROUP_COUNT, GROUP_SIZE, WriteQueue, WriteQueues};
+
+/// A queue that exceeds the memtable size divided by this is applied in the background, which
+/// bounds the work that is left to a reader.
+const LONG_QUEUE_DIVISOR: usize = 32;
+
+pub struct Group<F: FileSystem> {
+    /// Empty until first use.
+    pub slots: Vec<SlotData<F>>,
+    /// Writes that precede the queued ones. A flush has applied them to its own copy of `slots`.
+    /// If they are still here when it ends, `slots` has the same logs as when it began.
+    pub frozen_writes: Option<Arc<WriteQueue>>,
+}
+
+impl<F: FileSystem> Group<F> {
+    fn allocate_slots(&mut self) -> &mut [SlotData<F>] {
+        self.slots.resize_with(GROUP_SIZE, SlotData::new);
+        &mut self.slots
+    }
+}
+
+/// Lock order: one group, then `queues`. No lock is held during I/O.
+pub struct SlotTable<F: FileSystem> {
+    groups: Box<[Mutex<Group<F>>]>,
+    queues: Mutex<WriteQueues>,
+    max_queue_bytes: usize,
+    has_long_queue: AtomicBool,
+}
+
+impl<F: FileSystem> SlotTable<F> {
+    pub fn new(memtable_bytes: usize) -> Self {
+        let create_group = |_| Mutex::new(Group { slots: Vec::new(), frozen_writes: None });
+        Self {
+            groups: (0..GROUP_COUNT).map(create_group).collect(),
+            // Entry headers and commits take up to a quarter more than the records.
+            queues: Mutex::new(WriteQueues::new(memtable_bytes.saturating_add(memtable_bytes / 4))),
+            max_queue_bytes: memtable_bytes / LONG_QUEUE_DIVISOR,
+            has_long_queue: AtomicBool::new(false),
+        }
+    }
+
+    /// Makes `writes`, which have consecutive sequence numbers, visible to [`Self::lock`].
+    pub fn enqueue_writes(&self, writes: &[LogWrite], first_sequence: u64) {
+        if self.queues.lock().push_writes(writes, first_sequence) > self.max_queue_bytes {
+            self.has_long_queue.store(true, Ordering::Relaxed);
+        }
+    }
+
+    pub fn has_long_queue(&self) -> bool {
+        self.has_long_queue.load(Ordering::Relaxed)
+    }
+
+    pub fn apply_long_queues(&self) {
+        if self.has_long_queue.swap(false, Ordering::Relaxed) {
+            let group_indexes = self.queues.lock().find_long_queues(self.max_queue_bytes);
+            group_indexes.into_iter().for_each(|index| drop(self.lock_and_apply(index)));
+        }
+    }
+
+    /// Locks the slot, with all of its writes applied.
+    pub fn lock(&self, slot: Slot) -> MappedMutexGuard<'_, SlotData<F>> {
+        select_slot(self.lock_and_apply(usize::from(slot) / GROUP_SIZE), slot)
+    }
+
+    /// Locks the slot. Its generation and sections are current, but not its log or memtable.
+    pub fn lock_sections(&self, slot: Slot) -> MappedMutexGuard<'_, SlotData<F>> {
+        select_slot(self.lock_group(usize::from(slot) / GROUP_SIZE), slot)
+    }
+
+    /// Applies no writes.
+    pub fn lock_group(&self, group_index: usize) -> MutexGuard<'_, Group<F>> {
+        self.groups[group_index].lock()
+    }
+
+    pub fn lock_and_apply(&self, group_index: usize) -> MutexGuard<'_, Group<F>> {
+        let (mut group, mut writes) = self.take_writes(group_index);
+        if !writes.is_empty() {
+            apply_queue(group.allocate_slots(), &writes);
+            self.queues.lock().recycle_pages(&mut writes);
+        }
+        group
+    }
+
+    /// Locks the group, and moves its queued writes to `frozen_writes`.
+    pub fn freeze_group(&self, group_index: usize) -> MutexGuard<'_, Group<F>> {
+        let (mut group, writes) = self.take_writes(group_index);
+        if !writes.is_empty() {
+            group.allocate_slots();
+            group.frozen_writes = Some(Arc::new(writes));
+        }
+        group
+    }
+
+    /// Locks the group, applies its frozen writes, and removes its queued writes.
+    fn take_writes(&self, group_index: usize) -> (MutexGuard<'_, Group<F>>, WriteQueue) {
+        let mut group = self.lock_group(group_index);
+        if let Some(writes) = group.frozen_writes.take() {
+            apply_queue(&mut group.slots, &writes);
+            self.release_frozen_writes(writes);
+        }
+        let writes = self.queues.lock().take_queue(group_index);
+        (group, writes)
+    }
+
+    pub fn release_frozen_writes(&self, writes: Arc<WriteQueue>) {
+        if let Some(mut writes) = Arc::into_inner(writes) {
+            self.queues.lock().recycle_pages(&mut writes);
+        }
+    }
+
+    pub fn get_log_state(&self, slot: Slot) -> LogState {
+        let group = self.lock_and_apply(usize::from(slot) / GROUP_SIZE);
+        let data = group.slots.get(usize::from(slot) % GROUP_SIZE);
+        data.map(|data| data.state.log.clone()).unwrap_or_default()
+    }
+
+    /// Visits the allocated slots in ascending order, each as by [`Self::lock_sections`].
+    pub fn for_each(&self, mut visit: impl FnMut(Slot, &SlotData<F>)) {
+        for group_index in 0..GROUP_COUNT {
+            for (index, data) in self.lock_group(group_index).slots.iter().enumerate() {
+                visit((group_index * GROUP_SIZE + index) as Slot, data);
+            }
+        }
+    }
+}
+
+fn select_slot<F: FileSystem>(
+    group: MutexGuard<'_, Group<F>>,
+    slot: Slot,
+) -> MappedMutexGuard<'_, SlotData<F>> {
+    MutexGuard::map(group, |group| &mut group.allocate_slots()[usize::from(slot) % GROUP_SIZE])
+}
