@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
-use tercet_log::writer::Claim;
+use tercet_log::message::{HandoffNotice, NoticeKind};
+use tercet_log::writer::{Claim, OutgoingNotice};
 use tercet_log::{Epoch, Incarnation, NodeId, Slot, SlotRange};
 
 use crate::{ClientCommand, HandoffPhase, Placement, Preload, ReplicaSet, SlotMap};
@@ -18,8 +19,7 @@ enum Phase {
     Serving,
     /// New commands are held while the last records commit.
     Draining,
-    /// The lease is released. Commands stay held until another owner is advertised, or until this
-    /// node serves the slot in a new epoch.
+    /// The lease is released. Commands stay held until some node serves the slot in a new epoch.
     Released,
 }
 
@@ -31,6 +31,8 @@ struct SlotState {
     learner: Option<NodeId>,
     /// The owner's epoch when the current preload started.
     preload_epoch: Option<Epoch>,
+    /// The last epoch that its owner is known to have served and released.
+    released_epoch: Option<Epoch>,
 }
 
 /// What the driver must do, in the order of the fields.
@@ -49,11 +51,14 @@ pub struct OwnershipActions {
     pub claims: Vec<Claim>,
     /// If a replica change has completed: all slots in which every replica now votes.
     pub promotions: Vec<(SlotRange, Epoch)>,
+    pub notices: Vec<OutgoingNotice>,
     pub commands: Vec<ClientCommand>,
 }
 
-/// A claim's epoch, replicas and learner.
-type ClaimParameters = (Epoch, ReplicaSet, Option<NodeId>);
+/// A claim's epoch, replicas, learner and released epoch.
+type ClaimParameters = (Epoch, ReplicaSet, Option<NodeId>, Option<Epoch>);
+/// A notice's epoch, kind, relaying replicas and recipient.
+type NoticeParameters = (Epoch, NoticeKind, ReplicaSet, Incarnation);
 
 #[derive(Clone, Debug, Default)]
 struct PendingActions {
@@ -64,6 +69,7 @@ struct PendingActions {
     preloads: Vec<(Slot, (ReplicaSet, Preload))>,
     claims: Vec<(Slot, ClaimParameters)>,
     has_promotion: bool,
+    notices: Vec<(Slot, NoticeParameters)>,
     serving_reports: BTreeSet<(Slot, Epoch)>,
     release_reports: BTreeSet<(Slot, Epoch)>,
     epoch_requests: BTreeSet<(Slot, Epoch)>,
@@ -114,6 +120,7 @@ impl Ownership {
         if self.is_claiming(slot, epoch) {
             self.set_phase(slot, Phase::Serving);
             self.pending.serving_reports.insert((slot, epoch));
+            self.queue_notice(slot, epoch, NoticeKind::Serving);
         }
     }
 
@@ -121,6 +128,16 @@ impl Ownership {
         if self.find_phase(slot, epoch) == Phase::Draining {
             self.set_phase(slot, Phase::Released);
             self.pending.release_reports.insert((slot, epoch));
+            self.record_release(slot, epoch);
+            self.queue_notice(slot, epoch, NoticeKind::Released);
+        }
+    }
+
+    /// Handles a [`NoticeKind::Released`] notice. It can precede the topology that assigns `slots`
+    /// to this node.
+    pub fn handle_released(&mut self, slots: SlotRange, epoch: Epoch) {
+        for slot in slots.iter() {
+            self.record_release(slot, epoch);
         }
     }
 
@@ -143,8 +160,18 @@ impl Ownership {
             }
         }
         let pending = mem::take(&mut self.pending);
-        let build_claim =
-            |(slots, (epoch, replicas, learner))| Claim { slots, epoch, replicas, learner };
+        let build_claim = |(slots, (epoch, replicas, learner, released_epoch))| Claim {
+            slots,
+            epoch,
+            replicas,
+            learner,
+            released_epoch,
+        };
+        let build_notice = |(slots, (epoch, kind, replicas, recipient))| OutgoingNotice {
+            replicas,
+            recipient,
+            notice: HandoffNotice { slots, epoch, kind },
+        };
         let build_command = |slots: BTreeSet<_>, variant: fn(_) -> ClientCommand| {
             (!slots.is_empty()).then(|| variant(SlotRange::coalesce(slots)))
         };
@@ -164,6 +191,7 @@ impl Ownership {
             preloads: SlotRange::coalesce(pending.preloads),
             claims: SlotRange::coalesce(pending.claims).into_iter().map(build_claim).collect(),
             promotions: SlotRange::coalesce(promotions),
+            notices: SlotRange::coalesce(pending.notices).into_iter().map(build_notice).collect(),
             commands: commands.into_iter().flatten().collect(),
         }
     }
@@ -176,6 +204,28 @@ impl Ownership {
     fn set_phase(&mut self, slot: Slot, phase: Phase) {
         self.slots.entry(slot).or_default().phase = phase;
         self.changed_slots.insert(slot);
+    }
+
+    fn record_release(&mut self, slot: Slot, epoch: Epoch) {
+        if let Some(state) = self.slots.get_mut(&slot)
+            && state.released_epoch < Some(epoch)
+        {
+            state.released_epoch = Some(epoch);
+            self.changed_slots.insert(slot);
+        }
+    }
+
+    /// Tells the other owner of the slot's handoff, if it has one.
+    fn queue_notice(&mut self, slot: Slot, epoch: Epoch, kind: NoticeKind) {
+        if let Some(placement) = self.placements.get(slot)
+            && let (Some(_), Some(source)) = (placement.handoff, placement.advertised_owner)
+        {
+            let recipient = match kind {
+                NoticeKind::Released => placement.assigned_owner.incarnation,
+                NoticeKind::Serving => source.incarnation,
+            };
+            self.pending.notices.push((slot, (epoch, kind, placement.replicas, recipient)));
+        }
     }
 
     fn reconcile_epoch(&mut self, slot: Slot, placement: &Placement) {
@@ -208,12 +258,14 @@ impl Ownership {
 
         let is_assigned = (assigned.node, assigned.incarnation) == (self.node, self.incarnation);
         let handoff_phase = placement.handoff.map(|handoff| handoff.phase);
+        let advertised_epoch = placement.advertised_owner.map(|owner| owner.epoch);
+        let released_epoch = advertised_epoch.filter(|_| advertised_epoch == state.released_epoch);
         if !is_assigned && state.phase == Phase::Released && placement.is_claimed() {
             state.phase = Phase::Idle;
             self.pending.discards.push(slot);
         } else if is_assigned
             && state.phase != Phase::Draining
-            && handoff_phase != Some(HandoffPhase::Releasing)
+            && (handoff_phase != Some(HandoffPhase::Releasing) || released_epoch.is_some())
         {
             let change = placement.replica_change.filter(|change| change.is_switching);
             let replicas = placement.replicas.map(|node| match change {
@@ -222,7 +274,9 @@ impl Ownership {
             });
             state.learner = change.map(|change| change.learner);
             (state.phase, state.epoch) = (Phase::Claiming, assigned.epoch);
-            self.pending.claims.push((slot, (state.epoch, replicas, state.learner)));
+            self.pending
+                .claims
+                .push((slot, (state.epoch, replicas, state.learner, released_epoch)));
         }
     }
 
@@ -307,7 +361,38 @@ mod tests {
             let placement = Placement { handoff, ..make_placement(assigned, (OTHER, 1)) };
             let actions = apply_placement(&mut ownership, placement);
             assert_eq!((actions.preloads.len(), actions.claims.len()), expected, "{phase:?}");
+            // The controller also sets `Released` after a timeout, so the lease may be in use.
+            assert!(actions.claims.iter().all(|claim| claim.released_epoch.is_none()));
         }
+    }
+
+    #[test]
+    fn notices_complete_handoff_without_controller() {
+        let make_handoff = |assigned, phase| Placement {
+            handoff: Some(Handoff { target: OTHER, preload: Preload::AllKeys, phase }),
+            ..make_placement(assigned, (LOCAL, 2))
+        };
+        let take_notices = |ownership: &mut Ownership| {
+            let notices = ownership.take_actions().notices.into_iter();
+            Vec::from_iter(notices.map(|outgoing| (outgoing.notice.kind, outgoing.notice.epoch)))
+        };
+        let releasing = make_handoff((OTHER, 3), HandoffPhase::Releasing);
+        let (mut source, mut target) = (start_serving(), Ownership::new(OTHER, Incarnation(1)));
+        apply_placement(&mut target, make_handoff((LOCAL, 2), HandoffPhase::Preloading));
+        assert_eq!(apply_placement(&mut source, releasing).notices, []);
+        source.handle_drained(0, Epoch(2));
+        assert_eq!(take_notices(&mut source), [(NoticeKind::Released, Epoch(2))]);
+
+        target.handle_released(SLOT, Epoch(1));
+        assert_eq!(apply_placement(&mut target.clone(), releasing).claims, []);
+        target.handle_released(SLOT, Epoch(2));
+        assert_eq!(target.take_actions().claims, []);
+        assert_eq!(
+            apply_placement(&mut target, releasing).claims[0].released_epoch,
+            Some(Epoch(2))
+        );
+        target.handle_serving(0, Epoch(3));
+        assert_eq!(take_notices(&mut target), [(NoticeKind::Serving, Epoch(3))]);
     }
 
     #[test]
@@ -328,7 +413,13 @@ mod tests {
         assert_eq!(apply_placement(&mut ownership, switching).claims, []);
         ownership.handle_drained(0, Epoch(2));
         let replicas = [1, 2, 4].map(NodeId);
-        let expected = Claim { slots: SLOT, epoch: Epoch(3), replicas, learner: Some(NodeId(4)) };
+        let expected = Claim {
+            slots: SLOT,
+            epoch: Epoch(3),
+            replicas,
+            learner: Some(NodeId(4)),
+            released_epoch: Some(Epoch(2)),
+        };
         let actions = ownership.take_actions();
         assert_eq!((actions.claims, actions.promotions), (vec![expected], vec![]));
 

@@ -68,7 +68,7 @@ pub struct ComputeReport {
     pub zone_round_trips: Vec<(String, Duration)>,
     /// The mean time from append to commit since the last report, if there were writes.
     pub commit_latency: Option<Duration>,
-    /// The wall clock is seconds away from that of the storage quorum. The node is evacuated.
+    /// The wall clock is over a second away from that of a storage quorum, which expiry then uses.
     pub is_clock_skewed: bool,
 }
 

@@ -113,11 +113,11 @@ impl Node {
         MemoryState::Evicting
     }
 
-    /// The MOVED error for `slot`, if another node is advertised as its owner.
+    /// The MOVED error for `slot`, if another node is known to be its owner.
     pub fn find_redirect(&self, slot: Slot) -> Option<CommandError> {
         let topology = self.controller.get_topology();
-        let (id, owner) = topology.get_advertised_node(slot)?;
-        let (host, port) = split_address(&owner.address);
+        let id = self.ownership.served_epochs.find_owner(slot, topology.slots.get(slot)?)?.node;
+        let (host, port) = split_address(&topology.compute_nodes.get(&id)?.address);
         (id != self.ownership.node_id)
             .then(|| CommandError::Coded(format!("MOVED {slot} {host}:{port}").into()))
     }

@@ -228,7 +228,13 @@ mod tests {
     fn create_holder(learner: Option<NodeId>) -> (LeaseHolder, LeaseId) {
         let mut holder = LeaseHolder::default();
         let slots = SlotRange::new(0, 9);
-        let id = holder.add_claim(&Claim { slots, epoch: EPOCH, replicas: NODES, learner });
+        let id = holder.add_claim(&Claim {
+            slots,
+            epoch: EPOCH,
+            replicas: NODES,
+            learner,
+            released_epoch: None,
+        });
         (holder, id)
     }
 

@@ -60,6 +60,28 @@ pub enum WriterMessage {
     /// All three replicas hold the `EpochStart` record of these epochs, which is therefore
     /// committed, and the history before it is no longer needed.
     PruneHistory(Vec<(SlotRange, Epoch)>),
+    /// Passes `notice` to the append connections of `recipient`, if it has any.
+    Relay {
+        recipient: Incarnation,
+        notice: HandoffNotice,
+    },
+}
+
+/// A message between the two owners of a planned handoff. Each replica relays it, so it can arrive
+/// three times or never. The controller passes on the same facts, more slowly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HandoffNotice {
+    pub slots: SlotRange,
+    /// The sender's epoch.
+    pub epoch: Epoch,
+    pub kind: NoticeKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum NoticeKind {
+    /// The sender has served in the epoch, and will never use its lease again.
+    Released,
+    Serving,
 }
 
 /// Tells a replica which log the owner adopted. It implies a fence at `history.last_epoch()`, is
@@ -95,6 +117,7 @@ pub enum ReplicaMessage {
     /// Sent when the value changes; a new connection starts with `false`. While a quorum is full,
     /// the owner refuses writes other than removals.
     DiskFull(bool),
+    Relayed(HandoffNotice),
 }
 
 /// A replica's durable log at the time of a fence.
@@ -208,6 +231,8 @@ pub enum ReadOperation {
     ScanLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
     /// A hint that fetches of these slots will follow. It is answered with no item.
     PrepareFetches { slots: Vec<Slot> },
+    /// Like `ScanLargeKeys`, but each key is only named, by a `LargeKey` item.
+    ListLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,6 +53,13 @@ impl State {
         self.owners[epoch as usize].phase != Phase::Claiming
     }
 
+    /// Whether the owner has had the promises that its `EpochStart` needs.
+    fn may_have_started(&self, epoch: Epoch) -> bool {
+        let promises = self.owners[epoch as usize].promises.iter();
+        self.has_served(epoch)
+            || promises.filter(|&&has_promised| has_promised).count() >= QUORUM_SIZE
+    }
+
     fn advance_time(&mut self) {
         let owner_timers = self
             .owners
@@ -82,7 +89,16 @@ pub enum Action {
     AdvanceTime,
     Fence(Epoch, ReplicaIndex),
     StartServing(Epoch),
-    GrantLease { epoch: Epoch, replica: ReplicaIndex, is_delayed: bool },
+    /// The claimant has a `Released` notice for `released_epoch`.
+    IgnoreBarrier {
+        epoch: Epoch,
+        released_epoch: Epoch,
+    },
+    GrantLease {
+        epoch: Epoch,
+        replica: ReplicaIndex,
+        is_delayed: bool,
+    },
     DeliverDelayedGrant,
     StopServing(Epoch),
     ReleaseLease(Epoch, ReplicaIndex),
@@ -114,6 +130,10 @@ impl Model for LeaseModel {
                 Phase::Claiming => {
                     actions.extend(voters.map(|&replica| Action::Fence(epoch, replica)));
                     actions.push(Action::StartServing(epoch));
+                    actions.extend(
+                        (0..epoch)
+                            .map(|released_epoch| Action::IgnoreBarrier { epoch, released_epoch }),
+                    );
                 }
                 // No claim follows the last epoch, so its leases cannot matter.
                 _ if epoch + 1 == self.parameters.epoch_count => {}
@@ -160,14 +180,25 @@ impl Model for LeaseModel {
             }
             Action::StartServing(epoch) => {
                 let owner = &mut next.owners[epoch as usize];
-                let promise_count =
-                    owner.promises.iter().filter(|&&has_promised| has_promised).count();
-                if promise_count < QUORUM_SIZE
+                if !state.may_have_started(epoch)
                     || (owner.barrier_ticks > 0 && has_guard(Guard::WaitForLeaseBarrier))
                 {
                     return None;
                 }
                 *owner = Owner { phase: Phase::Serving, ..Owner::default() };
+            }
+            Action::IgnoreBarrier { epoch, released_epoch } => {
+                // Stands for "the adopted log ends in a later epoch". The log model shows that it
+                // does if that epoch's `EpochStart` has committed, which serving requires.
+                let has_later_start =
+                    (released_epoch + 1..epoch).any(|later| state.may_have_started(later));
+                if !state.may_have_started(epoch)
+                    || state.owners[released_epoch as usize].phase != Phase::Released
+                    || (has_later_start && has_guard(Guard::CompareReleasedEpoch))
+                {
+                    return None;
+                }
+                next.owners[epoch as usize].barrier_ticks = 0;
             }
             Action::GrantLease { epoch, replica, is_delayed } => {
                 let grantor = &mut next.replicas[replica as usize];

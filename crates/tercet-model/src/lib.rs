@@ -58,6 +58,8 @@ pub enum Guard {
     CountLeaseFromRequest,
     /// A release ends the leases of one epoch only.
     ReleaseOneEpoch,
+    /// A release notice cancels the lease barriers only if the adopted log ends in its epoch.
+    CompareReleasedEpoch,
 }
 
 /// The size of a model, and the rule that it lacks.

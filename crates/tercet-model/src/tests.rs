@@ -107,6 +107,7 @@ fn leases_need_each_guard() {
         Guard::AssumeLeaseAfterRestart,
         Guard::CountLeaseFromRequest,
         Guard::ReleaseOneEpoch,
+        Guard::CompareReleasedEpoch,
         Guard::CountRetainedReplicas,
     ] {
         check_leases(

@@ -56,8 +56,7 @@ impl DegradationDetector {
 
         for (node, report) in liveness.iter_compute_reports() {
             let round_trip = report.get_quorum_round_trip();
-            let is_within =
-                |limit| !report.is_clock_skewed && round_trip.is_none_or(|time| time <= limit);
+            let is_within = |limit| round_trip.is_none_or(|time| time <= limit);
             if topology.compute_nodes[&node].is_degraded {
                 let recurrence_count = self.recurrences.get(&node).map_or(0, |&(count, _)| count);
                 let delay =

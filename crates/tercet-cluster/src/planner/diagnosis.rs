@@ -57,7 +57,7 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
         list_compute_nodes(
             status,
             "Compute nodes evacuated for slow round trips to storage",
-            |node| node.state == NodeState::Degraded && !node.is_clock_skewed,
+            |node| node.state == NodeState::Degraded,
         ),
     ];
     let zone_problems = find_down_zones(status).map(|zone| format!("Zone {zone} is down."));

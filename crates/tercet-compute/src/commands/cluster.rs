@@ -44,7 +44,7 @@ impl TopologyReplies {
             let mut encoded = Vec::new();
             let reply = &mut ReplyWriter::new(&mut encoded, protocol);
             let (own_id, uses_tls) = (node.ownership.node_id, node.config.tls_key.is_some());
-            let ranges = collect_ranges(&topology, own_id, &unadvertised_slots);
+            let ranges = collect_ranges(&topology, &unadvertised_slots);
             let shards = collect_shards(&topology, &ranges, own_id);
             match command {
                 ServerCommand::ClusterSlots => write_slots(&topology, &ranges, reply),
@@ -57,24 +57,24 @@ impl TopologyReplies {
     }
 }
 
-/// Slots that this node has claimed and serves. If it is cut off from the controllers before it
-/// sees them advertised, other nodes redirect clients here, so its own map must agree.
+/// Slots that their assigned owner is known to serve. If this node is cut off from the controllers
+/// before it sees them advertised, clients are still redirected there, so its own map must agree.
 fn find_unadvertised_slots(node: &Node, topology: &Topology) -> Vec<Slot> {
-    let claims = topology.slots.ranges().iter().filter(|(_, placement)| {
-        placement.assigned_owner.node == node.ownership.node_id && !placement.is_claimed()
+    let claims = topology.slots.ranges().iter().filter(|(_, placement)| !placement.is_claimed());
+    let served_slots = claims.flat_map(|(range, placement)| {
+        range.iter().filter(|&slot| {
+            node.ownership.served_epochs.find_owner(slot, placement) != placement.advertised_owner
+        })
     });
-    claims.flat_map(|(range, _)| range.iter()).filter(|&slot| node.slots.is_served(slot)).collect()
+    served_slots.collect()
 }
 
-fn collect_ranges(
-    topology: &Topology,
-    own_id: NodeId,
-    unadvertised_slots: &[Slot],
-) -> Vec<(SlotRange, NodeId)> {
+fn collect_ranges(topology: &Topology, unadvertised_slots: &[Slot]) -> Vec<(SlotRange, NodeId)> {
     SlotRange::coalesce(SlotRange::ALL.iter().filter_map(|slot| {
+        let placement = topology.slots.get(slot)?;
         match unadvertised_slots.binary_search(&slot) {
-            Ok(_) => Some((slot, own_id)),
-            Err(_) => Some((slot, topology.slots.get(slot)?.advertised_owner?.node)),
+            Ok(_) => Some((slot, placement.assigned_owner.node)),
+            Err(_) => Some((slot, placement.advertised_owner?.node)),
         }
     }))
 }

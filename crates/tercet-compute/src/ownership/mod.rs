@@ -1,7 +1,10 @@
 //! Claims and hands off slots.
 
+mod claims;
 mod manager;
+mod preloads;
 mod report;
+mod routing;
 mod shutdown;
 
 use std::num::NonZeroUsize;
@@ -19,6 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use self::manager::Manager;
 use self::report::Reporter;
+use self::routing::ServedEpochs;
 use crate::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::replication::{ReadMode, Replicator};
@@ -68,6 +72,7 @@ pub struct Ownership {
     pub incarnation: Incarnation,
     pub residency: Arc<ResidencyManager>,
     pub replicator: Arc<Replicator>,
+    pub(crate) served_epochs: Arc<ServedEpochs>,
 }
 
 impl Ownership {
@@ -102,13 +107,14 @@ pub async fn start(
 
     let residency =
         ResidencyManager::start(config, network, controller.clone(), slots.clone(), registry)?;
-    let manager = Manager::new(
-        identity,
-        controller.clone(),
-        replicator.clone(),
-        residency.clone(),
-        slots.clone(),
-    );
+    let ownership = Ownership {
+        node_id,
+        incarnation,
+        residency: residency.clone(),
+        replicator: replicator.clone(),
+        served_epochs: Arc::default(),
+    };
+    let manager = Manager::new(&ownership, controller.clone(), slots.clone());
     tokio::spawn(manager.run(claim_events));
     tokio::spawn(shutdown::drain_on_signal(
         signal(SignalKind::terminate())?,
@@ -125,7 +131,7 @@ pub async fn start(
         residency: residency.clone(),
     }
     .spawn(registry);
-    Ok(Arc::new(Ownership { node_id, incarnation, residency, replicator }))
+    Ok(Arc::new(ownership))
 }
 
 async fn watch_event_loops(event_loops: Arc<EventLoops>, replicator: Arc<Replicator>) {

@@ -76,7 +76,7 @@ impl Reporter {
                     .iter()
                     .sum::<Duration>()
                     .checked_div(latencies.len() as u32),
-                ..ComputeReport::default()
+                is_clock_skewed: self.replicator.is_clock_skewed(),
             });
         }
     }

@@ -13,7 +13,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_log::message::{Hello, ReplicaMessage, SlotProgress, WriterMessage};
-use tercet_log::writer::{Claim, Event, SlotStatus, Writer};
+use tercet_log::writer::{Claim, Event, OutgoingNotice, SlotStatus, Writer};
 use tercet_log::{DiskMark, Epoch, NodeId, RecordHeader, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_net::{Connection, Receiver, Sender};
 use tokio::runtime::Handle;
@@ -145,6 +145,10 @@ impl Appender {
         self.update(|state, _| state.writer.promote_learner(slots, epoch, read_time()));
     }
 
+    pub fn send_notice(&self, notice: &OutgoingNotice) {
+        self.update(|state, _| state.writer.send_notice(notice));
+    }
+
     pub fn send_event(&self, event: ClaimEvent) {
         _ = self.state.lock().claim_events.send(event);
     }
@@ -271,6 +275,7 @@ impl State {
                     self.publish_status(slot, epoch, status, wakers);
                     has_stalled |= status == SlotStatus::Stalled;
                 }
+                Event::Notice(notice) => _ = self.claim_events.send(ClaimEvent::Notice(notice)),
                 Event::Disconnect(node) => self.links[&node].disconnect.notify_one(),
             }
         }

@@ -154,6 +154,11 @@ impl Leases {
         self.state.lock().links.values().for_each(|link| link.trigger.notify_one());
     }
 
+    pub fn is_clock_skewed(&self) -> bool {
+        let (state, now) = (self.state.lock(), read_clocks());
+        state.leases.values().any(|lease| lease.resolve_wall_clock_ms(now) != now.wall_clock_ms)
+    }
+
     /// The last round trip to each connected storage node.
     pub fn collect_round_trips(&self) -> Vec<(NodeId, Duration)> {
         let state = self.state.lock();

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 pub use tercet_log::lease_holder::ClockReading;
-use tercet_log::message::Hello;
-use tercet_log::writer::Claim;
+use tercet_log::message::{HandoffNotice, Hello};
 pub use tercet_log::writer::SlotStatus;
+use tercet_log::writer::{Claim, OutgoingNotice};
 use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time};
 use tercet_net::{Network, Service, clock};
 use tokio::runtime::Handle;
@@ -64,6 +64,7 @@ pub enum ClaimEvent {
         slot: Slot,
         epoch: Epoch,
     },
+    Notice(HandoffNotice),
 }
 
 /// What every link task needs.
@@ -153,6 +154,15 @@ impl Replicator {
             self.shared.appender.promote_learner(range, epoch);
         }
         self.shared.leases.promote_learner(slots);
+    }
+
+    pub fn send_notice(&self, notice: &OutgoingNotice) {
+        self.shared.appender.send_notice(notice);
+    }
+
+    /// Whether expiry uses the time of a storage quorum in place of this node's wall clock.
+    pub fn is_clock_skewed(&self) -> bool {
+        self.shared.leases.is_clock_skewed()
     }
 
     pub fn renew_leases(&self) {

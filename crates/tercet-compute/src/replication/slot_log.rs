@@ -133,10 +133,8 @@ impl SlotLog {
         if self.status() == SlotStatus::Fenced { Poll::Ready(Err(Fenced)) } else { lease.map(Ok) }
     }
 
-    /// Sets the LSN of the committed `EpochStart` record. Loading can begin on another thread as
-    /// soon as recovery is reported, and must not accept a replica that is behind this LSN.
+    /// Sets the LSN of the `EpochStart` record.
     pub(super) fn set_start_lsn(&self, lsn: Lsn) {
-        self.commit_lsn.store(lsn, Release);
         self.last_lsn.store(lsn, Relaxed);
     }
 

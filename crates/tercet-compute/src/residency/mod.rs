@@ -8,6 +8,7 @@
 mod fetch_client;
 mod keys;
 mod large_keys;
+mod log_follower;
 mod memory;
 mod metrics;
 mod pacer;
@@ -37,7 +38,7 @@ pub use self::keys::FetchError;
 pub(crate) use self::memory::MemoryBudget;
 use self::metrics::Metrics;
 use self::pacer::Pacer;
-pub(crate) use self::preload::{Snapshot, Snapshots};
+pub(crate) use self::preload::{PreloadTokens, Snapshot, Snapshots};
 use self::reader::StorageReader;
 use crate::ComputeConfig;
 use crate::replication::SlotLog;

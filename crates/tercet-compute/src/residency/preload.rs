@@ -1,27 +1,23 @@
 //! Copies slots that another node still serves, ahead of a planned handoff.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Weak;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use tercet_cluster::Preload;
 use tercet_data::effect::decode_effects;
 use tercet_data::{FetchTicket, KeyBuilder, LoadedSegment, SegmentBuilder, SlotTable};
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
-use tercet_log::{HashRange, Lsn, REPLICA_COUNT, Slot};
-use tokio::time::{sleep, timeout};
+use tercet_log::{HashRange, Lsn, Slot};
+use tokio::time::sleep;
 
+use super::log_follower::LogBuffer;
 use super::memory::Reservation;
 use super::reader::ReadStream;
 use super::{LARGE_KEY_BYTES, ResidencyManager};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// The handoff starts once a pass over the new records is this short.
-const SHORT_PASS_DURATION: Duration = Duration::from_millis(10);
-const MAX_PASS_COUNT: u32 = 8;
-/// Clients wait meanwhile. After this long, serving with no key resident is the lesser cost.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// A slot's committed state at `lsn`.
 pub(crate) struct Snapshot {
@@ -33,82 +29,82 @@ pub(crate) struct Snapshot {
 /// Snapshots of slots that share their replicas.
 pub(crate) type Snapshots = BTreeMap<Slot, Snapshot>;
 
+/// Slots that share their replicas. A slot's preload is cancelled once its token has no owner.
+pub(crate) type PreloadTokens = BTreeMap<Slot, Weak<()>>;
+
+/// Waits before a repeated `attempt`, and returns the slots that are neither cancelled nor done.
+async fn select_targets(
+    tokens: &PreloadTokens,
+    attempt: u32,
+    done_slots: &BTreeSet<Slot>,
+) -> Option<Vec<ReadTarget>> {
+    let targets: Vec<_> = (tokens.iter())
+        .filter(|(slot, token)| token.strong_count() > 0 && !done_slots.contains(slot))
+        .map(|(&slot, _)| ReadTarget { slot, owner_epoch: None, min_lsn: 0 })
+        .collect();
+    if targets.is_empty() {
+        return None;
+    }
+    if attempt > 0 {
+        sleep(RETRY_DELAY * attempt.min(50)).await;
+    }
+    Some(targets)
+}
+
 impl ResidencyManager {
-    /// Retries until every slot whose token is alive has a recent snapshot.
-    pub(crate) async fn preload_slots(
-        &self,
-        tokens: &BTreeMap<Slot, Weak<()>>,
+    /// Retries until every slot that is not cancelled is scanned. Then waits for `permit`, and
+    /// returns it with snapshots that are a few milliseconds old.
+    pub(crate) async fn preload_slots<P>(
+        self: &Arc<Self>,
+        tokens: &PreloadTokens,
         preload: Preload,
-    ) -> Snapshots {
-        let _permit = self.scan_permits.acquire().await;
+        permit: impl Future<Output = P>,
+    ) -> (Snapshots, P) {
+        let scan_permit = self.scan_permits.acquire().await;
+        let log_buffer = LogBuffer::start(self, tokens.keys().copied()).await;
         let mut snapshots = Snapshots::new();
         for attempt in 0.. {
-            let targets: Vec<_> = (tokens.iter())
-                .filter(|(slot, token)| token.strong_count() > 0 && !snapshots.contains_key(slot))
-                .map(|(&slot, _)| ReadTarget { slot, owner_epoch: None, min_lsn: 0 })
-                .collect();
-            if targets.is_empty() {
+            let scanned_slots = BTreeSet::from_iter(snapshots.keys().copied());
+            let Some(targets) = select_targets(tokens, attempt, &scanned_slots).await else {
                 break;
-            }
-            sleep(RETRY_DELAY * attempt.min(50)).await;
+            };
             if let Err(error) = self.scan_snapshots(targets, preload, attempt, &mut snapshots).await
             {
                 tracing::debug!(%error, "cannot preload slots");
             }
         }
-        let mut attempt = 0;
-        for _ in 0..MAX_PASS_COUNT {
-            let start = Instant::now();
-            match self.follow_logs(&mut snapshots, attempt).await {
-                Ok(()) if start.elapsed() < SHORT_PASS_DURATION => break,
-                Ok(()) => {}
-                Err(_) => attempt += 1,
-            }
-        }
-        snapshots
+        drop(scan_permit);
+        let permit = permit.await;
+        self.update_snapshots(&mut snapshots, log_buffer).await;
+        (snapshots, permit)
     }
 
-    /// Tries to bring each snapshot to the LSN that `target_lsns` has for its slot.
-    pub(crate) async fn catch_up(
+    /// Retries until every slot that is not cancelled is checked.
+    pub(crate) async fn find_slots_with_large_keys(
         &self,
-        snapshots: &mut Snapshots,
-        target_lsns: &BTreeMap<Slot, Lsn>,
-    ) {
-        let follow = async {
-            for attempt in 0.. {
-                if snapshots.iter().all(|(slot, snapshot)| snapshot.lsn >= target_lsns[slot]) {
-                    return;
-                }
-                if attempt >= REPLICA_COUNT as u32 {
-                    sleep(Duration::from_millis(attempt.into())).await;
-                }
-                _ = self.follow_logs(snapshots, attempt).await;
-            }
-        };
-        _ = timeout(CATCH_UP_TIMEOUT, follow).await;
-    }
-
-    async fn follow_logs(&self, snapshots: &mut Snapshots, attempt: u32) -> io::Result<()> {
-        let starts: Vec<_> =
-            snapshots.iter().map(|(&slot, snapshot)| (slot, snapshot.lsn + 1)).collect();
-        let Some(&(first_slot, _)) = starts.first() else { return Ok(()) };
-        let operation = ReadOperation::ReadLog { starts, committed_only: true };
-        let mut stream = self.reader.open_stream(first_slot, operation, 0, attempt).await?;
-        while let Some(item) = stream.next_item().await? {
-            let ReadItem::Records(records) = item else { continue };
-            for record in records.decode() {
-                let record = record.map_err(io::Error::other)?;
-                let (slot, lsn) = (record.header().slot, record.header().lsn);
-                if let Some(snapshot) = snapshots.get_mut(&slot).filter(|old| old.lsn + 1 == lsn) {
-                    snapshot.lsn = lsn;
-                    if let Err(error) = snapshot.table.apply_effects(record.payload()) {
-                        tracing::error!(slot, lsn, %error, "a record does not apply to the preloaded slot");
-                        snapshots.remove(&slot);
-                    }
+        tokens: &PreloadTokens,
+    ) -> BTreeSet<Slot> {
+        let (mut checked_slots, mut large_slots) = (BTreeSet::new(), BTreeSet::new());
+        for attempt in 0.. {
+            let Some(targets) = select_targets(tokens, attempt, &checked_slots).await else {
+                break;
+            };
+            let first_slot = targets[0].slot;
+            let operation =
+                ReadOperation::ListLargeKeys { targets, min_key_bytes: LARGE_KEY_BYTES };
+            let Ok(mut stream) = self.reader.open_stream(first_slot, operation, 0, attempt).await
+            else {
+                continue;
+            };
+            while let Ok(Some(item)) = stream.next_item().await {
+                match item {
+                    ReadItem::LargeKey { slot, .. } => _ = large_slots.insert(slot),
+                    ReadItem::SnapshotEnd { slot, .. } => _ = checked_slots.insert(slot),
+                    _ => {}
                 }
             }
         }
-        Ok(())
+        large_slots
     }
 
     async fn scan_snapshots(

@@ -133,7 +133,7 @@ impl Slots {
     }
 
     /// Drops a table that holds changes which will not be logged. The ownership module then loads
-    /// the slot again under a new epoch.
+    /// the slot again, in the same epoch.
     pub(crate) fn abandon(&self, mut locked: LockedSlot) {
         tracing::warn!(slot = locked.slot, "reloading a slot to undo unlogged changes");
         locked.log.abandon();

@@ -101,6 +101,12 @@ impl Replica {
                     self.prune_history(slot, epoch);
                 }
             }
+            WriterMessage::Relay { recipient, notice } => {
+                let connections = self.connections.iter();
+                for (&id, _) in connections.filter(|(_, other)| other.incarnation == recipient) {
+                    self.messages.push_back((id, ReplicaMessage::Relayed(notice)));
+                }
+            }
         }
         Ok(())
     }

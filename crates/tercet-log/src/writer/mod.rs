@@ -20,11 +20,12 @@ use self::links::Links;
 use self::outbox::{Entry, Outbox};
 use self::slot::{Phase, SlotWriter};
 use crate::message::{
-    Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, Trust, WriterMessage,
+    HandoffNotice, Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, Trust,
+    WriterMessage,
 };
 use crate::{
-    DiskMark, Epoch, LogPosition, Lsn, NodeId, REPLICA_COUNT, Record, RecordKind, Slot, SlotRange,
-    Time,
+    DiskMark, Epoch, Incarnation, LogPosition, Lsn, NodeId, REPLICA_COUNT, Record, RecordKind,
+    Slot, SlotRange, Time,
 };
 
 /// After this long, the outcome of an uncommitted record is reported as unknown.
@@ -45,6 +46,17 @@ pub struct Claim {
     pub replicas: [NodeId; REPLICA_COUNT],
     /// The new member of `replicas` during a replica change. It gets records but has no vote.
     pub learner: Option<NodeId>,
+    /// An earlier epoch whose owner has served and then released its lease. If the adopted log ends
+    /// in that epoch, no lease is in use, and the claim ignores the lease barriers.
+    pub released_epoch: Option<Epoch>,
+}
+
+/// A notice, and the replicas that relay it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutgoingNotice {
+    pub replicas: [NodeId; REPLICA_COUNT],
+    pub recipient: Incarnation,
+    pub notice: HandoffNotice,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +77,7 @@ pub enum SlotStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
     /// The `EpochStart` record, which follows `adopted`, is committed, so the slot can be loaded.
+    /// It follows that record's `Committed`, because loading needs the commit LSN as its `min_lsn`.
     Recovered {
         slot: Slot,
         epoch: Epoch,
@@ -78,6 +91,7 @@ pub enum Event {
     },
     /// The replica lags by too much. The driver closes the connection and opens a new one.
     Disconnect(NodeId),
+    Notice(HandoffNotice),
 }
 
 /// The writer of all slots of one compute incarnation.
@@ -159,6 +173,12 @@ impl Writer {
         }
     }
 
+    pub fn send_notice(&mut self, outgoing: &OutgoingNotice) {
+        for node in outgoing.replicas {
+            self.links.enqueue(node, Entry::Relay(outgoing.recipient, outgoing.notice));
+        }
+    }
+
     /// Encodes the slot's next record. A driver that tracks LSNs itself can encode it instead.
     pub fn build_record(&self, slot: Slot, kind: RecordKind, payload: &[u8]) -> Option<Record> {
         Some(self.slots.get(slot)?.build_record(kind, 0, payload))
@@ -223,6 +243,7 @@ impl Writer {
                     self.handle_rejection(node, rejection, now);
                 }
             }
+            ReplicaMessage::Relayed(notice) => self.events.push_back(Event::Notice(notice)),
             ReplicaMessage::DiskFull(is_disk_full) => {
                 link.is_disk_full = is_disk_full;
                 for slot in link.slots.clone() {
@@ -385,12 +406,12 @@ impl Writer {
         if lsn == old_commit_lsn {
             return;
         }
+        self.events.push_back(Event::Committed(SlotProgress { slot, epoch, lsn }));
         if old_commit_lsn == 0 {
             // Loading waits for the replicas to learn this commit LSN, so it is sent at once.
             self.next_tick = now;
             self.events.push_back(Event::Recovered { slot, epoch, adopted: writer.adopted });
         }
-        self.events.push_back(Event::Committed(SlotProgress { slot, epoch, lsn }));
         if writer.phase == Phase::Starting && now < writer.lease_barrier {
             self.lease_barriers.insert((writer.lease_barrier, slot, epoch));
         } else if writer.phase != Phase::Serving && writer.tail.is_empty() {

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::message::{Attachment, SlotProgress, WriterMessage};
-use crate::{Epoch, Record, RecordBatch, Slot, SlotRange};
+use crate::message::{Attachment, HandoffNotice, SlotProgress, WriterMessage};
+use crate::{Epoch, Incarnation, Record, RecordBatch, Slot, SlotRange};
 
 /// The size of a fragment, and the size at which a batch ends.
 pub(super) const FRAGMENT_LENGTH: usize = 128 << 10;
@@ -15,6 +15,7 @@ pub(super) enum Entry {
     Record(Record),
     Commit(SlotProgress),
     PruneHistory(Slot, Epoch),
+    Relay(Incarnation, HandoffNotice),
 }
 
 impl Entry {
@@ -24,6 +25,7 @@ impl Entry {
             Self::Attach(attachment) => attachment.slot,
             Self::Record(record) => record.header().slot,
             Self::Commit(progress) => progress.slot,
+            Self::Relay(_, notice) => notice.slots.first,
         }
     }
 
@@ -87,6 +89,7 @@ impl Outbox {
                 (WriterMessage::Fragment { bytes, is_last }, usize::from(is_last))
             }
             Entry::Record(_) | Entry::Commit(_) => build_append(queue),
+            &Entry::Relay(recipient, notice) => (WriterMessage::Relay { recipient, notice }, 1),
             Entry::Attach(_) => merge_prefix(queue, WriterMessage::Attach, |entry| match entry {
                 Entry::Attach(attachment) => Some(attachment.clone()),
                 _ => None,

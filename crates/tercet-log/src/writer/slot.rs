@@ -49,6 +49,7 @@ pub(super) struct SlotWriter {
     /// The last record of the adopted log.
     pub adopted: LogPosition,
     pub lease_barrier: Time,
+    released_epoch: Option<Epoch>,
     history: EpochHistory,
     claim_timestamp_ms: u64,
 }
@@ -72,6 +73,7 @@ impl SlotWriter {
             tail: VecDeque::new(),
             adopted: LogPosition::default(),
             lease_barrier: Time(0),
+            released_epoch: claim.released_epoch,
             history: EpochHistory::default(),
             claim_timestamp_ms,
         }
@@ -116,6 +118,11 @@ impl SlotWriter {
         }
         if !self.has_promise_quorum() {
             return None;
+        }
+        // That epoch's owner waited for all earlier leases, and a later owner that had served
+        // would have its `EpochStart` in the adopted log (I5).
+        if self.released_epoch == Some(self.adopted.epoch) {
+            self.lease_barrier = Time(0);
         }
         let record = self.build_record(RecordKind::EpochStart, self.claim_timestamp_ms, &[]);
         self.history.push(record.position());

@@ -9,13 +9,23 @@ const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
 const C: NodeId = NodeId(3);
 const EPOCH: Epoch = Epoch(9);
+const RELEASED_EPOCH: Epoch = Epoch(7);
 const START: Time = Time(0);
 
 fn claim_slots(learner: Option<NodeId>) -> Writer {
     let mut writer = Writer::default();
     [A, B, C].into_iter().for_each(|node| writer.handle_connected(node));
     let slots = SlotRange::new(0, 1);
-    writer.claim(&Claim { slots, epoch: EPOCH, replicas: [A, B, C], learner }, 0);
+    writer.claim(
+        &Claim {
+            slots,
+            epoch: EPOCH,
+            replicas: [A, B, C],
+            learner,
+            released_epoch: Some(RELEASED_EPOCH),
+        },
+        0,
+    );
     writer
 }
 
@@ -128,6 +138,40 @@ fn serves_only_after_epoch_start_commits_and_lease_barrier_passes() {
     writer.handle_timeout(START + Duration::from_millis(400));
     assert_eq!(writer.status(0), Some(SlotStatus::Available));
     assert_eq!(writer.status(1), Some(SlotStatus::Recovering));
+}
+
+#[test]
+fn ignores_lease_barrier_only_if_adopted_log_ends_in_released_epoch() {
+    let cases = [
+        (&[(RELEASED_EPOCH.0, 1)][..], SlotStatus::Available),
+        (&[(RELEASED_EPOCH.0, 1), (RELEASED_EPOCH.0 + 1, 5)], SlotStatus::Recovering),
+    ];
+    for (starts, expected) in cases {
+        let mut writer = claim_slots(None);
+        send_promise(&mut writer, A, &starts[..1], 4, 400);
+        send_promise(&mut writer, B, starts, 5, 400);
+        assert_eq!([A, B].map(|node| send_acknowledgement(&mut writer, node, 6)), [None, Some(6)]);
+        assert_eq!(writer.status(0), Some(expected));
+    }
+}
+
+#[test]
+fn reports_commit_lsn_before_recovery() {
+    let mut writer = claim_slots(None);
+    [A, B].into_iter().for_each(|node| send_promise(&mut writer, node, &[(1, 1)], 5, 0));
+    assert_eq!(send_acknowledgement(&mut writer, A, 6), None);
+    let progress = SlotProgress { slot: 0, epoch: EPOCH, lsn: 6 };
+    writer.handle_acknowledgements(B, vec![progress], START);
+    let expected = [
+        Event::Committed(progress),
+        Event::Recovered {
+            slot: 0,
+            epoch: EPOCH,
+            adopted: LogPosition { epoch: Epoch(1), lsn: 5 },
+        },
+        Event::StatusChanged { slot: 0, epoch: EPOCH, status: SlotStatus::Available },
+    ];
+    assert_eq!(writer.events, expected);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use tercet_cluster::ownership::Ownership;
 use tercet_cluster::{ClientCommand, CommandOutput, ComputeRegistration, HandoffPhase};
 use tercet_data::SlotTable;
 use tercet_log::lease_holder::{ClockReading, LeaseHolder, LeaseId};
+use tercet_log::message::{HandoffNotice, NoticeKind};
 use tercet_log::writer::{Claim, Event, SlotStatus, Writer};
 use tercet_log::{
     Epoch, Incarnation, LEASE_RENEWAL_INTERVAL, LogPosition, Lsn, NodeId, RecordKind, Slot,
@@ -237,7 +238,10 @@ impl ComputeProcess {
             Event::StatusChanged { status, .. } => {
                 context.statistics.commit_timeouts += u64::from(status == SlotStatus::Stalled);
             }
-            Event::Recovered { .. } => {}
+            Event::Notice(HandoffNotice { slots, epoch, kind: NoticeKind::Released }) => {
+                ownership.handle_released(slots, epoch);
+            }
+            Event::Recovered { .. } | Event::Notice(_) => {}
             Event::Disconnect(node) => self.close_append_connection(context, node),
         }
     }
@@ -305,6 +309,7 @@ impl ComputeProcess {
             self.writer.promote_learner(range, epoch, now.monotonic);
         }
         self.lease_holder.promote_learner(&actions.promotions);
+        actions.notices.iter().for_each(|notice| self.writer.send_notice(notice));
         for command in actions.commands {
             self.session.submit_command(context, command);
         }

@@ -21,6 +21,8 @@ const ITEM_OVERHEAD_BYTES: usize = 32;
 enum SizeFilter {
     AtMost(Option<u64>),
     Above(u64),
+    /// Like `Above`, without the keys' effects.
+    NamesAbove(u64),
 }
 
 /// Groups items into responses.
@@ -115,6 +117,10 @@ impl<F: FileSystem> StorageNode<F> {
                 slots.retain(|&slot| usize::from(slot) < tercet_log::SLOT_COUNT);
                 _ = self.engine.prepare_fetches(&slots).map_err(convert_error);
             }
+            ReadOperation::ListLargeKeys { ref targets, min_key_bytes } => {
+                let filter = SizeFilter::NamesAbove(min_key_bytes);
+                self.scan_slots(node_check, targets, Selection::ALL, filter, &mut writer);
+            }
             ReadOperation::ReadLog { ref starts, committed_only } => {
                 self.read_logs(node_check, starts, committed_only, &mut writer);
             }
@@ -144,6 +150,10 @@ impl<F: FileSystem> StorageNode<F> {
                         scanner.scan(ScanRequest { max_key_bytes, ..request }, emit)
                     }
                     SizeFilter::Above(min_key_bytes) => {
+                        scanner.scan_large_keys(request, min_key_bytes, emit)
+                    }
+                    SizeFilter::NamesAbove(min_key_bytes) => {
+                        let request = ScanRequest { max_key_bytes: Some(0), ..request };
                         scanner.scan_large_keys(request, min_key_bytes, emit)
                     }
                 }
