@@ -7,6 +7,7 @@ pub mod message;
 pub mod ownership;
 pub mod planner;
 mod report;
+mod round_trips;
 mod slot_map;
 mod state;
 pub mod status;
@@ -14,6 +15,7 @@ mod topology;
 
 pub use command::*;
 pub use report::*;
+pub use round_trips::*;
 pub use slot_map::*;
 pub use state::ClusterState;
 pub use status::ClusterStatus;

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tercet_log::{DiskMark, Incarnation, NodeId, QUORUM_SIZE, Slot, SlotRange};
+use tercet_log::{DiskMark, Incarnation, NodeId, Slot, SlotRange};
+
+use crate::round_trips::find_quorum_round_trip;
 
 /// A storage node also reports at once when `healthy`, `closed` or `learner_ready` changes.
 pub const STORAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -63,9 +65,11 @@ pub struct ComputeReport {
     pub partly_resident_slot_count: u32,
     /// Served slots. Those with no operations and no data may be omitted.
     pub slots: Vec<SlotLoad>,
-    /// By storage zone, the median round trip of the lease renewals since the last report. Unlike
+    /// By storage zone, the median round trip of the last lease renewals. Unlike
     /// commit latency, it can be measured on a node that has no writes or no slots.
     pub zone_round_trips: Vec<(String, Duration)>,
+    /// The minimum of a [`crate::RoundTripWindow`].
+    pub min_quorum_round_trip: Duration,
     /// The mean time from append to commit since the last report, if there were writes.
     pub commit_latency: Option<Duration>,
     /// The wall clock is over a second away from that of a storage quorum, which expiry then uses.
@@ -73,10 +77,7 @@ pub struct ComputeReport {
 }
 
 impl ComputeReport {
-    /// The round trip to the second nearest zone, which is a lower bound of the commit latency.
     pub fn get_quorum_round_trip(&self) -> Option<Duration> {
-        let mut round_trips: Vec<_> = self.zone_round_trips.iter().map(|&(_, time)| time).collect();
-        round_trips.sort_unstable();
-        round_trips.get(QUORUM_SIZE - 1).copied()
+        find_quorum_round_trip(&self.zone_round_trips)
     }
 }

@@ -11,8 +11,9 @@ use crate::LeaderCommand;
 
 /// A node is slow at this multiple of the fastest zone's quorum round trip.
 const SLOWDOWN_FACTOR: u32 = 4;
-/// Spans three consecutive reports.
-const DETECTION_DELAY: Duration = Duration::from_millis(1100);
+/// A node reports a slowdown only once it has lasted 0.8 s. If all zones are slow, the other nodes'
+/// reports arrive within this delay. It is short, because a new leader restarts it.
+const DETECTION_DELAY: Duration = Duration::from_millis(250);
 /// How long a degraded node must be fast before it recovers. It doubles with each recurrence.
 const RECOVERY_DELAY: Duration = Duration::from_secs(10);
 const MAX_RECOVERY_DELAY_EXPONENT: u32 = 5;
@@ -55,16 +56,15 @@ impl DegradationDetector {
             .count();
 
         for (node, report) in liveness.iter_compute_reports() {
-            let round_trip = report.get_quorum_round_trip();
-            let is_within = |limit| round_trip.is_none_or(|time| time <= limit);
             if topology.compute_nodes[&node].is_degraded {
                 let recurrence_count = self.recurrences.get(&node).map_or(0, |&(count, _)| count);
                 let delay =
                     RECOVERY_DELAY * (1 << recurrence_count.min(MAX_RECOVERY_DELAY_EXPONENT));
-                if is_within(threshold / 4 * 3) && self.fast_nodes.observe_key(node, now) >= delay {
+                let is_fast = report.get_quorum_round_trip() <= Some(threshold / 4 * 3);
+                if is_fast && self.fast_nodes.observe_key(node, now) >= delay {
                     round.push_command(LeaderCommand::SetDegraded { node, is_degraded: false });
                 }
-            } else if !is_within(threshold)
+            } else if report.min_quorum_round_trip > threshold
                 && liveness.get_compute_health(node).is_renewing()
                 && self.slow_nodes.observe_key(node, now) >= DETECTION_DELAY
                 && degraded_count < max_degraded_count

@@ -1,3 +1,5 @@
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use tercet_cluster::status::NodeState;
 use tercet_cluster::{HandoffPhase, Preload};
 
@@ -64,6 +66,26 @@ fn moves_nothing_for_short_spike_or_when_all_zones_are_slow() {
         set_round_trip(&mut cluster, zone, milliseconds);
     }
     cluster.assert_no_slot_moves(60 * SECOND);
+}
+
+#[test]
+fn moves_nothing_from_zone_with_jitter_and_stalls() {
+    let (mut cluster, mut rng) = (MockCluster::start(6, 6), SmallRng::seed_from_u64(1));
+    for _ in 0..500 {
+        for (round_trips_ms, duration_ms) in [(3..=10, 100..=300), (20..=400, 100..=900)] {
+            set_round_trip(&mut cluster, "a", rng.random_range(round_trips_ms));
+            cluster.assert_no_slot_moves(rng.random_range(duration_ms) * MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn change_of_leader_does_not_restart_detection() {
+    let mut cluster = MockCluster::start(6, 6);
+    set_round_trip(&mut cluster, "a", 40);
+    cluster.run_for(SECOND);
+    cluster.replace_leader();
+    assert!(cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some()) <= SECOND / 2);
 }
 
 #[test]

@@ -34,6 +34,7 @@ pub struct MockNode {
     /// Storage zones that a compute node cannot reach.
     pub unreachable_zones: Vec<&'static str>,
     pub round_trip: Duration,
+    round_trip_window: RoundTripWindow,
     last_renewal_time: Time,
 }
 
@@ -284,11 +285,14 @@ impl MockCluster {
                 ProcessState::Paused => {}
             }
             if node.state == ProcessState::Running && !node.is_partitioned_from_leader {
+                let sample = ZONES.map(|zone| (zone.to_owned(), node.round_trip));
+                node.round_trip_window.add_sample(&sample);
                 let report = ComputeReport {
                     thread_count: 1,
                     max_memory_bytes: 1 << 30,
                     slots: loads.remove(&id).unwrap_or_default(),
-                    zone_round_trips: ZONES.map(|zone| (zone.to_owned(), node.round_trip)).into(),
+                    zone_round_trips: sample.into(),
+                    min_quorum_round_trip: node.round_trip_window.get_minimum(),
                     ..Default::default()
                 };
                 self.planner.handle_compute_report(

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tercet_cluster::{COMPUTE_REPORT_INTERVAL, ComputeReport, SlotLoad};
+use tercet_cluster::{
+    COMPUTE_REPORT_INTERVAL, ComputeReport, ROUND_TRIP_SAMPLE_INTERVAL, RoundTripWindow, SlotLoad,
+};
 use tercet_controller_client::ControllerClient;
 use tercet_log::{NodeId, SLOT_COUNT};
 
@@ -15,7 +17,8 @@ use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
 use crate::slots::Slots;
 
-const SAMPLES_PER_REPORT: u32 = 5;
+const SAMPLES_PER_REPORT: u128 =
+    COMPUTE_REPORT_INTERVAL.as_millis() / ROUND_TRIP_SAMPLE_INTERVAL.as_millis();
 
 pub(super) struct Reporter {
     pub node_id: NodeId,
@@ -40,9 +43,10 @@ impl Reporter {
 
     async fn run(self, commit_duration: Histogram, served_slots: Gauge) {
         let mut operation_counts = vec![0; SLOT_COUNT];
+        let mut round_trips = RoundTripWindow::default();
         loop {
             let start = Instant::now();
-            let latencies = self.sample_commit_latencies().await;
+            let latencies = self.sample_latencies(&mut round_trips).await;
             let elapsed_seconds = start.elapsed().as_secs_f64();
             let mut slots = Vec::new();
             let ranges = self.controller.get_topology().get_advertised_ranges();
@@ -72,6 +76,7 @@ impl Reporter {
                 partly_resident_slot_count: self.residency.count_loading_slots(),
                 slots,
                 zone_round_trips: self.collect_zone_round_trips(),
+                min_quorum_round_trip: round_trips.get_minimum(),
                 commit_latency: latencies
                     .iter()
                     .sum::<Duration>()
@@ -81,16 +86,20 @@ impl Reporter {
         }
     }
 
-    /// Takes one report interval, during which it adapts the load rate to the 90th percentile.
-    async fn sample_commit_latencies(&self) -> Vec<Duration> {
+    /// Returns commit latencies when the next report is due. Meanwhile it adapts the load rate to
+    /// their 90th percentile.
+    async fn sample_latencies(&self, round_trips: &mut RoundTripWindow) -> Vec<Duration> {
         let mut latencies = Vec::new();
         for _ in 0..SAMPLES_PER_REPORT {
-            tokio::time::sleep(COMPUTE_REPORT_INTERVAL / SAMPLES_PER_REPORT).await;
+            tokio::time::sleep(ROUND_TRIP_SAMPLE_INTERVAL).await;
             let mut sample = self.replicator.take_commit_latencies();
             sample.sort_unstable();
             let latency = sample.get(sample.len() * 9 / 10).copied();
             self.residency.adapt_to_latency(latency, &self.replicator.collect_round_trips());
             latencies.append(&mut sample);
+            if round_trips.add_sample(&self.collect_zone_round_trips()) {
+                break;
+            }
         }
         latencies
     }

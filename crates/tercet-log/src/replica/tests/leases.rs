@@ -97,3 +97,14 @@ fn new_member_assumes_full_lease() {
     }
     assert_eq!(harness.request_barrier_ms(&[(2, 1)]), 500);
 }
+
+#[test]
+fn release_notice_reaches_only_its_recipient() {
+    let (mut harness, source) = Harness::with_records(1);
+    let target = harness.connect(&[(1, 1), (2, 2)]);
+    let notice = HandoffNotice { slots: RANGE, epoch: source.epoch(), kind: NoticeKind::Released };
+    for recipient in [target.incarnation, Incarnation(99)] {
+        harness.send(source, WriterMessage::Relay { recipient, notice });
+    }
+    assert_eq!(harness.sync().notices, [(target.connection, notice)]);
+}

@@ -58,6 +58,7 @@ struct Replies {
     promises: Vec<Promise>,
     acknowledgements: Vec<(u32, Lsn)>,
     rejections: Vec<(ConnectionId, RejectionReason)>,
+    notices: Vec<(ConnectionId, HandoffNotice)>,
 }
 
 struct Harness {
@@ -198,6 +199,7 @@ impl Harness {
                 ReplicaMessage::Rejected(rejections) => {
                     replies.rejections.extend(rejections.iter().map(|r| (connection, r.reason)));
                 }
+                ReplicaMessage::Relayed(notice) => replies.notices.push((connection, notice)),
                 ReplicaMessage::DiskFull(_) => {}
             }
         }
