@@ -104,7 +104,7 @@ pub struct LoadConfig {
     #[arg(long, default_value_t = 0)]
     pub rate: u64,
 
-    /// Length of the measurement, rounded up to whole seconds
+    /// Length of the measurement. Above 1 s it is rounded up to whole seconds
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub duration: Duration,
 
@@ -162,6 +162,13 @@ impl LoadConfig {
 
     fn get_timeout(&self) -> Duration {
         self.timeout.unwrap_or(Duration::from_secs(10))
+    }
+
+    fn get_rounded_duration(&self) -> Duration {
+        match self.get_second_count() {
+            1 => self.duration,
+            second_count => Duration::from_secs(second_count),
+        }
     }
 
     fn get_second_count(&self) -> u64 {

@@ -113,7 +113,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         let start_time =
             *self.shared.run.start_time.get_or_init(|| Instant::now() + self.config.warmup);
         self.recorder.start_time = start_time;
-        let end_time = start_time + Duration::from_secs(self.config.get_second_count());
+        let end_time = start_time + self.config.get_rounded_duration();
         let mean_interval_seconds = self.config.get_thread_count() as f64 / self.config.rate as f64;
         // The second term lets every connection be busy while each node has a partial pipeline queued.
         let depth = self.config.pipeline.get();
