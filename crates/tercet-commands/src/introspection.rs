@@ -5,6 +5,7 @@ use tercet_resp::ReplyWriter;
 use crate::flags::get_flag_names;
 use crate::keys::{KeyLocator, KeySpec};
 use crate::lookup::get_top_level_commands;
+use crate::syntax::write_arguments;
 use crate::{
     AclCategories, CommandError, CommandFlags, CommandResult, CommandSpec, KeyFlags, find_command,
     get_all_commands, matches_glob, resolve_command,
@@ -53,8 +54,10 @@ pub(crate) fn execute_help(
     reply.write_array_header(1 + subcommands.clone().count());
     let name = parent.get_display_name();
     reply.write_simple(format!("{name} <subcommand> [<arg> [value] [opt] ...]. Subcommands are:"));
-    subcommands
-        .for_each(|subcommand| reply.write_simple(subcommand.get_leaf_name().to_ascii_uppercase()));
+    for subcommand in subcommands {
+        let name = subcommand.get_leaf_name().to_ascii_uppercase();
+        reply.write_simple(format!("{name} {}", subcommand.get_syntax()).trim_end());
+    }
     Ok(())
 }
 
@@ -164,10 +167,20 @@ fn write_command_docs(reply: &mut ReplyWriter, specs: Vec<&CommandSpec>) {
     reply.write_map_header(specs.len());
     for spec in specs {
         reply.write_bulk(spec.name);
-        reply.write_map_header(2 + usize::from(!spec.subcommands.is_empty()));
-        let summary =
-            if spec.difference.is_empty() { "Same as in Redis 7.2." } else { spec.difference };
+        let arguments = spec.parse_syntax();
+        let omitted_count =
+            usize::from(arguments.is_empty()) + usize::from(spec.subcommands.is_empty());
+        reply.write_map_header(4 - omitted_count);
+        let summary = if spec.difference.is_empty() {
+            "No known difference from Redis or Valkey."
+        } else {
+            spec.difference
+        };
         ["summary", summary, "group", spec.group].iter().for_each(|text| reply.write_bulk(text));
+        if !arguments.is_empty() {
+            reply.write_bulk("arguments");
+            write_arguments(reply, &arguments, &mut (0..));
+        }
         if !spec.subcommands.is_empty() {
             reply.write_bulk("subcommands");
             write_command_docs(reply, spec.subcommands.iter().collect());
@@ -253,7 +266,7 @@ fn write_key_spec(reply: &mut ReplyWriter, key_spec: &KeySpec) {
             (build_keyword(keyword, start), build_range(0, 1, 0))
         }
         KeyLocator::Streams(start) => (build_keyword("STREAMS", start), build_range(-1, 1, 2)),
-        KeyLocator::SortDestination | KeyLocator::SortPatterns => {
+        KeyLocator::SortDestination | KeyLocator::SortPatterns | KeyLocator::Migrate => {
             (build_step("unknown", Vec::new()), build_step("unknown", Vec::new()))
         }
     };

@@ -30,6 +30,8 @@ pub(crate) enum KeyLocator {
     SortDestination,
     /// The keys that SORT derives from `BY` and `GET` patterns, which a cluster refuses.
     SortPatterns,
+    /// Argument 3 of MIGRATE or, if that is empty, the arguments after `KEYS`.
+    Migrate,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +73,12 @@ impl KeyLocator {
                 (find_option(arguments, 2, "STORE", &operand_counts).last()? + 1, 1)
             }
             Self::SortPatterns => return None,
+            Self::Migrate if !arguments[3].is_empty() => (3, 1),
+            Self::Migrate => {
+                let index =
+                    find_option(arguments, 6, "KEYS", &[("AUTH", 1), ("AUTH2", 2)]).next()?;
+                return Some(index + 1..arguments.len());
+            }
         };
         Some(first..first + count)
     }

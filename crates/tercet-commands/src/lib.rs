@@ -24,6 +24,7 @@ mod long_double;
 mod lookup;
 mod residency;
 mod spec;
+mod syntax;
 mod table;
 
 pub use context::{BlockRequest, Context, Outcome};

@@ -32,6 +32,8 @@ pub(crate) enum BlockState {
     Blocked,
     UnblockedWithTimeout,
     UnblockedWithError,
+    /// Waits for the end of CLIENT PAUSE.
+    Paused,
 }
 
 /// What CLIENT LIST shows and seldom changes.
@@ -139,6 +141,10 @@ impl Client {
     #[inline]
     pub fn is_subscribed(&self) -> bool {
         self.subscription_count.load(Relaxed) > 0
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        matches!(self.block_state.load(), BlockState::Blocked | BlockState::Paused)
     }
 
     pub fn mark_input_closed(&self) {

@@ -74,6 +74,9 @@ impl SlowLog {
         duration: Duration,
         max_length: usize,
     ) {
+        if spec.flags.contains(CommandFlags::SKIP_SLOWLOG) {
+            return;
+        }
         let truncate = |argument: &[u8]| match argument.split_at_checked(MAX_LOGGED_ARGUMENT_BYTES)
         {
             None | Some((_, [])) => argument.to_vec(),
@@ -216,8 +219,12 @@ impl Monitors {
             }
             line.push('"');
         }
+        // RESET ends its own connection's monitoring.
+        let is_reset = matches!(spec.handler, Handler::Server(ServerCommand::Reset));
         for monitor in self.clients.read().values() {
-            monitor.push_message(|push| push.write_simple(&line));
+            if !is_reset || monitor.id != client.id {
+                monitor.push_message(|push| push.write_simple(&line));
+            }
         }
     }
 }

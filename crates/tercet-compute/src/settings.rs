@@ -7,7 +7,7 @@ use std::time::Duration;
 use tercet_commands::EventClasses;
 use tercet_resp::{Limits, parse_integer};
 
-use self::ParameterKind::{Choice, Constant, Events, Flag, Integer, Size, Text};
+use self::ParameterKind::{Choice, Constant, Events, Flag, Integer, Percentiles, Size, Text};
 use crate::node::{Node, split_address};
 use crate::server::KEEPALIVE_TIME;
 
@@ -18,6 +18,7 @@ pub(crate) enum ParameterKind {
     Size,
     Choice(&'static [&'static str]),
     Events,
+    Percentiles,
     Text,
     /// Cannot be changed, for the given reason.
     Constant(&'static str),
@@ -48,6 +49,8 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["slowlog-log-slower-than"], "10000", Integer(-1)),
     define(&["slowlog-max-len"], "128", Integer(0)),
     define(&["latency-monitor-threshold"], "0", Integer(0)),
+    define(&["latency-tracking"], "yes", BOOLEAN),
+    define(&["latency-tracking-info-percentiles"], "50 99 99.9", Percentiles),
     define(&["busy-reply-threshold", "lua-time-limit"], "5000", Integer(0)),
     define(&["script-time-limit"], "60000", Integer(0)),
     define(&["tracking-table-max-keys"], "1000000", Integer(0)),
@@ -63,6 +66,9 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["port"], "", Flag("--listen", |node| split_address(&node.config.node.listen).1.to_string())),
     define(&["availability-zone"], "", Flag("--zone", |node| node.config.node.zone.clone())),
     define(&["maxmemory-policy"], "noeviction", Constant("keys are never lost to eviction: set a TTL")),
+    define(&["maxmemory-clients"], "0", Constant("use --max-reply-buffer and --max-push-buffer")),
+    define(&["replicaof", "slaveof"], "", Constant("storage nodes replicate every write")),
+    define(&["daemonize"], "no", Constant("use a service manager")),
     define(&["cluster-enabled"], "yes", Constant("a node is always part of a cluster")),
     define(&["cluster-require-full-coverage"], "no", Constant("each slot is served independently")),
     define(&["databases"], "1", Constant("a cluster has only database 0")),
@@ -89,7 +95,7 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["hll-sparse-max-bytes"], "3000", Size),
     define(&["hz"], "10", Integer(0)),
     define(&["activerehashing"], "yes", BOOLEAN),
-    define(&["latency-tracking"], "yes", BOOLEAN),
+    define(&["maxmemory-samples"], "5", Integer(1)),
     define(&["lazyfree-lazy-eviction"], "yes", BOOLEAN),
     define(&["lazyfree-lazy-expire"], "yes", BOOLEAN),
     define(&["lazyfree-lazy-server-del"], "yes", BOOLEAN),
@@ -134,11 +140,19 @@ impl Parameter {
             Events => Ok(EventClasses::parse_setting(text.as_bytes())
                 .ok_or("Invalid event class character. Use 'Ag$lshzxeKEtmdn'.")?
                 .to_string()),
+            Percentiles => parse_percentiles(text)
+                .map(|values| Vec::from_iter(values.iter().map(f64::to_string)).join(" "))
+                .ok_or("each percentile must be a number from 0 to 100".to_owned()),
             Text => Ok(text.to_owned()),
             Constant(reason) => Err(format!("can't set immutable config; {reason}")),
             Flag(name, _) => Err(format!("can't set immutable config; restart with {name}")),
         }
     }
+}
+
+fn parse_percentiles(text: &str) -> Option<Vec<f64>> {
+    let parse = |word: &str| word.parse().ok().filter(|value| (0.0..=100.0).contains(value));
+    text.split_whitespace().map(parse).collect()
 }
 
 fn parse_size(text: &str) -> Option<u64> {
@@ -165,6 +179,8 @@ pub(crate) struct Settings {
     pub slow_log_threshold: Duration,
     pub slow_log_max_length: usize,
     pub latency_threshold: Duration,
+    /// Those that INFO reports.
+    pub latency_percentiles: Vec<f64>,
     pub busy_reply_threshold: Duration,
     pub script_time_limit: Duration,
     pub idle_timeout: Duration,
@@ -190,6 +206,9 @@ impl Settings {
                 .map_or(Duration::MAX, Duration::from_micros),
             slow_log_max_length: get_count("slowlog-max-len"),
             latency_threshold: get_limit("latency-monitor-threshold"),
+            latency_percentiles: parse_percentiles(get_text("latency-tracking-info-percentiles"))
+                .filter(|_| get_text("latency-tracking") == "yes")
+                .unwrap_or_default(),
             busy_reply_threshold: get_limit("busy-reply-threshold"),
             script_time_limit: get_limit("script-time-limit"),
             idle_timeout: get_limit("timeout").saturating_mul(1000),

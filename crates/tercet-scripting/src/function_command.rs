@@ -10,7 +10,7 @@ use crate::shebang::parse_library;
 use crate::{Libraries, ScriptError};
 
 impl Libraries {
-    /// Executes any FUNCTION subcommand but KILL and HELP, whose arity is valid.
+    /// Executes any FUNCTION subcommand but KILL, STATS and HELP, whose arity is valid.
     ///
     /// If it returns a new set, the caller must store that before it releases the reply. On an error
     /// it writes nothing. LOAD and RESTORE run each library's top-level code, for up to 500 ms.
@@ -34,10 +34,6 @@ impl Libraries {
                 return Ok(updated);
             }
             (b"list", options) => return self.write_list(options, reply).map(|()| None),
-            (b"stats", []) => {
-                self.write_statistics(reply);
-                return Ok(None);
-            }
             (b"dump", []) => {
                 reply.write_bulk(encode_library_payload(
                     self.iter().map(|library| library.source.as_slice()),
@@ -129,20 +125,6 @@ impl Libraries {
         reply.write_array_header(libraries.len());
         libraries.iter().for_each(|library| write_library(library, includes_code, reply));
         Ok(())
-    }
-
-    fn write_statistics(&self, reply: &mut ReplyWriter) {
-        reply.write_map_header(2);
-        reply.write_bulk("running_script");
-        reply.write_null();
-        reply.write_bulk("engines");
-        reply.write_map_header(1);
-        reply.write_bulk("LUA");
-        reply.write_map_header(2);
-        reply.write_bulk("libraries_count");
-        reply.write_count(self.get_library_count());
-        reply.write_bulk("functions_count");
-        reply.write_count(self.get_function_count());
     }
 }
 

@@ -28,6 +28,25 @@ pub enum Invocation {
     FunctionCall,
 }
 
+impl Invocation {
+    /// Returns the flags of the script or function that `target` identifies, without compiling it.
+    pub fn find_flags(
+        self,
+        target: &[u8],
+        cache: &ScriptCache,
+        libraries: &Libraries,
+    ) -> Option<ScriptFlags> {
+        let parse_flags = |source: &[u8]| Some(parse_script(source).ok()?.0);
+        match self {
+            Self::Eval => parse_flags(target),
+            Self::EvalSha => parse_flags(&cache.get_source(&parse_digest(target)?)?),
+            Self::FunctionCall => libraries
+                .find_function(target)
+                .map(|(library, index)| library.functions[index].flags),
+        }
+    }
+}
+
 /// Compiled code, valid for the next call of [`Interpreter::run`] on the same interpreter.
 #[derive(Clone, Copy, Debug)]
 pub struct PreparedScript {

@@ -4,7 +4,7 @@ use super::{
     Group, define_container, define_help, define_refused, define_server, define_stateless,
 };
 use crate::introspection;
-use crate::keys::KeyLocator::{Counted, Range};
+use crate::keys::KeyLocator::{Counted, Migrate, Range};
 
 const USE_REBALANCE: &str = "The controller assigns slots: use `tercet rebalance`.";
 const USE_DRAIN: &str = "Use `tercet drain` to move a node's slots, and a signal to stop it.";
@@ -14,7 +14,8 @@ const ALREADY_DURABLE: &str =
     "Every acknowledged change is already durable. Use `tercet backup` for a snapshot.";
 const NO_MODULES: &str = "Use Lua scripts or functions instead of modules.";
 const ONE_DATABASE: &str = "A cluster has only database 0: use key prefixes.";
-const NO_ACL_FILE: &str = "There is no ACL file: use ACL SETUSER.";
+const NO_ACL_FILE: &str =
+    "This Redis instance is not configured to use an ACL file: use ACL SETUSER, which is durable.";
 
 /// A command or subcommand that the server implements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -153,7 +154,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_server("client|list", -2, "admin noscript loading stale @connection", ClientList).with_tips("nondeterministic_output").with_difference("The fields qbuf-free, argv-mem, rbs, rbp, obl and oll are 0, because those buffers do not exist."),
                 define_server("client|no-evict", 3, "admin noscript loading stale @connection", ClientNoEvict).with_difference("Accepted without effect."),
                 define_server("client|no-touch", 3, "noscript loading stale @connection", ClientNoTouch).with_difference("Accepted without effect."),
-                define_server("client|pause", -3, "admin noscript loading stale @connection", ClientPause),
+                define_server("client|pause", -3, "admin noscript loading stale @connection", ClientPause).with_difference("A read still deletes a key whose deadline has passed."),
                 define_server("client|reply", 3, "noscript loading stale @connection", ClientReply),
                 define_server("client|setinfo", 4, "noscript loading stale @connection", ClientSetInfo).with_tips("request_policy:all_nodes response_policy:all_succeeded"),
                 define_server("client|setname", 3, "noscript loading stale @connection", ClientSetName).with_tips("request_policy:all_nodes response_policy:all_succeeded"),
@@ -181,7 +182,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_refused("acl|load", 2, "admin noscript loading stale", NO_ACL_FILE),
                 define_server("acl|log", -2, "admin noscript loading stale", AclLog),
                 define_refused("acl|save", 2, "admin noscript loading stale", NO_ACL_FILE),
-                define_server("acl|setuser", -3, "admin noscript loading stale", AclSetUser).with_tips("request_policy:all_nodes response_policy:all_succeeded").with_difference("Applies to the whole cluster, and is durable. Rules on a first argument, such as SELECT's database, are refused."),
+                define_server("acl|setuser", -3, "admin noscript loading stale", AclSetUser).with_tips("request_policy:all_nodes response_policy:all_succeeded").with_difference("Applies to the whole cluster, and is durable."),
                 define_server("acl|users", 2, "admin noscript loading stale", AclUsers),
                 define_server("acl|whoami", 2, "noscript loading stale", AclWhoAmI),
             ]),
@@ -208,7 +209,7 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_refused("failover", -1, "admin noscript stale", USE_DRAIN),
             define_server("flushall", -1, "write @keyspace @dangerous", FlushAll).with_tips("request_policy:all_shards response_policy:all_succeeded").with_difference("Atomic for each slot, not for the node."),
             define_server("flushdb", -1, "write @keyspace @dangerous", FlushDb).with_tips("request_policy:all_shards response_policy:all_succeeded").with_difference("Atomic for each slot, not for the node."),
-            define_server("info", -1, "loading stale @dangerous", Info).with_tips("nondeterministic_output request_policy:all_shards response_policy:special").with_difference("Omits fields that have no meaning here. Latency percentiles are rounded up to a power of two, used_memory_peak is the peak resident size, and avg_ttl is 0."),
+            define_server("info", -1, "loading stale @dangerous", Info).with_tips("nondeterministic_output request_policy:all_shards response_policy:special").with_difference("Omits fields that have no meaning here. Latency percentiles are rounded up to a power of two, and used_memory_peak is the peak resident size."),
             define_server("lastsave", 1, "loading stale fast @admin @dangerous", LastSave).with_tips("nondeterministic_output").with_difference("Returns the current time, because every acknowledged write is durable."),
             define_stateless("lolwut", -1, "readonly fast", introspection::execute_lolwut).with_difference("Prints only Tercet's version, and ignores its arguments."),
             define_container("latency").with_subcommands(vec![
@@ -294,7 +295,7 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_refused("restore-asking", -4, "write denyoom @keyspace @dangerous", "Use RESTORE."),
             define_refused("pfdebug", 3, "write denyoom admin @hyperloglog", "Use GET to read a sketch."),
             define_refused("pfselftest", 1, "admin @hyperloglog", "Use `tercet-differential`."),
-            define_refused("migrate", -6, "write @keyspace @dangerous", "Use DUMP and RESTORE."),
+            define_refused("migrate", -6, "write @keyspace @dangerous", "Use DUMP and RESTORE.").with_keys(Migrate, "RW access delete"),
             define_refused("move", 3, "write fast @keyspace", ONE_DATABASE),
             define_server("randomkey", 1, "readonly @keyspace", RandomKey).with_tips("request_policy:all_shards response_policy:special nondeterministic_output").with_difference("Chooses a non-empty slot first, so keys in small slots are more likely."),
             define_server("scan", -2, "readonly @keyspace", Scan).with_tips("nondeterministic_output request_policy:special response_policy:special"),
@@ -324,7 +325,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_server("function|list", -2, "noscript @scripting", FunctionList).with_tips("nondeterministic_output_order"),
                 define_server("function|load", -3, "write denyoom noscript @scripting", FunctionLoad).with_tips("request_policy:all_shards response_policy:all_succeeded").with_difference("Applies to the whole cluster, and is durable."),
                 define_server("function|restore", -3, "write denyoom noscript @scripting", FunctionRestore).with_tips("request_policy:all_shards response_policy:all_succeeded").with_difference("Applies to the whole cluster, and is durable."),
-                define_server("function|stats", 2, "noscript allow_busy @scripting", FunctionStats).with_tips("nondeterministic_output request_policy:all_shards response_policy:special"),
+                define_server("function|stats", 2, "noscript allow_busy @scripting", FunctionStats).with_tips("nondeterministic_output request_policy:all_shards response_policy:special").with_difference("Of several running functions, reports the oldest."),
             ]),
             define_container("script").with_subcommands(vec![
                 define_refused("script|debug", 3, "noscript @scripting", "Use `redis.log` to trace a script."),

@@ -2,9 +2,11 @@
 //!
 //! `cargo xtask conformance` downloads the suites and runs this module in a network namespace.
 //! With `CONFORMANCE_SERVER=redis-server` they run against Redis instead, to check an exclusion.
+//! `CONFORMANCE_SLOW=1` adds the Tcl stress tests.
 
 use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
+use std::path::Path;
 use std::process::Command;
 use std::sync::Once;
 
@@ -19,7 +21,13 @@ const REDIS_PY_MARKERS: &str =
 /// The timeout allows for single tests that make tens of thousands of sequential durable writes.
 const TCL_OPTIONS: &str = "--host 127.0.0.1 --cluster-mode --singledb --ignore-encoding --ignore-digest --durable --clients 1 --timeout 600";
 const TCL_TAGS: &str =
-    "-slow -needs:debug -needs:repl -needs:save -needs:config-maxmemory -needs:pfdebug";
+    "-needs:debug -needs:repl -needs:save -needs:config-maxmemory -needs:pfdebug";
+/// Redis 7.2 reworded its ACL errors, so the suite's expectations are updated.
+const TCL_REPLACEMENTS: [(&str, &str); 3] = [
+    ("*NOPERM*keys*", "*NOPERM*key*"),
+    ("*NOPERM*channels*", "*NOPERM*channel*"),
+    ("assert_equal \"This user has no", "assert_match \"User * has no"),
+];
 
 /// Brings up the loopback interface of a new network namespace. The suites erase data and contain
 /// fixed ports such as 6379, so they must not run where a developer's own server could listen.
@@ -98,6 +106,19 @@ fn check_redis_py(protocol: &str) {
     });
 }
 
+fn adapt_tcl_unit(path: &Path) {
+    let source = std::fs::read_to_string(path).unwrap();
+    // Some units refuse an external server only because they need a new one, which they get here.
+    let (head, rest) = source.split_once("start_server").unwrap();
+    let (options, rest) = rest.split_once('\n').unwrap();
+    let mut source =
+        format!("{head}start_server{}\n{rest}", options.replace("external:skip", "new"));
+    for (old, new) in TCL_REPLACEMENTS {
+        source = source.replace(old, new);
+    }
+    std::fs::write(path, source).unwrap();
+}
+
 fn check_tcl_unit(unit: &str) {
     with_server(|port| {
         // The harness deletes and creates files in its own directory, so each run has a copy.
@@ -111,6 +132,11 @@ fn check_tcl_unit(unit: &str) {
                 .unwrap()
                 .success()
         );
+        adapt_tcl_unit(&processes.directory().join(format!("tests/unit/{unit}.tcl")));
+        // Every test of `type/list-2` has the tag.
+        let includes_slow_tests =
+            unit == "type/list-2" || std::env::var("CONFORMANCE_SLOW").is_ok();
+        let tags = format!("{TCL_TAGS}{}", if includes_slow_tests { "" } else { " -slow" });
         // It listens on one of the 32 ports below --baseport.
         let mut harness_ports = PortBlock::reserve(32);
         let base_port = harness_ports.allocate(32) + 32;
@@ -121,7 +147,7 @@ fn check_tcl_unit(unit: &str) {
             .arg("tests/test_helper.tcl")
             .args(TCL_OPTIONS.split(' '));
         command.args(["--port", &port.to_string(), "--baseport", &base_port.to_string()]);
-        command.args(["--tags", TCL_TAGS, "--single", &format!("unit/{unit}")]);
+        command.args(["--tags", &tags, "--single", &format!("unit/{unit}")]);
         for name in parse_exclusions(include_str!("../../conformance/tcl-exclusions.txt")) {
             command.args(["--skiptest", name]);
         }
@@ -155,11 +181,15 @@ define_tests! { check_tcl_unit:
     tcl_incr = "type/incr",
     tcl_hash = "type/hash",
     tcl_list = "type/list",
+    tcl_list_2 = "type/list-2",
     tcl_list_3 = "type/list-3",
     tcl_set = "type/set",
     tcl_zset = "type/zset",
     tcl_stream = "type/stream",
     tcl_stream_groups = "type/stream-cgroups",
+    tcl_acl = "acl",
+    tcl_acl_selectors = "acl-v2",
+    tcl_auth = "auth",
     tcl_bitfield = "bitfield",
     tcl_bitops = "bitops",
     tcl_dump = "dump",
@@ -167,12 +197,19 @@ define_tests! { check_tcl_unit:
     tcl_functions = "functions",
     tcl_geo = "geo",
     tcl_hyperloglog = "hyperloglog",
+    tcl_info = "info",
+    tcl_info_sections = "info-command",
     tcl_introspection = "introspection",
     tcl_introspection_2 = "introspection-2",
     tcl_keyspace = "keyspace",
+    tcl_latency = "latency-monitor",
     tcl_multi = "multi",
+    tcl_other = "other",
+    tcl_pause = "pause",
     tcl_protocol = "protocol",
     tcl_pubsub = "pubsub",
+    tcl_pubsub_shard = "pubsubshard",
+    tcl_quit = "quit",
     tcl_scan = "scan",
     tcl_scripting = "scripting",
     tcl_slowlog = "slowlog",

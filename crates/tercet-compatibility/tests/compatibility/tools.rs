@@ -26,13 +26,11 @@ fn passes_valkey_cli_cluster_check() {
 fn serves_valkey_benchmark() {
     let cluster = Cluster::start();
     let port = cluster.port().to_string();
-    // All default tests but `fcall`, which sends the same key to every node.
-    let tests = "ping,set,get,incr,lpush,rpush,lpop,rpop,sadd,hset,spop,zadd,zpopmin,lrange,mset,\
-        mget,xadd,function_load";
-    let arguments = ["--cluster", "--csv", "-n", "2000", "-p", &port, "-t", tests];
+    // The `fcall` test would otherwise send the same key to every node.
+    let arguments = ["--cluster", "--csv", "-n", "2000", "-p", &port, "--num-keys-in-fcall", "0"];
     let output = run_program(Command::new("valkey-benchmark").args(arguments));
     assert!(!output.contains("WARNING") && !output.contains("Error"), "{output}");
-    for test in ["SET", "GET", "INCR", "SPOP", "ZPOPMIN", "LRANGE_100", "MSET"] {
+    for test in ["SET", "GET", "INCR", "SPOP", "ZPOPMIN", "LRANGE_100", "MSET", "FCALL"] {
         assert!(output.contains(&format!("\n\"{test}")), "{test} is not in:\n{output}");
     }
 }

@@ -46,6 +46,7 @@ impl AclLog {
         origin: Origin,
     ) {
         let (now, client_description) = (read_unix_time(), describe_client(&session.client));
+        let origin = if session.transaction.is_some() { Origin::Transaction } else { origin };
         let cause = (denial.clone(), origin, user_name.to_owned());
         let log = &mut *self.0.lock();
         log.denial_counts[denial.get_components().0] += 1;

@@ -1,5 +1,7 @@
 //! One set of permissions on commands, keys and channels.
 
+use std::collections::BTreeSet;
+
 use tercet_commands::{
     AclCategories, CommandSpec, Handler, KeyFlags, ServerCommand, find_command, get_all_commands,
     matches_glob,
@@ -22,6 +24,8 @@ struct KeyPattern {
 pub(crate) struct Selector {
     /// Indexed by [`CommandSpec::index`].
     allowed_commands: Vec<bool>,
+    /// The index of a command that is otherwise denied, and a first argument that permits it.
+    allowed_first_arguments: BTreeSet<(usize, Vec<u8>)>,
     /// The rules that produced `allowed_commands`, starting with `+@all` or `-@all`.
     command_rules: Vec<String>,
     key_patterns: Vec<KeyPattern>,
@@ -32,6 +36,7 @@ impl Default for Selector {
     fn default() -> Self {
         Self {
             allowed_commands: vec![false; get_all_commands().len()],
+            allowed_first_arguments: BTreeSet::new(),
             command_rules: vec!["-@all".to_owned()],
             key_patterns: Vec::new(),
             channel_patterns: Vec::new(),
@@ -77,7 +82,13 @@ impl Selector {
         arguments: &[&[u8]],
     ) -> Result<(), Denial> {
         use ServerCommand::{Psubscribe, Publish, Spublish, Ssubscribe, Subscribe};
-        if !self.allowed_commands[spec.index] {
+        let is_first_argument = |(index, allowed): &(usize, Vec<u8>)| {
+            *index == spec.index
+                && arguments.get(1).is_some_and(|first| first.eq_ignore_ascii_case(allowed))
+        };
+        if !self.allowed_commands[spec.index]
+            && !self.allowed_first_arguments.iter().any(is_first_argument)
+        {
             return Err(Denial::Command(spec.name));
         }
         for (key, flags) in spec.get_keys_with_flags(arguments) {
@@ -189,16 +200,35 @@ impl Selector {
         } else if let Some(category) = name.strip_prefix('@') {
             let category = AclCategories::parse_name(category).ok_or(UNKNOWN_NAME_ERROR)?;
             specs.retain(|spec| spec.categories.contains(category));
-        } else {
-            let spec = find_command(name.as_bytes()).ok_or(UNKNOWN_NAME_ERROR)?;
+        } else if let Some(spec) = find_command(name.as_bytes()) {
             specs = spec.subcommands.iter().chain([spec]).collect();
+        } else {
+            self.allow_first_argument(rule.strip_prefix('+').ok_or(UNKNOWN_NAME_ERROR)?)?;
+            specs.clear();
         }
+        self.allowed_first_arguments
+            .retain(|(index, _)| specs.iter().all(|spec| spec.index != *index));
         specs.iter().for_each(|spec| self.allowed_commands[spec.index] = is_allowed);
         self.command_rules.retain(|older| {
             let suffix = older[1..].strip_prefix(name);
             !suffix.is_some_and(|suffix| suffix.is_empty() || suffix.starts_with('|'))
         });
         self.command_rules.push(rule.to_owned());
+        Ok(())
+    }
+
+    /// `name` has the form `command|argument`.
+    fn allow_first_argument(&mut self, name: &str) -> Result<(), &'static str> {
+        let (command, argument) = name.rsplit_once('|').ok_or(UNKNOWN_NAME_ERROR)?;
+        let spec = find_command(command.as_bytes()).filter(|spec| spec.subcommands.is_empty());
+        let spec = spec.ok_or(UNKNOWN_NAME_ERROR)?;
+        if command.contains('|') {
+            return Err("Allowing first-arg of a subcommand is not supported");
+        }
+        if argument.is_empty() {
+            return Err(SYNTAX_ERROR);
+        }
+        self.allowed_first_arguments.insert((spec.index, argument.into()));
         Ok(())
     }
 

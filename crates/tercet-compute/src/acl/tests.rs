@@ -26,6 +26,14 @@ fn later_command_rules_override_earlier_ones() {
 }
 
 #[test]
+fn first_argument_rule_permits_only_that_argument_until_it_is_overridden() {
+    let denied = Err(Denial::Command("select"));
+    assert_eq!(check_command("+select|0", "SELECT 0"), Ok(()));
+    assert_eq!(check_command("+select|0", "SELECT 1"), denied);
+    assert_eq!(check_command("+select|0 -@connection", "SELECT 0"), denied);
+}
+
+#[test]
 fn key_patterns_distinguish_reads_from_writes() {
     let rules = "+@all %R~in:* %W~out:*";
     assert_eq!(check_command(rules, "COPY in:1 out:1"), Ok(()));
@@ -63,7 +71,7 @@ fn random_rule_sequences_survive_encoding() {
     let rules = split_words(
         "on off nopass >a >b <a resetpass reset ~* ~a* ~a) %R~* %W~* %R~b %W~b resetkeys &* &c &d* \
          resetchannels +@all -@all +@read -@string +get -get +client -client|id +client|id (+set \
-         ~s) (&e +publish) (~*) clearselectors % (",
+         ~s) (&e +publish) (~*) clearselectors % ( +get|a +get|b -get|a",
     );
     let mut random = StdRng::seed_from_u64(1);
     let mut users = Users::new(None);

@@ -31,7 +31,7 @@ pub(crate) fn describe_client(client: &Client) -> String {
     let has_flag = |flag: &char| match flag {
         'P' => client.is_subscribed(),
         'x' => queued_count >= 0,
-        'b' => client.block_state.load() == BlockState::Blocked,
+        'b' => client.is_blocked(),
         _ => details.flags.contains(flag),
     };
     let flags: String = "OPxbtBreT".chars().filter(has_flag).collect();

@@ -40,7 +40,7 @@ impl ServerContext<'_> {
         }
         let node = self.node;
         let update = async |metadata: Arc<Metadata>| {
-            let (mut overrides, mut seen_names) = (metadata.settings.overrides.clone(), Vec::new());
+            let mut overrides = metadata.settings.overrides.clone();
             for [name, value] in pairs {
                 let (name, value) = (quote_argument(name), String::from_utf8_lossy(value));
                 let parameter = Parameter::find(&name.to_ascii_lowercase()).ok_or_else(|| {
@@ -49,10 +49,12 @@ impl ServerContext<'_> {
                 let describe_failure = |reason: String| {
                     format!("CONFIG SET failed (possibly related to argument '{name}') - {reason}")
                 };
-                if seen_names.contains(&parameter.names[0]) {
+                let is_alias = |[other, _]: &&[&[u8]; 2]| {
+                    parameter.names.iter().any(|name| other.eq_ignore_ascii_case(name.as_bytes()))
+                };
+                if pairs.iter().filter(is_alias).count() > 1 {
                     return Err(describe_failure("duplicate parameter".to_owned()).into());
                 }
-                seen_names.push(parameter.names[0]);
                 if value != parameter.get_value(node, &metadata.settings) {
                     let value = parameter.parse_value(&value).map_err(describe_failure)?;
                     overrides.insert(parameter.names[0].to_owned(), value);

@@ -4,7 +4,6 @@ use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::{ServerContext, parse_keyword};
-use crate::clients::BlockState;
 use crate::diagnostics::{ProcessUsage, read_unix_time};
 use crate::node::{Node, split_address};
 use crate::pubsub::ChannelKind;
@@ -77,7 +76,7 @@ fn write_server(node: &Node, report: &mut Report) {
 
 fn write_clients(node: &Node, report: &mut Report) {
     let clients = node.clients.collect_all();
-    let blocked = clients.iter().filter(|client| client.block_state.load() == BlockState::Blocked);
+    let blocked = clients.iter().filter(|client| client.is_blocked());
     let subscribed = clients.iter().filter(|client| client.is_subscribed());
     report.add_field("connected_clients", clients.len());
     report.add_field("maxclients", node.config.max_clients);
@@ -174,15 +173,21 @@ fn write_error_stats(node: &Node, report: &mut Report) {
 }
 
 fn write_latency_stats(node: &Node, report: &mut Report) {
+    let percentiles = &node.metadata.get_current().settings.latency_percentiles;
+    if percentiles.is_empty() {
+        return;
+    }
     for (spec, statistics) in node.statistics.collect_commands() {
         let buckets = statistics.collect_cumulative_buckets();
         let Some(&(_, call_count)) = buckets.last() else { continue };
-        let [p50, p99, p999] = [500, 990, 999].map(|per_mille| {
-            buckets[buckets.partition_point(|bucket| bucket.1 * 1000 < call_count * per_mille)].0
-        });
+        let format_percentile = |percentile: &f64| {
+            let rank = (percentile / 100.0 * call_count as f64).ceil() as u64;
+            let index = buckets.partition_point(|bucket| bucket.1 < rank.min(call_count));
+            format!("p{percentile}={}.000", buckets[index].0)
+        };
         report.add_field(
             format_args!("latency_percentiles_usec_{}", spec.name),
-            format_args!("p50={p50}.000,p99={p99}.000,p99.9={p999}.000"),
+            Vec::from_iter(percentiles.iter().map(format_percentile)).join(","),
         );
     }
 }
@@ -190,8 +195,10 @@ fn write_latency_stats(node: &Node, report: &mut Report) {
 fn write_keyspace(node: &Node, report: &mut Report) {
     let [key_count, expiring_count, _] = node.slots.sum_table_sizes();
     if key_count > 0 {
-        report
-            .add_field("db0", format_args!("keys={key_count},expires={expiring_count},avg_ttl=0"));
+        let deadline_ms = node.slots.compute_mean_deadline_ms().unwrap_or(0);
+        let ttl_ms = deadline_ms.saturating_sub(read_unix_time().as_millis());
+        let value = format!("keys={key_count},expires={expiring_count},avg_ttl={ttl_ms}");
+        report.add_field("db0", value);
     }
 }
 

@@ -11,6 +11,7 @@ mod cross_slot;
 mod diagnostics;
 mod info;
 mod keyspace;
+mod pause;
 mod pubsub;
 mod script_host;
 mod scripting;
@@ -124,7 +125,7 @@ impl ServerContext<'_> {
             Scan => self.execute_scan(operands[0], &operands[1..]).await?,
 
             Multi => self.execute_multi()?,
-            Exec => unreachable!("EXEC is not queued, and scripts cannot call it"),
+            Exec => return Err("EXEC without MULTI".into()),
             Discard => self.execute_discard().await?,
             Watch => self.execute_watch(spec, arguments)?,
             Unwatch => self.execute_unwatch().await,
@@ -138,9 +139,8 @@ impl ServerContext<'_> {
             }
             ScriptExists | ScriptFlush | ScriptLoad => self.execute_script_subcommand(arguments)?,
             ScriptKill | FunctionKill => self.execute_script_kill(command == FunctionKill)?,
-            FunctionDump | FunctionList | FunctionStats => {
-                self.execute_function_query(arguments)?
-            }
+            FunctionDump | FunctionList => self.execute_function_query(arguments)?,
+            FunctionStats => self.execute_function_stats(),
             FunctionDelete | FunctionFlush | FunctionLoad | FunctionRestore => {
                 self.execute_function_update(OwnedCommand::new(spec, None, arguments)).await?;
             }

@@ -29,11 +29,14 @@ pub(super) struct Host<'a> {
     yielder: &'a Yielder<(), ()>,
     waker: Waker,
     script: PreparedScript,
-    is_function: bool,
+    /// The FCALL command, if the script is a function.
+    function_call: Option<&'a [&'a [u8]]>,
     start: Instant,
     time_slice: TimeSlice,
     registration: Option<Arc<RunningScript>>,
     pub abort_error: Option<CommandError>,
+    /// The last error reply of a command, which the statistics do not include yet.
+    uncounted_error: Option<Vec<u8>>,
 }
 
 impl<'a> Host<'a> {
@@ -42,7 +45,7 @@ impl<'a> Host<'a> {
         execution: &'a mut Execution,
         yielder: &'a Yielder<(), ()>,
         script: PreparedScript,
-        is_function: bool,
+        function_call: Option<&'a [&'a [u8]]>,
     ) -> Self {
         Self {
             waker: session.client.waker.clone(),
@@ -50,11 +53,12 @@ impl<'a> Host<'a> {
             execution,
             yielder,
             script,
-            is_function,
+            function_call,
             start: Instant::now(),
             time_slice: TimeSlice::start(),
             registration: None,
             abort_error: None,
+            uncounted_error: None,
         }
     }
 
@@ -122,9 +126,10 @@ impl<'a> Host<'a> {
     fn yield_time_slice(&mut self) -> CommandResult {
         let node = self.session.node;
         let registration = self.registration.get_or_insert_with(|| {
-            let (start, is_function) = (self.start, self.is_function);
+            let copy_arguments = |call: &[&[u8]]| call.iter().map(|bytes| bytes.to_vec()).collect();
+            let (start, function_call) = (self.start, self.function_call.map(copy_arguments));
             let (slot, is_killed) = Default::default();
-            let script = Arc::new(RunningScript { start, is_function, slot, is_killed });
+            let script = Arc::new(RunningScript { start, function_call, slot, is_killed });
             node.running_scripts.0.lock().push(script.clone());
             script
         });
@@ -132,7 +137,7 @@ impl<'a> Host<'a> {
         block_on(self.yielder, &self.waker, self.time_slice.yield_if_exhausted());
 
         if registration.is_killed.load(Relaxed) {
-            let family = if self.is_function { "FUNCTION" } else { "SCRIPT" };
+            let family = registration.get_family();
             return Err(format!("Script killed by user with {family} KILL...").into());
         }
         let time_limit = self.session.metadata.settings.script_time_limit;
@@ -151,6 +156,15 @@ impl<'a> Host<'a> {
         Ok(())
     }
 
+    /// Counts the last command's error, unless the script's `reply` passes it on and is counted.
+    pub fn count_last_error(&self, reply: &[u8]) {
+        if let Some(error) = &self.uncounted_error
+            && !reply.starts_with(error.trim_ascii_end())
+        {
+            self.session.worker.statistics.record_error(error);
+        }
+    }
+
     fn abort_script(&mut self, error: CommandError) -> Abort {
         self.abort_error.get_or_insert(error);
         Abort
@@ -164,6 +178,7 @@ impl ScriptHost for Host<'_> {
         arguments: &[&[u8]],
         reply: &mut ReplyWriter,
     ) -> Result<(), Abort> {
+        let offset = reply.get_offset();
         if let Err(error) = self.admit_command(spec, arguments, reply) {
             self.session.worker.statistics.commands[spec.index].rejection_count.add(1);
             error.write_to(reply);
@@ -174,6 +189,10 @@ impl ScriptHost for Host<'_> {
         }
         if self.execution.is_rolled_back() {
             return Err(self.abort_script(CommandError::NotResident));
+        }
+        if let error @ [b'-', ..] = &reply.buffer[offset..] {
+            self.count_last_error(&[]);
+            self.uncounted_error = Some(error.to_vec());
         }
         self.check_interrupt()
     }

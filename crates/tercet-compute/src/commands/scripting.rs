@@ -35,9 +35,17 @@ const MAX_IDLE_INTERPRETERS: usize = 4;
 /// A script that has used up at least one time slice.
 pub(super) struct RunningScript {
     pub start: Instant,
-    pub is_function: bool,
+    /// The FCALL command, if the script is a function.
+    pub function_call: Option<Vec<Vec<u8>>>,
     pub slot: AtomicCell<Option<Slot>>,
     pub is_killed: AtomicBool,
+}
+
+impl RunningScript {
+    /// The command whose KILL subcommand stops the script.
+    pub fn get_family(&self) -> &'static str {
+        if self.function_call.is_some() { "FUNCTION" } else { "SCRIPT" }
+    }
 }
 
 #[derive(Default)]
@@ -48,7 +56,7 @@ impl RunningScripts {
     pub fn check_busy(&self, slot: Slot, threshold: Duration) -> CommandResult {
         match self.0.lock().iter().find(|script| script.slot.load() == Some(slot)) {
             Some(script) if script.start.elapsed() > threshold => {
-                let family = if script.is_function { "FUNCTION" } else { "SCRIPT" };
+                let family = script.get_family();
                 Err(make_coded_error(format!(
                     "BUSY Slot {slot} is busy running a script. You can call {family} KILL."
                 )))
@@ -93,10 +101,12 @@ impl ServerContext<'_> {
         let mut pooled = self.take_interpreter()?;
         let (interpreter, stack) = &mut *pooled;
         let script = self.prepare_script(interpreter, invocation, spec, arguments).await?;
-        let is_function = invocation == Invocation::FunctionCall;
+        let function_call = (invocation == Invocation::FunctionCall).then_some(arguments);
         let body = |yielder: &Yielder<(), ()>, ()| {
-            let mut host = Host::new(self.session, self.execution, yielder, script, is_function);
+            let mut host = Host::new(self.session, self.execution, yielder, script, function_call);
+            let offset = self.reply.get_offset();
             let result = interpreter.run(script, arguments, &mut host, &mut self.reply);
+            host.count_last_error(&self.reply.buffer[offset..]);
             result.map_err(|_| host.abort_error.take().expect("only the host aborts a script"))
         };
         // SAFETY: `body` borrows only values that outlive this call, and the coroutine is resumed
@@ -153,11 +163,42 @@ impl ServerContext<'_> {
     /// Kills the script or function that has been running longest.
     pub(super) fn execute_script_kill(&mut self, is_function: bool) -> CommandResult {
         let scripts = self.node.running_scripts.0.lock();
-        let script = (scripts.iter().find(|script| script.is_function == is_function))
+        let script = (scripts.iter().find(|script| script.function_call.is_some() == is_function))
             .ok_or_else(|| make_coded_error("NOTBUSY No scripts in execution right now."))?;
         script.is_killed.store(true, Relaxed);
         self.reply.write_ok();
         Ok(())
+    }
+
+    /// Reports the function that has been running longest, which FUNCTION KILL would stop.
+    pub(super) fn execute_function_stats(&mut self) {
+        let (libraries, reply) = (&self.session.metadata.libraries, &mut self.reply);
+        let scripts = self.node.running_scripts.0.lock();
+        reply.write_map_header(2);
+        reply.write_bulk("running_script");
+        match scripts
+            .iter()
+            .find_map(|script| script.function_call.as_ref().zip(Some(script.start)))
+        {
+            Some((call, start)) => {
+                reply.write_map_header(3);
+                reply.write_bulk("name");
+                reply.write_bulk(&call[1]);
+                reply.write_bulk("command");
+                reply.write_bulk_array(call);
+                reply.write_bulk("duration_ms");
+                reply.write_integer(start.elapsed().as_millis() as i64);
+            }
+            None => reply.write_null(),
+        }
+        reply.write_bulk("engines");
+        reply.write_map_header(1);
+        reply.write_bulk("LUA");
+        reply.write_map_header(2);
+        reply.write_bulk("libraries_count");
+        reply.write_count(libraries.get_library_count());
+        reply.write_bulk("functions_count");
+        reply.write_count(libraries.get_function_count());
     }
 
     pub(super) fn execute_function_query(&mut self, arguments: &[&[u8]]) -> CommandResult {

@@ -15,7 +15,7 @@ use crate::worker::TimeSlice;
 
 #[derive(Default)]
 pub(crate) struct QueuedTransaction {
-    commands: Vec<OwnedCommand>,
+    pub(super) commands: Vec<OwnedCommand>,
     size_bytes: u64,
     pub access: Access,
     /// A command was rejected, so EXEC must fail.
@@ -127,7 +127,10 @@ impl ServerContext<'_> {
         spec: &'static CommandSpec,
         arguments: &[&[u8]],
     ) -> CommandResult {
-        let transaction = self.session.take_transaction().ok_or("EXEC without MULTI")?;
+        let Some(transaction) = self.session.take_transaction() else {
+            Box::pin(self.execute_command(spec, arguments)).await;
+            return Ok(());
+        };
         let mut watches = self.session.watches.take();
         let result = self.prepare_transaction(&transaction, watches.as_mut()).await;
         if let Some(watches) = watches.filter(|watches| !watches.commands.is_empty()) {

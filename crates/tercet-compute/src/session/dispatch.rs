@@ -162,7 +162,7 @@ impl Batch {
         let access = Access::from_command(spec);
         if spec.flags.contains(CommandFlags::BLOCKING)
             || (access == Access::Insert && node.ownership.is_out_of_memory())
-            || !self.can_execute_inline(state, access != Access::Read)
+            || !self.can_execute_inline(state, !spec.is_pure_read())
         {
             return false;
         }

@@ -52,18 +52,11 @@ async fn run_command(
     now: ClockReading,
     reply: &mut Vec<u8>,
 ) -> CommandResult<Option<CommitDependency>> {
-    use ServerCommand::{ClientUnpause, Exec, Publish, Spublish, Sunsubscribe};
+    use ServerCommand::{Exec, Sunsubscribe};
     let spec = command.spec;
     let access = Access::from_command(spec);
     if state.node.pause.is_active(now.monotonic, true) {
-        match (spec.handler, &state.transaction) {
-            (Handler::Server(ClientUnpause), _) => {}
-            (Handler::Server(Publish | Spublish), _) => state.wait_while_paused(true).await?,
-            (Handler::Server(Exec), Some(transaction)) => {
-                state.wait_while_paused(transaction.access != Access::Read).await?;
-            }
-            _ => state.wait_while_paused(access != Access::Read).await?,
-        }
+        Box::pin(state.wait_until_unpaused(&command)).await?;
     }
     let slot = command.slot.filter(|_| !matches!(spec.handler, Handler::Server(Sunsubscribe)));
     let mut previous_block = None;

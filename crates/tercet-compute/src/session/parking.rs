@@ -175,15 +175,6 @@ impl SessionState {
         self.check_connected()
     }
 
-    /// Waits for the end of CLIENT PAUSE.
-    pub async fn wait_while_paused(&self, is_write: bool) -> CommandResult {
-        while self.node.pause.is_active(read_time(), is_write) {
-            wait_for_wakeup(RETRY_INTERVAL * 5).await;
-            self.check_connected()?;
-        }
-        Ok(())
-    }
-
     /// A client that disconnects while its command waits may have sent it elsewhere, so neither
     /// that command nor any later one may execute.
     pub fn check_connected(&self) -> CommandResult {

@@ -216,6 +216,20 @@ impl Slots {
         )
     }
 
+    /// The mean over the keys that have a deadline, in the slots that are not locked.
+    pub(crate) fn compute_mean_deadline_ms(&self) -> Option<u128> {
+        let (mut sum_ms, mut key_count) = (0, 0);
+        for cell in self.cells.iter().filter(|cell| cell.statistics.expiring_key_count.get() > 0) {
+            if let Some(state) = cell.state.try_lock()
+                && let Some(OwnedSlot { table, .. }) = &state.owned
+            {
+                sum_ms += table.deadline_sum_ms();
+                key_count += table.expiring_key_count() as u128;
+            }
+        }
+        sum_ms.checked_div(key_count)
+    }
+
     pub(crate) fn is_served(&self, slot: Slot) -> bool {
         self.get_cell(slot).is_served.load(Relaxed)
     }

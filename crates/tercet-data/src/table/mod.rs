@@ -49,7 +49,7 @@ impl Garbage {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Footprint {
     byte_count: usize,
-    has_deadline: bool,
+    deadline_ms: Option<u64>,
     /// The earlier of the key's deadline and its first field deadline.
     next_deadline_ms: Option<u64>,
 }
@@ -60,7 +60,7 @@ impl Footprint {
         let deadline_ms = entry.deadline_ms();
         Self {
             byte_count: entry.memory_bytes(),
-            has_deadline: deadline_ms.is_some(),
+            deadline_ms,
             next_deadline_ms: deadline_ms
                 .into_iter()
                 .chain(entry.earliest_field_deadline_ms())
@@ -95,6 +95,7 @@ pub struct SlotTable {
     pub(crate) versions: Versions,
     entry_bytes: usize,
     expiring_key_count: usize,
+    deadline_sum_ms: u128,
     expiry: ExpirySchedule,
     fetches: Fetches,
     eviction_cursor: u64,
@@ -108,6 +109,7 @@ impl SlotTable {
             entries: HashIndex::default(),
             entry_bytes: 0,
             expiring_key_count: 0,
+            deadline_sum_ms: 0,
             evicted_key_count: 0,
             expiry: ExpirySchedule::default(),
             versions: Versions::default(),
@@ -130,6 +132,11 @@ impl SlotTable {
 
     pub fn expiring_key_count(&self) -> usize {
         self.expiring_key_count
+    }
+
+    /// The sum of the keys' deadlines.
+    pub fn deadline_sum_ms(&self) -> u128 {
+        self.deadline_sum_ms
     }
 
     /// Keys whose value is evicted or partly loaded.
@@ -351,8 +358,10 @@ impl SlotTable {
     #[inline]
     fn update_counters(&mut self, key_hash: u64, old: Footprint, new: Footprint) {
         self.entry_bytes = self.entry_bytes + new.byte_count - old.byte_count;
-        self.expiring_key_count =
-            self.expiring_key_count + usize::from(new.has_deadline) - usize::from(old.has_deadline);
+        self.expiring_key_count = self.expiring_key_count + usize::from(new.deadline_ms.is_some())
+            - usize::from(old.deadline_ms.is_some());
+        self.deadline_sum_ms = self.deadline_sum_ms + u128::from(new.deadline_ms.unwrap_or(0))
+            - u128::from(old.deadline_ms.unwrap_or(0));
         if old.next_deadline_ms != new.next_deadline_ms {
             if let Some(deadline_ms) = old.next_deadline_ms {
                 self.expiry.remove(deadline_ms, key_hash);

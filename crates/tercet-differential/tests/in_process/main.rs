@@ -54,12 +54,39 @@ fn parse_command_info(reply: &[u8]) -> Option<Vec<Value>> {
     Some(fields)
 }
 
+/// Returns the arguments without their names and descriptions.
+fn parse_command_docs(reply: &[u8]) -> Option<Vec<Value>> {
+    fn extract_arguments(parent: &Value) -> Vec<Value> {
+        let extract_argument = |argument: &Value| {
+            let fields = ["type", "token", "flags", "key_spec_index"].into_iter();
+            let values = fields.filter_map(|name| argument.get_field(name).cloned());
+            Value::Array(values.chain(extract_arguments(argument)).collect())
+        };
+        let arguments = parent.get_field("arguments").and_then(Value::as_array);
+        arguments.unwrap_or_default().iter().map(extract_argument).collect()
+    }
+    let Value::Map(commands) = Value::parse(reply).unwrap()?.0 else { panic!("not a map") };
+    // These two also have the options of a later version.
+    let (name, fields) =
+        commands.first().filter(|(name, _)| !matches!(name.as_str(), Some("set" | "hscan")))?;
+    Some([vec![name.clone()], extract_arguments(fields)].concat())
+}
+
 #[test]
 fn command_info_matches_redis() {
+    compare_command_metadata("INFO", parse_command_info);
+}
+
+#[test]
+fn command_docs_has_the_arguments_of_redis() {
+    compare_command_metadata("DOCS", parse_command_docs);
+}
+
+fn compare_command_metadata(subcommand: &str, parse_reply: fn(&[u8]) -> Option<Vec<Value>>) {
     let requests: Vec<_> = get_all_commands()
         .iter()
         .filter(|spec| !spec.is_refused)
-        .map(|spec| Request::new(&["COMMAND", "INFO", spec.name]))
+        .map(|spec| Request::new(&["COMMAND", subcommand, spec.name]))
         .collect();
     let batch = Batch { hash_tag: "", protocol: Protocol::Resp3, requests: &requests };
     let expected_replies = Reference::start(ReferenceProgram::Redis).execute_batch(batch).0;
@@ -68,7 +95,7 @@ fn command_info_matches_redis() {
         .iter()
         .zip(&actual_replies)
         .filter_map(|(expected, actual)| {
-            Some((parse_command_info(expected)?, parse_command_info(actual).unwrap()))
+            Some((parse_reply(expected)?, parse_reply(actual).unwrap()))
         })
         .collect();
     assert!(pairs.len() > 300);

@@ -45,6 +45,36 @@ fn statistics_count_what_clients_did() {
 }
 
 #[test]
+fn average_ttl_is_the_mean_over_keys_with_a_deadline() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    for (command, expected_seconds) in [
+        ("SET a 1", 0),
+        ("SET b 1 EX 1000", 1000),
+        ("EXPIRE a 5000", 3000),
+        ("SET b 2 EX 3000", 4000),
+        ("PERSIST a", 3000),
+        ("DEL b", 0),
+    ] {
+        client.call(command);
+        let info = client.call_for_text("INFO keyspace");
+        let ttl_ms: u64 = info.trim_end().rsplit_once("avg_ttl=").unwrap().1.parse().unwrap();
+        assert_eq!((ttl_ms / 1000).next_multiple_of(500), expected_seconds, "after {command}");
+    }
+}
+
+#[test]
+fn error_in_a_script_is_counted_once_whether_caught_or_not() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies(
+        "SET k v\nEVAL 'redis.pcall(\"LPOP\", \"k\") redis.call(\"LPOP\", \"k\")' 1 k",
+        "+OK | -WRONGTYPE...",
+    );
+    assert_eq!(client.read_info_counter("total_error_replies"), 2);
+}
+
+#[test]
 fn monitor_and_slow_log_show_commands_without_passwords() {
     let cluster = start_single_node();
     let [mut client, mut monitor] = [(); 2].map(|()| Client::connect_to_first(&cluster));

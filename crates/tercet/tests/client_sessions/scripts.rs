@@ -42,6 +42,26 @@ fn endless_script_blocks_only_its_slot_and_is_undone_when_killed() {
 }
 
 #[test]
+fn function_stats_shows_a_running_function_until_it_is_killed() {
+    let cluster = start_single_node();
+    let [mut runner, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let library = "#!lua name=a\nredis.register_function('spin', function() while true do end end)";
+    runner.0.call(["FUNCTION", "LOAD", library]);
+    runner.send("FCALL spin 1 k x");
+    other.wait_for_reply("FUNCTION STATS", "duration_ms");
+    other.assert_replies(
+        "FUNCTION STATS\nSCRIPT KILL\nFUNCTION KILL",
+        "['running_script', ['name', 'spin', 'command', ['FCALL', 'spin', '1', 'k', 'x'], \
+         'duration_ms', ... | -NOTBUSY... | +OK",
+    );
+    runner.assert_received("-ERR Script killed by user with FUNCTION KILL...");
+    other.assert_replies(
+        "FUNCTION STATS",
+        "['running_script', null, 'engines', ['LUA', ['libraries_count', 1, 'functions_count', 1]]]",
+    );
+}
+
+#[test]
 fn endless_script_does_not_prevent_a_handoff() {
     let cluster = Cluster::start();
     let [mut runner, mut other] = [(); 2].map(|()| Client::connect_to_owner(&cluster, "k"));
