@@ -5,6 +5,7 @@
 //! back end is [`replication`] and [`ownership`]. They meet in [`slots`].
 
 mod acl;
+mod address_space;
 mod clients;
 mod commands;
 mod config;
@@ -44,6 +45,9 @@ use crate::slots::Slots;
 
 /// Runs a compute node until the process exits.
 pub fn run(config: ComputeConfig) -> anyhow::Result<()> {
+    if let Err(error) = address_space::spawn_holder() {
+        tracing::warn!(%error, "cannot start memory-holder, so a crash will be detected later");
+    }
     // This thread renews leases, so it runs nothing that clients can delay.
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(run_node(config))
 }

@@ -1,6 +1,8 @@
 //! Commands on partly resident slots, eviction, and planned handoff.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -183,6 +185,27 @@ fn serves_more_data_than_the_memory_limit() {
             read_info_field(&mut connection, "used_memory_dataset") <= LIMIT_BYTES
         });
     }
+}
+
+#[test]
+fn memory_holder_keeps_no_socket_open_and_exits_with_its_node() {
+    let cluster = Cluster::builder().start();
+    let index = cluster.find_nodes(Role::Compute)[0];
+    let parent_field = format!("PPid:\t{}\n", cluster.node(index).pid);
+    let read_status = |process: &Path| fs::read_to_string(process.join("status"));
+    let mut processes = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
+    let holder = processes
+        .find(|process| read_status(process).is_ok_and(|status| status.contains(&parent_field)))
+        .expect("the node has a child");
+    for entry in fs::read_dir(holder.join("fd")).unwrap().skip(3) {
+        let target = fs::read_link(entry.unwrap().path()).unwrap();
+        assert!(!target.to_string_lossy().starts_with("socket:"), "{target:?} is open");
+    }
+
+    cluster.kill_nodes(&[index]);
+    wait_until("memory-holder exits", TIMEOUT, || {
+        !read_status(&holder).is_ok_and(|status| !status.contains("State:\tZ"))
+    });
 }
 
 #[test]
