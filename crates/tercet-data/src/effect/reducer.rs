@@ -8,8 +8,11 @@ use crate::value::MAX_PACKED_BYTES;
 
 /// Deltas that follow a replacement are applied in batches of this size.
 const MAX_FOLD_BYTES: usize = 64 << 10;
-/// Deltas without a replacement cancel each other within windows of this size.
-const MAX_DELTA_BYTES: usize = 8 << 20;
+/// Deltas without a replacement are cancelled against each other whenever they have grown by this
+/// much and have doubled.
+const DELTA_BATCH_BYTES: usize = 8 << 20;
+/// More remaining deltas than this are emitted, so the effects of a larger queue do not cancel.
+const MAX_RETAINED_DELTA_BYTES: usize = 32 << 20;
 /// A key with more member updates than this is not folded into a packed value.
 const MAX_FOLDED_MEMBER_BYTES: usize = 4 * MAX_PACKED_BYTES;
 
@@ -31,6 +34,8 @@ pub struct Reducer {
     /// The newest deadline update after the replacement.
     deadline_update: Option<Option<u64>>,
     deltas: Vec<u8>,
+    /// The length of `deltas` after the last cancellation.
+    retained_delta_bytes: usize,
     /// Member updates that are not emitted yet. A newer one may still replace the last.
     members: Vec<u8>,
     last_member_offset: usize,
@@ -79,8 +84,8 @@ impl Reducer {
             EffectClass::Delta => {
                 self.deltas.extend_from_slice(effect.encoded);
                 if self.replacement.is_empty() {
-                    if self.deltas.len() > MAX_DELTA_BYTES {
-                        self.emit_deltas(emit)?;
+                    if self.deltas.len() > 2 * self.retained_delta_bytes + DELTA_BATCH_BYTES {
+                        self.cancel_deltas(MAX_RETAINED_DELTA_BYTES, emit)?;
                     }
                 } else if self.deltas.len() > MAX_FOLD_BYTES {
                     self.fold_deltas()?;
@@ -102,6 +107,7 @@ impl Reducer {
         self.replacement.clear();
         self.replacement_sequence = None;
         self.value = None;
+        self.retained_delta_bytes = 0;
         self.is_streaming = false;
         Ok(())
     }
@@ -179,7 +185,11 @@ impl Reducer {
 
     fn emit_key_effects(&mut self, emit: &mut impl FnMut(Effect<'_>)) -> Result<(), EffectError> {
         if !self.deltas.is_empty() {
-            if self.replacement.is_empty() { self.emit_deltas(emit)? } else { self.fold_deltas()? }
+            if self.replacement.is_empty() {
+                self.cancel_deltas(0, emit)?
+            } else {
+                self.fold_deltas()?
+            }
         }
         let deadline_update = self.deadline_update.take();
         let mut encoder = EffectEncoder::new(&mut self.scratch, self.key_hash, &self.key);
@@ -200,8 +210,13 @@ impl Reducer {
         emit_all(&mut self.scratch, emit)
     }
 
-    /// Emits deltas that have no replacement to be folded into.
-    fn emit_deltas(&mut self, emit: &mut impl FnMut(Effect<'_>)) -> Result<(), EffectError> {
+    /// Reduces deltas that have no replacement to be folded into, and emits them if more than
+    /// `max_retained_bytes` remain.
+    fn cancel_deltas(
+        &mut self,
+        max_retained_bytes: usize,
+        emit: &mut impl FnMut(Effect<'_>),
+    ) -> Result<(), EffectError> {
         let mut encoder = EffectEncoder::new(&mut self.scratch, self.key_hash, &self.key);
         let mut list_deltas = ListDeltas::default();
         for effect in decode_effects(&self.deltas) {
@@ -218,6 +233,11 @@ impl Reducer {
         }
         list_deltas.flush(&mut encoder);
         self.deltas.clear();
-        emit_all(&mut self.scratch, emit)
+        if self.scratch.len() > max_retained_bytes {
+            emit_all(&mut self.scratch, emit)?;
+        }
+        self.deltas.append(&mut self.scratch);
+        self.retained_delta_bytes = self.deltas.len();
+        Ok(())
     }
 }

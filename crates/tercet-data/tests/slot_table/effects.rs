@@ -97,6 +97,31 @@ fn queue_deltas_cancel_without_the_list() {
 }
 
 #[test]
+fn deltas_of_a_queue_larger_than_one_batch_cancel() {
+    const ELEMENT_BYTES: usize = 100_000;
+    for (queue_length, max_element_count) in [(120, 120), (400, 900)] {
+        let create_element = |index: u32| index.to_le_bytes().repeat(ELEMENT_BYTES / 4);
+        let encode_list = |indexes: std::ops::Range<u32>| {
+            let mut log = Vec::new();
+            let mut encoder = EffectEncoder::new(&mut log, 1, b"queue");
+            encoder.put_empty_value(Opcode::PutList, None);
+            indexes.for_each(|index| encoder.push_elements(End::Back, [&*create_element(index)]));
+            flush_log(&log, true)
+        };
+        let mut log = Vec::new();
+        let mut encoder = EffectEncoder::new(&mut log, 1, b"queue");
+        for index in queue_length..queue_length + 900 {
+            encoder.push_elements(End::Back, [&*create_element(index)]);
+            encoder.pop_elements(End::Front, 1, queue_length as usize);
+        }
+        let tail = flush_log(&log, false);
+        assert!(tail.effects.len() / ELEMENT_BYTES <= max_element_count);
+        let merged = merge_runs(&[encode_list(0..queue_length), tail]);
+        assert!(merged.effects == encode_list(900..queue_length + 900).effects);
+    }
+}
+
+#[test]
 fn writes_that_change_nothing_log_nothing() {
     let (mut table, mut effects) = (SlotTable::new(HASHER), Vec::new());
     let mut write = |effects: &mut Vec<u8>| {
