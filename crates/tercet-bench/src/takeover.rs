@@ -14,7 +14,7 @@ use crate::statistics::Latencies;
 use crate::testbed::{ScheduleResult, TercetCluster, Testbed, sum_metric};
 
 const BALLAST_VALUE_BYTES: u64 = 1000;
-/// The rest of a ballast value is constant, so that three replicas of 33 GB fit on a small disk.
+/// The rest of a ballast value is zeros, so that three replicas of 33 GB fit on a small disk.
 const BALLAST_RANDOM_BYTES: u64 = 200;
 /// Gives 14M keys for a tail of 2 GB.
 const TAIL_BYTES_PER_KEY: u64 = 142;
@@ -85,10 +85,11 @@ fn get_first_node_slots(testbed: &TercetCluster) -> anyhow::Result<Vec<u16>> {
 }
 
 pub(crate) fn write_ballast(testbed: &TercetCluster, size: ByteSize) -> anyhow::Result<()> {
-    let filler = "x".repeat((BALLAST_VALUE_BYTES - BALLAST_RANDOM_BYTES) as usize);
+    // SETRANGE keeps the padding out of the WAL. Memory, runs and scans hold the whole value.
+    let offset = BALLAST_VALUE_BYTES - BALLAST_RANDOM_BYTES;
     let key_count = size.as_u64().div_ceil(BALLAST_VALUE_BYTES);
     let Experiment { mut workload, load, .. } = Experiment::parse_flags(&format!(
-        "--keys {key_count} --value-size {BALLAST_RANDOM_BYTES} --command PING --setup 'SET {{<tag>}}:ballast:<key> <random>{filler}'"
+        "--keys {key_count} --value-size {BALLAST_RANDOM_BYTES} --command PING --setup 'SETRANGE {{<tag>}}:ballast:<key> {offset} <random>'"
     ))?;
     workload.tag_slots = get_first_node_slots(testbed)?;
     workload.preload(&testbed.get_endpoint(), &load)?;

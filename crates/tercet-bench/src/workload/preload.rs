@@ -76,7 +76,7 @@ pub(super) fn write_data_set(
         duration: Duration::from_hours(24),
         warmup: Duration::ZERO,
         connections: const { NonZeroUsize::new(32).unwrap() },
-        pipeline: const { NonZeroUsize::new(32).unwrap() },
+        pipeline: const { NonZeroUsize::new(256).unwrap() },
         timeout: Some(Duration::from_secs(30)),
         no_busy_poll: true,
         waitaof: None,
