@@ -21,6 +21,8 @@ pub struct EngineConfig {
     pub merge_fan_in: usize,
     /// The uncompressed size of a data block.
     pub block_bytes: usize,
+    /// The size of the one read that all bulk scans together may have in flight.
+    pub scan_read_bytes: usize,
     /// The input size of one compaction step, unless a single slot is larger.
     pub compaction_step_bytes: u64,
     /// The free space that is kept for fences, removals and flushes. The engine adds the space
@@ -41,6 +43,7 @@ impl Default for EngineConfig {
             max_space_overhead_percent: 50,
             merge_fan_in: 8,
             block_bytes: 16 << 10,
+            scan_read_bytes: 128 << 10,
             compaction_step_bytes: 128 * MIB,
             reserved_bytes: 256 * MIB,
             max_disk_usage_bytes: u64::MAX,
@@ -58,6 +61,7 @@ impl EngineConfig {
             max_retained_wal_bytes: 256 * KIB,
             merge_fan_in: 3,
             block_bytes: 128,
+            scan_read_bytes: 4 << 10,
             compaction_step_bytes: 8 * KIB,
             reserved_bytes: 256 * KIB,
             ..Self::default()

@@ -13,6 +13,7 @@ use crate::fs::FileSystem;
 use crate::log_writer::LogWriter;
 use crate::read::SegmentSummaries;
 use crate::recovery::recover;
+use crate::run::ScanLimiter;
 use crate::slot_table::SlotTable;
 use crate::statistics::{Counters, EngineStatistics, SharedU64};
 use crate::wal::Wal;
@@ -52,6 +53,7 @@ pub(crate) struct Shared<F: FileSystem> {
     /// Something changed since the planner last found no work. Planning visits every section.
     pub needs_planning: AtomicBool,
     pub flush_lock: Mutex<()>,
+    pub scan_limiter: Arc<ScanLimiter>,
     pub planner: Mutex<Planner>,
     pub next_scrub_id: Mutex<u64>,
 }

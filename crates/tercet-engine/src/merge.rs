@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use tercet_data::effect::{Effect, EffectClass, Reducer};
+use tercet_data::effect::{Effect, EffectClass, Opcode, Reducer};
 use tercet_log::{HashRange, Slot};
 
 use crate::error::{EngineError, Result};
@@ -72,14 +72,11 @@ impl<F: FileSystem> Merger<'_, F> {
     #[inline]
     fn select_next_key(&mut self, max_key_hash: u64) -> bool {
         self.sources.clear();
-        self.key_hash = max_key_hash;
+        let get_hash = |cursor: &Cursor<F>| cursor.head().map(|head| head.index_key.key_hash);
+        // A separate pass finds the minimum without an unpredictable branch.
+        self.key_hash = self.cursors.iter().filter_map(get_hash).fold(max_key_hash, u64::min);
         for (index, cursor) in self.cursors.iter().enumerate() {
-            let Some(head) = cursor.head() else { continue };
-            if head.index_key.key_hash < self.key_hash {
-                self.key_hash = head.index_key.key_hash;
-                self.sources.clear();
-            }
-            if head.index_key.key_hash == self.key_hash {
+            if get_hash(cursor) == Some(self.key_hash) {
                 self.sources.push(index);
             }
         }
@@ -113,8 +110,11 @@ impl<F: FileSystem> Merger<'_, F> {
             return output.drain();
         }
 
-        let is_reduced =
-            sources.len() == 1 && (cursors[sources[0]].is_complete || !self.is_complete);
+        // Reducing one source again would only drop deletes, and a new value is followed by none.
+        let starts_with_value = is_replacement(&sources[0])
+            && cursors[sources[0]].head().is_some_and(|head| head.opcode != Opcode::Delete);
+        let is_reduced = sources.len() == 1
+            && (starts_with_value || cursors[sources[0]].is_complete || !self.is_complete);
         while let Some(index) = find_next_effect(cursors, sources, key_hash, key) {
             let cursor = &mut cursors[index];
             let head = cursor.head().expect("the cursor has an effect of the key");

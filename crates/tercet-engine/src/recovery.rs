@@ -36,6 +36,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         )?,
         fs,
         slots: SlotTable::new(config.memtable_bytes as usize),
+        scan_limiter: crate::run::ScanLimiter::new(config.scan_read_bytes),
         config,
         catalog: Mutex::new(Catalog {
             runs: BTreeMap::new(),

@@ -38,6 +38,11 @@ pub struct StorageConfig {
     #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_positive_size)]
     pub background_io_rate: ByteSize,
 
+    /// Size of the one disk read that scans have in flight; a larger one loads slots faster and
+    /// delays WAL writes longer
+    #[arg(long, value_name = "SIZE", default_value = "128KiB", value_parser = parse_positive_size)]
+    pub scan_read_size: ByteSize,
+
     /// Bytes per second for copying from peers; ignored while commits depend on the copy
     #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_positive_size)]
     pub catch_up_rate: ByteSize,
@@ -67,6 +72,7 @@ impl StorageConfig {
                 max_unflushed_wal_bytes: memtable_bytes
                     .saturating_mul(2)
                     .max(defaults.segment_bytes),
+                scan_read_bytes: self.scan_read_size.as_u64() as usize,
                 max_retained_wal_bytes: self.max_retained_wal.as_u64(),
                 max_disk_usage_bytes: self
                     .max_disk_usage

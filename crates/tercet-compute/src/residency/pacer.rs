@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Bytes per second. The floor bounds the load time when something else slows commits.
-const MIN_RATE: f64 = 64e6;
-const INITIAL_RATE: f64 = 512e6;
+/// Bytes per second. The floor loads 2 GB within 5 s even if something else slows commits. A slower
+/// link or disk is protected by the limits on the bytes that scans have in flight.
+const MIN_RATE: f64 = 600e6;
+const INITIAL_RATE: f64 = 800e6;
 /// Reading may run this far ahead of the budget, which covers the timer's resolution.
 const BURST_DURATION: Duration = Duration::from_millis(2);
 /// Commits may take twice their usual time, plus this.

@@ -19,6 +19,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit on the wait for a response, until every replica has been tried. It then grows,
 /// because folding a long list can precede its first byte.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// On a saturated link, appends and lease renewals wait behind the windows of all scans.
+const SCAN_WINDOW_BYTES: usize = 128 << 10;
 
 /// A replica whose round trip exceeds the fastest one's by this much is read last.
 const SLOW_REPLICA_MARGIN: Duration = Duration::from_millis(15);
@@ -73,7 +75,9 @@ impl StorageReader {
     pub async fn connect(&self, node: NodeId, service: Service) -> io::Result<Connection> {
         let node = self.controller.get_topology().storage_nodes.get(&node).cloned();
         let node = node.ok_or_else(|| io::Error::other("the storage node was removed"))?;
-        timeout(CONNECT_TIMEOUT, self.network.connect(&node.address, service)).await?
+        let window_bytes = (service == Service::Read).then_some(SCAN_WINDOW_BYTES);
+        let connection = self.network.connect_with_window(&node.address, service, window_bytes);
+        timeout(CONNECT_TIMEOUT, connection).await?
     }
 
     /// Sends `operation` to a replica of `slot`. Parallel streams pass different values of

@@ -13,7 +13,7 @@ use hashbrown::HashTable;
 use super::{LoadedKey, LoadedSegment, SlotTable};
 use crate::effect::{Effect, EffectError, Opcode};
 use crate::entry::Entry;
-use crate::hash_index::{Item, Position};
+use crate::hash_index::Position;
 use crate::value::map::{self, LargeMap};
 use crate::value::sorted_set;
 use crate::{KeyHasher, ValueType, ValueView};
@@ -77,7 +77,7 @@ impl UnloadedKeys {
     }
 
     fn contains(&self, key_hash: u64, key: &[u8]) -> bool {
-        self.large_keys.get(key).is_some()
+        self.large_keys.len() > 0 && self.large_keys.get(key).is_some()
             || self.has_hash(key_hash) && self.tombstones.get(key).is_none()
     }
 
@@ -307,10 +307,12 @@ impl SlotTable {
         self.entries.reserve_range(&segment.hash_range, segment.entries.len(), |entry, _| {
             self.hasher.hash_key(entry.key())
         });
-        // Another core built these entries.
-        segment.entries.iter().for_each(|(_, entry)| entry.prefetch_key());
+        let (first_hash, last_hash) = (segment.hash_range.start(), segment.hash_range.end());
+        let is_range_unknown = unloaded.tombstones.len() == 0
+            && (unloaded.ranges.iter())
+                .any(|range| range.contains(first_hash) && range.contains(last_hash));
         for (key_hash, entry) in segment.entries {
-            if !unloaded.contains(key_hash, entry.key())
+            if !(is_range_unknown || unloaded.contains(key_hash, entry.key()))
                 || self.find(key_hash, entry.key()).is_some()
             {
                 self.garbage.add_entry(entry);
@@ -319,7 +321,9 @@ impl SlotTable {
             if entry.is_resident() && !self.fetches.is_empty() {
                 self.revoke_ticket(key_hash, entry.key());
             }
-            unloaded.large_keys.remove(entry.key());
+            if unloaded.large_keys.len() > 0 {
+                unloaded.large_keys.remove(entry.key());
+            }
             self.store_entry(key_hash, None, Some(entry));
         }
         for (key_hash, key) in segment.large_keys {

@@ -94,6 +94,13 @@ impl<F: FileSystem> Engine<F> {
     pub fn create_scanner(&self) -> Scanner<F> {
         Scanner { engine: self.clone(), pool: CursorPool::default() }
     }
+
+    /// A scanner that takes turns with the other bulk scanners to read the disk.
+    pub fn create_bulk_scanner(&self) -> Scanner<F> {
+        let mut scanner = self.create_scanner();
+        scanner.pool.limiter = Some(self.shared.scan_limiter.clone());
+        scanner
+    }
 }
 
 impl<F: FileSystem> Scanner<F> {

@@ -1,18 +1,19 @@
 //! Forward iteration over sorted effects, in a section or in memory.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use tercet_data::effect::{Effect, Opcode};
 
 use super::block::{HEADER_LENGTH, decode_block};
-use super::file::MAX_READAHEAD_BYTES;
 use super::index::IndexBlock;
-use super::{BlockHandle, ReadBuffer, Section};
+use super::{BlockHandle, ReadBuffer, ScanLimiter, Section};
 use crate::error::Result;
 use crate::fs::FileSystem;
 use crate::selection::{IndexKey, Selection};
 
 const MAX_POOLED_BUFFER_COUNT: usize = 32;
+const MAX_POOLED_BLOCK_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 struct Buffers {
@@ -28,6 +29,7 @@ struct Buffers {
 pub struct CursorPool {
     /// Run IDs and their buffers, least recently used first.
     buffers: VecDeque<(u64, Buffers)>,
+    pub limiter: Option<Arc<ScanLimiter>>,
 }
 
 impl CursorPool {
@@ -38,7 +40,7 @@ impl CursorPool {
         section: Section<F>,
         selection: Selection<'_>,
     ) -> Result<Cursor<F>> {
-        let buffers = match self.buffers.iter().position(|&(id, _)| id == section.run.id) {
+        let mut buffers = match self.buffers.iter().position(|&(id, _)| id == section.run.id) {
             Some(index) => self.buffers.remove(index).unwrap_or_default().1,
             None if self.buffers.len() >= MAX_POOLED_BUFFER_COUNT => {
                 let (_, mut buffers) = self.buffers.pop_front().unwrap_or_default();
@@ -47,6 +49,7 @@ impl CursorPool {
             }
             None => Buffers::default(),
         };
+        buffers.direct.limiter.clone_from(&self.limiter);
         let mut cursor = Cursor {
             is_complete: section.base_lsn == 0,
             next_block_offset: section.contents().data_offset,
@@ -61,7 +64,8 @@ impl CursorPool {
     pub fn release<F: FileSystem>(&mut self, cursor: Cursor<F>) {
         let Cursor { section: Some(section), buffers, .. } = cursor else { return };
         // Buffers that grew for one large value are not kept.
-        if buffers.block.capacity().max(buffers.direct.capacity()) <= MAX_READAHEAD_BYTES {
+        let capacity = buffers.block.capacity().max(buffers.direct.capacity());
+        if capacity <= buffers.direct.max_readahead_bytes() + MAX_POOLED_BLOCK_BYTES {
             self.buffers.push_back((section.run.id, buffers));
         }
     }
@@ -110,7 +114,7 @@ impl<F: FileSystem> Cursor<F> {
         self.head.as_ref()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn effect(&self) -> Effect<'_> {
         let head = self.head.as_ref().expect("the cursor is not exhausted");
         let slice = |(start, end)| &self.buffers.block[start..end];

@@ -7,6 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use parking_lot::Mutex;
+
 use super::block::{self, HEADER_LENGTH};
 use super::{BlockHandle, Section, SectionContents, SectionHeader};
 use crate::error::{EngineError, IoContext, Result};
@@ -19,7 +21,8 @@ use crate::statistics::{Counters, SharedU64};
 const MAGIC: [u8; 4] = *b"TCTR";
 pub const FOOTER_LENGTH: usize = 24;
 const MIN_READAHEAD_BYTES: usize = 32 << 10;
-pub const MAX_READAHEAD_BYTES: usize = 512 << 10;
+/// The limit for reads without a [`ScanLimiter`].
+const MAX_READAHEAD_BYTES: usize = 128 << 10;
 
 pub type Directory = Vec<(SectionHeader, SectionContents)>;
 
@@ -34,16 +37,34 @@ pub fn encode_footer(directory: BlockHandle) -> [u8; FOOTER_LENGTH] {
     footer
 }
 
+/// Lets all scans of an engine have one read in flight. A WAL write or a fetch waits behind the
+/// bytes in the disk's queue, so these set its latency (`journal/takeover-loading.md`).
+pub struct ScanLimiter {
+    lock: Mutex<()>,
+    max_readahead_bytes: usize,
+}
+
+impl ScanLimiter {
+    pub fn new(max_readahead_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { lock: Mutex::new(()), max_readahead_bytes })
+    }
+}
+
 /// The bytes of one run that were last read directly. Readahead doubles while reads are sequential.
 #[derive(Default)]
 pub struct ReadBuffer {
     bytes: AlignedBuffer,
     range: Range<u64>,
+    pub limiter: Option<Arc<ScanLimiter>>,
 }
 
 impl ReadBuffer {
     pub fn capacity(&self) -> usize {
         self.bytes.len()
+    }
+
+    pub fn max_readahead_bytes(&self) -> usize {
+        self.limiter.as_ref().map_or(MAX_READAHEAD_BYTES, |limiter| limiter.max_readahead_bytes)
     }
 
     /// Prepares the buffer for use with another run.
@@ -185,24 +206,37 @@ impl<F: FileSystem> Run<F> {
     ) -> Result<&'a [u8]> {
         let end = self.check_range(offset, length)?;
         if offset < buffer.range.start || end > buffer.range.end {
-            let previous = std::mem::take(&mut buffer.range);
-            let is_sequential = (previous.start..=previous.end).contains(&offset);
-            let readahead = if is_sequential { 2 * (previous.end - previous.start) } else { 0 };
-            let readahead = readahead.clamp(MIN_READAHEAD_BYTES as u64, MAX_READAHEAD_BYTES as u64);
-            let read_start = offset - offset % PAGE_SIZE as u64;
-            let read_end = end.max(read_start + readahead).next_multiple_of(PAGE_SIZE as u64);
-            let read_end = read_end.min(self.file_length);
-            let read_length = (read_end - read_start) as usize;
-            if buffer.bytes.len() < read_length {
-                buffer.bytes = AlignedBuffer::new(read_length);
-            }
-            self.file
-                .read_direct(read_start, &mut buffer.bytes[..read_length])
-                .context("read", &self.name)?;
-            self.counters.run_read_bytes.add(read_length as u64);
-            buffer.range = read_start..read_end;
+            self.fill_buffer(offset..end, buffer)?;
         }
         Ok(&buffer.bytes[(offset - buffer.range.start) as usize..][..length])
+    }
+
+    /// Reads at least `required`, except for the pages of it that `buffer` already holds.
+    fn fill_buffer(&self, required: Range<u64>, buffer: &mut ReadBuffer) -> Result<()> {
+        let previous = std::mem::take(&mut buffer.range);
+        let start = required.start - required.start % PAGE_SIZE as u64;
+        let is_sequential = (previous.start..=previous.end).contains(&start);
+        let previous = if is_sequential { previous } else { start..start };
+        let retained = (start - previous.start) as usize..(previous.end - previous.start) as usize;
+        let readahead =
+            (2 * retained.end).max(MIN_READAHEAD_BYTES).min(buffer.max_readahead_bytes());
+        let end = required.end.max(previous.end + readahead as u64);
+        let end = end.next_multiple_of(PAGE_SIZE as u64).min(self.file_length);
+        let length = (end - start) as usize;
+        if buffer.bytes.len() < length {
+            // The margin holds the retained part of later blocks.
+            let mut bytes = AlignedBuffer::new(length + MIN_READAHEAD_BYTES);
+            bytes[..retained.len()].copy_from_slice(&buffer.bytes[retained.clone()]);
+            buffer.bytes = bytes;
+        } else {
+            buffer.bytes.copy_within(retained.clone(), 0);
+        }
+        let target = &mut buffer.bytes[retained.len()..length];
+        let _guard = buffer.limiter.as_ref().map(|limiter| limiter.lock.lock());
+        self.file.read_direct(previous.end, target).context("read", &self.name)?;
+        self.counters.run_read_bytes.add(target.len() as u64);
+        buffer.range = start..end;
+        Ok(())
     }
 
     pub fn create_error(&self, offset: u64, reason: &'static str) -> EngineError {

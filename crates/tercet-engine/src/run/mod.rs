@@ -14,7 +14,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 pub use cursor::{Cursor, CursorPool};
-pub use file::{ReadBuffer, Run};
+pub use file::{ReadBuffer, Run, ScanLimiter};
 use serde::{Deserialize, Serialize};
 use tercet_log::{Lsn, Slot};
 pub use writer::RunWriter;

@@ -44,7 +44,7 @@ impl Simulation {
             fs: disk.mount(),
             disk,
             config,
-            scanner: node.engine.create_scanner(),
+            scanner: node.engine.create_bulk_scanner(),
             node,
             model: SLOTS.map(|slot| ModelSlot::new(slot, hash_mask)).into(),
             alternative_model: None,

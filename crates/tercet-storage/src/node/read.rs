@@ -136,7 +136,10 @@ impl<F: FileSystem> StorageNode<F> {
         filter: SizeFilter,
         writer: &mut ResponseWriter<'_>,
     ) {
-        let mut scanner = self.engine.create_scanner();
+        let mut scanner = match (selection, filter) {
+            (Selection::Key { .. }, SizeFilter::AtMost(Some(_))) => self.engine.create_scanner(),
+            _ => self.engine.create_bulk_scanner(),
+        };
         for target @ &ReadTarget { slot, min_lsn, .. } in targets {
             let admission = node_check.and_then(|()| self.lock_replica().admit_read(target));
             let result = admission.and_then(|commit_lsn| {
