@@ -7,7 +7,9 @@ use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use tercet_testkit::Cluster;
 
+use crate::background::BackgroundLoad;
 use crate::generator::{LoadConfig, Run, WaitAof};
+use crate::phase::{PhaseStart, summarize_phases};
 use crate::report::Report;
 use crate::resources::read_usage;
 use crate::takeover::{LogTail, WrittenTail, write_ballast};
@@ -18,7 +20,6 @@ use crate::testbed::{
 use crate::workload::WorkloadConfig;
 
 const FAULT_RUN_TIMEOUT: Duration = Duration::from_millis(250);
-const BACKGROUND_DEFAULTS: &str = "--threads 1 --connections 24 --no-busy-poll --warmup 0s";
 const LOOP_DISK_BYTES: u64 = 32 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -93,9 +94,13 @@ pub struct Experiment {
     #[arg(long = "env", value_name = "NAME=VALUE")]
     pub environment: Vec<String>,
 
-    /// Workload and load flags of a second, unmeasured load that starts after the warm-up
-    #[arg(long, value_name = "FLAGS", allow_hyphen_values = true)]
-    pub background: Option<String>,
+    /// Workload and load flags of a further, unmeasured load, and its --start time; repeatable
+    #[arg(long = "background", value_name = "FLAGS", allow_hyphen_values = true)]
+    pub background_loads: Vec<String>,
+
+    /// A part of the run that is also reported by itself, such as stalled@60s; repeatable
+    #[arg(long = "phase", value_name = "NAME@START")]
+    pub phases: Vec<PhaseStart>,
 
     /// Further data, in 1 KB strings, for the slots of Tercet's compute-0
     #[arg(long, value_name = "SIZE")]
@@ -124,9 +129,15 @@ impl Experiment {
     /// Parses `flags`, which are quoted as in a shell.
     pub fn parse_flags(flags: &str) -> anyhow::Result<Self> {
         let words = shlex::split(&format!("experiment {flags}"));
-        Ok(Self::try_parse_from(
+        let experiment = Self::try_parse_from(
             words.with_context(|| format!("{flags:?} has an unclosed quotation"))?,
-        )?)
+        )?;
+        experiment.parse_background_loads().map(|_| experiment)
+    }
+
+    fn parse_background_loads(&self) -> anyhow::Result<Vec<BackgroundLoad>> {
+        let parse_load = |flags: &String| BackgroundLoad::parse_flags(flags, self.load.duration);
+        self.background_loads.iter().filter_map(|flags| parse_load(flags).transpose()).collect()
     }
 
     /// Starts a cluster, preloads it, and returns the report of each round.
@@ -246,25 +257,8 @@ impl Experiment {
             load.timeout.get_or_insert(FAULT_RUN_TIMEOUT);
         }
         let endpoint = testbed.get_endpoint();
-        let parse_background = |flags| {
-            Self::parse_flags(&format!(
-                "{BACKGROUND_DEFAULTS} --duration {:?} {flags}",
-                load.duration
-            ))
-        };
-        let background = self.background.as_ref().map(parse_background).transpose()?;
-        background.iter().try_for_each(|background| background.preload(system, testbed))?;
-        let run_background = |start_time: Instant| {
-            std::thread::sleep(start_time.saturating_duration_since(Instant::now()));
-            let measure = |background: &Self| {
-                background.workload.measure(&Run::new(
-                    &endpoint,
-                    &background.load,
-                    Default::default(),
-                ))
-            };
-            background.as_ref().map(measure).transpose()
-        };
+        let background_loads = self.parse_background_loads()?;
+        background_loads.iter().try_for_each(|background| background.preload(&endpoint))?;
         let run = Run::new(&endpoint, &load, testbed.get_monitor());
         let result = std::thread::scope(|scope| {
             let generator = scope.spawn(|| self.workload.measure(&run));
@@ -278,7 +272,10 @@ impl Experiment {
                 }
             };
             let observer = scope.spawn(move || observe(start_time));
-            let background = scope.spawn(move || run_background(start_time));
+            let endpoint = &endpoint;
+            let background_threads: Vec<_> = (background_loads.iter())
+                .map(|background| scope.spawn(move || background.run(endpoint, start_time)))
+                .collect();
             let mut survivors = endpoint.clone();
             let mut target_rss_bytes = 0;
             let schedule =
@@ -295,14 +292,16 @@ impl Experiment {
                     Ok(())
                 })?;
             let mut report = Report { label: system.get_name(), ..join_thread(generator)? };
-            if let Some(Report { summary, error_samples, .. }) = join_thread(background)? {
+            report.phases = summarize_phases(&self.phases, &report);
+            for thread in background_threads {
+                let Report { summary, error_samples, .. } = join_thread(thread)?;
                 report.error_samples.extend(error_samples);
-                report
-                    .measurements
-                    .insert("background operations".to_owned(), summary.success_count as f64);
-                report
-                    .measurements
-                    .insert("background failures".to_owned(), summary.failure_count as f64);
+                for (name, count) in [
+                    ("background operations", summary.success_count),
+                    ("background failures", summary.failure_count),
+                ] {
+                    *report.measurements.entry(name.to_owned()).or_default() += count as f64;
+                }
             }
             let target_size =
                 self.ballast.map(|_| ("target RSS GB", ByteSize(target_rss_bytes).as_gb()));

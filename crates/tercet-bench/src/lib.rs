@@ -5,9 +5,11 @@
 //! - [`testbed`] starts Tercet, Valkey or Redis clusters and injects faults.
 //! - [`experiment`] runs one load on a fresh cluster, and [`suite`] lists the published ones.
 
+mod background;
 pub mod experiment;
 pub mod generator;
 pub mod part;
+pub mod phase;
 pub mod plot;
 mod poller;
 pub mod report;

@@ -10,6 +10,7 @@ const WIDTH: u32 = 860;
 const PANEL_HEIGHT: u32 = 240;
 const BAR_HEIGHT: u32 = 24;
 const FONT: (&str, u32) = ("sans-serif", 15);
+const PHASE_FONT: (&str, u32) = ("sans-serif", 13);
 const READ_COLOR: RGBColor = RGBColor(0, 114, 178);
 const WRITE_COLOR: RGBColor = RGBColor(213, 94, 0);
 const PEER_COLOR: RGBColor = RGBColor(160, 160, 160);
@@ -29,7 +30,8 @@ pub fn draw_series(reports: &[Report], path: &Path) -> anyhow::Result<()> {
     root.fill(&WHITE)?;
     for (report, panel) in reports.iter().zip(root.split_evenly((reports.len(), 1))) {
         let values = lines.iter().flat_map(|line| report.series.iter().map(line.2));
-        let latency_range = MIN_LATENCY_MS..2.0 * values.fold(5.0, f64::max);
+        // The extra height holds the names of the phases.
+        let max_latency_ms = 8.0 * values.fold(2.0, f64::max);
         let mut chart = ChartBuilder::on(&panel)
             .caption(&report.label, FONT)
             .margin(8)
@@ -38,14 +40,22 @@ pub fn draw_series(reports: &[Report], path: &Path) -> anyhow::Result<()> {
             // The extra width holds the legend.
             .build_cartesian_2d(
                 0.0..report.series.len() as f64 * 1.18,
-                latency_range.log_scale(),
+                (MIN_LATENCY_MS..max_latency_ms).log_scale(),
             )?;
         let mut mesh = chart.configure_mesh();
-        mesh.light_line_style(TRANSPARENT)
+        mesh.disable_x_mesh()
+            .light_line_style(TRANSPARENT)
             .x_desc("seconds")
             .y_desc("latency, ms")
             .label_style(FONT)
             .draw()?;
+        for (phase, row_index) in report.phases.iter().zip([0, 1].into_iter().cycle()) {
+            let start = phase.seconds.start as f64;
+            let boundary = [(start, MIN_LATENCY_MS), (start, max_latency_ms)];
+            let name = Text::new(phase.name.clone(), (3, 12 * row_index), PHASE_FONT);
+            chart.plotting_area().draw(&PathElement::new(boundary, BLACK))?;
+            chart.plotting_area().draw(&(EmptyElement::at(boundary[1]) + name))?;
+        }
         for (name, color, get_value) in lines {
             let points = report
                 .series

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+use crate::phase::{Phase, format_phases};
 use crate::resources::{UsageByRole, sum_usage};
 use crate::statistics::{Latencies, Outcomes, Summary};
 
@@ -29,6 +30,8 @@ pub struct Report {
     /// Counters cover the measured interval. RSS is from the sample with the highest total.
     pub usage: UsageByRole,
     pub series: Vec<Second>,
+    #[serde(default)]
+    pub phases: Vec<Phase>,
     /// Figures that are specific to the experiment. Each name ends with its unit.
     pub measurements: BTreeMap<String, f64>,
     /// The first few wrong answers and unexpected errors.
@@ -50,6 +53,11 @@ pub struct Second {
     pub unaffected: Summary,
     pub cpu_seconds: f64,
     pub rss_bytes: u64,
+    /// The histograms behind `all` and `unaffected`, from which phases are summarized.
+    #[serde(skip)]
+    pub outcomes: Outcomes,
+    #[serde(skip)]
+    pub unaffected_outcomes: Outcomes,
 }
 
 impl Report {
@@ -117,6 +125,7 @@ impl Report {
             )
         }));
         lines.extend(self.error_samples.iter().map(|sample| format!("  error: {sample}")));
+        lines.extend((!self.phases.is_empty()).then(|| format_phases(&self.phases)));
         lines.join("\n")
     }
 }

@@ -266,6 +266,8 @@ impl<'a> Run<'a> {
                 unaffected: unaffected.summarize(),
                 cpu_seconds: total.cpu_seconds - previous_total.cpu_seconds,
                 rss_bytes: total.rss_bytes,
+                outcomes: all.clone(),
+                unaffected_outcomes: unaffected.clone(),
             };
             if self.config.progress {
                 eprintln!(

@@ -6,6 +6,7 @@ use crate::experiment::System::{self, *};
 pub(super) type Case = (&'static str, &'static [System], &'static str);
 
 const ALONE: &[System] = &[Tercet];
+const PEERS: &[System] = &[ValkeyDurable, RedisDurable, ValkeyAsync, RedisAsync];
 const WITH_ASYNC: &[System] = &[Tercet, ValkeyAsync, RedisAsync];
 const WITH_DURABLE: &[System] = &[Tercet, ValkeyDurable, RedisDurable];
 const WITH_MEMORY: &[System] = &[Tercet, ValkeyMemory, RedisMemory];
@@ -35,26 +36,34 @@ pub(super) const TAKEOVER_CASES: &[Case] = &[
 
 #[rustfmt::skip]
 pub(super) const LATENCY_CASES: &[Case] = &[
-    ("healthy", WITH_REPLICATED, ""),
+    ("healthy", ALONE, ""),
     ("zipf-0.7", ALONE, "--zipf 0.7"),
     ("zipf-1.2", ALONE, "--zipf 1.2"),
-    ("loopback", WITH_REPLICATED, "--zone-round-trip 0ms"),
-    ("quorum-reads", ALONE, "--env TERCET_READ_MODE=quorum"),
-    // The reference for the next three cases, whose loop devices have a cost of their own.
-    ("disk-reference", ALONE, "--fault stall-disk:zone-a@0s+0s"),
-    ("disk-stalled", ALONE, "--fault stall-disk:zone-a@10s+60s"),
-    ("disk-slow", ALONE, "--fault slow-disk:zone-a@10s+60s"),
-    ("disk-flapping", ALONE, "--fault stall-disk:zone-a@10s+3s --fault stall-disk:zone-a@16s+3s --fault stall-disk:zone-a@22s+3s --fault stall-disk:zone-a@28s+3s"),
-    ("stall-then-crash", ALONE, "--fault stall-disk:zone-a@10s+60s --fault kill:storage-1@70100ms"),
-    ("zone-slow", ALONE, "--fault delay:zone-a@10s+60s"),
-    ("zone-lossy", ALONE, "--fault lossy-delay:zone-a@10s+60s"),
-    ("zone-flapping", ALONE, "--fault delay:zone-a@10s+3s --fault delay:zone-a@16s+3s --fault delay:zone-a@22s+3s --fault delay:zone-a@28s+3s"),
-    ("mass-expiry", ALONE, "--background '--rate 50000 --pipeline 16 --command \"SET expiring:<sequence> 1 PXAT <deadline>\"'"),
-    ("large-delete", ALONE, "--background '--rate 10 --keys 1 --members 5000000 --setup \"ZADD large [ <integer> user<member> ]\" --command \"DEL large\"'"),
-    ("table-growth", ALONE, "--background '--rate 50000 --pipeline 16 --command \"SET {growing}:<sequence> 1\"'"),
-    ("reconnects", ALONE, "--background '--rate 1000 --connections 10000 --duration 5s --command \"GET key:<key>\"'"),
-    ("large-values", ALONE, "--background '--rate 20 --keys 100 --value-size 1000000 --command \"SET large:<key> <random>\"'"),
-    ("hot-key", WITH_DURABLE, "--rate 0 --compute-nodes 1 --compute-threads 8 --command 'INCR counter'"),
+    ("disk-faults", ALONE, "--phase healthy@0s \
+        --phase stalled@40s --fault stall-disk:zone-a@40s+60s --phase catch-up@100s \
+        --phase slow@120s --fault slow-disk:zone-a@120s+40s \
+        --phase flapping@160s --fault stall-disk:zone-a@163s+3s --fault stall-disk:zone-a@169s+3s --fault stall-disk:zone-a@175s+3s \
+        --fault stall-disk:zone-a@181s+1s --fault stall-disk:zone-a@183s+1s --fault stall-disk:zone-a@185s+5s \
+        --phase recovered@195s \
+        --phase stalled-again@220s --fault stall-disk:zone-a@220s+60s \
+        --phase second-failure@280s --fault kill:storage-1@280100ms"),
+    ("slow-zone", ALONE, "--phase healthy@0s \
+        --phase onset@20s --fault delay:zone-a@20s+40s --phase slow@23s --phase return@60s \
+        --phase lossy-onset@140s --fault lossy-delay:zone-a@140s+40s --phase lossy@143s --phase return@180s \
+        --phase flapping@260s --fault delay:zone-a@260s+3s --fault delay:zone-a@266s+3s --fault delay:zone-a@272s+3s \
+        --fault delay:zone-a@278s+3s --fault delay:zone-a@284s+3s --fault delay:zone-a@290s+3s"),
+    ("background", ALONE, "--phase none@0s \
+        --phase mass-expiry@40s --background '--start 40s --duration 40s --rate 50000 --pipeline 16 --command \"SET expiring:<sequence> 1 PXAT <deadline>\"' \
+        --phase large-delete@110s --background '--start 110s --duration 2s --rate 10 --keys 1 --members 5000000 --setup \"ZADD large [ <integer> user<member> ]\" --command \"DEL large\"' \
+        --phase table-growth@115s --background '--start 115s --duration 55s --rate 50000 --pipeline 16 --command \"SET {growing}:<sequence> 1\"' \
+        --phase reconnects@170s --background '--start 170s --duration 2s --rate 1000 --connections 10000 --command \"GET key:<key>\"' \
+        --background '--start 173s --duration 2s --rate 1000 --connections 10000 --command \"GET key:<key>\"' \
+        --phase large-values@177s --background '--start 177s --duration 63s --rate 20 --keys 100 --value-size 1000000 --command \"SET large:<key> <random>\"' \
+        --phase none@240s"),
+    ("loopback", ALONE, "--duration 30s --zone-round-trip 0ms"),
+    ("quorum-reads", ALONE, "--duration 30s --env TERCET_READ_MODE=quorum"),
+    ("hot-key", WITH_DURABLE, "--duration 15s --rate 0 --compute-nodes 1 --storage-nodes 3 --compute-threads 8 --command 'INCR counter'"),
+    ("peers", PEERS, "--duration 15s"),
 ];
 
 macro_rules! with_string_mix {

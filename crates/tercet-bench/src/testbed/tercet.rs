@@ -67,7 +67,7 @@ impl TercetCluster {
                 testbed.install_proxy(config)?;
             }
             if needs_loop_disks {
-                testbed.install_loop_disks(config.loop_disk_bytes)?;
+                testbed.install_loop_disks(config)?;
             }
             testbed.start_nodes(&all_nodes);
         }
@@ -78,7 +78,8 @@ impl TercetCluster {
 
     fn install_proxy(&mut self, config: &TercetConfig) -> anyhow::Result<()> {
         let storage_nodes = self.cluster.find_nodes(Role::Storage);
-        let thread_count = storage_nodes.len();
+        // The traffic is proportional to the number of compute nodes.
+        let thread_count = storage_nodes.len().min(self.cluster.find_nodes(Role::Compute).len());
         let mut listeners = Vec::new();
         // A compute node's advertised address is the clients', who are not delayed.
         for index in [storage_nodes, self.cluster.find_nodes(Role::Controller)].concat() {
@@ -99,9 +100,20 @@ impl TercetCluster {
         Ok(())
     }
 
-    fn install_loop_disks(&mut self, size_bytes: u64) -> anyhow::Result<()> {
+    /// A loop device is slower than the disk beneath it, so zones that no disk fault can reach get
+    /// none.
+    fn install_loop_disks(&mut self, config: &TercetConfig) -> anyhow::Result<()> {
+        let disk_faults = config.schedule.iter().filter(|fault| fault.kind.needs_loop_disks());
         for index in self.cluster.find_nodes(Role::Storage) {
-            let disk = LoopDisk::create(size_bytes)?;
+            let zone = &self.cluster.node(index).zone;
+            let targets_other_zone = |fault: &Fault| {
+                let mut other_nodes = self.get_nodes().iter().filter(|node| node.zone != *zone);
+                other_nodes.any(|node| fault.selector.strip_prefix("zone-") == Some(&node.zone))
+            };
+            if disk_faults.clone().all(targets_other_zone) {
+                continue;
+            }
+            let disk = LoopDisk::create(config.loop_disk_bytes)?;
             let data_directory = disk.get_mount_point().join("data");
             let node = self.cluster.node_mut(index);
             node.set_flag("--data-dir", data_directory.display());
