@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
 use tercet_testkit::Cluster;
 
+use crate::affinity::ThreadPinning;
 use crate::background::BackgroundLoad;
 use crate::generator::{LoadConfig, Run, WaitAof};
 use crate::phase::{PhaseStart, summarize_phases};
@@ -80,6 +81,12 @@ pub struct Experiment {
     /// Round trip that a proxy adds between zones. Clients are not delayed
     #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
     pub zone_round_trip: Duration,
+
+    /// Give each generator thread, proxy thread and event loop a core of its own. Removes
+    /// scheduling delays from a latency measurement, but leaves few cores for bulk work
+    /// (journal/latency-healthy.md)
+    #[arg(long)]
+    pub pin_threads: bool,
 
     /// A fault, timed from the end of the warm-up, such as kill:compute-0@5s or
     /// pause:leader-zone@5s+15s; repeatable (see docs/fault-testing.md)
@@ -259,6 +266,8 @@ impl Experiment {
         let endpoint = testbed.get_endpoint();
         let background_loads = self.parse_background_loads()?;
         background_loads.iter().try_for_each(|background| background.preload(&endpoint))?;
+        let _pinning =
+            self.pin_threads.then(|| ThreadPinning::start(testbed.get_monitor())).transpose()?;
         let run = Run::new(&endpoint, &load, testbed.get_monitor());
         let result = std::thread::scope(|scope| {
             let generator = scope.spawn(|| self.workload.measure(&run));

@@ -5,6 +5,7 @@
 //! - [`testbed`] starts Tercet, Valkey or Redis clusters and injects faults.
 //! - [`experiment`] runs one load on a fresh cluster, and [`suite`] lists the published ones.
 
+mod affinity;
 mod background;
 pub mod experiment;
 pub mod generator;

@@ -47,6 +47,10 @@ impl ProcessMonitor {
         self.0.lock().unwrap().entry(pid).or_insert_with(|| (role.to_owned(), Usage::default()));
     }
 
+    pub fn list_pids(&self) -> Vec<u32> {
+        self.0.lock().unwrap().keys().copied().collect()
+    }
+
     /// Returns the usage since each process started.
     pub fn sample_usage(&self) -> UsageByRole {
         let mut usage_by_role = UsageByRole::new();

@@ -18,6 +18,7 @@ use tercet_net::Preamble;
 use tercet_testkit::{Node, NodeIndex};
 
 use super::{FaultKind, FaultTargets, PRIVATE_HOST};
+use crate::affinity::PROXY_THREAD_NAME;
 use crate::poller::Poller;
 
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
@@ -104,9 +105,9 @@ impl Proxy {
                 listeners.push((listener, *node_index));
             }
             let network = proxy.network.clone();
-            proxy
-                .threads
-                .push(std::thread::spawn(move || relay_connections(&network, poller, &listeners)));
+            let builder = std::thread::Builder::new().name(PROXY_THREAD_NAME.to_owned());
+            let relay = move || relay_connections(&network, poller, &listeners);
+            proxy.threads.push(builder.spawn(relay)?);
         }
         Ok(proxy)
     }
