@@ -9,14 +9,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::Topology;
-use tercet_log::Incarnation;
+use tercet_log::{Incarnation, NodeId};
 use tercet_net::{Listener, Service};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
+use super::routes::{Route, select_routes};
 use crate::node::Node;
 
 const MAX_QUEUE_BYTES: usize = 64 << 20;
@@ -24,13 +25,17 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct BusMessage {
+    publisher: (NodeId, Incarnation),
+    /// Increases with each message of the publisher.
+    sequence: u64,
     channel: Bytes,
     payload: Bytes,
 }
 
 #[derive(Default)]
 struct Queue {
-    messages: Vec<Arc<BusMessage>>,
+    /// Each with whether the peer must relay it.
+    messages: Vec<(Arc<BusMessage>, bool)>,
     size_bytes: usize,
 }
 
@@ -41,50 +46,93 @@ struct Peer {
 }
 
 #[derive(Default)]
+struct Outgoing {
+    identity: (NodeId, Incarnation),
+    last_sequence: u64,
+    peers: BTreeMap<Incarnation, (Route, Arc<Peer>, AbortHandle)>,
+}
+
+#[derive(Default)]
 pub(crate) struct Bus {
-    peers: RwLock<BTreeMap<Incarnation, (Arc<Peer>, AbortHandle)>>,
+    outgoing: Mutex<Outgoing>,
+    /// The incarnation and sequence of each publisher's last message.
+    received: Mutex<BTreeMap<NodeId, (Incarnation, u64)>>,
     /// Messages not sent to a peer because it lagged or was unreachable.
     pub dropped_message_count: AtomicU64,
 }
 
 impl Bus {
     pub fn broadcast(&self, channel: &[u8], payload: &[u8]) {
-        let peers = self.peers.read();
-        if peers.is_empty() {
+        let outgoing = &mut *self.outgoing.lock();
+        if outgoing.peers.is_empty() {
             return;
         }
+        outgoing.last_sequence += 1;
         let message = Arc::new(BusMessage {
+            publisher: outgoing.identity,
+            sequence: outgoing.last_sequence,
             channel: Bytes::copy_from_slice(channel),
             payload: Bytes::copy_from_slice(payload),
         });
-        for (peer, _) in peers.values() {
+        self.enqueue_message(outgoing, &message, |_| true);
+    }
+
+    fn enqueue_message(
+        &self,
+        outgoing: &Outgoing,
+        message: &Arc<BusMessage>,
+        is_selected: fn(Route) -> bool,
+    ) {
+        let BusMessage { channel, payload, .. } = &**message;
+        for (route, peer, _) in outgoing.peers.values().filter(|entry| is_selected(entry.0)) {
             let mut queue = peer.queue.lock();
             if queue.size_bytes > MAX_QUEUE_BYTES {
                 self.dropped_message_count.fetch_add(1, Relaxed);
                 continue;
             }
             queue.size_bytes += size_of::<BusMessage>() + channel.len() + payload.len();
-            queue.messages.push(message.clone());
+            queue.messages.push((message.clone(), *route == Route::Relay));
             if queue.messages.len() == 1 {
                 peer.has_messages.notify_one();
             }
         }
     }
 
-    /// Keeps one sender task, on the current runtime, for each other node that is up.
+    /// Keeps one sender task, on the current runtime, for each route.
     pub fn update_peers(&self, node: &'static Node, topology: &Topology) {
-        let addresses: BTreeMap<_, _> = (topology.compute_nodes.iter())
-            .filter(|(id, peer)| **id != node.ownership.node_id && !peer.is_down)
-            .map(|(_, peer)| (peer.incarnation, &peer.bus_address))
-            .collect();
-        let mut peers = self.peers.write();
-        let removed = peers.extract_if(.., |incarnation, _| !addresses.contains_key(incarnation));
-        removed.for_each(|(_, (_, task))| task.abort());
-        for (incarnation, address) in addresses {
-            peers.entry(incarnation).or_insert_with(|| {
+        let (own_id, nodes) = (node.ownership.node_id, &topology.compute_nodes);
+        let up_peers = nodes.iter().filter(|(id, peer)| **id != own_id && !peer.is_down);
+        let routes = select_routes(own_id, &Vec::from_iter(up_peers.map(|(&id, _)| id)));
+        let mut outgoing = self.outgoing.lock();
+        outgoing.identity = (own_id, node.ownership.incarnation);
+        let mut old_peers = std::mem::take(&mut outgoing.peers);
+        for (id, route) in routes {
+            let incarnation = nodes[&id].incarnation;
+            let (_, peer, task) = old_peers.remove(&incarnation).unwrap_or_else(|| {
                 let peer = Arc::new(Peer::default());
-                let task = tokio::spawn(run_sender(node, peer.clone(), address.clone()));
-                (peer, task.abort_handle())
+                let task =
+                    tokio::spawn(run_sender(node, peer.clone(), nodes[&id].bus_address.clone()));
+                (route, peer, task.abort_handle())
+            });
+            outgoing.peers.insert(incarnation, (route, peer, task));
+        }
+        old_peers.into_values().for_each(|(_, _, task)| task.abort());
+    }
+
+    fn handle_message(&self, node: &Node, message: &Arc<BusMessage>, must_relay: bool) {
+        let (publisher, incarnation) = message.publisher;
+        let mut received = self.received.lock();
+        let last = received.entry(publisher).or_default();
+        // When a relay is replaced, a message can arrive after a later one.
+        if last.0 == incarnation && last.1 >= message.sequence {
+            self.dropped_message_count.fetch_add(1, Relaxed);
+            return;
+        }
+        *last = (incarnation, message.sequence);
+        node.slots.subscriptions.deliver(&message.channel, &message.payload);
+        if must_relay {
+            self.enqueue_message(&self.outgoing.lock(), message, |route| {
+                route == Route::GroupMember
             });
         }
     }
@@ -96,8 +144,8 @@ impl Bus {
                 continue;
             }
             tokio::spawn(async move {
-                while let Ok(BusMessage { channel, payload }) = connection.receive().await {
-                    node.slots.subscriptions.deliver(&channel, &payload);
+                while let Ok((message, must_relay)) = connection.receive().await {
+                    node.bus.handle_message(node, &message, must_relay);
                 }
             });
         }

@@ -1,6 +1,7 @@
 //! Pub/Sub: this node's subscriptions, and the bus that carries PUBLISH to the other nodes.
 
 mod bus;
+mod routes;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
