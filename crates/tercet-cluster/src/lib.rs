@@ -3,6 +3,7 @@
 //! Nothing here performs I/O or reads a clock, so a simulator can run it without Raft.
 
 mod command;
+mod delta;
 pub mod message;
 pub mod ownership;
 pub mod planner;
@@ -14,6 +15,7 @@ pub mod status;
 mod topology;
 
 pub use command::*;
+pub use delta::TopologyDelta;
 pub use report::*;
 pub use round_trips::*;
 pub use slot_map::*;

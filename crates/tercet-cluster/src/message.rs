@@ -4,17 +4,47 @@
 //! `Welcome` if and when it is the leader, so a client learns of an election without polling.
 //! Enum variants are encoded by index: add new ones at the end.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Incarnation, NodeId};
 
 use crate::{ClientCommand, ClusterId, ClusterStatus, CommandResult, ComputeReport, StorageReport};
 
 /// The longest time for which the leader sends nothing on a session.
-pub const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+pub const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1100);
+/// Shorter payloads would not become smaller.
+const MIN_COMPRESSED_LENGTH: usize = 100;
+
+/// A value that the leader encodes once for all sessions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Payload {
+    Plain(Bytes),
+    Compressed(Bytes),
+}
+
+impl Payload {
+    pub fn encode(value: &impl Serialize) -> Self {
+        let bytes = postcard::to_stdvec(value).expect("the value is serializable");
+        if bytes.len() < MIN_COMPRESSED_LENGTH {
+            return Self::Plain(bytes.into());
+        }
+        let compressed = zstd::bulk::compress(&bytes, zstd::DEFAULT_COMPRESSION_LEVEL);
+        Self::Compressed(compressed.expect("compression in memory succeeds").into())
+    }
+
+    pub fn decode<T: DeserializeOwned>(&self) -> io::Result<T> {
+        let result = match self {
+            Self::Plain(bytes) => postcard::from_bytes(bytes),
+            Self::Compressed(bytes) => postcard::from_bytes(&zstd::decode_all(&bytes[..])?),
+        };
+        result.map_err(io::Error::other)
+    }
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Hello {
@@ -26,6 +56,8 @@ pub struct Hello {
 pub enum ClientMessage {
     /// The first message after `Welcome`.
     Subscribe {
+        /// It can have been unknown at the time of `Hello`.
+        cluster_id: ClusterId,
         topology_version: u64,
     },
     Request {
@@ -75,10 +107,10 @@ pub enum ServerMessage {
     Members(Vec<String>),
     WrongCluster(ClusterId),
     Heartbeat,
-    /// A postcard-encoded `Topology`. The leader encodes it once for all sessions.
-    Snapshot(Bytes),
-    /// A postcard-encoded `TopologyDelta`.
-    Delta(Bytes),
+    /// A `Topology`.
+    Snapshot(Payload),
+    /// Consecutive `TopologyDelta`s.
+    Deltas(Vec<Payload>),
     /// Follows the deltas that the request caused.
     Response {
         request_id: u64,

@@ -1,4 +1,4 @@
-//! The cluster state that every node receives, and the deltas that update it.
+//! The cluster state that every node receives.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Incarnation, NodeId, REPLICA_COUNT, SLOT_COUNT, Slot, SlotRange};
 
-use crate::{Owner, Placement, SlotMap};
+use crate::{Owner, SlotMap};
 
 /// Chosen at random when a cluster is created. 0 means "not created yet".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -134,82 +134,5 @@ impl Topology {
             && self.slots.ranges().iter().all(|(_, placement)| {
                 placement.is_claimed() && self.is_owner_up(placement.assigned_owner)
             })
-    }
-
-    /// Returns the delta that turns `previous` into `self`.
-    pub fn compute_delta(&self, previous: &Self) -> TopologyDelta {
-        TopologyDelta {
-            base_version: previous.version,
-            version: self.version,
-            cluster_id: self.cluster_id,
-            hash_seed: self.hash_seed,
-            controller_addresses: (self.controller_addresses != previous.controller_addresses)
-                .then(|| self.controller_addresses.clone()),
-            compute_nodes: find_map_changes(&previous.compute_nodes, &self.compute_nodes),
-            storage_nodes: find_map_changes(&previous.storage_nodes, &self.storage_nodes),
-            slots: self.slots.find_changes(&previous.slots),
-            metadata: find_map_changes(&previous.metadata, &self.metadata),
-        }
-    }
-
-    /// On an error `self` is unchanged.
-    pub fn apply_delta(&mut self, delta: &TopologyDelta) -> Result<(), String> {
-        if delta.base_version != self.version {
-            return Err(format!(
-                "delta base_version {} does not match topology version {}",
-                delta.base_version, self.version
-            ));
-        }
-        if !delta.slots.is_empty() {
-            self.slots = Arc::new(self.slots.merge_changes(&delta.slots)?);
-        }
-        self.version = delta.version;
-        self.cluster_id = delta.cluster_id;
-        self.hash_seed = delta.hash_seed;
-        if let Some(addresses) = &delta.controller_addresses {
-            self.controller_addresses.clone_from(addresses);
-        }
-        apply_map_changes(&mut self.compute_nodes, &delta.compute_nodes);
-        apply_map_changes(&mut self.storage_nodes, &delta.storage_nodes);
-        apply_map_changes(&mut self.metadata, &delta.metadata);
-        Ok(())
-    }
-}
-
-/// New values by key; `None` removes the key.
-type MapChanges<K, V> = Vec<(K, Option<Arc<V>>)>;
-
-/// The difference between two versions of the topology.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TopologyDelta {
-    pub base_version: u64,
-    pub version: u64,
-    pub cluster_id: ClusterId,
-    pub hash_seed: u64,
-    pub controller_addresses: Option<Vec<String>>,
-    pub compute_nodes: MapChanges<NodeId, ComputeNode>,
-    pub storage_nodes: MapChanges<NodeId, StorageNode>,
-    pub slots: Vec<(SlotRange, Placement)>,
-    pub metadata: MapChanges<String, MetadataEntry>,
-}
-
-fn find_map_changes<K: Ord + Clone, V: Eq>(
-    previous: &BTreeMap<K, Arc<V>>,
-    current: &BTreeMap<K, Arc<V>>,
-) -> MapChanges<K, V> {
-    let removed = previous.keys().filter(|key| !current.contains_key(key));
-    let written = current.iter().filter(|&(key, value)| previous.get(key) != Some(value));
-    removed
-        .map(|key| (key.clone(), None))
-        .chain(written.map(|(key, value)| (key.clone(), Some(value.clone()))))
-        .collect()
-}
-
-fn apply_map_changes<K: Ord + Clone, V>(map: &mut BTreeMap<K, Arc<V>>, changes: &MapChanges<K, V>) {
-    for (key, value) in changes {
-        match value {
-            Some(value) => map.insert(key.clone(), value.clone()),
-            None => map.remove(key),
-        };
     }
 }

@@ -1,98 +1,177 @@
 //! Finds the controller leader.
+//!
+//! A client keeps an idle connection to each follower, which answers on it when it is elected.
+//! Otherwise a new leader would start with a TLS handshake for every node of the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use tercet_cluster::Topology;
 use tercet_cluster::message::{Hello, ServerMessage};
 use tercet_net::{Connection, Network, Service};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(300);
+/// Added to the retry delay while the client has a leader.
+const STANDBY_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the wait on a connection that a partition has left in retransmission backoff.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const WRONG_CLUSTER_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Limits the rate of reconnection to a leader that refuses the session, or that is deposed.
+const MIN_SESSION_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Leader {
     pub address: String,
     pub term: u64,
     pub connection: Connection,
+    /// Dropping it starts the next connection to `address`.
+    pub guard: oneshot::Sender<()>,
 }
 
-/// Waits on all controllers at once until one is the leader of `min_term` or a later term.
-pub async fn find_leader(
-    network: Network,
-    addresses: Vec<String>,
-    hello: Hello,
-    min_term: u64,
-) -> Leader {
-    let (address_sender, mut new_addresses) = mpsc::unbounded_channel();
-    _ = address_sender.send(addresses);
-    let mut known_addresses = BTreeSet::new();
-    let mut probes = JoinSet::new();
-    loop {
-        tokio::select! {
-            Some(addresses) = new_addresses.recv() => {
-                for address in addresses {
-                    if known_addresses.insert(address.clone()) {
-                        let (network, address_sender) = (network.clone(), address_sender.clone());
-                        let probe = Probe { network, address, hello, min_term, address_sender };
-                        probes.spawn(probe.run());
-                    }
-                }
+enum Event {
+    Leader(Leader),
+    Members(Vec<String>),
+}
+
+pub struct Discovery {
+    configured_addresses: Vec<String>,
+    /// The controllers of the last topology.
+    members: Vec<String>,
+    probe: Probe,
+    /// By address. Dropping a `JoinSet` aborts its task.
+    tasks: BTreeMap<String, JoinSet<()>>,
+    events: mpsc::UnboundedReceiver<Event>,
+    has_leader: watch::Sender<bool>,
+}
+
+impl Discovery {
+    pub fn start(
+        network: Network,
+        addresses: &[String],
+        topology: watch::Receiver<Arc<Topology>>,
+    ) -> Self {
+        let (event_sender, events) = mpsc::unbounded_channel();
+        let has_leader = watch::Sender::new(false);
+        let mut discovery = Self {
+            configured_addresses: addresses.to_vec(),
+            members: Vec::new(),
+            probe: Probe { network, topology, event_sender, has_leader: has_leader.subscribe() },
+            tasks: BTreeMap::new(),
+            events,
+            has_leader,
+        };
+        discovery.add_addresses(addresses);
+        discovery
+    }
+
+    fn add_addresses(&mut self, addresses: &[String]) {
+        for address in addresses {
+            let spawn_probe = || JoinSet::from_iter([self.probe.clone().run(address.clone())]);
+            self.tasks.entry(address.clone()).or_insert_with(spawn_probe);
+        }
+    }
+
+    pub fn set_members(&mut self, members: &[String]) {
+        if self.members != members {
+            self.members = members.to_vec();
+            self.tasks.retain(|address, _| {
+                members.contains(address) || self.configured_addresses.contains(address)
+            });
+            self.add_addresses(members);
+        }
+    }
+
+    /// Returns the previous value. Without a leader, idle connections are replaced periodically.
+    pub fn set_has_leader(&self, has_leader: bool) -> bool {
+        let update = |value: &mut bool| std::mem::replace(value, has_leader) != has_leader;
+        self.has_leader.send_if_modified(update) != has_leader
+    }
+
+    /// Waits until a controller is the leader of `min_term` or a later term. Cancellation-safe.
+    pub async fn find_leader(&mut self, min_term: u64) -> Leader {
+        loop {
+            match self.events.recv().await.expect("`probe` holds a sender") {
+                Event::Leader(leader) if leader.term >= min_term => return leader,
+                Event::Leader(_) => {}
+                Event::Members(addresses) => self.add_addresses(&addresses),
             }
-            Some(Ok(leader)) = probes.join_next() => return leader,
         }
     }
 }
 
+#[derive(Clone)]
 struct Probe {
     network: Network,
-    address: String,
-    hello: Hello,
-    min_term: u64,
-    address_sender: mpsc::UnboundedSender<Vec<String>>,
+    topology: watch::Receiver<Arc<Topology>>,
+    event_sender: mpsc::UnboundedSender<Event>,
+    has_leader: watch::Receiver<bool>,
 }
 
 impl Probe {
-    async fn run(self) -> Leader {
+    async fn run(mut self, address: String) {
         let mut delay = MIN_RETRY_DELAY;
         loop {
-            match timeout(ATTEMPT_TIMEOUT, self.wait_for_welcome()).await {
-                Ok(Ok(leader)) => return leader,
-                Ok(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => {
-                    tracing::error!(address = self.address, %error, "the controller refused access");
+            let result = tokio::select! {
+                biased;
+                result = self.wait_for_welcome(&address) => result,
+                () = wait_for_attempt_timeout(self.has_leader.clone()) => continue,
+            };
+            match result {
+                Ok((term, connection)) => {
+                    let earliest_retry_time = Instant::now() + MIN_SESSION_INTERVAL;
+                    let (guard, session_end) = oneshot::channel();
+                    let leader = Leader { address: address.clone(), term, connection, guard };
+                    _ = self.event_sender.send(Event::Leader(leader));
+                    _ = session_end.await;
+                    sleep_until(earliest_retry_time).await;
+                    delay = MIN_RETRY_DELAY;
+                }
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    tracing::error!(address, %error, "the controller refused access");
                     sleep(WRONG_CLUSTER_RETRY_DELAY).await;
                 }
-                Ok(Err(error)) => {
-                    tracing::debug!(address = self.address, %error, "cannot reach the controller");
+                Err(error) => {
+                    tracing::debug!(address, %error, "cannot reach the controller");
                     sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+                    _ = timeout(STANDBY_RETRY_DELAY, self.has_leader.wait_for(|value| !value))
+                        .await;
                     delay = (delay * 2).min(MAX_RETRY_DELAY);
                 }
-                Err(_) => {}
             }
         }
     }
 
-    async fn wait_for_welcome(&self) -> io::Result<Leader> {
-        let mut connection = self.network.connect(&self.address, Service::Controller).await?;
-        connection.send(&self.hello).await?;
+    async fn wait_for_welcome(&self, address: &str) -> io::Result<(u64, Connection)> {
+        let mut connection = self.network.connect(address, Service::Controller).await?;
+        let expected = self.topology.borrow().cluster_id;
+        connection.send(&Hello { cluster_id: expected }).await?;
         loop {
             match connection.receive().await? {
-                ServerMessage::Welcome { term } if term >= self.min_term => {
-                    return Ok(Leader { address: self.address.clone(), term, connection });
+                ServerMessage::Welcome { term } => return Ok((term, connection)),
+                ServerMessage::Members(members) => {
+                    _ = self.event_sender.send(Event::Members(members))
                 }
-                ServerMessage::Members(addresses) => _ = self.address_sender.send(addresses),
                 ServerMessage::WrongCluster(cluster_id) => {
-                    let expected = self.hello.cluster_id;
                     let message = format!("its cluster is {cluster_id}, expected {expected}");
                     return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
                 }
-                _ => return Err(io::Error::other("the controller is not the current leader")),
+                _ => return Err(io::Error::other("expected Welcome or Members")),
             }
+        }
+    }
+}
+
+/// Returns once the client has had no leader for `ATTEMPT_TIMEOUT`.
+async fn wait_for_attempt_timeout(mut has_leader: watch::Receiver<bool>) {
+    loop {
+        _ = has_leader.wait_for(|value| !value).await;
+        if timeout(ATTEMPT_TIMEOUT, has_leader.changed()).await.is_err() {
+            return;
         }
     }
 }

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tercet_cluster::message::{
-    ClientMessage, Hello, LEADER_HEARTBEAT_INTERVAL, Request, Response, ServerMessage,
+    ClientMessage, MAX_HEARTBEAT_INTERVAL, Request, Response, ServerMessage,
 };
 use tercet_cluster::{
     COMPUTE_REPORT_INTERVAL, ClientCommand, CommandOutput, ComputeRegistration, ComputeReport,
@@ -19,16 +18,17 @@ use tercet_net::{Connection, Network, Sender};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::discovery::{Leader, find_leader};
+use crate::discovery::{Discovery, Leader};
 
-/// After this much silence the client looks for another leader. It keeps its session meanwhile,
-/// so a false suspicion costs only the probe connections.
+/// After this much silence the client suspects its idle connections to the followers too. It keeps
+/// its session meanwhile: reconnecting would only add to the load of a slow leader.
 const LEADER_SILENCE_TIMEOUT: Duration =
-    LEADER_HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
-/// After this much further silence the connection is assumed to be broken.
-const SESSION_TIMEOUT: Duration = Duration::from_secs(2);
-/// Limits the rate of reconnection to a leader that refuses the session.
-const MIN_SESSION_INTERVAL: Duration = Duration::from_millis(250);
+    MAX_HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(200));
+/// After this much silence the connection is assumed to be broken.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A storage node that had no leader for `SESSION_TIMEOUT` may have been partitioned from compute
+/// nodes too. It abstains for this long, so that those can reconnect without losing their slots.
+const ABSTENTION_DURATION: Duration = Duration::from_secs(2);
 /// Slightly longer than the report interval, so that a node that reports sends no heartbeats.
 const COMPUTE_HEARTBEAT_INTERVAL: Duration =
     COMPUTE_REPORT_INTERVAL.saturating_add(Duration::from_millis(100));
@@ -56,8 +56,9 @@ enum SessionEnd {
 }
 
 pub struct SessionDriver {
-    network: Network,
-    configured_addresses: Vec<String>,
+    discovery: Discovery,
+    last_message_time: Option<Instant>,
+    abstention_deadline: Instant,
     requests: mpsc::UnboundedReceiver<PendingRequest>,
     report: watch::Receiver<Option<Report>>,
     report_time: Instant,
@@ -77,8 +78,9 @@ impl SessionDriver {
         topology: watch::Sender<Arc<Topology>>,
     ) -> Self {
         Self {
-            network,
-            configured_addresses,
+            discovery: Discovery::start(network, &configured_addresses, topology.subscribe()),
+            last_message_time: None,
+            abstention_deadline: Instant::now(),
             requests,
             report,
             report_time: Instant::now(),
@@ -92,34 +94,37 @@ impl SessionDriver {
 
     pub async fn run(mut self) {
         let mut next_leader = self.wait_for_leader().await;
-        while let Some(Leader { address, term, connection }) = next_leader {
+        while let Some(Leader { address, term, connection, guard }) = next_leader {
             tracing::debug!(address, term, "connected to the controller leader");
-            let earliest_retry_time = Instant::now() + MIN_SESSION_INTERVAL;
-            next_leader = match self.run_session(connection, term).await {
+            let result = self.run_session(connection, term).await;
+            drop(guard);
+            next_leader = match result {
                 Ok(SessionEnd::LeaderFound(leader)) => Some(leader),
                 Ok(SessionEnd::ClientDropped) => None,
                 Err(error) => {
                     tracing::info!(address, %error, "lost the controller leader");
-                    sleep_until(earliest_retry_time).await;
                     self.wait_for_leader().await
                 }
             };
         }
     }
 
-    fn start_discovery(&self, min_term: u64) -> impl Future<Output = Leader> + use<> {
-        let topology = self.topology.borrow();
-        let addresses = [&self.configured_addresses[..], &topology.controller_addresses].concat();
-        let hello = Hello { cluster_id: topology.cluster_id };
-        find_leader(self.network.clone(), addresses, hello, min_term)
+    /// Returns when the leader counts as silent, unless it sends another message.
+    fn record_leader_contact(&mut self) -> Instant {
+        let now = Instant::now();
+        if self.last_message_time.replace(now).is_some_and(|time| now >= time + SESSION_TIMEOUT) {
+            self.abstention_deadline = now + ABSTENTION_DURATION;
+        }
+        self.discovery.set_has_leader(true);
+        now + LEADER_SILENCE_TIMEOUT
     }
 
     /// Returns `None` if the client is dropped first.
     async fn wait_for_leader(&mut self) -> Option<Leader> {
-        let mut discovery = pin!(self.start_discovery(0));
+        self.discovery.set_has_leader(false);
         loop {
             tokio::select! {
-                leader = &mut discovery => return Some(leader),
+                leader = self.discovery.find_leader(0) => return Some(leader),
                 Ok(()) = self.report.changed() => self.report_time = Instant::now(),
                 request = self.requests.recv() => {
                     self.remove_cancelled_requests();
@@ -131,16 +136,15 @@ impl SessionDriver {
 
     async fn run_session(&mut self, connection: Connection, term: u64) -> io::Result<SessionEnd> {
         let Connection { mut sender, mut receiver } = connection;
-        let topology_version = self.topology.borrow().version;
-        sender.enqueue(&ClientMessage::Subscribe { topology_version })?;
+        let mut silence_deadline = self.record_leader_contact();
+        let Topology { cluster_id, version: topology_version, .. } = **self.topology.borrow();
+        sender.enqueue(&ClientMessage::Subscribe { cluster_id, topology_version })?;
         self.enqueue_report(&mut sender)?;
         self.remove_cancelled_requests();
         for (&request_id, PendingRequest { request, .. }) in &self.pending_requests {
             sender.enqueue(&ClientMessage::Request { request_id, request: request.clone() })?;
         }
 
-        let mut discovery: Option<Pin<Box<_>>> = None;
-        let mut silence_deadline = Instant::now() + LEADER_SILENCE_TIMEOUT;
         let mut heartbeat_deadline = Instant::now() + COMPUTE_HEARTBEAT_INTERVAL;
         loop {
             // Sending never delays receiving, or two full socket buffers would deadlock.
@@ -154,8 +158,7 @@ impl SessionDriver {
                 message = receiver.receive() => {
                     self.handle_message(message?, &mut sender)?;
                     self.leader_message_count.fetch_add(1, Ordering::Relaxed);
-                    silence_deadline = Instant::now() + LEADER_SILENCE_TIMEOUT;
-                    discovery = None;
+                    silence_deadline = self.record_leader_contact();
                 }
                 request = self.requests.recv() => match request {
                     Some(request) => sender.enqueue(&self.add_request(request))?,
@@ -171,14 +174,12 @@ impl SessionDriver {
                     heartbeat_deadline = Instant::now() + COMPUTE_HEARTBEAT_INTERVAL;
                 }
                 () = sleep_until(silence_deadline) => {
-                    if discovery.is_some() {
+                    if !self.discovery.set_has_leader(false) {
                         return Err(io::ErrorKind::TimedOut.into());
                     }
-                    // A slow leader keeps its session: reconnecting would only add to its load.
-                    discovery = Some(Box::pin(self.start_discovery(term + 1)));
-                    silence_deadline = Instant::now() + SESSION_TIMEOUT;
+                    silence_deadline = Instant::now() + (SESSION_TIMEOUT - LEADER_SILENCE_TIMEOUT);
                 }
-                Some(leader) = async { Some(discovery.as_mut()?.await) } => {
+                leader = self.discovery.find_leader(term + 1) => {
                     return Ok(SessionEnd::LeaderFound(leader));
                 }
             }
@@ -202,7 +203,10 @@ impl SessionDriver {
         let is_current = self.report_time.elapsed() < STORAGE_REPORT_INTERVAL * 2;
         let report = self.report.borrow().clone().filter(|_| is_current);
         match (&self.identity, report) {
-            (&Identity::Storage(node), Some(Report::Storage(report))) => {
+            (&Identity::Storage(node), Some(Report::Storage(mut report))) => {
+                if Instant::now() < self.abstention_deadline {
+                    Arc::make_mut(&mut report).is_abstaining = true;
+                }
                 sender.enqueue(&ClientMessage::StorageReport { node, report })
             }
             (&Identity::Compute(node, ComputeRegistration { incarnation, .. }), report) => {
@@ -233,20 +237,26 @@ impl SessionDriver {
         sender.enqueue(&self.add_request(PendingRequest { request, reply: None }))
     }
 
+    fn publish_topology(&mut self, topology: Topology) {
+        if !matches!(self.identity, Identity::Unregistered) {
+            tracing::info!(version = topology.version, "topology updated");
+        }
+        self.discovery.set_members(&topology.controller_addresses);
+        self.topology.send_replace(Arc::new(topology));
+    }
+
     fn handle_message(&mut self, message: ServerMessage, sender: &mut Sender) -> io::Result<()> {
         match message {
             ServerMessage::Heartbeat => {}
-            ServerMessage::Snapshot(bytes) => {
-                self.topology.send_replace(postcard::from_bytes(&bytes).map_err(io::Error::other)?);
-                tracing::info!(version = self.topology.borrow().version, "topology updated");
-            }
-            ServerMessage::Delta(bytes) => {
-                let delta = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+            ServerMessage::Snapshot(payload) => self.publish_topology(payload.decode()?),
+            ServerMessage::Deltas(payloads) => {
                 // Updating a copy keeps the channel's lock free for serving threads.
                 let mut topology = Topology::clone(&self.topology.borrow());
-                topology.apply_delta(&delta).map_err(io::Error::other)?;
-                tracing::info!(version = topology.version, "topology updated");
-                self.topology.send_replace(Arc::new(topology));
+                for payload in payloads {
+                    topology =
+                        topology.apply_delta(&payload.decode()?).map_err(io::Error::other)?;
+                }
+                self.publish_topology(topology);
             }
             ServerMessage::Response { request_id, response } => {
                 let Some(pending) = self.pending_requests.remove(&request_id) else {

@@ -29,7 +29,9 @@ const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROPOSAL_QUEUE_CAPACITY: usize = 16_384;
 const MAX_BATCH_LENGTH: usize = 4096;
 /// With fewer sessions a broadcast takes about a millisecond, and pacing would only delay handoffs.
-const MIN_PACED_SESSION_COUNT: usize = 200;
+const LARGE_CLUSTER_SESSION_COUNT: usize = 200;
+/// A version costs the leader about a fifth of this for each session, even if it sends nothing.
+const VERSION_INTERVAL_PER_SESSION: Duration = Duration::from_micros(12);
 /// Rounds that events trigger are this many round durations apart, which bounds their CPU share.
 const PLAN_SPACING_FACTOR: u32 = 4;
 const MAX_LOGGED_DECISION_COUNT: usize = 32;
@@ -129,11 +131,12 @@ async fn lead_cluster(
 
 /// Each topology version costs one write per session. Waiting for those writes, and as long again,
 /// makes batches grow with the cluster and leaves the sessions time to read reports.
-async fn wait_for_broadcast(session_runtime: &Handle) -> anyhow::Result<()> {
+async fn wait_for_broadcast(session_runtime: &Handle, session_count: usize) -> anyhow::Result<()> {
     let start_time = Instant::now();
     // This task is queued behind the sessions that the new version has woken.
     session_runtime.spawn(async {}).await?;
-    sleep(start_time.elapsed().min(PLAN_INTERVAL)).await;
+    let min_interval = VERSION_INTERVAL_PER_SESSION * session_count as u32;
+    sleep(start_time.elapsed().max(min_interval).min(PLAN_INTERVAL)).await;
     Ok(())
 }
 
@@ -204,8 +207,8 @@ impl Leader {
             if version != old_version {
                 tracing::info!(version, "topology committed");
                 next_plan_time = earliest_plan_time;
-                if self.get_session_count() >= MIN_PACED_SESSION_COUNT {
-                    wait_for_broadcast(session_runtime).await?;
+                if self.is_cluster_large() {
+                    wait_for_broadcast(session_runtime, self.get_session_count()).await?;
                 }
             }
         }
@@ -246,6 +249,10 @@ impl Leader {
 
     pub fn get_session_count(&self) -> usize {
         self.node.history.receiver_count()
+    }
+
+    pub fn is_cluster_large(&self) -> bool {
+        self.get_session_count() >= LARGE_CLUSTER_SESSION_COUNT
     }
 
     pub fn get_status(&self) -> ClusterStatus {

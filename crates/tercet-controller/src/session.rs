@@ -1,16 +1,18 @@
 //! One client connection: its requests, its reports and its topology subscription.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tercet_cluster::ClusterId;
-use tercet_cluster::message::{ClientMessage, Hello, LEADER_HEARTBEAT_INTERVAL, ServerMessage};
+use tercet_cluster::message::{ClientMessage, Hello, MAX_HEARTBEAT_INTERVAL, ServerMessage};
 use tercet_log::{Incarnation, NodeId};
 use tercet_net::Connection;
 use tokio::sync::watch;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, sleep};
 
 use crate::Controller;
 use crate::leader::{Leader, read_time};
@@ -18,6 +20,12 @@ use crate::raft::TopologyHistory;
 
 /// At this limit the session stops reading, which applies backpressure to the client.
 const MAX_PENDING_REQUEST_COUNT: usize = 1024;
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// In a large cluster, a heartbeat answers the first report after this much silence, so that it
+/// shares a packet with the report's TCP acknowledgement.
+const MIN_ANSWER_INTERVAL: Duration = Duration::from_millis(850);
+/// In a large cluster, a node gets the changes on which it need not act after this delay, together.
+const DELTA_DELAY: Duration = Duration::from_millis(400);
 
 pub async fn serve_client(
     controller: &Controller,
@@ -39,7 +47,7 @@ pub async fn serve_client(
 
     let history = controller.node.history.subscribe();
     let mut session =
-        Session { connection, leader, history, sent_version: 0, compute_process: None };
+        Session { connection, leader, history, sent_version: 0, node: None, compute_process: None };
     let result = tokio::select! {
         result = session.run() => result,
         _ = leadership.changed() => Ok(()),
@@ -56,6 +64,8 @@ struct Session {
     leader: Arc<Leader>,
     history: watch::Receiver<TopologyHistory>,
     sent_version: u64,
+    /// Known from the first report.
+    node: Option<NodeId>,
     compute_process: Option<(NodeId, Incarnation)>,
 }
 
@@ -63,15 +73,24 @@ impl Session {
     async fn run(&mut self) -> anyhow::Result<()> {
         let leader = self.leader.clone();
         self.connection.send(&ServerMessage::Welcome { term: leader.term }).await?;
-        let ClientMessage::Subscribe { topology_version } = self.connection.receive().await? else {
+        let ClientMessage::Subscribe { cluster_id, topology_version } =
+            self.connection.receive().await?
+        else {
             bail!("the first message is not Subscribe");
         };
+        let expected = self.history.borrow().topology.cluster_id;
+        ensure!(
+            topology_version == 0 || cluster_id == expected,
+            "the client is of cluster {cluster_id}"
+        );
         self.sent_version = topology_version;
         self.history.mark_changed();
 
         let mut requests = FuturesUnordered::new();
-        let mut heartbeat = interval(LEADER_HEARTBEAT_INTERVAL);
-        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut send_time = Instant::now();
+        let mut heartbeat = pin!(sleep(HEARTBEAT_INTERVAL));
+        // The jitter spreads the sessions' writes over time.
+        let delta_delay = DELTA_DELAY.mul_f64(rand::random_range(0.5..1.0));
         loop {
             let message = tokio::select! {
                 message = self.connection.receive(), if requests.len() < MAX_PENDING_REQUEST_COUNT => {
@@ -82,13 +101,25 @@ impl Session {
                         }
                         report => self.handle_report(report)?,
                     }
-                    continue;
+                    if send_time.elapsed() < MIN_ANSWER_INTERVAL {
+                        continue;
+                    }
+                    Some(ServerMessage::Heartbeat)
                 }
                 Some((request_id, response)) = requests.next() => {
                     Some(ServerMessage::Response { request_id, response: response? })
                 }
-                _ = self.history.changed() => None,
-                _ = heartbeat.tick() => Some(ServerMessage::Heartbeat),
+                _ = self.history.changed() => {
+                    if self.can_delay_topology() {
+                        let deadline = Instant::now() + delta_delay;
+                        if deadline < heartbeat.deadline() {
+                            heartbeat.as_mut().reset(deadline);
+                        }
+                        continue;
+                    }
+                    None
+                }
+                () = &mut heartbeat => Some(ServerMessage::Heartbeat),
             };
             self.enqueue_topology()?;
             if let Some(message) = message {
@@ -96,20 +127,31 @@ impl Session {
             }
             // Nothing is queued for a client that does not read: it later gets what it lacks.
             self.connection.sender.flush().await?;
-            heartbeat.reset();
+            send_time = Instant::now();
+            let interval =
+                if leader.is_cluster_large() { MAX_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
+            heartbeat.as_mut().reset(send_time + interval);
         }
+    }
+
+    fn can_delay_topology(&self) -> bool {
+        self.leader.is_cluster_large()
+            && self.node.is_some_and(|node| {
+                self.history.borrow().get_required_version(node) <= self.sent_version
+            })
     }
 
     fn handle_report(&mut self, message: ClientMessage) -> anyhow::Result<()> {
         let mut planner = self.leader.planner.lock();
         match message {
             ClientMessage::StorageReport { node, report } => {
+                self.node = Some(node);
                 if planner.handle_storage_report(read_time(), node, report) {
                     self.leader.plan_request.notify_one();
                 }
             }
             ClientMessage::ComputeReport { node, incarnation, report } => {
-                self.compute_process = Some((node, incarnation));
+                (self.node, self.compute_process) = (Some(node), Some((node, incarnation)));
                 planner.handle_compute_report(read_time(), node, incarnation, report);
             }
             _ => bail!("expected a request or a report"),
@@ -133,9 +175,7 @@ impl Session {
         }
         let sender = &mut self.connection.sender;
         match history.iter_deltas_since(sent_version).filter(|_| sent_version > 0) {
-            Some(mut deltas) => {
-                deltas.try_for_each(|delta| sender.enqueue(&ServerMessage::Delta(delta)))?
-            }
+            Some(deltas) => sender.enqueue(&ServerMessage::Deltas(deltas.collect()))?,
             None => sender.enqueue(&ServerMessage::Snapshot(history.get_encoded_topology()))?,
         }
         self.sent_version = version;

@@ -35,6 +35,15 @@ pub fn plan_bootstrap(
 
     // Address order makes the layout independent of the order of registration.
     zones.iter_mut().chain([&mut owners]).for_each(|nodes| nodes.sort_unstable());
+    // Alternating zones gives each replica set owners in every zone, which can replace each other.
+    let mut counts_by_zone = BTreeMap::new();
+    let mut get_rank_in_zone = |id: NodeId| {
+        let count = counts_by_zone.entry(&topology.compute_nodes[&id].zone).or_insert(0);
+        *count += 1;
+        *count
+    };
+    let ranks: BTreeMap<_, _> = owners.iter().map(|&(_, id)| (id, get_rank_in_zone(id))).collect();
+    owners.sort_by_key(|(_, id)| ranks[id]);
     let placements = SlotRange::ALL.iter().map(|slot| {
         let select_node =
             |nodes: &Vec<(&str, NodeId)>| nodes[usize::from(slot) * nodes.len() / SLOT_COUNT].1;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tercet_log::{Incarnation, NodeId, QUORUM_SIZE, Time};
 
-use crate::{ComputeReport, Placement, StorageReport, Topology};
+use crate::{ComputeReport, Placement, ReplicaSet, StorageReport, Topology};
 
 /// Three report intervals each.
 const STORAGE_REPORT_TIMEOUT: Duration = Duration::from_millis(750);
@@ -168,6 +168,16 @@ impl<'a> Liveness<'a> {
     /// `None` if the node is unreachable.
     pub fn get_storage_report(&self, node: NodeId) -> Option<&'a StorageReport> {
         self.reports.storage.get(&node).map(|(_, report)| &**report)
+    }
+
+    /// The compute nodes that renew leases with a quorum of `replicas`, in ascending order.
+    pub fn find_connected_nodes(&self, replicas: ReplicaSet) -> Vec<NodeId> {
+        let reports = replicas.iter().filter_map(|&node| self.get_storage_report(node));
+        let mut nodes: Vec<_> =
+            reports.flat_map(|report| &report.healthy).map(|&(node, _)| node).collect();
+        nodes.sort_unstable();
+        let groups = nodes.chunk_by(NodeId::eq).filter(|group| group.len() >= QUORUM_SIZE);
+        groups.map(|group| group[0]).collect()
     }
 
     /// Without it, missing renewals say nothing about a compute node.

@@ -10,7 +10,7 @@ use super::distribution::scatter_ranges;
 use super::liveness::{Process, ZoneSet};
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
-use crate::{ComputeNode, LeaderCommand, Placement, ReplicaSet};
+use crate::{ComputeNode, LeaderCommand, Placement, ReplicaSet, push_range};
 
 /// How long an owner is missing from the reports before it loses its slots. With
 /// `HEALTH_TIMEOUT` this makes 1.5 s of silence.
@@ -18,6 +18,11 @@ pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slot's backoff is reset after this long without a takeover.
 const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(10);
+/// With fewer candidates, a node can afford connections to every storage node.
+const MIN_NODE_COUNT_FOR_LOCALITY: usize = 100;
+/// Nodes that are connected to a range's replicas get it unless this multiple of the mean load
+/// would be exceeded.
+const MAX_LOCAL_LOAD_FACTOR: f64 = 1.5;
 
 /// Both timeouts are at most 4 s, which keeps a takeover within the 10 s of P5.
 #[derive(Clone, Copy, Default)]
@@ -235,7 +240,46 @@ pub fn scatter_over_compute_nodes(
             *load += weights.get_weight(*range);
         }
     }
-    scatter_ranges(ranges, loads, weights)
+    if loads.len() < MIN_NODE_COUNT_FOR_LOCALITY {
+        return scatter_ranges(ranges, loads, weights);
+    }
+    scatter_by_replica_set(round, ranges, loads, weights)
+}
+
+/// Prefers recipients that need no new connection (journal/controller-scale.md).
+fn scatter_by_replica_set(
+    round: &Round,
+    ranges: &[(SlotRange, NodeId)],
+    mut loads: BTreeMap<NodeId, f64>,
+    weights: &SlotWeights,
+) -> Vec<(SlotRange, NodeId)> {
+    let compute_mean_load = |ranges: &[(SlotRange, NodeId)], loads: &BTreeMap<NodeId, f64>| {
+        let added_load: f64 = ranges.iter().map(|&(range, _)| weights.get_weight(range)).sum();
+        (added_load + loads.values().sum::<f64>()) / loads.len() as f64
+    };
+    let max_load = compute_mean_load(ranges, &loads) * MAX_LOCAL_LOAD_FACTOR;
+    let mut groups = BTreeMap::<ReplicaSet, Vec<_>>::new();
+    for &(range, source) in ranges {
+        for (part, placement) in round.topology.slots.iter_range(range) {
+            push_range(groups.entry(placement.replicas).or_default(), part, source);
+        }
+    }
+    let (mut assignments, mut remainder) = (Vec::new(), Vec::new());
+    for (replicas, group) in groups {
+        let nodes = round.liveness.find_connected_nodes(replicas).into_iter();
+        let local_loads: BTreeMap<_, _> =
+            nodes.filter_map(|node| Some((node, *loads.get(&node)?))).collect();
+        if local_loads.is_empty() || compute_mean_load(&group, &local_loads) > max_load {
+            remainder.extend(group);
+            continue;
+        }
+        for (range, node) in scatter_ranges(&group, local_loads, weights) {
+            loads.entry(node).and_modify(|load| *load += weights.get_weight(range));
+            assignments.push((range, node));
+        }
+    }
+    assignments.extend(scatter_ranges(&remainder, loads, weights));
+    assignments
 }
 
 fn count_largest_zone_slots(round: &Round) -> usize {

@@ -195,9 +195,10 @@ impl MockCluster {
         self.controller_time += start_time.elapsed();
 
         check_transition(&previous, self.state.topology());
-        let bytes = postcard::to_stdvec(&delta).unwrap();
-        self.delta_byte_count += bytes.len();
-        self.subscriber.apply_delta(&postcard::from_bytes(&bytes).unwrap()).unwrap();
+        let payload = message::Payload::encode(&delta);
+        self.delta_byte_count += postcard::to_stdvec(&payload).unwrap().len();
+        self.subscriber =
+            std::mem::take(&mut self.subscriber).apply_delta(&payload.decode().unwrap()).unwrap();
         assert_eq!(self.subscriber, **self.state.topology());
         results
     }

@@ -76,6 +76,22 @@ fn new_leader_takes_over_lost_zone() {
 }
 
 #[test]
+fn zone_loss_in_large_cluster_needs_no_new_connection() {
+    let mut cluster = MockCluster::start(300, 150);
+    let original = cluster.get_topology();
+    cluster.delta_byte_count = 0;
+    cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
+    cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0);
+
+    let topology = cluster.get_topology();
+    for (&id, _) in topology.compute_nodes.iter().filter(|(_, node)| node.zone != "a") {
+        assert_eq!(topology.get_lease_grantors(id), original.get_lease_grantors(id));
+        assert!(cluster.count_slots(id).abs_diff(SLOT_COUNT / 200) <= 2);
+    }
+    assert!(cluster.delta_byte_count < 2000, "{} bytes", cluster.delta_byte_count);
+}
+
+#[test]
 fn replaces_owner_whose_quorum_includes_stalled_disk() {
     let mut cluster = MockCluster::start(6, 6);
     let original_ranges = cluster.get_topology().get_advertised_ranges();

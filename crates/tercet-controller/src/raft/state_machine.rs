@@ -1,41 +1,51 @@
 //! Applies committed entries and publishes the topology. A restart rebuilds the state from the
 //! snapshot and the log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use tercet_cluster::message::Payload;
 use tercet_cluster::{ClusterState, Topology};
+use tercet_log::NodeId;
 use tokio::sync::watch;
 
 use super::log_store::LogStore;
 use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, TypeConfig};
 
-const MAX_DELTA_COUNT: usize = 64;
+const MAX_DELTA_COUNT: usize = 256;
 
 /// The current topology and the consecutive deltas that led to it.
 #[derive(Default)]
 pub struct TopologyHistory {
     pub topology: Arc<Topology>,
-    encoded_topology: OnceLock<Bytes>,
+    encoded_topology: OnceLock<Payload>,
     /// Each encoded delta with its base version.
-    deltas: VecDeque<(u64, Bytes)>,
+    deltas: VecDeque<(u64, Payload)>,
+    /// For each node, the last version that changed one of its slots.
+    slot_versions: BTreeMap<NodeId, u64>,
+    /// The last version that changed users, settings or functions.
+    metadata_version: u64,
 }
 
 impl TopologyHistory {
     /// `None` if `version` is not the base of a retained delta.
-    pub fn iter_deltas_since(&self, version: u64) -> Option<impl Iterator<Item = Bytes>> {
+    pub fn iter_deltas_since(&self, version: u64) -> Option<impl Iterator<Item = Payload>> {
         let index = self.deltas.iter().rposition(|&(base_version, _)| base_version == version)?;
         Some(self.deltas.range(index..).map(|(_, delta)| delta.clone()))
     }
 
-    pub fn get_encoded_topology(&self) -> Bytes {
-        self.encoded_topology.get_or_init(|| encode_value(&self.topology)).clone()
+    pub fn get_encoded_topology(&self) -> Payload {
+        self.encoded_topology.get_or_init(|| Payload::encode(&self.topology)).clone()
+    }
+
+    /// The last version on which `node` must act.
+    pub fn get_required_version(&self, node: NodeId) -> u64 {
+        self.slot_versions.get(&node).copied().unwrap_or(0).max(self.metadata_version)
     }
 
     /// Returns whether `topology` is a new version.
@@ -47,15 +57,16 @@ impl TopologyHistory {
             self.deltas.pop_front();
         }
         let delta = topology.compute_delta(&self.topology);
-        self.deltas.push_back((delta.base_version, encode_value(&delta)));
+        self.deltas.push_back((self.topology.version, Payload::encode(&delta)));
+        let nodes = topology.find_affected_nodes(&self.topology).into_iter();
+        self.slot_versions.extend(nodes.map(|node| (node, topology.version)));
+        if topology.metadata != self.topology.metadata {
+            self.metadata_version = topology.version;
+        }
         self.encoded_topology.take();
         self.topology = topology.clone();
         true
     }
-}
-
-fn encode_value(value: &impl serde::Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("the topology is serializable").into()
 }
 
 /// A clone serves as the snapshot builder.

@@ -27,6 +27,7 @@ const INCARNATION: Incarnation = Incarnation(1);
 /// What each running mock node sends.
 #[derive(Default)]
 struct MockState {
+    cluster_id: ClusterId,
     topology_version: u64,
     reports: BTreeMap<NodeId, ClientMessage>,
 }
@@ -81,7 +82,11 @@ async fn follow_topology(
     loop {
         let topology = topologies.borrow_and_update().clone();
         let reports = build_reports(&topology, &stopped_zone.borrow_and_update());
-        state.send_replace(MockState { topology_version: topology.version, reports });
+        state.send_replace(MockState {
+            cluster_id: topology.cluster_id,
+            topology_version: topology.version,
+            reports,
+        });
         for (range, placement) in topology.slots.find_changes(&previous.slots) {
             let Owner { epoch, .. } = placement.assigned_owner;
             client.submit_command(match placement.handoff {
@@ -118,8 +123,8 @@ async fn run_session(
         Network::default().connect(address, Service::Controller).await?;
     sender.send(&Hello { cluster_id: ClusterId::default() }).await?;
     while !matches!(receiver.receive().await?, ServerMessage::Welcome { .. }) {}
-    let topology_version = state.borrow().topology_version;
-    sender.send(&ClientMessage::Subscribe { topology_version }).await?;
+    let MockState { cluster_id, topology_version, .. } = *state.borrow();
+    sender.send(&ClientMessage::Subscribe { cluster_id, topology_version }).await?;
     tokio::spawn(async move { while receiver.receive::<()>().await.is_ok() {} });
     loop {
         let report = state.borrow().reports.get(&node).cloned().ok_or(io::ErrorKind::NotFound)?;
