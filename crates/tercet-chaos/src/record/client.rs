@@ -15,7 +15,7 @@ use smallvec::smallvec;
 use super::session::Session;
 use super::workload::{SlotGroups, generate_number, generate_operation, generate_read_operation};
 use super::{RETRY_DELAY, Recorder};
-use crate::history::{Method, Outcome, Timestamp};
+use crate::history::{GroupId, Method, Outcome, Timestamp};
 use crate::model::Command;
 
 const SLOT_MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,7 +23,7 @@ const MAX_PIPELINE_LENGTH: u32 = 24;
 /// A distributed recorder has a low rate per node, at which long pipelines would be seconds apart.
 const MAX_DISTRIBUTED_PIPELINE_LENGTH: u32 = 6;
 /// A distributed recorder writes to each slot at least this often, in addition to its rate.
-const PROBE_INTERVAL: Timestamp = 400_000;
+const PROBE_INTERVAL: Timestamp = 300_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct ClientKind {
@@ -66,6 +66,9 @@ pub(super) fn send_load(
         if kind.is_writer && is_idle && rng.random_ratio(1, 10) {
             purchase_with_watch(&mut session, groups, rng)?;
         }
+        if recorder.is_distributed && kind.is_writer && is_idle {
+            enqueue_due_probes(recorder, &mut session, &owned_slots, rng);
+        }
         let pipeline_length =
             if rng.random_ratio(1, 4) { 1 } else { rng.random_range(2..=max_pipeline_length) };
         for _ in 0..pipeline_length {
@@ -74,11 +77,10 @@ pub(super) fn send_load(
                 groups = choose_slot(recorder, &owned_slots, rng);
             }
         }
-        if kind.is_writer {
-            enqueue_probes(recorder, &mut session, &owned_slots, rng);
-        }
         if recorder.is_distributed {
             enqueue_owner_lookup(recorder, &mut session, rng);
+        } else if kind.is_writer {
+            enqueue_probe(recorder, &mut session, &owned_slots, rng);
         }
         // A silent node is sent further pipelines. If it is paused, it finds on waking requests
         // that were made after its successor's writes.
@@ -119,7 +121,7 @@ fn choose_slot<'a>(
 
 /// Writes to the owned slot that was probed longest ago, so that a gap between a slot's
 /// acknowledged writes measures the server and not the random choice of slots.
-fn enqueue_probes(
+fn enqueue_probe(
     recorder: &Recorder,
     session: &mut Session,
     owned_slots: &[u16],
@@ -127,18 +129,39 @@ fn enqueue_probes(
 ) {
     let owned_groups =
         owned_slots.iter().map(|&slot| &recorder.slots[recorder.get_slot_index(slot)]);
-    let now = recorder.get_time();
-    let get_probe_time = |groups: &&SlotGroups| groups.last_probe_time.load(Relaxed);
-    let probed_groups: Vec<_> = if recorder.is_distributed {
-        owned_groups.filter(|groups| get_probe_time(groups) <= now - PROBE_INTERVAL).collect()
-    } else {
-        owned_groups.min_by_key(get_probe_time).into_iter().collect()
+    let Some(groups) = owned_groups.min_by_key(|groups| groups.last_probe_time.load(Relaxed))
+    else {
+        return;
     };
-    for groups in probed_groups {
-        groups.last_probe_time.store(now, Relaxed);
-        if let Some(group) = groups.reserve_write() {
-            let commands = smallvec![Command::IncrementCounter(generate_number(rng))];
-            session.enqueue(group, Method::Direct, commands);
+    groups.last_probe_time.store(recorder.get_time(), Relaxed);
+    if let Some(group) = groups.reserve_write() {
+        enqueue_increment(session, group, rng);
+    }
+}
+
+fn enqueue_increment(session: &mut Session, group: GroupId, rng: &mut SmallRng) {
+    session.enqueue(
+        group,
+        Method::Direct,
+        smallvec![Command::IncrementCounter(generate_number(rng))],
+    );
+}
+
+/// Writes to each owned slot without a recent write. Writes that are outstanding at a deposed owner
+/// must not delay these, so a group that accepts no write is retired.
+fn enqueue_due_probes(
+    recorder: &Recorder,
+    session: &mut Session,
+    owned_slots: &[u16],
+    rng: &mut SmallRng,
+) {
+    let cutoff_time = recorder.get_time() - PROBE_INTERVAL;
+    for &slot in owned_slots {
+        let groups = &recorder.slots[recorder.get_slot_index(slot)];
+        if groups.last_write_time.load(Relaxed) < cutoff_time
+            && let Some(group) = groups.reserve_write_within(Duration::ZERO)
+        {
+            enqueue_increment(session, group, rng);
         }
     }
 }

@@ -115,10 +115,15 @@ impl SlotGroups {
 
     /// Returns the current group, if it accepts another write.
     pub fn reserve_write(&self) -> Option<GroupId> {
+        self.reserve_write_within(MAX_READ_ONLY_DURATION)
+    }
+
+    /// Retires a group that has accepted no write for `max_read_only_duration`.
+    pub fn reserve_write_within(&self, max_read_only_duration: Duration) -> Option<GroupId> {
         let mut current = self.current.lock().unwrap();
         if current.unresolved_write_count == self.max_unresolved_write_count {
             if current.read_only_since.get_or_insert_with(Instant::now).elapsed()
-                < MAX_READ_ONLY_DURATION
+                < max_read_only_duration
             {
                 return None;
             }
