@@ -23,6 +23,9 @@ pub struct StorageReport {
     pub closed: Vec<(NodeId, Incarnation)>,
     /// The reporter just started or was paused, so absence from `healthy` is not evidence.
     pub is_abstaining: bool,
+    /// The reporter had no leader until recently, so a partition may just have ended. The
+    /// controller client sets this.
+    pub has_rejoined: bool,
     pub disk_used_bytes: u64,
     pub disk_total_bytes: u64,
     pub is_disk_full: bool,

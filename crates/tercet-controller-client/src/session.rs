@@ -26,9 +26,9 @@ const LEADER_SILENCE_TIMEOUT: Duration =
     MAX_HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(200));
 /// After this much silence the connection is assumed to be broken.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
-/// A storage node that had no leader for `SESSION_TIMEOUT` may have been partitioned from compute
-/// nodes too. It abstains for this long, so that those can reconnect without losing their slots.
-const ABSTENTION_DURATION: Duration = Duration::from_secs(2);
+/// For how long a storage node reports `has_rejoined` after `SESSION_TIMEOUT` without a leader.
+/// Compute nodes need up to a connection timeout to reach it again.
+const REJOIN_DURATION: Duration = Duration::from_secs(2);
 /// Slightly longer than the report interval, so that a node that reports sends no heartbeats.
 const COMPUTE_HEARTBEAT_INTERVAL: Duration =
     COMPUTE_REPORT_INTERVAL.saturating_add(Duration::from_millis(100));
@@ -58,7 +58,7 @@ enum SessionEnd {
 pub struct SessionDriver {
     discovery: Discovery,
     last_message_time: Option<Instant>,
-    abstention_deadline: Instant,
+    rejoin_deadline: Instant,
     requests: mpsc::UnboundedReceiver<PendingRequest>,
     report: watch::Receiver<Option<Report>>,
     report_time: Instant,
@@ -80,7 +80,7 @@ impl SessionDriver {
         Self {
             discovery: Discovery::start(network, &configured_addresses, topology.subscribe()),
             last_message_time: None,
-            abstention_deadline: Instant::now(),
+            rejoin_deadline: Instant::now(),
             requests,
             report,
             report_time: Instant::now(),
@@ -113,7 +113,7 @@ impl SessionDriver {
     fn record_leader_contact(&mut self) -> Instant {
         let now = Instant::now();
         if self.last_message_time.replace(now).is_some_and(|time| now >= time + SESSION_TIMEOUT) {
-            self.abstention_deadline = now + ABSTENTION_DURATION;
+            self.rejoin_deadline = now + REJOIN_DURATION;
         }
         self.discovery.set_has_leader(true);
         now + LEADER_SILENCE_TIMEOUT
@@ -204,8 +204,8 @@ impl SessionDriver {
         let report = self.report.borrow().clone().filter(|_| is_current);
         match (&self.identity, report) {
             (&Identity::Storage(node), Some(Report::Storage(mut report))) => {
-                if Instant::now() < self.abstention_deadline {
-                    Arc::make_mut(&mut report).is_abstaining = true;
+                if Instant::now() < self.rejoin_deadline {
+                    Arc::make_mut(&mut report).has_rejoined = true;
                 }
                 sender.enqueue(&ClientMessage::StorageReport { node, report })
             }

@@ -134,6 +134,7 @@ impl TakeoverPlanner {
             return Verdict::OwnerExited;
         } else {
             liveness.has_replica_quorum(placement, |report| !report.is_abstaining)
+                && !liveness.has_replica_quorum(placement, |report| report.has_rejoined)
         };
         let key = ((owner.node, owner.incarnation), placement.replicas);
         if is_suspected

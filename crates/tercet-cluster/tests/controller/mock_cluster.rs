@@ -30,6 +30,7 @@ pub struct MockNode {
     pub is_stalled: bool,
     pub is_partitioned_from_leader: bool,
     pub is_abstaining: bool,
+    pub has_rejoined: bool,
     pub is_disk_stalled: bool,
     /// Storage zones that a compute node cannot reach.
     pub unreachable_zones: Vec<&'static str>,
@@ -337,13 +338,23 @@ impl MockCluster {
         }
         for (id, report) in reports {
             let MockNode {
-                state, is_partitioned_from_leader, is_abstaining, is_disk_stalled, ..
+                state,
+                is_partitioned_from_leader,
+                is_abstaining,
+                has_rejoined,
+                is_disk_stalled,
+                ..
             } = self.nodes[&id];
             if state == ProcessState::Running && !is_partitioned_from_leader {
                 self.planner.handle_storage_report(
                     self.now,
                     id,
-                    Arc::new(StorageReport { is_abstaining, is_disk_stalled, ..report }),
+                    Arc::new(StorageReport {
+                        is_abstaining,
+                        has_rejoined,
+                        is_disk_stalled,
+                        ..report
+                    }),
                 );
             }
         }

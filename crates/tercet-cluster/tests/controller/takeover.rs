@@ -158,6 +158,19 @@ fn keeps_owners_without_two_witnesses() {
 }
 
 #[test]
+fn lets_owner_reconnect_only_while_two_replicas_have_rejoined() {
+    let mut cluster = MockCluster::start(3, 3);
+    let (owner, [first, second, _]) = (cluster.get_owner(0), cluster.get_placement(0).replicas);
+    cluster.get_node_mut(owner).unreachable_zones = vec!["a", "b"];
+    cluster.get_node_mut(first).has_rejoined = true;
+    cluster.get_node_mut(second).has_rejoined = true;
+    cluster.assert_no_slot_moves(3 * SECOND);
+
+    cluster.get_node_mut(second).has_rejoined = false;
+    assert!(cluster.run_until(|cluster| cluster.get_owner(0) != owner) < 2 * SECOND);
+}
+
+#[test]
 fn reports_isolation_only_when_it_cannot_restore_service() {
     let mut cluster = MockCluster::start(2, 3);
     let [first, second, _] = cluster.get_placement(0).replicas;

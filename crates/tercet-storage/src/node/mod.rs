@@ -206,6 +206,7 @@ impl<F: FileSystem> StorageNode<F> {
             healthy: view.healthy,
             closed: view.closed,
             is_abstaining: view.is_abstaining,
+            has_rejoined: false,
             disk_used_bytes: status.disk_used_bytes,
             disk_total_bytes: status.disk_total_bytes,
             is_disk_full: replica.is_disk_full(),
