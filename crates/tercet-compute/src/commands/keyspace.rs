@@ -58,10 +58,13 @@ impl ServerContext<'_> {
         let mut dependencies = Vec::new();
         let mut time_slice = TimeSlice::start();
         let mut result = Ok(());
+        // The enclosing transaction or script may have added keys that it has not logged yet.
+        self.execution.get_slot().inspect(|&slot| self.node.slots.empty_slots.remove(slot));
+        let node_id = self.node.ownership.node_id;
         for slot in slots {
-            let owner = topology.slots.get(slot).and_then(|placement| placement.advertised_owner);
-            if owner.is_some_and(|owner| owner.node != self.node.ownership.node_id)
-                && !self.node.slots.is_served(slot)
+            if let Some(placement) = topology.slots.get(slot)
+                && placement.advertised_owner.is_some_and(|owner| owner.node != node_id)
+                && !(placement.assigned_owner.node == node_id && self.node.slots.is_served(slot))
             {
                 continue;
             }
@@ -91,6 +94,14 @@ impl ServerContext<'_> {
         })
     }
 
+    async fn read_slots(
+        &mut self,
+        slots: SlotRange,
+        step: impl FnMut(Slot, &mut Execution) -> CommandResult<Visit>,
+    ) -> CommandResult {
+        self.visit_slots(self.node.slots.empty_slots.iter_others(slots), Access::Read, step).await
+    }
+
     async fn visit_slot(
         &mut self,
         slot: Slot,
@@ -107,6 +118,11 @@ impl ServerContext<'_> {
                 step(slot, self.execution)
             } else {
                 let locked = self.session.acquire_slot(slot, access, locked_slot.is_some()).await?;
+                let (table, log) = (&locked.table, &locked.log);
+                if table.is_loaded() && table.key_count() == 0 && log.last_lsn() <= log.commit_lsn()
+                {
+                    self.node.slots.empty_slots.insert(slot);
+                }
                 let now = read_clocks();
                 let mut execution = self.session.create_execution(now, false);
                 execution.attach_slot(locked, now);
@@ -138,7 +154,7 @@ impl ServerContext<'_> {
             key_count += table.key_count();
             Ok(Visit::NextSlot)
         };
-        Box::pin(self.visit_slots(slots.iter(), Access::Read, step)).await?;
+        Box::pin(self.read_slots(slots, step)).await?;
         self.reply.write_count(key_count);
         Ok(())
     }
@@ -160,7 +176,7 @@ impl ServerContext<'_> {
             })?;
             Ok(if cursor == 0 || keys.len() == limit { Visit::NextSlot } else { Visit::RepeatSlot })
         };
-        Box::pin(self.visit_slots(slots.iter(), Access::Read, step)).await?;
+        Box::pin(self.read_slots(slots, step)).await?;
         self.write_key_array(keys).await;
         Ok(())
     }
@@ -225,8 +241,8 @@ impl ServerContext<'_> {
             Ok(if table_cursor == 0 { Visit::NextSlot } else { Visit::RepeatSlot })
         };
         let slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
-        let slots = slots.first.max(start_slot)..=slots.last;
-        Box::pin(self.visit_slots(slots, Access::Read, step)).await?;
+        let slots = SlotRange { first: slots.first.max(start_slot), ..slots };
+        Box::pin(self.read_slots(slots, step)).await?;
         self.reply.write_array_header(2);
         self.reply.write_bulk_integer(next_cursor);
         self.write_key_array(keys).await;
@@ -237,7 +253,8 @@ impl ServerContext<'_> {
         // An odd stride visits every slot once, and does not favour those after a run of empty ones.
         let (start, stride) = (rand::random::<Slot>(), rand::random::<Slot>() | 1);
         let slots = (SlotRange::ALL.iter())
-            .map(|index| index.wrapping_mul(stride).wrapping_add(start) % SLOT_COUNT as Slot);
+            .map(|index| index.wrapping_mul(stride).wrapping_add(start) % SLOT_COUNT as Slot)
+            .filter(|&slot| !self.node.slots.empty_slots.contains(slot));
         let mut key = None;
         let step = |_, execution: &mut Execution| {
             key = execution.with_transaction(|transaction| {

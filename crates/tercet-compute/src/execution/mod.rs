@@ -1,5 +1,6 @@
 //! Turns the commands executed under one slot lock into one log record (I2).
 
+mod cost;
 mod offload;
 mod outbox;
 mod owned_command;

@@ -1,6 +1,7 @@
 //! The slots of this node: each one's table, log and observers, under its own lock.
 
 mod admission;
+mod empty;
 mod lock;
 mod observers;
 mod prefetch;
@@ -13,6 +14,7 @@ use tercet_data::SlotTable;
 use tercet_log::{SLOT_COUNT, Slot, Time};
 
 pub(crate) use self::admission::{Access, LockedSlot, Obstacle};
+use self::empty::EmptySlots;
 use self::lock::{TaskLock, TaskLockGuard};
 pub(crate) use self::observers::{Observers, WatchFlag};
 pub(crate) use self::prefetch::Prefetcher;
@@ -69,6 +71,7 @@ pub struct Slots {
     /// Dense, so that the expiry task finds due slots without taking locks.
     next_expiries_ms: Box<[AtomicU64]>,
     garbage_sender: crossbeam_channel::Sender<Box<dyn Send>>,
+    pub(crate) empty_slots: EmptySlots,
     pub(crate) tracking: Tracking,
     pub(crate) subscriptions: Subscriptions,
 }
@@ -84,6 +87,7 @@ impl Slots {
             cells: allocate_cells(),
             next_expiries_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(NO_EXPIRY)).collect(),
             garbage_sender,
+            empty_slots: EmptySlots::new(),
             tracking: Tracking::default(),
             subscriptions: Subscriptions::default(),
         })
@@ -261,6 +265,7 @@ impl Slots {
     }
 
     fn interrupt_service(&self, slot: Slot, state: &mut SlotState) {
+        self.empty_slots.remove(slot);
         if self.get_cell(slot).is_served.swap(false, Relaxed) {
             state.interruption_time = read_time();
         }
@@ -282,6 +287,7 @@ impl Slots {
     /// Call under the slot's lock after each change to `table`.
     #[inline]
     pub(crate) fn finish_table_update(&self, slot: Slot, table: &mut SlotTable) {
+        self.empty_slots.remove(slot);
         let next_expiry_ms = table.next_expiry_ms().unwrap_or(NO_EXPIRY);
         let published = &self.next_expiries_ms[usize::from(slot)];
         if published.load(Relaxed) != next_expiry_ms {

@@ -60,6 +60,15 @@ fn nodes_together_list_each_key_once() {
 }
 
 #[test]
+fn slot_that_was_seen_empty_is_listed_again_after_a_write() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies("DBSIZE\nSET a 1\nSCAN 0\nRANDOMKEY", "0 | +OK | ['0', ['a']] | 'a'");
+    client.assert_replies("MULTI\nSET b 1\nDBSIZE\nEXEC", "+OK | +QUEUED | +QUEUED | [+OK, 2]");
+    client.assert_replies("DEL a\nKEYS *", "1 | ['b']");
+}
+
+#[test]
 fn keys_expire_without_being_accessed() {
     let cluster = start_single_node();
     let mut client = Client::connect_to_first(&cluster);

@@ -1,0 +1,83 @@
+//! The slots that are known to be empty, which SCAN, KEYS, DBSIZE and RANDOMKEY skip.
+//!
+//! Skipping needs no lease: if the slot has a new owner, this node has no keys of it either.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use tercet_log::{SLOT_COUNT, Slot, SlotRange};
+
+const WORD_BITS: Slot = u64::BITS as Slot;
+
+/// A slot's bit changes only under its lock.
+pub(crate) struct EmptySlots(Box<[AtomicU64]>);
+
+impl EmptySlots {
+    pub fn new() -> Self {
+        Self((0..SLOT_COUNT).step_by(WORD_BITS.into()).map(|_| AtomicU64::new(0)).collect())
+    }
+
+    #[inline]
+    fn locate_bit(&self, slot: Slot) -> (&AtomicU64, u64) {
+        (&self.0[usize::from(slot / WORD_BITS)], 1 << (slot % WORD_BITS))
+    }
+
+    #[inline]
+    pub fn contains(&self, slot: Slot) -> bool {
+        let (word, mask) = self.locate_bit(slot);
+        word.load(Acquire) & mask != 0
+    }
+
+    /// `slot` must be served and loaded, and have no key and no uncommitted record.
+    pub fn insert(&self, slot: Slot) {
+        let (word, mask) = self.locate_bit(slot);
+        word.fetch_or(mask, Release);
+    }
+
+    #[inline]
+    pub fn remove(&self, slot: Slot) {
+        if self.contains(slot) {
+            let (word, mask) = self.locate_bit(slot);
+            word.fetch_and(!mask, Release);
+        }
+    }
+
+    /// Iterates over the slots of `range` that are not in the set.
+    pub fn iter_others(&self, mut range: SlotRange) -> impl Iterator<Item = Slot> {
+        std::iter::from_fn(move || {
+            while range.first <= range.last {
+                let word = self.locate_bit(range.first).0.load(Acquire);
+                let empty_count = (word >> (range.first % WORD_BITS)).trailing_ones() as Slot;
+                range.first += empty_count.max(1);
+                if empty_count == 0 {
+                    return Some(range.first - 1);
+                }
+            }
+            None
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn iterates_over_exactly_the_removed_slots_of_a_range() {
+        let mut random = StdRng::seed_from_u64(1);
+        for share in [0.0, 0.001, 0.03, 0.5, 1.0] {
+            let slots = EmptySlots::new();
+            SlotRange::ALL.iter().for_each(|slot| slots.insert(slot));
+            let removed =
+                Vec::from_iter(SlotRange::ALL.iter().filter(|_| random.random_bool(share)));
+            removed.iter().for_each(|&slot| slots.remove(slot));
+            for range in [SlotRange::ALL, SlotRange::new(63, 9000), SlotRange::new(64, 64)] {
+                let expected = removed.iter().copied().filter(|&slot| range.contains(slot));
+                assert!(slots.iter_others(range).eq(expected), "share {share}, range {range:?}");
+            }
+        }
+    }
+}
