@@ -179,7 +179,7 @@ fn write_command_docs(reply: &mut ReplyWriter, specs: Vec<&CommandSpec>) {
         ["summary", summary, "group", spec.group].iter().for_each(|text| reply.write_bulk(text));
         if !arguments.is_empty() {
             reply.write_bulk("arguments");
-            write_arguments(reply, &arguments, &mut (0..));
+            write_arguments(reply, spec, &arguments);
         }
         if !spec.subcommands.is_empty() {
             reply.write_bulk("subcommands");

@@ -7,6 +7,7 @@
 use tercet_resp::ReplyWriter;
 
 use crate::CommandSpec;
+use crate::keys::KeyLocator;
 
 const TYPE_NAMES: [&str; 5] = ["key", "pattern", "integer", "double", "unix-time"];
 
@@ -92,15 +93,27 @@ fn combine_arguments(mut children: Vec<Argument>, type_name: &'static str) -> Ar
     Argument { name, type_name, children, ..Argument::default() }
 }
 
-/// Writes `arguments` as COMMAND DOCS does. Each key takes the next of `key_spec_indexes`.
-pub(crate) fn write_arguments(
+/// Writes the `arguments` of `spec` as COMMAND DOCS does.
+pub(crate) fn write_arguments(reply: &mut ReplyWriter, spec: &CommandSpec, arguments: &[Argument]) {
+    let pattern_index =
+        spec.key_specs.iter().position(|keys| keys.locator == KeyLocator::SortPatterns);
+    let mut key_indexes =
+        (0..spec.key_specs.len()).filter(|&index| Some(index) != pattern_index).cycle();
+    write_argument_tree(reply, arguments, &mut |type_name| match type_name {
+        "key" => key_indexes.next(),
+        "pattern" => pattern_index,
+        _ => None,
+    });
+}
+
+fn write_argument_tree(
     reply: &mut ReplyWriter,
     arguments: &[Argument],
-    key_spec_indexes: &mut std::ops::RangeFrom<usize>,
+    take_key_spec_index: &mut dyn FnMut(&str) -> Option<usize>,
 ) {
     reply.write_array_header(arguments.len());
     for Argument { name, type_name, token, flags, children } in arguments {
-        let key_spec_index = (*type_name == "key").then(|| key_spec_indexes.next()).flatten();
+        let key_spec_index = take_key_spec_index(type_name);
         let optional_fields = [key_spec_index.is_some(), token.is_some(), !flags.is_empty()];
         reply.write_map_header(3 + optional_fields.into_iter().map(usize::from).sum::<usize>());
         ["name", name, "type", type_name].iter().for_each(|text| reply.write_bulk(text));
@@ -123,7 +136,7 @@ pub(crate) fn write_arguments(
         }
         if !children.is_empty() {
             reply.write_bulk("arguments");
-            write_arguments(reply, children, key_spec_indexes);
+            write_argument_tree(reply, children, take_key_spec_index);
         }
     }
 }

@@ -117,20 +117,29 @@ pub(crate) fn execute_bitcount(context: &mut Context, arguments: &[&[u8]]) -> Co
     Ok(())
 }
 
+/// Returns how many bytes at the start of `bytes` equal `value`.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn count_leading_bytes(bytes: &[u8], value: u8) -> usize {
+    const BLOCK_BYTES: usize = 256;
+    // A fold has no early exit, so it vectorizes.
+    let is_uniform = |block: &&[u8; BLOCK_BYTES]| {
+        block.iter().fold(0, |difference, byte| difference | (byte ^ value)) == 0
+    };
+    let offset = bytes.as_chunks().0.iter().take_while(is_uniform).count() * BLOCK_BYTES;
+    let words = bytes[offset..].as_chunks().0.iter();
+    let offset = offset + words.take_while(|&&word| word == [value; 8]).count() * 8;
+    offset + bytes[offset..].iter().take_while(|&&byte| byte == value).count()
+}
+
 fn find_bit(bytes: &[u8], bit: bool, operands: &[&[u8]]) -> CommandResult<Option<usize>> {
     let [leading_bits, whole_bytes, trailing_bits] =
         BitInterval::parse(operands)?.split_range(bytes);
     // Without an explicit end, the string counts as padded with zeros.
     let is_padded = !bit && operands.len() < 2 && leading_bits.start < trailing_bits.end;
     let padding_offset = is_padded.then_some(trailing_bits.end);
-    let mismatch = [if bit { 0 } else { 0xff }; 16];
-    let skipped_count = bytes[whole_bytes.clone()]
-        .as_chunks()
-        .0
-        .iter()
-        .take_while(|&word| *word == mismatch)
-        .count();
-    let middle_bits = (whole_bytes.start + skipped_count * mismatch.len()) * 8..whole_bytes.end * 8;
+    let skipped_count =
+        count_leading_bytes(&bytes[whole_bytes.clone()], if bit { 0 } else { 0xff });
+    let middle_bits = (whole_bytes.start + skipped_count) * 8..whole_bytes.end * 8;
     let mut offsets = leading_bits.chain(middle_bits).chain(trailing_bits);
     Ok(offsets.find(|&offset| get_bit(bytes, offset) == bit).or(padding_offset))
 }

@@ -211,7 +211,9 @@ pub(crate) fn execute_httl(
     let hash = context.transaction.get_hash(arguments[1])?;
     context.reply.write_array_header(fields.len());
     for field in fields {
-        let deadline_ms = hash.and_then(|hash| hash.get(field).map(|_| hash.get_deadline(field)));
+        let deadline_ms = hash.and_then(|hash| {
+            hash.get_deadline(field).map(Some).or_else(|| hash.get(field).map(|_| None))
+        });
         context.reply.write_integer(format.format_deadline(deadline_ms, now_ms));
     }
     Ok(())

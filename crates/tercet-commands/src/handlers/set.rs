@@ -23,8 +23,7 @@ fn insert_members(
     key: &[u8],
     members: &[impl AsRef<[u8]>],
 ) -> CommandResult<usize> {
-    let mut set = transaction.write_set(key)?;
-    Ok(members.iter().filter(|member| set.insert(member.as_ref())).count())
+    Ok(transaction.write_set(key)?.insert_all(members.iter().map(AsRef::as_ref)))
 }
 
 fn remove_members(
@@ -131,11 +130,32 @@ fn get_sets<'a>(
     transaction.get_values(keys.iter().copied())?.into_iter().map(convert_value).collect()
 }
 
-fn intersect_sets<'a>(sets: Vec<Option<SetView<'a>>>) -> impl Iterator<Item = &'a [u8]> {
+fn collect_members(set: SetView<'_>) -> Vec<&[u8]> {
+    let mut members = Vec::with_capacity(set.len());
+    set.iter().for_each(|member| members.push(member));
+    members
+}
+
+/// Returns the sets by ascending length, or none if a key is absent.
+fn sort_intersected_sets(sets: Vec<Option<SetView>>) -> Vec<SetView> {
     let mut sets: Vec<_> = sets.into_iter().collect::<Option<_>>().unwrap_or_default();
-    sets.sort_by_key(|set| set.len());
-    let candidates = sets.first().copied().into_iter().flat_map(|set| set.iter());
-    candidates.filter(move |member| sets[1..].iter().all(|set| set.contains(member)))
+    sets.sort_by_key(SetView::len);
+    sets
+}
+
+fn count_intersection(sets: Vec<Option<SetView>>, limit: usize) -> usize {
+    const BATCH_LENGTHS: (usize, usize) = (8, 1024);
+    let sets = sort_intersected_sets(sets);
+    let Some((smallest, others)) = sets.split_first() else { return 0 };
+    let (mut candidates, mut count) = (smallest.iter().peekable(), 0);
+    let mut batch = Vec::with_capacity(smallest.len().min(BATCH_LENGTHS.1));
+    while count < limit && candidates.peek().is_some() {
+        let length = (limit - count).clamp(BATCH_LENGTHS.0, BATCH_LENGTHS.1);
+        batch.extend(candidates.by_ref().take(length));
+        others.iter().for_each(|set| set.filter_candidates(&mut batch, true));
+        count += batch.drain(..).len();
+    }
+    count.min(limit)
 }
 
 /// Returns the largest of `sets` and its index.
@@ -160,22 +180,25 @@ fn iterate_other_members<'a>(
 
 fn combine_sets<'a>(sets: Vec<Option<SetView<'a>>>, operation: SetOperation) -> Vec<&'a [u8]> {
     match operation {
-        SetOperation::Intersection => intersect_sets(sets).collect(),
+        SetOperation::Intersection => {
+            let sets = sort_intersected_sets(sets);
+            let mut members = sets.first().copied().map(collect_members).unwrap_or_default();
+            sets.iter().skip(1).for_each(|set| set.filter_candidates(&mut members, true));
+            members
+        }
         SetOperation::Union => {
             let Some((index, largest)) = find_largest_set(&sets) else { return Vec::new() };
             largest.iter().chain(iterate_other_members(sets, index, largest)).collect()
         }
         SetOperation::Difference => {
-            let mut members: Vec<_> = sets[0].iter().flat_map(|set| set.iter()).collect();
+            let mut members = sets[0].map(collect_members).unwrap_or_default();
             // Each subtrahend costs the smaller of its length and the minuend's.
             let (large_sets, small_sets): (Vec<SetView>, _) =
                 sets[1..].iter().flatten().partition(|set| set.len() * 4 >= members.len());
             let excluded_members: HashSet<_> =
                 small_sets.iter().flat_map(|set| set.iter()).collect();
-            members.retain(|member| {
-                !excluded_members.contains(member)
-                    && !large_sets.iter().any(|set| set.contains(member))
-            });
+            members.retain(|member| !excluded_members.contains(member));
+            large_sets.iter().for_each(|set| set.filter_candidates(&mut members, false));
             members
         }
     }
@@ -242,8 +265,6 @@ pub(crate) fn execute_sintercard(context: &mut Context, arguments: &[&[u8]]) -> 
         .take_operands(key_count)
         .map_err(|_| "Number of keys can't be greater than number of args")?;
     let limit = parse_cardinality_limit(options)?;
-    context
-        .reply
-        .write_count(intersect_sets(get_sets(context.transaction, keys)?).take(limit).count());
+    context.reply.write_count(count_intersection(get_sets(context.transaction, keys)?, limit));
     Ok(())
 }

@@ -20,8 +20,7 @@ const REDIS_PY_MARKERS: &str =
     "not onlynoncluster and not redismod and not ssl and not replica and not fixed_client";
 /// The timeout allows for single tests that make tens of thousands of sequential durable writes.
 const TCL_OPTIONS: &str = "--host 127.0.0.1 --cluster-mode --singledb --ignore-encoding --ignore-digest --durable --clients 1 --timeout 600";
-const TCL_TAGS: &str =
-    "-needs:debug -needs:repl -needs:save -needs:config-maxmemory -needs:pfdebug";
+const TCL_TAGS: &str = "-needs:repl -needs:save -needs:config-maxmemory -needs:pfdebug";
 /// Redis 7.2 reworded its ACL errors, so the suite's expectations are updated.
 const TCL_REPLACEMENTS: [(&str, &str); 3] = [
     ("*NOPERM*keys*", "*NOPERM*key*"),
@@ -133,10 +132,15 @@ fn check_tcl_unit(unit: &str) {
                 .success()
         );
         adapt_tcl_unit(&processes.directory().join(format!("tests/unit/{unit}.tcl")));
-        // Every test of `type/list-2` has the tag.
-        let includes_slow_tests =
-            unit == "type/list-2" || std::env::var("CONFORMANCE_SLOW").is_ok();
-        let tags = format!("{TCL_TAGS}{}", if includes_slow_tests { "" } else { " -slow" });
+        let mut tags = TCL_TAGS.to_owned();
+        // Every test of `type/list-2` is a stress test.
+        if unit != "type/list-2" && std::env::var("CONFORMANCE_SLOW").is_err() {
+            tags += " -slow";
+        }
+        // These two need only DEBUG SLEEP.
+        if !matches!(unit, "info" | "slowlog") {
+            tags += " -needs:debug";
+        }
         // It listens on one of the 32 ports below --baseport.
         let mut harness_ports = PortBlock::reserve(32);
         let base_port = harness_ports.allocate(32) + 32;

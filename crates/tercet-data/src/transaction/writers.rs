@@ -9,7 +9,7 @@ use crate::effect::{Opcode, PushBatch};
 use crate::table::versions::{MAX_UNDO_COUNT, SmallBytes, Undo};
 use crate::value::map::{self, FieldUndo};
 use crate::value::sorted_set::{self, ScoreUndo};
-use crate::value::{LargeValue, list};
+use crate::value::{LargeValue, MAX_PACKED_COUNT, list};
 use crate::{End, HashView, ListView, SetView, SortedSetView, ValueType};
 
 macro_rules! define_writer {
@@ -76,6 +76,14 @@ impl KeyWriter<'_> {
         is_new
     }
 
+    /// Gives a new key that will have about `field_count` fields its final encoding and size.
+    fn reserve_fields(&mut self, field_count: usize) {
+        if self.is_new() && field_count > MAX_PACKED_COUNT {
+            let key_hash = self.key_hash();
+            map::convert_to_large(self.begin_change(), key_hash).reserve(field_count);
+        }
+    }
+
     fn remove_field(&mut self, field: &[u8]) -> bool {
         let view = HashView::new(self.entry(), &[]);
         if view.get(field).is_none() {
@@ -128,6 +136,7 @@ impl HashWriter<'_> {
     ) {
         let is_untouched = self.is_new() && self.is_empty() && !self.writer.entry().is_large();
         if !is_untouched || !map::packed::fill(self.writer.begin_change(), pairs.clone()) {
+            self.writer.reserve_fields(pairs.len());
             pairs.for_each(|(field, value)| _ = self.insert(field, value));
         }
     }
@@ -164,6 +173,15 @@ impl SetWriter<'_> {
         }
         self.writer.log(|encoder| encoder.add_member(member));
         self.writer.insert_field(member, &[], None)
+    }
+
+    /// Like [`Self::insert`] for each member, and faster for a new set. Returns how many are new.
+    pub fn insert_all<'a>(&mut self, members: impl ExactSizeIterator<Item = &'a [u8]>) -> usize {
+        self.writer.reserve_fields(members.len());
+        if self.is_new() {
+            return members.filter(|member| self.writer.insert_field(member, &[], None)).count();
+        }
+        members.filter(|member| self.insert(member)).count()
     }
 
     /// Returns whether `member` existed.

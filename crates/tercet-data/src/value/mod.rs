@@ -133,7 +133,7 @@ impl Entry {
     #[inline]
     pub fn earliest_field_deadline_ms(&self) -> Option<u64> {
         match self.as_large()? {
-            LargeValue::Map(map) => map.get_earliest_deadline().map(|(_, deadline_ms)| deadline_ms),
+            LargeValue::Map(map) => map.earliest_deadline_ms(),
             _ => None,
         }
     }

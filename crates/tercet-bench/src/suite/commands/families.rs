@@ -107,9 +107,17 @@ pub(super) const FAMILIES: &[Family] = &[
     Family {
         name: "hll",
         sizes: ELEMENT_SIZES,
-        setup: &["PFADD KEY [ <member> ]"],
+        setup: &["PFADD KEY [ <member> ]", "PFADD KEY:other [ m<member> ]", "PFCOUNT KEY"],
         reads: &["PFCOUNT KEY"],
-        writes: &["PFMERGE KEY:merged KEY", "PFADD KEY <integer>"],
+        // PFCOUNT of a changed sketch stores its result.
+        writes: &["PFMERGE KEY:merged KEY KEY:other", "PFADD KEY <integer>", "PFCOUNT KEY & PFADD KEY x<integer>"],
+    },
+    Family {
+        name: "sparse-hll",
+        sizes: [("small", "--keys 10000 --members 100"), ("large", "--keys 2000 --members 700")],
+        setup: &["PFADD KEY [ <member> ]"],
+        reads: &["PFCOUNT KEY KEY:absent"],
+        writes: &["PFADD KEY <integer>"],
     },
     Family {
         name: "geo",

@@ -5,6 +5,8 @@ const RANK_BITS: usize = 64 - INDEX_BITS;
 pub(super) const REGISTER_COUNT: usize = 1 << INDEX_BITS;
 
 pub(super) type Registers = [u8; REGISTER_COUNT];
+/// The number of registers that have each value.
+pub(super) type Histogram = [u32; 64];
 
 /// Returns the register index of `element` and the value to which it raises that register.
 pub(super) fn hash_element(element: &[u8]) -> (usize, u8) {
@@ -13,8 +15,7 @@ pub(super) fn hash_element(element: &[u8]) -> (usize, u8) {
     (hash as usize % REGISTER_COUNT, rank as u8)
 }
 
-/// The estimator of Ertl, "New cardinality estimation algorithms for HyperLogLog sketches" (2017).
-pub(super) fn estimate_cardinality(registers: &Registers) -> i64 {
+pub(super) fn build_histogram(registers: &Registers) -> Histogram {
     // Adjacent registers are often equal, so separate counters avoid a store-to-load dependency.
     let mut counters = [[0u32; 64]; 8];
     for values in registers.as_chunks::<8>().0 {
@@ -23,8 +24,12 @@ pub(super) fn estimate_cardinality(registers: &Registers) -> i64 {
             .zip(values)
             .for_each(|(lane, value)| lane[usize::from(value % 64)] += 1);
     }
-    let histogram: [f64; 64] =
-        std::array::from_fn(|value| counters.iter().map(|lane| lane[value]).sum::<u32>().into());
+    std::array::from_fn(|value| counters.iter().map(|lane| lane[value]).sum())
+}
+
+/// The estimator of Ertl, "New cardinality estimation algorithms for HyperLogLog sketches" (2017).
+pub(super) fn estimate_cardinality(histogram: Histogram) -> i64 {
+    let histogram = histogram.map(f64::from);
     let count = REGISTER_COUNT as f64;
     let saturated_term = count * compute_tau((count - histogram[RANK_BITS + 1]) / count);
     let denominator = histogram[1..=RANK_BITS]

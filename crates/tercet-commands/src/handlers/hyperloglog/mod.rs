@@ -5,12 +5,15 @@ mod sketch;
 
 use tercet_data::{ExpiryUpdate, Transaction};
 
-use self::estimator::{REGISTER_COUNT, Registers, estimate_cardinality, hash_element};
+use self::estimator::{
+    REGISTER_COUNT, Registers, build_histogram, estimate_cardinality, hash_element,
+};
 use self::sketch::{CACHE_OFFSET, STALE_FLAG, STALE_FLAG_OFFSET, Sketch};
 use crate::{CommandResult, Context, EventClasses};
 
 /// Up to this many elements are added to a dense sketch as individual 2-byte effects.
 const MAX_INCREMENTAL_ELEMENT_COUNT: usize = 128;
+const BLOCK_BYTES: usize = 128;
 
 fn get_sketch<'a>(
     transaction: &'a mut Transaction,
@@ -19,13 +22,26 @@ fn get_sketch<'a>(
     transaction.get_string(key)?.map(Sketch::parse).transpose()
 }
 
+/// Logs only the changed blocks, unless the length or many blocks change.
 fn store_sketch(
     transaction: &mut Transaction,
     key: &[u8],
     Sketch(mut bytes): Sketch<Vec<u8>>,
 ) -> CommandResult {
     bytes[STALE_FLAG_OFFSET] |= STALE_FLAG;
-    Ok(transaction.set_string(key, &bytes, ExpiryUpdate::Keep)?)
+    let old_bytes = transaction.get_string(key)?.unwrap_or_default();
+    let blocks = bytes.chunks(BLOCK_BYTES).zip(old_bytes.chunks(BLOCK_BYTES)).enumerate();
+    // The header is always written, because the command counts as a modification.
+    let changed_blocks: Vec<_> = blocks
+        .filter_map(|(index, (new, old))| (index == 0 || new != old).then_some((index, new)))
+        .collect();
+    if old_bytes.len() != bytes.len() || changed_blocks.len() * BLOCK_BYTES > bytes.len() / 4 {
+        return Ok(transaction.set_string(key, &bytes, ExpiryUpdate::Keep)?);
+    }
+    for (index, block) in changed_blocks {
+        transaction.set_range(key, index * BLOCK_BYTES, block)?;
+    }
+    Ok(())
 }
 
 /// Returns whether the key changed.
@@ -93,19 +109,20 @@ fn merge_sketches(
 /// With a single key this stores the result in the sketch's header, as Redis does.
 pub(crate) fn execute_pfcount(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let keys = &arguments[1..];
-    let cache = get_sketch(context.transaction, keys[0])?
-        .filter(|_| keys.len() == 1)
-        .map(|sketch| sketch.get_cached_cardinality());
-    if let Some(Some(cardinality)) = cache {
-        context.reply.write_integer(cardinality);
-        return Ok(());
-    }
-    let mut registers = [0; REGISTER_COUNT];
-    merge_sketches(context.transaction, keys, &mut registers)?;
-    let cardinality = estimate_cardinality(&registers);
-    if cache.is_some() {
-        context.transaction.set_range(keys[0], CACHE_OFFSET, &cardinality.to_le_bytes())?;
-    }
+    let sketch = get_sketch(context.transaction, keys[0])?.filter(|_| keys.len() == 1);
+    let cardinality = match (sketch, sketch.and_then(|sketch| sketch.get_cached_cardinality())) {
+        (_, Some(cardinality)) => cardinality,
+        (Some(sketch), None) => {
+            let cardinality = estimate_cardinality(sketch.build_histogram()?);
+            context.transaction.set_range(keys[0], CACHE_OFFSET, &cardinality.to_le_bytes())?;
+            cardinality
+        }
+        (None, None) => {
+            let mut registers = [0; REGISTER_COUNT];
+            merge_sketches(context.transaction, keys, &mut registers)?;
+            estimate_cardinality(build_histogram(&registers))
+        }
+    };
     context.reply.write_integer(cardinality);
     Ok(())
 }

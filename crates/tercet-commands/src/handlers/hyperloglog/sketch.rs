@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 
-use super::estimator::{REGISTER_COUNT, Registers};
+use super::estimator::{Histogram, REGISTER_COUNT, Registers, build_histogram};
 use crate::{CommandError, CommandResult};
 
 const ENCODING_OFFSET: usize = 4;
@@ -150,20 +150,39 @@ impl<B: AsRef<[u8]>> Sketch<B> {
 
     /// Raises each of `registers` to at least this sketch's register.
     pub(super) fn merge_into(&self, registers: &mut Registers) -> CommandResult {
-        let mut body = &self.0.as_ref()[HEADER_BYTES..];
         if self.is_dense() {
-            merge_dense_registers(body, registers);
+            merge_dense_registers(&self.0.as_ref()[HEADER_BYTES..], registers);
             return Ok(());
         }
-        let mut remaining = &mut registers[..];
-        while let Some((run, size)) = Run::decode(body) {
-            let targets = remaining.split_off_mut(..run.length).ok_or(CORRUPT_SKETCH)?;
+        self.visit_runs(|start, run| {
             if run.value > 0 {
+                let targets = &mut registers[start..][..run.length];
                 targets.iter_mut().for_each(|target| *target = run.value.max(*target));
             }
-            body = &body[size..];
+        })
+    }
+
+    pub(super) fn build_histogram(&self) -> CommandResult<Histogram> {
+        if self.is_dense() {
+            let mut registers = [0; REGISTER_COUNT];
+            self.merge_into(&mut registers)?;
+            return Ok(build_histogram(&registers));
         }
-        if remaining.is_empty() && body.is_empty() { Ok(()) } else { Err(CORRUPT_SKETCH) }
+        let mut histogram = [0; _];
+        self.visit_runs(|_, run| histogram[usize::from(run.value)] += run.length as u32)?;
+        Ok(histogram)
+    }
+
+    /// Calls `visit` with each run of a sparse sketch and the index of its first register.
+    fn visit_runs(&self, mut visit: impl FnMut(usize, Run)) -> CommandResult {
+        let (mut body, mut start) = (&self.0.as_ref()[HEADER_BYTES..], 0);
+        while let Some((run, size)) = Run::decode(body)
+            && start + run.length <= REGISTER_COUNT
+        {
+            visit(start, run);
+            (body, start) = (&body[size..], start + run.length);
+        }
+        if start == REGISTER_COUNT && body.is_empty() { Ok(()) } else { Err(CORRUPT_SKETCH) }
     }
 
     /// Returns the offset and bytes that raise dense register `index` to `value`, if it is lower.

@@ -1,6 +1,8 @@
 //! The large map: a hash index of separately allocated pairs.
 
-use crate::hash_index::{HashIndex, Position};
+use std::num::NonZeroU64;
+
+use crate::hash_index::{HashIndex, Item, Position};
 use crate::thin_bytes::ThinBytes;
 use crate::value::sorted_set::Tree;
 use crate::{hash_member, varint};
@@ -25,12 +27,20 @@ pub(crate) struct LargeMap {
     pub(super) pairs: HashIndex<ThinBytes>,
     /// The fields that expire, scored by deadline. Deadlines below 2^53 are exact.
     deadlines: Option<Box<Tree>>,
+    /// The least score in `deadlines`, which every access to the key checks.
+    earliest_deadline_ms: Option<NonZeroU64>,
     pair_bytes: usize,
 }
 
 impl LargeMap {
     pub fn new(key_hash: u64) -> Self {
-        Self { key_hash, pairs: HashIndex::default(), deadlines: None, pair_bytes: 0 }
+        Self {
+            key_hash,
+            pairs: HashIndex::default(),
+            deadlines: None,
+            earliest_deadline_ms: None,
+            pair_bytes: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -78,6 +88,45 @@ impl LargeMap {
         Some(self.deadlines.as_ref()?.get_score(field)? as u64)
     }
 
+    #[inline]
+    pub fn earliest_deadline_ms(&self) -> Option<u64> {
+        self.earliest_deadline_ms.map(NonZeroU64::get)
+    }
+
+    /// Keeps the `fields` whose presence equals `is_present`. Each batch overlaps its cache misses.
+    pub fn filter_fields(&self, fields: &mut Vec<&[u8]>, is_present: bool) {
+        const BATCH_LENGTH: usize = 32;
+        let mut kept_count = 0;
+        for start in (0..fields.len()).step_by(BATCH_LENGTH) {
+            let mut hashes = [0; BATCH_LENGTH];
+            let hashes = &mut hashes[..BATCH_LENGTH.min(fields.len() - start)];
+            for (hash, field) in hashes.iter_mut().zip(&fields[start..]) {
+                *hash = hash_member(self.key_hash, field);
+                self.pairs.prefetch_bucket(*hash);
+            }
+            let mut has_candidates = [false; BATCH_LENGTH];
+            for (has_candidate, &hash) in has_candidates.iter_mut().zip(&*hashes) {
+                let position = self.pairs.find(hash, |_| true);
+                *has_candidate =
+                    position.map(|position| self.pairs[position].prefetch_key()).is_some();
+            }
+            for (offset, &hash) in hashes.iter().enumerate() {
+                let field = fields[start + offset];
+                let is_found = has_candidates[offset]
+                    && self.pairs.find(hash, |pair| split_pair(pair).0 == field).is_some();
+                fields[kept_count] = field;
+                kept_count += usize::from(is_found == is_present);
+            }
+        }
+        fields.truncate(kept_count);
+    }
+
+    /// Sizes the index for `field_count` fields.
+    pub fn reserve(&mut self, field_count: usize) {
+        let rehash = |pair: &ThinBytes, _| hash_member(self.key_hash, split_pair(pair).0);
+        self.pairs.reserve_range(&(0..=u64::MAX), field_count, rehash);
+    }
+
     /// The field that expires first, and its deadline.
     pub fn get_earliest_deadline(&self) -> Option<(&[u8], u64)> {
         let (field, deadline_ms) = self.deadlines.as_ref()?.find_leaf_by_rank(0).0.get(0);
@@ -92,6 +141,8 @@ impl LargeMap {
             tree.remove(field);
             self.deadlines.take_if(|tree| tree.len() == 0);
         }
+        self.earliest_deadline_ms =
+            self.get_earliest_deadline().and_then(|(_, deadline_ms)| NonZeroU64::new(deadline_ms));
     }
 
     /// Returns the replaced pair.

@@ -204,6 +204,14 @@ impl<'a> SetView<'a> {
         self.0.get(member).is_some()
     }
 
+    /// Keeps the `candidates` whose membership equals `is_member`.
+    pub fn filter_candidates(&self, candidates: &mut Vec<&[u8]>, is_member: bool) {
+        match (self.0.encoding, self.0.undo_log) {
+            (Encoding::Large(map), []) => map.filter_fields(candidates, is_member),
+            _ => candidates.retain(|candidate| self.contains(candidate) == is_member),
+        }
+    }
+
     /// A packed set yields integers in numeric order, and other members in insertion order.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
