@@ -16,7 +16,6 @@ use crate::statistics::ThreadStatistics;
 /// How long one task may run before the other tasks of its thread get a turn.
 pub(crate) const TIME_SLICE: Duration = Duration::from_micros(200);
 
-const READ_BUFFER_BYTES: usize = 128 << 10;
 const INITIAL_BUFFER_BYTES: usize = 512;
 const MAX_POOLED_BUFFER_BYTES: usize = 256 << 10;
 const MAX_POOL_BYTES: usize = 8 << 20;
@@ -31,7 +30,6 @@ struct BufferPool {
 pub(crate) struct Worker {
     pub node: &'static Node,
     pub statistics: &'static ThreadStatistics,
-    pub read_buffer: RefCell<Box<[u8]>>,
     /// A suspended script keeps its interpreter and stack, so a thread may need several.
     pub idle_interpreters: RefCell<Vec<(Interpreter, DefaultStack)>>,
     pub prefetcher: RefCell<Prefetcher>,
@@ -49,7 +47,6 @@ impl Worker {
         let create_worker = || Self {
             node,
             statistics: &node.statistics.threads[thread_index],
-            read_buffer: RefCell::new(vec![0; READ_BUFFER_BYTES].into()),
             idle_interpreters: RefCell::default(),
             prefetcher: RefCell::default(),
             buffer_pool: RefCell::default(),

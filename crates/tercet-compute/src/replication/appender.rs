@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Poll, Waker};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
@@ -17,14 +18,18 @@ use tercet_log::writer::{Claim, Event, OutgoingNotice, SlotStatus, Writer};
 use tercet_log::{DiskMark, Epoch, NodeId, RecordHeader, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_net::{Connection, Receiver, Sender};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::batch_scheduler::is_send_scheduled;
 use super::staging::{BatchState, StagedBatch, Staging};
 use super::{ClaimEvent, SlotLog, read_clocks, read_time};
 
 /// Bounds the memory of records that wait for a quorum.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
+/// Bounds the time that an event loop spends on one link before it leaves the rest to its task.
+const MAX_DIRECT_MESSAGE_COUNT: usize = 4;
 const MAX_LATENCY_SAMPLES: usize = 1024;
 
 type Wakers = SmallVec<[Waker; 16]>;
@@ -32,6 +37,7 @@ type Wakers = SmallVec<[Waker; 16]>;
 pub(super) struct Appender {
     state: CachePadded<Mutex<State>>,
     is_congested: AtomicBool,
+    uncommitted_count: CachePadded<AtomicUsize>,
     timeout_changed: Notify,
     staging: Staging,
     has_own_thread: bool,
@@ -48,9 +54,10 @@ struct State {
     claim_events: mpsc::UnboundedSender<ClaimEvent>,
 }
 
-#[derive(Default)]
 struct LinkTask {
-    sender_waker: Option<Waker>,
+    /// `None` once the connection has failed or ended. Locked before the appender's state.
+    sender: Arc<Mutex<Option<Sender>>>,
+    task: Waker,
     disconnect: Arc<Notify>,
 }
 
@@ -75,6 +82,7 @@ impl Appender {
         Self {
             state: Mutex::new(state).into(),
             is_congested,
+            uncommitted_count: Default::default(),
             timeout_changed,
             staging,
             has_own_thread,
@@ -86,11 +94,21 @@ impl Appender {
         self.is_congested.load(Relaxed)
     }
 
-    /// The first record of a batch queues a task behind the thread's ready connections, so that one
-    /// message carries all of their records. Batches therefore grow with the load.
+    pub fn get_uncommitted_count(&self) -> usize {
+        self.uncommitted_count.load(Relaxed)
+    }
+
+    /// The number of records that the calling thread has staged, and the time of the first.
+    pub fn inspect_own_batch(&self) -> Option<(usize, Time)> {
+        self.staging.inspect_own_batch()
+    }
+
+    /// Outside a reactor's round, the first record of a batch queues a task behind the thread's
+    /// other tasks, so that one message carries all of their records.
     #[inline]
     pub fn append(self: &Arc<Self>, header: RecordHeader, payload: &[u8], now: Time) {
         match self.staging.push_record(header, payload, now) {
+            BatchState::Started if is_send_scheduled() => {}
             BatchState::Started => match Handle::try_current() {
                 Ok(runtime) => {
                     let appender = self.clone();
@@ -104,8 +122,34 @@ impl Appender {
         }
     }
 
-    fn request_flush(&self) {
-        if self.has_own_thread { self.flush_requested.notify_one() } else { self.flush_staging() }
+    pub fn request_flush(&self) {
+        if self.has_own_thread {
+            self.flush_requested.notify_one()
+        } else {
+            self.send_staged_records()
+        }
+    }
+
+    /// Writes to the sockets from the calling thread, which saves waking the threads of the links.
+    fn send_staged_records(&self) {
+        let mut ready_links = SmallVec::<[_; 8]>::new();
+        self.update(|state, _| {
+            state.append_staged_records(&self.staging);
+            while let Some(node) = state.writer.poll_ready_node() {
+                if let Some(link) = state.links.get(&node) {
+                    ready_links.push((node, link.sender.clone(), link.task.clone()));
+                }
+            }
+        });
+        for (node, sender, task) in ready_links {
+            // The link's task takes over if another thread is sending, and reports any error.
+            let is_handled = sender.try_lock().is_some_and(|mut sender| {
+                self.poll_send(node, &mut sender, &task, MAX_DIRECT_MESSAGE_COUNT).is_pending()
+            });
+            if !is_handled {
+                task.wake();
+            }
+        }
     }
 
     /// Passes the staged records to the writer.
@@ -174,38 +218,70 @@ impl Appender {
     }
 
     /// Serves one append connection until it fails.
-    pub async fn run_connection(&self, connection: Connection, hello: Hello) -> io::Result<()> {
+    pub async fn run_connection(
+        self: &Arc<Self>,
+        connection: Connection,
+        hello: Hello,
+    ) -> io::Result<()> {
         let Connection { mut sender, receiver } = connection;
         let node = hello.storage_node;
         sender.send(&WriterMessage::Hello(hello)).await?;
-        let link = LinkTask::default();
+        let sender = Arc::new(Mutex::new(Some(sender)));
+        // A task of its own, so that an acknowledgement does not make it take the locks.
+        let (mut send_task, (waker_sender, task)) = (JoinSet::new(), oneshot::channel());
+        send_task.spawn(self.clone().send_messages(sender.clone(), node, waker_sender));
+        let task = task.await.map_err(io::Error::other)?;
+        let link = LinkTask { sender: sender.clone(), task, disconnect: Arc::default() };
         let disconnect = link.disconnect.clone();
         self.update(|state, _| {
             state.links.insert(node, link);
             state.writer.handle_connected(node);
         });
         // Runs on cancellation too.
-        scopeguard::defer! { self.update(|state, _| state.writer.handle_disconnected(node)); }
+        scopeguard::defer! {
+            // No thread may take the next connection's messages for this one.
+            *sender.lock() = None;
+            self.update(|state, _| state.writer.handle_disconnected(node));
+        }
         tokio::select! {
             biased;
             result = self.receive_messages(receiver, node) => result,
-            result = self.send_messages(sender, node) => result,
+            Some(result) = send_task.join_next() => result?,
             () = disconnect.notified() => Err(io::Error::other("the replica lags too far behind")),
         }
     }
 
-    async fn send_messages(&self, mut sender: Sender, node: NodeId) -> io::Result<()> {
-        loop {
-            let message = poll_fn(|context| {
-                let mut state = self.state.lock();
-                if let Some(message) = state.writer.poll_message(node) {
-                    return Poll::Ready(message);
-                }
-                state.links.entry(node).or_default().sender_waker = Some(context.waker().clone());
-                Poll::Pending
-            });
-            sender.send(&message.await).await?;
+    async fn send_messages(
+        self: Arc<Self>,
+        sender: Arc<Mutex<Option<Sender>>>,
+        node: NodeId,
+        waker_sender: oneshot::Sender<Waker>,
+    ) -> io::Result<()> {
+        _ = waker_sender.send(poll_fn(|context| Poll::Ready(context.waker().clone())).await);
+        poll_fn(|context| self.poll_send(node, &mut sender.lock(), context.waker(), usize::MAX))
+            .await
+    }
+
+    /// Pending once the link has no message, or its socket is full and will wake `task`.
+    fn poll_send(
+        &self,
+        node: NodeId,
+        sender: &mut Option<Sender>,
+        task: &Waker,
+        max_message_count: usize,
+    ) -> Poll<io::Result<()>> {
+        for _ in 0..max_message_count {
+            let open_sender = sender.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
+            let mut result = ready!(pin!(open_sender.flush()).poll(&mut Context::from_waker(task)));
+            if result.is_ok() {
+                let Some(message) = self.state.lock().writer.poll_message(node) else {
+                    return Poll::Pending;
+                };
+                result = open_sender.enqueue(&message);
+            }
+            result.inspect_err(|_| *sender = None)?;
         }
+        Poll::Ready(Ok(()))
     }
 
     async fn receive_messages(&self, mut receiver: Receiver, node: NodeId) -> io::Result<()> {
@@ -229,6 +305,7 @@ impl Appender {
         if is_congested != self.is_congested() {
             self.is_congested.store(is_congested, Relaxed);
         }
+        self.uncommitted_count.store(state.writer.count_pending_appends(), Relaxed);
         if state.writer.next_timeout() < state.scheduled_timeout {
             self.timeout_changed.notify_one();
         }
@@ -284,7 +361,7 @@ impl State {
             self.append_staged_records(staging);
         }
         while let Some(node) = self.writer.poll_ready_node() {
-            wakers.extend(self.links.get_mut(&node).and_then(|link| link.sender_waker.take()));
+            wakers.extend(self.links.get(&node).map(|link| link.task.clone()));
         }
         if self.commit_latencies.len() < MAX_LATENCY_SAMPLES {
             self.commit_latencies.extend(self.writer.take_commit_latency());

@@ -1,6 +1,7 @@
 //! The compute node's connections to storage for appends and leases.
 
 mod appender;
+mod batch_scheduler;
 mod leases;
 mod slot_log;
 mod staging;
@@ -22,6 +23,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::appender::Appender;
+pub(crate) use self::batch_scheduler::{BatchScheduler, NextRound};
 use self::leases::Leases;
 pub use self::leases::ReadMode;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
@@ -163,6 +165,10 @@ impl Replicator {
     /// Whether expiry uses the time of a storage quorum in place of this node's wall clock.
     pub fn is_clock_skewed(&self) -> bool {
         self.shared.leases.is_clock_skewed()
+    }
+
+    pub(crate) fn create_batch_scheduler(&self, thread_count: usize) -> BatchScheduler {
+        BatchScheduler::new(self.shared.appender.clone(), thread_count)
     }
 
     pub fn renew_leases(&self) {

@@ -5,13 +5,13 @@
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use bytes::BytesMut;
 use crossbeam_utils::CachePadded;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tercet_log::{Record, RecordHeader, Time};
+use tercet_prefetch::{CACHE_LINE_BYTES, prefetch_bytes_for_write};
 
 /// A larger payload is encoded at once, in an allocation of its own, to save a copy.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 8 << 10;
@@ -19,8 +19,8 @@ const MAX_RETAINED_PAYLOAD_BYTES: usize = 1 << 20;
 /// A record keeps its whole arena allocated.
 const ARENA_CAPACITY: usize = 32 << 10;
 
-/// Bounds the wait of a record on an event loop with a long queue.
-const MAX_BATCH_AGE: Duration = Duration::from_millis(2);
+/// A larger batch would save nothing more, and would leave the cache.
+const DUE_BATCH_BYTES: usize = 256 << 10;
 /// Bounds the records that the writer's limit on uncommitted bytes does not count yet.
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
@@ -28,7 +28,6 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 pub(super) enum BatchState {
     Started,
     Growing,
-    /// Reported once per [`MAX_BATCH_AGE`].
     Due,
     Full,
 }
@@ -40,7 +39,7 @@ struct Shard {
     payloads: Vec<u8>,
     large_records: Vec<Record>,
     record_bytes: usize,
-    deadline: Time,
+    start_time: Time,
 }
 
 pub(super) struct Staging {
@@ -63,29 +62,45 @@ impl Staging {
 
     #[inline]
     pub fn push_record(&self, header: RecordHeader, payload: &[u8], now: Time) -> BatchState {
-        static NEXT_THREAD_INDEX: AtomicUsize = AtomicUsize::new(0);
-        thread_local! {
-            static THREAD_INDEX: usize = NEXT_THREAD_INDEX.fetch_add(1, Relaxed);
-        }
         let is_large = payload.len() > MAX_COPIED_PAYLOAD_BYTES;
         let large_record = is_large.then(|| Record::new(header, payload));
-        let mut shard = self.shards[THREAD_INDEX.with(|index| index % self.shards.len())].lock();
+        let mut shard = self.lock_own_shard();
         if let Some(record) = large_record {
             shard.large_records.push(record);
         } else {
             shard.headers.push((header, payload.len()));
             shard.payloads.extend_from_slice(payload);
+            // The next record's unlock would wait for its stores to these lines.
+            prefetch_bytes_for_write(shard.headers.as_ptr_range().end.cast(), CACHE_LINE_BYTES);
+            prefetch_bytes_for_write(shard.payloads.as_ptr_range().end, 6 * CACHE_LINE_BYTES);
         }
-        let is_first = shard.record_bytes == 0;
+        let old_bytes = shard.record_bytes;
         shard.record_bytes += Record::HEADER_LENGTH + payload.len();
-        if shard.record_bytes > MAX_BATCH_BYTES {
-            return BatchState::Full;
+        if old_bytes == 0 {
+            shard.start_time = now;
         }
-        if !is_first && now < shard.deadline {
-            return BatchState::Growing;
+        match (old_bytes, shard.record_bytes) {
+            (_, MAX_BATCH_BYTES..) => BatchState::Full,
+            (..DUE_BATCH_BYTES, DUE_BATCH_BYTES..) => BatchState::Due,
+            (0, _) => BatchState::Started,
+            _ => BatchState::Growing,
         }
-        shard.deadline = now + MAX_BATCH_AGE;
-        if is_first { BatchState::Started } else { BatchState::Due }
+    }
+
+    pub fn inspect_own_batch(&self) -> Option<(usize, Time)> {
+        let shard = self.lock_own_shard();
+        let record_count = shard.headers.len() + shard.large_records.len();
+        (record_count > 0).then_some((record_count, shard.start_time))
+    }
+
+    /// If threads share a shard, the one that starts a batch sees to it that it is sent.
+    #[inline]
+    fn lock_own_shard(&self) -> MutexGuard<'_, Shard> {
+        static NEXT_THREAD_INDEX: AtomicUsize = AtomicUsize::new(0);
+        thread_local! {
+            static THREAD_INDEX: usize = NEXT_THREAD_INDEX.fetch_add(1, Relaxed);
+        }
+        self.shards[THREAD_INDEX.with(|index| index % self.shards.len())].lock()
     }
 
     /// Moves all records to `batch`.

@@ -1,137 +1,86 @@
-//! Drives a session with a readiness-based stream: a TCP socket, or TLS over one.
+//! Moves bytes between a session and its transport. A turn normally makes one read and one write
+//! system call.
 
-use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, Sleep, sleep_until};
+use rustix::event::epoll::EventFlags;
 
-use super::wake_queue::create_queued_waker;
-use crate::clients::Endpoints;
+use super::ConnectionCountGuard;
+use super::transport::Transport;
 use crate::session::Session;
-use crate::worker::Worker;
 
-/// The longest that ready replies wait for later replies of their batch.
-const COALESCING_TIMEOUT: Duration = Duration::from_millis(5);
 /// Bounds the time for which one system call occupies the thread.
 const MAX_WRITE_BYTES: usize = 256 << 10;
 
-enum TurnEnd {
+pub(super) enum TurnEnd {
+    /// The next turn needs a readiness event or a wake-up.
+    Wait,
     Yield,
     Close,
 }
 
-struct Connection<S> {
-    worker: &'static Worker,
-    stream: S,
-    session: Session,
-    /// TLS may have buffered output.
-    needs_flush: bool,
-    coalescing_timer: Option<Pin<Box<Sleep>>>,
-    is_timer_running: bool,
+pub(super) struct Connection {
+    pub transport: Transport,
+    pub session: Session,
+    /// Set when output is sent. The reactor clears it.
+    pub has_sent_output: bool,
+    _count_guard: ConnectionCountGuard,
 }
 
-pub(super) async fn serve_connection(
-    worker: &'static Worker,
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    endpoints: Endpoints,
-) {
-    let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let mut connection = Connection {
-        worker,
-        stream,
-        session: Session::new(worker, endpoints, create_queued_waker(waker)),
-        needs_flush: false,
-        coalescing_timer: None,
-        is_timer_running: false,
-    };
-    loop {
-        match poll_fn(|context| connection.poll_turn(context)).await {
-            // Unlike a wake-up, this lets the runtime poll its sockets before the next turn.
-            Ok(TurnEnd::Yield) => tokio::task::yield_now().await,
-            Ok(TurnEnd::Close) => break,
-            Err(error) => {
-                tracing::trace!(client = %endpoints.remote, %error, "the connection failed");
-                break;
-            }
-        }
+impl Connection {
+    pub fn new(transport: Transport, session: Session, count_guard: ConnectionCountGuard) -> Self {
+        Self { transport, session, has_sent_output: false, _count_guard: count_guard }
     }
-    // One attempt: a client that has stopped reading must not delay the close.
-    let stream = &mut connection.stream;
-    _ = poll_fn(|context| Poll::Ready(Pin::new(&mut *stream).poll_shutdown(context))).await;
-    Box::pin(connection.session.close()).await;
-}
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    /// Normally makes one read and one write system call. The second read only registers the
-    /// waker, because the runtime takes a short read to mean that the socket is empty.
+    /// Starts a turn. Returns the length of the input, which [`Self::finish_turn`] must get.
     #[inline]
-    fn poll_turn(&mut self, context: &mut Context) -> Poll<io::Result<TurnEnd>> {
-        self.session.prefetch_state();
-        for is_first_pass in [true, false] {
-            let accepted_input = self.session.accepts_input();
-            let mut storage = self.worker.read_buffer.borrow_mut();
-            let mut buffer = ReadBuf::new(&mut storage);
-            let is_drained = accepted_input
-                && Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending();
-            if is_first_pass || !is_drained {
-                if accepted_input && !is_drained && buffer.filled().is_empty() {
-                    self.session.handle_end_of_input();
-                }
-                self.session.advance(buffer.filled());
-                let is_writable = self.poll_write(context)?.is_ready();
-                if self.session.is_killed() || (is_writable && self.session.is_finished()) {
-                    return Poll::Ready(Ok(TurnEnd::Close));
-                }
-                if self.session.is_runnable()
-                    || (is_writable && !self.session.get_output().is_empty())
-                {
-                    break;
-                }
-            }
-            if is_drained {
-                self.session.handle_input_drained();
-            }
-            if is_drained || !self.session.accepts_input() {
-                return Poll::Pending;
-            }
+    pub fn receive_input(&mut self, events: EventFlags, buffer: &mut [u8]) -> io::Result<usize> {
+        self.transport.add_readiness(events);
+        if !self.session.accepts_input() {
+            return Ok(0);
         }
-        Poll::Ready(Ok(TurnEnd::Yield))
+        if self.session.has_operation() {
+            // A refusal must cover input whose readiness event the reactor has not collected yet.
+            self.transport.add_readiness(EventFlags::IN);
+        }
+        let length = self.transport.receive(buffer)?;
+        if length == Some(0) {
+            self.session.handle_end_of_input();
+        }
+        Ok(length.unwrap_or(0))
     }
 
     #[inline]
-    fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        let output = self.session.get_output();
-        if !output.is_empty() {
-            let output = &output[..output.len().min(MAX_WRITE_BYTES)];
-            match ready!(Pin::new(&mut self.stream).poll_write(context, output))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                length => self.session.consume_output(length),
+    pub fn finish_turn(&mut self, input: &[u8]) -> io::Result<TurnEnd> {
+        let session = &mut self.session;
+        session.advance(input);
+        let output = session.get_output();
+        if !output.is_empty()
+            && let length @ 1.. =
+                self.transport.send(&output[..output.len().min(MAX_WRITE_BYTES)])?
+        {
+            session.consume_output(length);
+            self.has_sent_output = true;
+        }
+        let is_writable = self.transport.flush()?;
+        if session.is_killed() || (is_writable && session.is_finished()) {
+            return Ok(TurnEnd::Close);
+        }
+        if session.is_runnable() || (is_writable && !session.get_output().is_empty()) {
+            return Ok(TurnEnd::Yield);
+        }
+        if session.accepts_input() {
+            if self.transport.may_have_input() {
+                return Ok(TurnEnd::Yield);
             }
-            (self.needs_flush, self.is_timer_running) = (true, false);
+            session.handle_input_drained();
         }
-        if self.needs_flush {
-            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
-            self.needs_flush = false;
-        }
-        if self.session.is_coalescing() {
-            self.poll_coalescing_timer(context);
-        }
-        Poll::Ready(Ok(()))
+        Ok(TurnEnd::Wait)
     }
 
-    fn poll_coalescing_timer(&mut self, context: &mut Context) {
-        let get_deadline = || Instant::now() + COALESCING_TIMEOUT;
-        let timer =
-            self.coalescing_timer.get_or_insert_with(|| Box::pin(sleep_until(get_deadline())));
-        if !std::mem::replace(&mut self.is_timer_running, true) {
-            timer.as_mut().reset(get_deadline());
-        }
-        if timer.as_mut().poll(context).is_ready() {
-            self.session.stop_coalescing();
-        }
+    /// Must be polled with the session's waker.
+    pub async fn close(mut self: Box<Self>) {
+        self.transport.shut_down();
+        self.session.close().await;
     }
 }

@@ -1,6 +1,8 @@
 //! Accepts client connections and balances them over the event loops.
 
 mod connection;
+mod reactor;
+mod transport;
 mod wake_queue;
 
 use std::io::{self, Write};
@@ -11,17 +13,24 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
+use rustix::event::epoll;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
 use tokio_rustls::TlsAcceptor;
 
-use self::connection::serve_connection;
+use self::reactor::Reactor;
+use self::transport::Transport;
+use self::wake_queue::WakeQueue;
 use crate::ComputeConfig;
 use crate::clients::Endpoints;
 use crate::event_loops::EventLoops;
-use crate::statistics::Total;
+use crate::node::Node;
+use crate::statistics::{ThreadStatistics, Total};
 use crate::worker::Worker;
 
 /// The kernel caps this at `net.core.somaxconn`.
@@ -36,6 +45,34 @@ pub(crate) const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
 pub(crate) struct ClientListener {
     socket: std::net::TcpListener,
     tls_acceptor: Option<TlsAcceptor>,
+}
+
+struct ReactorHandle {
+    event_loop: Handle,
+    statistics: &'static ThreadStatistics,
+    sender: mpsc::UnboundedSender<AcceptedClient>,
+}
+
+struct AcceptedClient {
+    transport: Transport,
+    endpoints: Endpoints,
+    count_guard: ConnectionCountGuard,
+}
+
+/// Counts a connection for its event loop until it is dropped.
+struct ConnectionCountGuard(&'static ThreadStatistics);
+
+impl ConnectionCountGuard {
+    fn new(statistics: &'static ThreadStatistics) -> Self {
+        statistics.connection_count.fetch_add(1, Relaxed);
+        Self(statistics)
+    }
+}
+
+impl Drop for ConnectionCountGuard {
+    fn drop(&mut self) {
+        self.0.connection_count.fetch_sub(1, Relaxed);
+    }
 }
 
 /// Lowers `config.max_clients` to what the limit on open files allows.
@@ -73,12 +110,16 @@ impl ClientListener {
         event_loops: Arc<EventLoops>,
         mut is_isolated: watch::Receiver<bool>,
     ) {
+        let reactors: Vec<_> = (0..event_loops.handles().len())
+            .map(|index| spawn_reactor(worker.node, index, &event_loops))
+            .collect::<io::Result<_>>()
+            .expect("the kernel creates an epoll instance for each event loop");
         loop {
             // A new registration, because the runtime never clears the readiness of a shutdown.
             let listener =
                 TcpListener::from_std(self.socket).expect("the runtime accepts a listener");
             tokio::select! {
-                () = Self::accept_connections(&listener, &self.tls_acceptor, worker, &event_loops) => {}
+                () = Self::accept_connections(&listener, &self.tls_acceptor, worker, &reactors) => {}
                 _ = is_isolated.wait_for(|&is_isolated| is_isolated) => {}
             }
             self.socket = listener.into_std().expect("the runtime releases a listener");
@@ -97,7 +138,7 @@ impl ClientListener {
         listener: &TcpListener,
         tls_acceptor: &Option<TlsAcceptor>,
         worker: &'static Worker,
-        event_loops: &EventLoops,
+        reactors: &[ReactorHandle],
     ) {
         let node = worker.node;
         loop {
@@ -117,52 +158,57 @@ impl ClientListener {
                 }
                 continue;
             }
-            let (index, (event_loop, statistics)) =
-                (event_loops.handles().iter().zip(&node.statistics.threads).enumerate())
-                    .min_by_key(|(_, (_, statistics))| statistics.connection_count.load(Relaxed))
-                    .expect("there is at least one event loop");
-            statistics.connection_count.fetch_add(1, Relaxed);
-            let tls_acceptor = tls_acceptor.clone();
-            event_loop.spawn(async move {
-                let worker = Worker::get_current(node, index);
-                if let Err(error) = spawn_connection(worker, stream, tls_acceptor) {
-                    tracing::debug!(%error, "a client connection failed before its first request");
+            let reactor = (reactors.iter())
+                .min_by_key(|reactor| reactor.statistics.connection_count.load(Relaxed))
+                .expect("there is at least one event loop");
+            let count_guard = ConnectionCountGuard::new(reactor.statistics);
+            let (tls_acceptor, sender) = (tls_acceptor.clone(), reactor.sender.clone());
+            reactor.event_loop.spawn(async move {
+                match open_transport(stream, tls_acceptor).await {
+                    Ok((transport, endpoints)) => {
+                        _ = sender.send(AcceptedClient { transport, endpoints, count_guard });
+                    }
+                    Err(error) => {
+                        tracing::debug!(%error, "a client connection failed before its first request");
+                    }
                 }
             });
         }
     }
 }
 
-fn spawn_connection(
-    worker: &'static Worker,
+fn spawn_reactor(
+    node: &'static Node,
+    index: usize,
+    event_loops: &EventLoops,
+) -> io::Result<ReactorHandle> {
+    let event_loop = &event_loops.handles()[index];
+    let _runtime_guard = event_loop.enter();
+    let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+    // SAFETY: an `OwnedFd` keeps its descriptor open, and the reactor never replaces it.
+    let epoll = unsafe { AsyncFd::register_with_interest(epoll, Interest::READABLE) }?;
+    let wake_queue = WakeQueue::new(index, event_loops.handles().len());
+    // `--max-clients` bounds the channel.
+    let (sender, receiver) = mpsc::unbounded_channel();
+    event_loop.spawn(async move {
+        let reactor = Reactor::new(Worker::get_current(node, index), wake_queue, epoll, receiver);
+        tokio::task::spawn_local(reactor.run());
+    });
+    let statistics = &node.statistics.threads[index];
+    Ok(ReactorHandle { event_loop: event_loop.clone(), statistics, sender })
+}
+
+async fn open_transport(
     stream: std::net::TcpStream,
     tls_acceptor: Option<TlsAcceptor>,
-) -> io::Result<()> {
-    let count_guard = scopeguard::guard(worker.statistics, |statistics| {
-        statistics.connection_count.fetch_sub(1, Relaxed);
-    });
+) -> io::Result<(Transport, Endpoints)> {
     let endpoints = Endpoints {
         remote: stream.peer_addr()?,
         local: stream.local_addr()?,
         file_descriptor: stream.as_raw_fd(),
     };
-    let stream = TcpStream::from_std(stream)?;
-    // Separate futures keep the size of the TLS state out of plain connections.
-    match tls_acceptor {
-        None => tokio::task::spawn_local(async move {
-            serve_connection(worker, stream, endpoints).await;
-            drop(count_guard);
-        }),
-        Some(acceptor) => tokio::task::spawn_local(async move {
-            let handshake = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream));
-            match handshake.await.map_err(io::Error::from).flatten() {
-                Ok(stream) => serve_connection(worker, Box::new(stream), endpoints).await,
-                Err(error) => {
-                    tracing::debug!(client = %endpoints.remote, %error, "the TLS handshake failed");
-                }
-            }
-            drop(count_guard);
-        }),
-    };
-    Ok(())
+    let Some(acceptor) = tls_acceptor else { return Ok((Transport::new(stream, None), endpoints)) };
+    let handshake = Box::pin(acceptor.accept(TcpStream::from_std(stream)?));
+    let (stream, tls) = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??.into_inner();
+    Ok((Transport::new(stream.into_std()?, Some(tls)), endpoints))
 }

@@ -160,8 +160,7 @@ impl Batch {
     ) -> bool {
         let node = state.node;
         let access = Access::from_command(spec);
-        if spec.flags.contains(CommandFlags::BLOCKING)
-            || (access == Access::Insert && node.ownership.is_out_of_memory())
+        if (access == Access::Insert && node.ownership.is_out_of_memory())
             || !self.can_execute_inline(state, !spec.is_pure_read())
         {
             return false;
@@ -175,9 +174,13 @@ impl Batch {
         let offset = replies.get_offset();
         let mut reply = replies.get_writer(state.protocol);
         if execution.is_long_running(spec, arguments)
-            || execution.execute_command(spec, arguments, &mut reply) == Outcome::NotResident
+            || matches!(
+                execution.execute_command(spec, arguments, &mut reply),
+                Outcome::NotResident | Outcome::WouldBlock(_)
+            )
         {
-            // At most the expiry of keys is logged, on which the retry will depend.
+            // At most an expiry or a new stream consumer is logged, on which the retry will depend.
+            reply.buffer.truncate(offset);
             _ = execution.finish();
             return false;
         }

@@ -95,6 +95,25 @@ impl Session {
         self.state.as_deref().map(prefetch_value);
     }
 
+    /// Queues the lookups of the bytes that [`Self::advance`] will get next. The caller finishes the
+    /// prefetcher's lookups before that. Returns whether it has enough of them.
+    #[inline]
+    pub fn scan_input(&mut self, received: &[u8]) -> bool {
+        let mut prefetcher = self.worker.prefetcher.borrow_mut();
+        if !received.is_empty()
+            && self.input.is_empty()
+            && self.state.as_ref().is_some_and(|state| state.is_authenticated)
+        {
+            self.scanned_length = prefetcher.scan_requests(&self.worker.node.slots, received);
+        }
+        prefetcher.has_enough_lookups()
+    }
+
+    #[inline]
+    pub fn has_operation(&self) -> bool {
+        self.operation.is_some()
+    }
+
     #[inline]
     fn record_arrival(&mut self, received: &[u8]) -> ClockReading {
         self.arrival = read_clocks();
@@ -163,8 +182,8 @@ impl Session {
             }
             if self.scanned_length == 0 && state.is_authenticated {
                 let mut prefetcher = self.worker.prefetcher.borrow_mut();
-                self.scanned_length =
-                    prefetcher.prefetch_requests(&state.node.slots, &input[offset..]);
+                self.scanned_length = prefetcher.scan_requests(&state.node.slots, &input[offset..]);
+                prefetcher.finish_lookups(&state.node.slots);
                 batch.command_start = Instant::now();
             }
             let request = match self.parser.parse(&input[offset..]) {

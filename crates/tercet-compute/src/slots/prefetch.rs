@@ -38,9 +38,9 @@ pub(crate) struct Prefetcher {
 }
 
 impl Prefetcher {
-    /// Prefetches for the first requests of `input`, and returns their length. Returns 0 if most
-    /// of their slots were locked, so that the caller tries again after the next request.
-    pub fn prefetch_requests(&mut self, slots: &Slots, input: &[u8]) -> usize {
+    /// Queues the lookups of the first requests of `input`, and returns the length of those.
+    #[inline]
+    pub fn scan_requests(&mut self, slots: &Slots, input: &[u8]) -> usize {
         let input = &input[..input.len().min(MAX_SCANNED_BYTES)];
         let mut parser = RequestParser::default();
         let mut length = 0;
@@ -52,10 +52,12 @@ impl Prefetcher {
                 self.add_request(slots, &request.arguments);
             }
         }
-        let lookup_count = self.lookups.len();
-        let mut runner = StepRunner::new(slots);
-        self.finish_lookups(&mut runner);
-        if runner.contended_count > lookup_count / 2 { 0 } else { length }
+        length
+    }
+
+    #[inline]
+    pub fn has_enough_lookups(&self) -> bool {
+        self.lookups.len() >= MAX_LOOKUPS_PER_SCAN / 4
     }
 
     #[inline]
@@ -77,8 +79,9 @@ impl Prefetcher {
         self.names.len() - name.len()..self.names.len()
     }
 
-    fn finish_lookups(&mut self, runner: &mut StepRunner) {
-        let slots = runner.slots;
+    /// Takes the remaining steps for the queued lookups.
+    pub fn finish_lookups(&mut self, slots: &Slots) {
+        let mut runner = StepRunner::new(slots);
         let Self { lookups, names } = self;
         if lookups.len() > 1 {
             runner.run_step(lookups, |OwnedSlot { table, log, .. }, lookup| {
@@ -152,12 +155,11 @@ struct StepRunner<'a> {
     slots: &'a Slots,
     last_slot: Option<Slot>,
     guard: Option<TaskLockGuard<'a, SlotState>>,
-    contended_count: usize,
 }
 
 impl<'a> StepRunner<'a> {
     fn new(slots: &'a Slots) -> Self {
-        Self { slots, last_slot: None, guard: None, contended_count: 0 }
+        Self { slots, last_slot: None, guard: None }
     }
 
     /// Keeps the lookups for which `take_step` returns true. Drops those whose slot stays locked.
@@ -172,7 +174,6 @@ impl<'a> StepRunner<'a> {
                 drop(self.guard.take());
                 self.guard = self.slots.get_cell(lookup.slot).state.try_lock_with_spin();
             }
-            self.contended_count += usize::from(self.guard.is_none());
             let owned = self.guard.as_mut().and_then(|state| state.owned.as_mut());
             owned.is_some_and(|owned| take_step(owned, lookup))
         });

@@ -305,6 +305,11 @@ impl Writer {
         self.uncommitted_bytes
     }
 
+    /// The number of appends since the oldest one that has neither committed nor timed out.
+    pub fn count_pending_appends(&self) -> usize {
+        self.append_times.len()
+    }
+
     /// The latency of the last commit, if there has been one since the last call.
     pub fn take_commit_latency(&mut self) -> Option<Duration> {
         self.commit_latency.take()

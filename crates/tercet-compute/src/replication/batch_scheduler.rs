@@ -1,0 +1,174 @@
+//! Decides when an event loop's staged records are sent.
+//!
+//! A batch costs system calls and wake-ups on four nodes, however few records it has. So records
+//! wait for others in two cases, in which the wait is a fraction of the latency that they have
+//! anyway: the loop is saturated, or many earlier records are uncommitted.
+//! `journal/performance-reactor.md` has the measurements.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tercet_log::Time;
+
+use super::appender::Appender;
+use super::read_time;
+
+/// The limits of the interval between the batches of a loop that has other work.
+const MIN_BUSY_INTERVAL: Duration = Duration::from_micros(200);
+const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(4);
+/// Idle time cancels this much busy time, so the interval grows only above 8/9 utilization.
+const IDLE_TIME_WEIGHT: u32 = 8;
+const BUSY_TIME_PER_INTERVAL: u32 = 16;
+
+/// A batch is large enough once it has this fraction of the node's uncommitted records.
+const BATCHES_IN_FLIGHT: usize = 4;
+/// That rule does not count this many uncommitted records.
+const IGNORED_UNCOMMITTED_COUNT: usize = 16;
+/// Ends the wait for a larger batch, because the uncommitted records may have lost their quorum.
+const SMALL_BATCH_TIMEOUT: Duration = Duration::from_millis(1);
+
+thread_local! {
+    static IS_IN_ROUND: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the calling thread's scheduler will send the records that are staged now.
+#[inline]
+pub(super) fn is_send_scheduled() -> bool {
+    IS_IN_ROUND.get()
+}
+
+/// When the scheduler needs another round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum NextRound {
+    NotNeeded,
+    Immediately,
+    After(Duration),
+}
+
+#[derive(Clone, Copy)]
+struct BatchStatus {
+    age: Duration,
+    /// An estimate for all event loops, since any of them sends the records of all.
+    staged_count: usize,
+    uncommitted_count: usize,
+}
+
+#[derive(Default)]
+struct Policy {
+    /// Recent busy time, less weighted idle time.
+    saturation: Duration,
+}
+
+impl Policy {
+    fn record_round(&mut self, idle_time: Duration, busy_time: Duration) {
+        self.saturation = (self.saturation.saturating_sub(idle_time * IDLE_TIME_WEIGHT)
+            + busy_time)
+            .min(MAX_BUSY_INTERVAL * BUSY_TIME_PER_INTERVAL);
+    }
+
+    fn get_busy_interval(&self) -> Duration {
+        MIN_BUSY_INTERVAL.max(self.saturation / BUSY_TIME_PER_INTERVAL)
+    }
+
+    /// `NotNeeded` means that the batch is due.
+    fn find_next_round(&self, batch: BatchStatus, is_idle: bool) -> NextRound {
+        let is_small = batch.staged_count * BATCHES_IN_FLIGHT + IGNORED_UNCOMMITTED_COUNT
+            < batch.uncommitted_count;
+        if !is_idle && batch.age < self.get_busy_interval() {
+            NextRound::Immediately
+        } else if is_small && batch.age < SMALL_BATCH_TIMEOUT {
+            NextRound::After(SMALL_BATCH_TIMEOUT - batch.age)
+        } else {
+            NextRound::NotNeeded
+        }
+    }
+}
+
+pub(crate) struct BatchScheduler {
+    appender: Arc<Appender>,
+    thread_count: usize,
+    policy: Policy,
+    last_round_end: Time,
+    idle_time: Duration,
+}
+
+impl BatchScheduler {
+    pub(super) fn new(appender: Arc<Appender>, thread_count: usize) -> Self {
+        let (policy, idle_time) = Default::default();
+        Self { appender, thread_count, policy, last_round_end: read_time(), idle_time }
+    }
+
+    /// `has_slept` tells whether the last round left nothing to do.
+    pub fn start_round(&mut self, has_slept: bool) {
+        IS_IN_ROUND.set(true);
+        if has_slept {
+            self.idle_time = read_time().duration_since(self.last_round_end);
+        }
+    }
+
+    /// `is_idle` tells whether this round had nothing to do.
+    pub fn finish_round(&mut self, is_idle: bool) -> NextRound {
+        IS_IN_ROUND.set(false);
+        let (now, idle_time) = (read_time(), std::mem::take(&mut self.idle_time));
+        let elapsed = now.duration_since(std::mem::replace(&mut self.last_round_end, now));
+        self.policy.record_round(idle_time, elapsed.saturating_sub(idle_time));
+        let Some((own_count, start_time)) = self.appender.inspect_own_batch() else {
+            return NextRound::NotNeeded;
+        };
+        let batch = BatchStatus {
+            age: now.duration_since(start_time),
+            staged_count: own_count * self.thread_count,
+            uncommitted_count: self.appender.get_uncommitted_count(),
+        };
+        let next_round = self.policy.find_next_round(batch, is_idle);
+        if next_round == NextRound::NotNeeded {
+            self.appender.request_flush();
+        }
+        next_round
+    }
+
+    /// How long a record currently waits if the loop has other work.
+    pub fn get_busy_interval(&self) -> Duration {
+        self.policy.get_busy_interval()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEW_BATCH: BatchStatus =
+        BatchStatus { age: Duration::ZERO, staged_count: 1, uncommitted_count: 0 };
+
+    fn create_policy(utilization_percent: u64) -> Policy {
+        let mut policy = Policy::default();
+        let [idle_time, busy_time] =
+            [100 - utilization_percent, utilization_percent].map(Duration::from_micros);
+        (0..100_000).for_each(|_| policy.record_round(idle_time, busy_time));
+        policy
+    }
+
+    #[test]
+    fn only_a_saturated_loop_with_other_work_holds_a_batch_for_long() {
+        let find_next_round = |utilization_percent, age, is_idle| {
+            create_policy(utilization_percent)
+                .find_next_round(BatchStatus { age, ..NEW_BATCH }, is_idle)
+        };
+        assert_eq!(find_next_round(85, MIN_BUSY_INTERVAL, false), NextRound::NotNeeded);
+        assert_eq!(find_next_round(95, MAX_BUSY_INTERVAL / 2, false), NextRound::Immediately);
+        assert_eq!(find_next_round(100, MAX_BUSY_INTERVAL, false), NextRound::NotNeeded);
+        assert_eq!(find_next_round(100, Duration::ZERO, true), NextRound::NotNeeded);
+    }
+
+    #[test]
+    fn many_uncommitted_records_delay_a_small_batch_until_the_timeout() {
+        let find_next_round = |staged_count, age| {
+            let batch = BatchStatus { age, staged_count, uncommitted_count: 400 };
+            Policy::default().find_next_round(batch, true)
+        };
+        assert_eq!(find_next_round(1, Duration::ZERO), NextRound::After(SMALL_BATCH_TIMEOUT));
+        assert_eq!(find_next_round(1, SMALL_BATCH_TIMEOUT), NextRound::NotNeeded);
+        assert_eq!(find_next_round(100, Duration::ZERO), NextRound::NotNeeded);
+    }
+}

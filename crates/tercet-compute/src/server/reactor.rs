@@ -1,0 +1,364 @@
+//! The task that serves all client connections of one event loop.
+//!
+//! Clients have an epoll instance of their own, and the reactor yields to the runtime after each
+//! round. An acknowledgement from storage, and the replies that it releases, therefore never queue
+//! behind all ready connections. `journal/performance-reactor.md` has the measurements.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rustix::buffer::spare_capacity;
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use slab::Slab;
+use tercet_prefetch::prefetch_value;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::AcceptedClient;
+use super::connection::{Connection, TurnEnd};
+use super::wake_queue::WakeQueue;
+use crate::replication::{BatchScheduler, NextRound};
+use crate::session::Session;
+use crate::worker::{TimeSlice, Worker};
+
+/// The longest that ready replies wait for later replies of their batch, once its records are sent.
+const COALESCING_TIMEOUT: Duration = Duration::from_millis(5);
+const MAX_EVENT_COUNT: usize = 32;
+const MAX_READ_BYTES: usize = 128 << 10;
+/// A group's input and the data that it prefetches stay in the cache until they are used.
+const MAX_GROUP_BYTES: usize = 16 << 10;
+const MAX_GROUP_LENGTH: usize = 8;
+
+enum Phase {
+    Open(Box<Connection>),
+    Closing(Pin<Box<dyn Future<Output = ()>>>),
+    Closed,
+}
+
+#[derive(Clone, Copy)]
+enum Queue {
+    /// Mostly connections whose replies a commit has released.
+    Woken,
+    /// Connections with a readiness event, or with more to do after a turn.
+    Ready,
+}
+
+/// What scheduling needs, so that it causes no cache miss on the connection itself.
+struct Entry {
+    phase: Phase,
+    events: EventFlags,
+    /// Indexed by [`Queue`].
+    is_queued: [bool; 2],
+    coalescing_deadline: Option<Instant>,
+}
+
+pub(super) struct Reactor {
+    worker: &'static Worker,
+    accepted_clients: mpsc::UnboundedReceiver<AcceptedClient>,
+    epoll: AsyncFd<OwnedFd>,
+    events: Vec<epoll::Event>,
+    wake_queue: WakeQueue,
+    woken_indexes: Vec<u32>,
+    entries: Slab<Entry>,
+    /// Indexed by [`Queue`].
+    queues: [VecDeque<usize>; 2],
+    /// The connections whose turn has started, with their ranges of `read_buffer`.
+    group: Vec<(usize, Range<usize>)>,
+    read_buffer: Box<[u8]>,
+    /// Oldest first. An element is stale unless its entry has the same deadline.
+    coalescing_deadlines: VecDeque<(Instant, usize)>,
+    timer: Pin<Box<Sleep>>,
+    is_sleeping: bool,
+    batch_scheduler: BatchScheduler,
+}
+
+impl Reactor {
+    pub fn new(
+        worker: &'static Worker,
+        wake_queue: WakeQueue,
+        epoll: AsyncFd<OwnedFd>,
+        accepted_clients: mpsc::UnboundedReceiver<AcceptedClient>,
+    ) -> Self {
+        Self {
+            worker,
+            accepted_clients,
+            epoll,
+            events: Vec::with_capacity(MAX_EVENT_COUNT),
+            wake_queue,
+            woken_indexes: Vec::new(),
+            entries: Slab::new(),
+            queues: Default::default(),
+            group: Vec::new(),
+            read_buffer: vec![0; MAX_GROUP_BYTES + MAX_READ_BYTES].into(),
+            coalescing_deadlines: VecDeque::new(),
+            timer: Box::pin(sleep(Duration::ZERO)),
+            is_sleeping: false,
+            batch_scheduler: worker
+                .node
+                .ownership
+                .replicator
+                .create_batch_scheduler(worker.node.config.thread_count()),
+        }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            // The runtime's budget is per task, and this one polls the timers of many connections.
+            tokio::task::unconstrained(poll_fn(|context| self.poll_round(context))).await;
+            // Unlike a wake-up, this lets the runtime poll its sockets before the next round.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Gives each queue one time slice. Ready if there is more to do.
+    fn poll_round(&mut self, context: &mut Context) -> Poll<()> {
+        let has_more_input = self.add_connections(context) | self.collect_events(context);
+        let now = Instant::now();
+        self.expire_coalescing_deadlines(now);
+        self.wake_queue.take_woken(&mut self.woken_indexes);
+        for position in 0..self.woken_indexes.len() {
+            self.schedule(self.woken_indexes[position] as usize, Queue::Woken);
+        }
+        self.woken_indexes.clear();
+
+        let is_idle = self.queues.iter().all(VecDeque::is_empty);
+        let coalescing_deadline =
+            now + self.batch_scheduler.get_busy_interval() + COALESCING_TIMEOUT;
+        self.batch_scheduler.start_round(self.is_sleeping);
+        self.serve_queue(Queue::Woken, coalescing_deadline);
+        self.serve_queue(Queue::Ready, coalescing_deadline);
+        let next_round = self.batch_scheduler.finish_round(is_idle);
+        self.is_sleeping = !has_more_input
+            && self.queues.iter().all(VecDeque::is_empty)
+            && self.poll_timer(context, next_round, now).is_pending()
+            && self.wake_queue.register_reactor(context.waker());
+        if self.is_sleeping { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// Returns whether more clients may be waiting.
+    fn add_connections(&mut self, context: &mut Context) -> bool {
+        for _ in 0..MAX_EVENT_COUNT {
+            let Poll::Ready(Some(client)) = self.accepted_clients.poll_recv(context) else {
+                return false;
+            };
+            let AcceptedClient { transport, endpoints, count_guard } = client;
+            let index = self.entries.vacant_key();
+            let interest = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
+            let data = EventData::new_u64(index as u64);
+            if let Err(error) = epoll::add(&self.epoll, transport.get_stream(), data, interest) {
+                tracing::warn!(client = %endpoints.remote, %error, "cannot register a connection");
+                continue;
+            }
+            let waker = self.wake_queue.create_waker(index as u32);
+            let session = Session::new(self.worker, endpoints, waker);
+            self.entries.insert(Entry {
+                phase: Phase::Open(Box::new(Connection::new(transport, session, count_guard))),
+                events: EventFlags::empty(),
+                is_queued: [false; 2],
+                coalescing_deadline: None,
+            });
+            self.schedule(index, Queue::Ready);
+        }
+        true
+    }
+
+    /// Returns whether the kernel may have more events. Otherwise `context` is registered for them.
+    fn collect_events(&mut self, context: &mut Context) -> bool {
+        // Collecting an event loads the socket into the cache, so its turn should follow soon.
+        let queued_count = self.queues[Queue::Ready as usize].len();
+        if queued_count >= MAX_EVENT_COUNT && !self.has_yielded_connections() {
+            return true;
+        }
+        while let Poll::Ready(readiness) = self.epoll.poll_read_ready(context) {
+            let no_wait = Some(&Timespec::default());
+            let count = epoll::wait(&self.epoll, spare_capacity(&mut self.events), no_wait);
+            let is_exhausted = count.is_ok_and(|count| count < MAX_EVENT_COUNT);
+            if is_exhausted {
+                readiness.expect("the runtime is running").clear_ready();
+            }
+            for position in 0..self.events.len() {
+                let epoll::Event { flags, data, .. } = self.events[position];
+                if let Some(entry) = self.entries.get_mut(data.u64() as usize) {
+                    entry.events |= flags;
+                    self.schedule(data.u64() as usize, Queue::Ready);
+                }
+            }
+            self.events.clear();
+            if !is_exhausted {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Connections that requeue themselves must not keep those in the kernel's queue waiting.
+    fn has_yielded_connections(&self) -> bool {
+        let has_no_event =
+            |&index| self.entries.get(index).is_none_or(|entry| entry.events.is_empty());
+        self.queues[Queue::Ready as usize].iter().rev().take(MAX_EVENT_COUNT).any(has_no_event)
+    }
+
+    #[inline]
+    fn schedule(&mut self, index: usize, queue: Queue) {
+        if let Some(entry) = self.entries.get_mut(index)
+            && !std::mem::replace(&mut entry.is_queued[queue as usize], true)
+        {
+            self.queues[queue as usize].push_back(index);
+        }
+    }
+
+    /// Reads from a group of connections before it executes, so that their cache misses overlap.
+    fn serve_queue(&mut self, queue: Queue, coalescing_deadline: Instant) {
+        let time_slice = TimeSlice::start();
+        while !self.queues[queue as usize].is_empty() {
+            self.start_turns(queue);
+            self.worker.prefetcher.borrow_mut().finish_lookups(&self.worker.node.slots);
+            for position in 0..self.group.len() {
+                let (index, input_range) = self.group[position].clone();
+                self.finish_turn(index, input_range, coalescing_deadline);
+            }
+            self.group.clear();
+            if time_slice.is_exhausted() {
+                break;
+            }
+        }
+    }
+
+    fn start_turns(&mut self, queue: Queue) {
+        let mut offset = 0;
+        for _ in 0..MAX_GROUP_LENGTH {
+            let Some(index) = self.queues[queue as usize].pop_front() else { break };
+            self.prefetch_connections(queue);
+            // The index of a closed connection can remain in a queue.
+            let Some(entry) = self.entries.get_mut(index) else { continue };
+            if !std::mem::take(&mut entry.is_queued[queue as usize]) {
+                continue;
+            }
+            let Phase::Open(connection) = &mut entry.phase else {
+                self.close_connection(index, Ok(()));
+                continue;
+            };
+            let buffer = &mut self.read_buffer[offset..][..MAX_READ_BYTES];
+            let events = std::mem::replace(&mut entry.events, EventFlags::empty());
+            connection.session.prefetch_state();
+            match connection.receive_input(events, buffer) {
+                Ok(length) => {
+                    let is_prefetcher_full = connection.session.scan_input(&buffer[..length]);
+                    self.group.push((index, offset..offset + length));
+                    offset += length;
+                    if is_prefetcher_full || offset > MAX_GROUP_BYTES {
+                        break;
+                    }
+                }
+                Err(error) => self.close_connection(index, Err(error)),
+            }
+        }
+    }
+
+    /// The current connection's system call hides the cache misses on the next two.
+    #[inline]
+    fn prefetch_connections(&self, queue: Queue) {
+        let get_connection = |position| match &self
+            .entries
+            .get(*self.queues[queue as usize].get(position)?)?
+            .phase
+        {
+            Phase::Open(connection) => Some(&**connection),
+            _ => None,
+        };
+        get_connection(1).map(prefetch_value);
+        get_connection(0).inspect(|connection| connection.session.prefetch_state());
+    }
+
+    #[inline]
+    fn finish_turn(
+        &mut self,
+        index: usize,
+        input_range: Range<usize>,
+        coalescing_deadline: Instant,
+    ) {
+        let entry = &mut self.entries[index];
+        let Phase::Open(connection) = &mut entry.phase else {
+            unreachable!("connection {index} closed during its turn");
+        };
+        let result = connection.finish_turn(&self.read_buffer[input_range]);
+        if std::mem::take(&mut connection.has_sent_output) {
+            entry.coalescing_deadline = None;
+        }
+        if entry.coalescing_deadline.is_none() && connection.session.is_coalescing() {
+            entry.coalescing_deadline = Some(coalescing_deadline);
+            self.coalescing_deadlines.push_back((coalescing_deadline, index));
+        }
+        match result {
+            Ok(TurnEnd::Wait) => {}
+            Ok(TurnEnd::Yield) => self.schedule(index, Queue::Ready),
+            Ok(TurnEnd::Close) | Err(_) => self.close_connection(index, result.map(drop)),
+        }
+    }
+
+    /// Starts or continues closing.
+    #[cold]
+    fn close_connection(&mut self, index: usize, result: io::Result<()>) {
+        if let Err(error) = result {
+            tracing::trace!(%error, "a client connection failed");
+        }
+        let entry = &mut self.entries[index];
+        let mut future = match std::mem::replace(&mut entry.phase, Phase::Closed) {
+            Phase::Open(connection) => Box::pin(connection.close()),
+            Phase::Closing(future) => future,
+            Phase::Closed => unreachable!("connection {index} is closed and has an entry"),
+        };
+        let waker = self.wake_queue.create_waker(index as u32);
+        match future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            Poll::Pending => entry.phase = Phase::Closing(future),
+            // Closing the socket has removed it from the epoll instance.
+            Poll::Ready(()) => drop(self.entries.remove(index)),
+        }
+    }
+
+    fn find_coalescing_deadline(&mut self) -> Option<(Instant, usize)> {
+        let is_stale = |&mut (deadline, index): &mut (Instant, usize)| {
+            self.entries.get(index).is_none_or(|entry| entry.coalescing_deadline != Some(deadline))
+        };
+        while self.coalescing_deadlines.pop_front_if(is_stale).is_some() {}
+        self.coalescing_deadlines.front().copied()
+    }
+
+    fn expire_coalescing_deadlines(&mut self, now: Instant) {
+        while let Some((_, index)) = self.find_coalescing_deadline().filter(|next| next.0 <= now) {
+            let entry = &mut self.entries[index];
+            entry.coalescing_deadline = None;
+            if let Phase::Open(connection) = &mut entry.phase {
+                connection.session.stop_coalescing();
+            }
+            self.schedule(index, Queue::Ready);
+        }
+    }
+
+    fn poll_timer(
+        &mut self,
+        context: &mut Context,
+        next_round: NextRound,
+        now: Instant,
+    ) -> Poll<()> {
+        let deadline = match (next_round, self.find_coalescing_deadline()) {
+            (NextRound::Immediately, _) => return Poll::Ready(()),
+            (NextRound::After(delay), _) => now + delay,
+            (NextRound::NotNeeded, Some((deadline, _))) => deadline,
+            (NextRound::NotNeeded, None) => return Poll::Pending,
+        };
+        // A timer that is too early only causes an empty round.
+        if self.timer.is_elapsed() || deadline < self.timer.deadline() {
+            self.timer.as_mut().reset(deadline);
+        }
+        self.timer.as_mut().poll(context)
+    }
+}

@@ -1,0 +1,147 @@
+//! A client's non-blocking byte stream: a TCP socket, or TLS over one.
+
+use std::io::ErrorKind::WouldBlock;
+use std::io::{self, IoSlice, Read, Write};
+use std::net::TcpStream;
+
+use rustix::event::epoll::EventFlags;
+use rustix::net::{RecvFlags, SendFlags};
+use tokio_rustls::rustls::ServerConnection;
+
+/// After these events, a short read does not mean that the next one would block.
+const CLOSE_EVENTS: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
+
+/// Tracks edge-triggered readiness, and makes no system call that is known to block.
+struct Socket {
+    stream: TcpStream,
+    readiness: EventFlags,
+}
+
+impl Socket {
+    #[inline]
+    fn is_ready(&self, direction: EventFlags) -> bool {
+        self.readiness.intersects(direction | CLOSE_EVENTS)
+    }
+
+    #[inline]
+    fn transfer_bytes(
+        &mut self,
+        direction: EventFlags,
+        transfer: impl FnOnce(&TcpStream) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        if !self.is_ready(direction) {
+            return Err(WouldBlock.into());
+        }
+        transfer(&self.stream).inspect_err(|_| self.readiness.remove(direction))
+    }
+}
+
+impl Read for Socket {
+    #[inline]
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.transfer_bytes(EventFlags::IN, |stream| {
+            Ok(rustix::net::recv(stream, &mut *buffer, RecvFlags::empty())?.0)
+        })?;
+        self.readiness.set(EventFlags::IN, length == buffer.len());
+        Ok(length)
+    }
+}
+
+impl Write for Socket {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.transfer_bytes(EventFlags::OUT, |stream| {
+            Ok(rustix::net::send(stream, bytes, SendFlags::NOSIGNAL)?)
+        })
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.transfer_bytes(EventFlags::OUT, |mut stream| stream.write_vectored(slices))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub(super) struct Transport {
+    socket: Socket,
+    tls: Option<Box<ServerConnection>>,
+}
+
+impl Transport {
+    /// `stream` must be non-blocking, and `tls` must have completed its handshake.
+    pub fn new(stream: TcpStream, tls: Option<ServerConnection>) -> Self {
+        let readiness = EventFlags::IN | EventFlags::OUT;
+        Self { socket: Socket { stream, readiness }, tls: tls.map(Box::new) }
+    }
+
+    pub fn get_stream(&self) -> &TcpStream {
+        &self.socket.stream
+    }
+
+    #[inline]
+    pub fn add_readiness(&mut self, events: EventFlags) {
+        self.socket.readiness |= events;
+    }
+
+    /// Whether [`Self::receive`] may succeed without another readiness event.
+    #[inline]
+    pub fn may_have_input(&self) -> bool {
+        self.socket.is_ready(EventFlags::IN)
+            || self.tls.as_ref().is_some_and(|tls| !tls.wants_read())
+    }
+
+    /// Returns `None` if there is no input now, and a length of 0 at its end.
+    #[inline]
+    pub fn receive(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
+        let Some(tls) = &mut self.tls else { return ignore_would_block(self.socket.read(buffer)) };
+        loop {
+            if let Some(length) = ignore_would_block(tls.reader().read(buffer))? {
+                return Ok(Some(length));
+            }
+            if ignore_would_block(tls.read_tls(&mut self.socket))?.is_none() {
+                return Ok(None);
+            }
+            tls.process_new_packets().map_err(io::Error::other)?;
+        }
+    }
+
+    /// Returns the length of the prefix of `bytes` that it accepted, which is 0 if the stream is
+    /// full. Call [`Self::flush`] afterwards.
+    #[inline]
+    pub fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match &mut self.tls {
+            Some(tls) => tls.writer().write(bytes),
+            None => Ok(ignore_would_block(self.socket.write(bytes))?.unwrap_or(0)),
+        }
+    }
+
+    /// Returns whether the kernel has taken everything, and may take more.
+    #[inline]
+    pub fn flush(&mut self) -> io::Result<bool> {
+        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
+            if ignore_would_block(tls.write_tls(&mut self.socket))?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(self.socket.readiness.contains(EventFlags::OUT))
+    }
+
+    /// Makes one attempt, because a client that has stopped reading must not delay the close.
+    pub fn shut_down(&mut self) {
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+        }
+        _ = self.flush();
+        _ = self.socket.stream.shutdown(std::net::Shutdown::Write);
+    }
+}
+
+#[inline]
+fn ignore_would_block<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}
