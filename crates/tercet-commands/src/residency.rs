@@ -1,6 +1,9 @@
 //! What must be in memory before a command runs.
 
+use tercet_data::ScoreChange;
+
 use crate::CommandSpec;
+use crate::arguments::parse_double;
 
 /// The part of a key that a command reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,25 +30,44 @@ pub(crate) enum Residency {
     },
     /// The members of ZADD, which follow a variable number of options.
     ScoredMembers,
+    /// The member of ZINCRBY.
+    IncrementedMember,
     WholeKey,
     /// `WholeKey`, for a command that first looks up the member in argument 2.
     WholeKeyByMember,
 }
 
 impl CommandSpec {
-    /// Calls `visit(key, member)` for each lookup that the command starts with, for prefetching.
+    /// Calls `visit(key, member, score_change)` for the lookups that the command starts with, for
+    /// prefetching. It may skip those after the first `max_count`.
     #[inline]
-    pub fn visit_lookups(&self, arguments: &[&[u8]], mut visit: impl FnMut(&[u8], Option<&[u8]>)) {
+    pub fn visit_lookups(
+        &self,
+        arguments: &[&[u8]],
+        max_count: usize,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>, Option<ScoreChange>),
+    ) {
+        let parse_score = |argument| parse_double(argument).ok();
         match self.residency {
-            Residency::Members { .. } | Residency::ScoredMembers => {
+            Residency::Members { .. } => {
                 self.visit_requirements(arguments, |key, requirement| match requirement {
-                    Requirement::Member(member) => visit(key, Some(member)),
-                    _ => visit(key, None),
+                    Requirement::Member(member) => visit(key, Some(member), None),
+                    _ => visit(key, None, None),
                 });
             }
-            Residency::WholeKeyByMember => visit(arguments[1], Some(arguments[2])),
-            _ if self.has_single_key => visit(arguments[1], None),
-            _ => self.get_keys(arguments).for_each(|key| visit(key, None)),
+            Residency::ScoredMembers => {
+                let pairs = arguments[find_first_score(arguments)..].as_chunks().0;
+                for [score, member] in pairs.iter().take(max_count) {
+                    visit(arguments[1], Some(member), parse_score(score).map(ScoreChange::Set));
+                }
+            }
+            Residency::IncrementedMember => {
+                let score_change = parse_score(arguments[2]).map(ScoreChange::Add);
+                visit(arguments[1], Some(arguments[3]), score_change);
+            }
+            Residency::WholeKeyByMember => visit(arguments[1], Some(arguments[2]), None),
+            _ if self.has_single_key => visit(arguments[1], None, None),
+            _ => self.get_keys(arguments).take(max_count).for_each(|key| visit(key, None, None)),
         }
     }
 
@@ -57,9 +79,6 @@ impl CommandSpec {
         arguments: &[&'a [u8]],
         mut visit: impl FnMut(&'a [u8], Requirement<'a>),
     ) {
-        let is_any_of = |argument: &[u8], names: &[&str]| {
-            names.iter().any(|name| argument.eq_ignore_ascii_case(name.as_bytes()))
-        };
         let mut visit_members = |first, step| {
             if arguments.len() <= first {
                 visit(arguments[1], Requirement::Metadata);
@@ -77,11 +96,8 @@ impl CommandSpec {
                 }
             }
             Residency::Members { first, step } => visit_members(first, step),
-            Residency::ScoredMembers => {
-                let names = ["NX", "XX", "GT", "LT", "CH", "INCR"];
-                let options = arguments[2..].iter().take_while(|option| is_any_of(option, &names));
-                visit_members(3 + options.count(), 2);
-            }
+            Residency::ScoredMembers => visit_members(find_first_score(arguments) + 1, 2),
+            Residency::IncrementedMember => visit_members(3, 1),
             Residency::Metadata => {
                 self.get_keys(arguments).for_each(|key| visit(key, Requirement::Metadata))
             }
@@ -90,4 +106,14 @@ impl CommandSpec {
             }
         }
     }
+}
+
+fn is_any_of(argument: &[u8], names: &[&str]) -> bool {
+    names.iter().any(|name| argument.eq_ignore_ascii_case(name.as_bytes()))
+}
+
+/// The index of the first argument after the options of ZADD.
+fn find_first_score(arguments: &[&[u8]]) -> usize {
+    let names = ["NX", "XX", "GT", "LT", "CH", "INCR"];
+    2 + arguments[2..].iter().take_while(|option| is_any_of(option, &names)).count()
 }

@@ -220,9 +220,12 @@ fn run_sorted_set(count: u64) {
             .update(member, |score| Some(score.unwrap_or(0.0) + increment));
     };
     let prefetch_pipeline = |table: &SlotTable, index, is_prefetched| {
-        for step in tercet_data::MemberPrefetchStep::ALL {
-            get_pipeline(index, is_prefetched).for_each(|index| {
-                _ = table.prefetch_member(HASHER.hash_key(b"key"), &draw_member(index), step)
+        let mut lookups: Vec<_> = get_pipeline(index, is_prefetched)
+            .map(|index| (draw_member(index), tercet_data::MemberPrefetch::default()))
+            .collect();
+        while !lookups.is_empty() {
+            lookups.retain_mut(|(member, progress)| {
+                table.prefetch_member(HASHER.hash_key(b"key"), member, progress)
             });
         }
     };

@@ -20,8 +20,8 @@ mod varint;
 pub use effect::EffectError;
 pub use hasher::{KeyHasher, hash_member};
 pub use table::{
-    FetchTicket, Garbage, KeyBuilder, LoadedKey, LoadedSegment, MemberPrefetchStep, Residency,
-    SegmentBuilder, SlotTable,
+    FetchTicket, Garbage, KeyBuilder, LoadedKey, LoadedSegment, Residency, SegmentBuilder,
+    SlotTable,
 };
 pub use transaction::{
     AccessError, ExpiryUpdate, HashWriter, KeyEvent, KeyMetadata, ListWriter, SetWriter,
@@ -29,6 +29,7 @@ pub use transaction::{
 };
 pub use value::list::{End, ListView};
 pub use value::map::{HashView, SetView};
+pub use value::prefetch::{MemberPrefetch, ScoreChange};
 pub use value::sorted_set::SortedSetView;
 pub use value::string::MAX_STRING_BYTES;
 pub use value::{ValueType, ValueView};

@@ -333,7 +333,7 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
         define_data("zdiffstore", -4, "write denyoom @sortedset", bind!(algebra::execute_store, Difference))
             .with_key("OW update").with_keys(Counted(2), "RO access"),
         define_data("zincrby", 4, "write denyoom fast @sortedset", bind!(sorted_set::execute_zadd, true))
-            .with_key("RW access update").with_residency(Members { first: 3, step: 1 }),
+            .with_key("RW access update").with_residency(IncrementedMember),
         define_data("zinter", -3, "readonly @sortedset", bind!(algebra::execute_combine, Intersection))
             .with_keys(Counted(1), "RO access"),
         define_data("zintercard", -3, "readonly @sortedset", algebra::execute_zintercard)

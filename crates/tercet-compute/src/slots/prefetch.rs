@@ -1,12 +1,12 @@
 //! Overlaps the cache misses of several commands.
 //!
-//! A lookup is a chain of dependent misses: slot, bucket, entry, and up to three more for a member
+//! A lookup is a chain of dependent misses: slot, bucket, entry, and several more for a member
 //! of a large collection. Each step is taken for a whole batch before the next one.
 
 use std::ops::Range;
 
 use tercet_commands::resolve_command;
-use tercet_data::{MemberPrefetchStep, SlotTable};
+use tercet_data::{MemberPrefetch, SlotTable};
 use tercet_log::Slot;
 use tercet_prefetch::{CACHE_LINE_BYTES, prefetch_bytes, prefetch_for_write, prefetch_value};
 use tercet_resp::{RequestParser, hash_slot};
@@ -29,6 +29,7 @@ struct Lookup {
     key_hash: u64,
     key: Range<usize>,
     member: Option<Range<usize>>,
+    member_prefetch: MemberPrefetch,
 }
 
 #[derive(Default)]
@@ -63,12 +64,20 @@ impl Prefetcher {
     #[inline]
     fn add_request(&mut self, slots: &Slots, arguments: &[&[u8]]) {
         let Ok(spec) = resolve_command(arguments) else { return };
-        spec.visit_lookups(arguments, |key, member| {
+        spec.visit_lookups(arguments, MAX_LOOKUPS_PER_SCAN, |key, member, score_change| {
             if self.lookups.len() < MAX_LOOKUPS_PER_SCAN {
                 let (slot, is_write) = (hash_slot(key), spec.is_write());
                 prefetch_cell(slots.get_cell(slot), is_write);
                 let (key, member) = (self.copy_name(key), member.map(|name| self.copy_name(name)));
-                self.lookups.push(Lookup { slot, is_write, key_hash: 0, key, member });
+                let member_prefetch = MemberPrefetch::new(score_change);
+                self.lookups.push(Lookup {
+                    slot,
+                    is_write,
+                    key_hash: 0,
+                    key,
+                    member,
+                    member_prefetch,
+                });
             }
         });
     }
@@ -98,10 +107,14 @@ impl Prefetcher {
                 owned.table.prefetch_entry(lookup.key_hash);
                 lookup.member.is_some()
             });
-            for step in MemberPrefetchStep::ALL {
+            while !lookups.is_empty() {
                 runner.run_step(lookups, |owned, lookup| {
                     let member = &names[lookup.member.clone().unwrap_or_default()];
-                    owned.table.prefetch_member(lookup.key_hash, member, step)
+                    owned.table.prefetch_member(
+                        lookup.key_hash,
+                        member,
+                        &mut lookup.member_prefetch,
+                    )
                 });
             }
         }

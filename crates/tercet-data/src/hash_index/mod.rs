@@ -112,6 +112,12 @@ impl<T: Item> HashIndex<T> {
         self.directory.get(self.get_directory_index(hash)).map_or(0, |&index| index as usize)
     }
 
+    /// Precedes [`Self::prefetch_bucket`] if there are too many segments to stay in the cache.
+    #[inline]
+    pub fn prefetch_segment(&self, hash: u64) {
+        tercet_prefetch::prefetch_value(&self.segments[self.find_segment(hash)]);
+    }
+
     #[inline]
     pub fn prefetch_bucket(&self, hash: u64) {
         let segment = &self.segments[self.find_segment(hash)];

@@ -13,7 +13,7 @@ use crate::effect::{Effect, EffectClass, EffectError, decode_effects};
 use crate::entry::Entry;
 use crate::hash_index::{HashIndex, Position};
 use crate::value::LargeValue;
-use crate::{KeyHasher, Transaction};
+use crate::{KeyHasher, MemberPrefetch, Transaction};
 use expiry::ExpirySchedule;
 use residency::{Fetches, UnloadedKeys};
 use versions::{Undo, Versions};
@@ -67,19 +67,6 @@ impl Footprint {
                 .min(),
         }
     }
-}
-
-/// The dependent cache misses between a large collection and one of its members.
-#[derive(Clone, Copy)]
-pub enum MemberPrefetchStep {
-    Bucket,
-    /// What the bucket refers to.
-    Reference,
-    Leaf,
-}
-
-impl MemberPrefetchStep {
-    pub const ALL: [Self; 3] = [Self::Bucket, Self::Reference, Self::Leaf];
 }
 
 /// The keys of one slot. An empty table allocates nothing.
@@ -225,17 +212,13 @@ impl SlotTable {
 
     /// The later prefetch steps, which read the entry. Returns whether the next one has work.
     #[inline]
-    pub fn prefetch_member(&self, key_hash: u64, member: &[u8], step: MemberPrefetchStep) -> bool {
-        use MemberPrefetchStep::*;
-        match (self.find_large_candidate(key_hash), step) {
-            (Some(LargeValue::Map(map)), Bucket) => map.prefetch_bucket(member),
-            (Some(LargeValue::Map(map)), Reference) => map.prefetch_pair(member),
-            (Some(LargeValue::SortedSet(tree)), Bucket) => tree.prefetch_bucket(member),
-            (Some(LargeValue::SortedSet(tree)), Reference) => tree.prefetch_leaf_header(member),
-            (Some(LargeValue::SortedSet(tree)), Leaf) => tree.prefetch_leaf(member),
-            _ => return false,
-        }
-        true
+    pub fn prefetch_member(
+        &self,
+        key_hash: u64,
+        member: &[u8],
+        progress: &mut MemberPrefetch,
+    ) -> bool {
+        self.find_large_candidate(key_hash).is_some_and(|value| progress.take_step(value, member))
     }
 
     /// First prefetch step for [`Self::advance_commit`].

@@ -3,6 +3,7 @@
 
 pub(crate) mod list;
 pub(crate) mod map;
+pub(crate) mod prefetch;
 pub(crate) mod sorted_set;
 pub(crate) mod string;
 

@@ -32,6 +32,12 @@ impl<T: Default> Arena<T> {
         std::mem::take(&mut self[id])
     }
 
+    /// A removed node has the default value.
+    #[inline]
+    pub fn get(&self, id: u32) -> Option<&T> {
+        self.blocks.get(id as usize / BLOCK_LENGTH)?.get(id as usize % BLOCK_LENGTH)
+    }
+
     fn get_id_limit(&self) -> usize {
         self.blocks.last().map_or(0, |block| (self.blocks.len() - 1) * BLOCK_LENGTH + block.len())
     }

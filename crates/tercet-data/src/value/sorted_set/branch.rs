@@ -77,12 +77,16 @@ impl Branch {
         prefetch_value(&self.scores);
         self.prefetch_children();
         let scores = &self.scores[1..self.len()];
-        // A linear count has no dependent loads, so its cache misses overlap.
-        let lower_count = scores.iter().filter(|&&other| other < score).count();
+        let lower_count = scores.partition_point(|&other| other < score);
         let tie_count = scores[lower_count..].iter().take_while(|&&other| other == score).count();
         lower_count
             + self.members[1 + lower_count..][..tie_count]
                 .partition_point(|other| **other <= *member)
+    }
+
+    #[inline]
+    pub fn find_child_id(&self, member: &[u8], score: f64) -> u32 {
+        self.ids[self.route_element(member, score)]
     }
 
     /// The index of the child that contains `rank`, and the rank within that child.

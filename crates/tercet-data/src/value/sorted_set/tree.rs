@@ -3,6 +3,8 @@
 //! Members are stored once, in the leaves. The member index names a member's leaf, and parent
 //! links lead from there to the root, so neither a score nor a rank lookup compares scores.
 
+use tercet_prefetch::prefetch_value;
+
 use super::arena::Arena;
 use super::branch::{BRANCH_CAPACITY, Branch, Child};
 use super::member_index::MemberIndex;
@@ -11,6 +13,7 @@ use super::{Element, find_partition_point};
 use crate::hash_index::Position;
 use crate::thin_bytes::ThinBytes;
 use crate::value::MAX_PACKED_BYTES;
+use crate::value::prefetch::{ScoreChange, Step};
 
 pub(super) const MAX_LEAF_ELEMENTS: usize = 64;
 /// A smaller leaf merges with a sibling if the result is at most three quarters full.
@@ -101,18 +104,58 @@ impl Tree {
         self.index.references.prefetch_bucket(self.hash_member(member));
     }
 
-    pub fn prefetch_leaf_header(&self, member: &[u8]) {
-        self.index.find(self.hash_member(member), |leaf_id| {
-            tercet_prefetch::prefetch_value(&self.leaves[leaf_id]);
-            true
-        });
-    }
-
-    pub fn prefetch_leaf(&self, member: &[u8]) {
-        self.index.find(self.hash_member(member), |leaf_id| {
-            self.prefetch_leaf_and_parent(leaf_id);
-            true
-        });
+    /// Takes `step`, and returns the next one.
+    pub(in crate::value) fn prefetch(
+        &self,
+        member: &[u8],
+        step: Step,
+        score_change: Option<ScoreChange>,
+    ) -> Option<Step> {
+        let find_leaf_id = || {
+            let mut leaf_id = None;
+            self.index.find(self.hash_member(member), |id| leaf_id.replace(id).is_none());
+            leaf_id
+        };
+        match step {
+            Step::Segment => {
+                self.index.references.prefetch_segment(self.hash_member(member));
+                Some(Step::Bucket)
+            }
+            Step::Bucket => {
+                self.prefetch_bucket(member);
+                Some(Step::Reference)
+            }
+            Step::Reference => {
+                find_leaf_id().inspect(|&id| prefetch_value(&self.leaves[id]));
+                Some(Step::Leaf)
+            }
+            Step::Leaf => {
+                find_leaf_id().inspect(|&id| self.prefetch_leaf_and_parent(id));
+                score_change.and(Some(Step::TargetBranch))
+            }
+            Step::TargetBranch => {
+                let score = match score_change? {
+                    ScoreChange::Set(score) => score,
+                    ScoreChange::Add(increment) => {
+                        self.get_score(member).unwrap_or(0.0) + increment
+                    }
+                };
+                let branch_id = (1..self.height)
+                    .fold(self.root_id, |id, _| self.branches[id].find_child_id(member, score));
+                prefetch_value(self.branches.get(branch_id)?);
+                Some(Step::TargetLeafHeader { branch_id, score })
+            }
+            Step::TargetLeafHeader { branch_id, score } => {
+                let branch = self.branches.get(branch_id).filter(|branch| branch.len() > 0)?;
+                let leaf_id = branch.find_child_id(member, score);
+                prefetch_value(self.leaves.get(leaf_id)?);
+                Some(Step::TargetLeaf { leaf_id })
+            }
+            Step::TargetLeaf { leaf_id } => {
+                self.leaves.get(leaf_id)?.bytes.prefetch_contents();
+                None
+            }
+        }
     }
 
     #[inline]
