@@ -250,8 +250,8 @@ impl ProcessUsage {
             .map_or([0; 2], |stat| [stat.utime, stat.stime])
             .map(|ticks| ticks as f64 / procfs::ticks_per_second() as f64);
         Self {
-            allocated_bytes: epoch::advance().and_then(|_| stats::allocated::read()).unwrap_or(0)
-                as u64,
+            allocated_bytes: (epoch::advance().and_then(|_| stats::allocated::read()).unwrap_or(0)
+                + tercet_data::get_slab_bytes()) as u64,
             resident_bytes: resident_kib << 10,
             peak_resident_bytes: peak_kib << 10,
             user_cpu_seconds,

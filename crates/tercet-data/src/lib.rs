@@ -9,6 +9,7 @@ mod entry;
 mod hash_index;
 mod hasher;
 mod memory;
+mod page_pool;
 mod slab;
 pub mod stream;
 mod table;
@@ -19,6 +20,7 @@ mod varint;
 
 pub use effect::EffectError;
 pub use hasher::{KeyHasher, hash_member};
+pub use page_pool::{get_slab_bytes, register_serving_thread};
 pub use table::{
     FetchTicket, Garbage, KeyBuilder, LoadedKey, LoadedSegment, Residency, SegmentBuilder,
     SlotTable,

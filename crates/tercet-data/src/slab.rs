@@ -1,8 +1,8 @@
 //! Fine size classes for blocks of 129 B to 2 KiB, which hold most of a node's data.
 //!
-//! jemalloc's classes are up to 25% apart at these sizes. This module takes pages of 8 to 14 KiB
-//! from the global allocator, divides them into blocks whose sizes are about 16 B apart, and
-//! returns each page as soon as it is empty. `journal/data-memory.md` has the measurements.
+//! jemalloc's classes are up to 25% apart at these sizes. This module divides pages of 16 KiB into
+//! equal blocks, with one class for each block count, and returns each page as soon as it is
+//! empty. `journal/data-memory.md` has the measurements.
 
 use std::alloc::{self, Layout};
 use std::cell::RefCell;
@@ -12,51 +12,32 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::memory;
+use crate::page_pool::{PAGE_BYTES, allocate_page, deallocate_page};
 
 const ALIGNMENT: usize = 16;
 const MIN_SLAB_BYTES: usize = 129;
 const MAX_SLAB_BYTES: usize = 2032;
 const CLASS_COUNT: usize = MAX_SLAB_BYTES / ALIGNMENT + 1;
-/// jemalloc's largest classes without per-allocation padding.
-const PAGE_SIZES: [usize; 4] = [14 << 10, 12 << 10, 10 << 10, 8 << 10];
 const PAGE_HEADER_BYTES: usize = size_of::<PageHeader>().next_multiple_of(ALIGNMENT);
 /// Blocks move between a thread's cache and the shared pages in batches of this size.
 const BATCH_LENGTH: usize = 15;
 
-/// A 16-aligned allocation and its offset in its page, which is 0 if it is not in a slab.
-pub(crate) struct Block {
-    pub address: NonNull<u8>,
-    pub page_offset: u16,
-}
-
 #[derive(Clone, Copy)]
 struct SizeClass {
     block_bytes: u16,
-    page_bytes: u16,
 }
 
-/// For each multiple of `ALIGNMENT`, the class with the least page bytes per block.
+/// For each multiple of `ALIGNMENT`, the largest block size that has as many blocks per page.
 /// `block_bytes` is 0 where the global allocator has a smaller class.
 static SIZE_CLASSES: [SizeClass; CLASS_COUNT] = {
-    let mut classes = [SizeClass { block_bytes: 0, page_bytes: 0 }; CLASS_COUNT];
+    let mut classes = [SizeClass { block_bytes: 0 }; CLASS_COUNT];
     let mut index = MIN_SLAB_BYTES.div_ceil(ALIGNMENT);
     while index < CLASS_COUNT {
-        let (mut page_index, mut least_cost) = (0, usize::MAX);
-        while page_index < PAGE_SIZES.len() {
-            let page_bytes = PAGE_SIZES[page_index];
-            let block_count = (page_bytes - PAGE_HEADER_BYTES) / (index * ALIGNMENT);
-            assert!(block_count < u128::BITS as usize);
-            if page_bytes / block_count < least_cost {
-                least_cost = page_bytes / block_count;
-                let block_bytes =
-                    (page_bytes - PAGE_HEADER_BYTES) / block_count / ALIGNMENT * ALIGNMENT;
-                classes[index] =
-                    SizeClass { block_bytes: block_bytes as u16, page_bytes: page_bytes as u16 };
-            }
-            page_index += 1;
-        }
-        if memory::round_to_size_class(index * ALIGNMENT) < classes[index].block_bytes as usize {
-            classes[index].block_bytes = 0;
+        let block_count = (PAGE_BYTES - PAGE_HEADER_BYTES) / (index * ALIGNMENT);
+        assert!(block_count < u128::BITS as usize);
+        let block_bytes = (PAGE_BYTES - PAGE_HEADER_BYTES) / block_count / ALIGNMENT * ALIGNMENT;
+        if block_bytes <= memory::round_to_size_class(index * ALIGNMENT) {
+            classes[index].block_bytes = block_bytes as u16;
         }
         index += 1;
     }
@@ -82,6 +63,8 @@ unsafe impl Send for OpenPages {}
 static OPEN_PAGES: [Mutex<OpenPages>; CLASS_COUNT] =
     [const { Mutex::new(OpenPages(Vec::new())) }; CLASS_COUNT];
 
+/// A 16-aligned allocation.
+type Block = NonNull<u8>;
 type Blocks = SmallVec<[Block; 2 * BATCH_LENGTH]>;
 
 impl SizeClass {
@@ -99,8 +82,7 @@ impl SizeClass {
     }
 
     fn all_blocks_mask(self) -> u128 {
-        (1 << ((usize::from(self.page_bytes) - PAGE_HEADER_BYTES) / usize::from(self.block_bytes)))
-            - 1
+        (1 << ((PAGE_BYTES - PAGE_HEADER_BYTES) / usize::from(self.block_bytes))) - 1
     }
 
     /// Adds from 1 to `max_count` free blocks to the empty `blocks`.
@@ -110,7 +92,7 @@ impl SizeClass {
         if pages.0.is_empty() {
             // The page fault of a new page must not delay other threads.
             drop(pages);
-            let page = allocate_globally(self.page_bytes.into()).cast::<PageHeader>();
+            let page = allocate_page().cast::<PageHeader>();
             // SAFETY: the new page is aligned and larger than a header.
             unsafe {
                 page.write(PageHeader { free_blocks: self.all_blocks_mask(), open_index: 0 })
@@ -131,8 +113,7 @@ impl SizeClass {
             }
             let page_offset = PAGE_HEADER_BYTES as u16 + block_index * self.block_bytes;
             // SAFETY: `free_blocks` has bits only for blocks inside the page.
-            let address = unsafe { page.cast::<u8>().add(page_offset.into()) };
-            blocks.push(Block { address, page_offset });
+            blocks.push(unsafe { page.cast::<u8>().add(page_offset.into()) });
         }
     }
 
@@ -140,8 +121,9 @@ impl SizeClass {
     /// `take_blocks` of this class returned the blocks, and they are not used afterwards.
     #[cold]
     unsafe fn return_blocks(self, blocks: &[Block]) {
-        // SAFETY: a block is `page_offset` bytes into its page.
-        let get_page = |block: &Block| unsafe { block.address.sub(block.page_offset.into()) };
+        let get_page_offset = |block: &Block| block.addr().get() % PAGE_BYTES;
+        // SAFETY: a page is aligned to its size.
+        let get_page = |block: &Block| unsafe { block.sub(get_page_offset(block)) };
         blocks
             .iter()
             .for_each(|block| tercet_prefetch::prefetch_bytes(get_page(block).as_ptr(), 1));
@@ -150,7 +132,7 @@ impl SizeClass {
         for block in blocks {
             let mut page = get_page(block).cast::<PageHeader>();
             let block_bit =
-                1 << ((block.page_offset - PAGE_HEADER_BYTES as u16) / self.block_bytes);
+                1 << ((get_page_offset(block) - PAGE_HEADER_BYTES) as u16 / self.block_bytes);
             // SAFETY: a page stays allocated until all its blocks are returned, and the lock is
             // held. A page is listed exactly if it has a free block, and has several blocks.
             unsafe {
@@ -166,8 +148,8 @@ impl SizeClass {
         }
         drop(pages);
         for page in empty_pages {
-            // SAFETY: the page has this size, and no block or list refers to it.
-            unsafe { alloc::dealloc(page.as_ptr().cast(), get_layout(self.page_bytes.into())) };
+            // SAFETY: no block or list refers to the page.
+            unsafe { deallocate_page(page.cast()) };
         }
     }
 }
@@ -234,7 +216,7 @@ pub(crate) fn get_block_size(size: usize) -> usize {
 #[inline]
 pub(crate) fn allocate(size: usize) -> Block {
     let Some(class) = SizeClass::find(size) else {
-        return Block { address: allocate_globally(get_block_size(size)), page_offset: 0 };
+        return allocate_globally(get_block_size(size));
     };
     let take_block = |blocks: &mut Blocks, batch_length: usize| {
         if blocks.is_empty() {
@@ -254,7 +236,7 @@ pub(crate) fn allocate(size: usize) -> Block {
 pub(crate) unsafe fn deallocate(block: Block, size: usize) {
     let Some(class) = SizeClass::find(size) else {
         // SAFETY: `allocate` used the global allocator with this layout.
-        return unsafe { alloc::dealloc(block.address.as_ptr(), get_layout(get_block_size(size))) };
+        return unsafe { alloc::dealloc(block.as_ptr(), get_layout(get_block_size(size))) };
     };
     let result = CACHE.try_with(|cache| {
         let blocks = &mut cache.borrow_mut().0[class.index()];
@@ -263,7 +245,7 @@ pub(crate) unsafe fn deallocate(block: Block, size: usize) {
             unsafe { class.return_blocks(&blocks[..BATCH_LENGTH]) };
             blocks.drain(..BATCH_LENGTH);
         }
-        blocks.push(Block { ..block });
+        blocks.push(block);
     });
     if result.is_err() {
         // SAFETY: the caller gives up the block, which is of this class.
@@ -279,10 +261,10 @@ mod tests {
     fn block_sizes_are_tight_and_identify_their_class() {
         for size in 1..3000 {
             let block_size = get_block_size(size);
-            let get_page_bytes = |size| SizeClass::find(size).map(|class| class.page_bytes);
+            let is_in_slab = |size| SizeClass::find(size).is_some();
             assert_eq!(
-                (get_block_size(block_size), get_page_bytes(block_size)),
-                (block_size, get_page_bytes(size))
+                (get_block_size(block_size), is_in_slab(block_size)),
+                (block_size, is_in_slab(size))
             );
             assert!(
                 block_size >= size && (size > 1024 || block_size < size + 16 + size / 16),

@@ -6,11 +6,9 @@ use std::ptr::NonNull;
 
 use crate::hash_index::Item;
 use crate::memory::Buffer;
-use crate::slab::{self, Block};
+use crate::slab;
 
 const HEADER_BYTES: usize = size_of::<u32>();
-/// Set in a header that holds a 15-bit page offset and a 16-bit length instead of a 31-bit length.
-const IS_IN_SLAB: u32 = 1 << 31;
 const TAG_SHIFT: u32 = 48;
 const SIZE_HINT_MASK: usize = 15;
 const SIZE_HINT_UNIT: usize = 128;
@@ -33,13 +31,8 @@ fn get_allocation_size(length: usize) -> usize {
 }
 
 #[inline]
-fn encode_header(length: usize, page_offset: u16) -> u32 {
-    assert!(length < IS_IN_SLAB as usize, "length {length} exceeds 31 bits");
-    if page_offset == 0 {
-        length as u32
-    } else {
-        IS_IN_SLAB | u32::from(page_offset) << 16 | length as u32
-    }
+fn encode_header(length: usize) -> u32 {
+    length.try_into().expect("length fits in 32 bits")
 }
 
 impl ThinBytes {
@@ -48,8 +41,8 @@ impl ThinBytes {
     pub fn from_parts(parts: &[&[u8]], min_length: usize) -> Self {
         let copied_length: usize = parts.iter().map(|part| part.len()).sum();
         let length = copied_length.max(min_length);
-        let Block { address, page_offset } = slab::allocate(HEADER_BYTES + length);
-        let header = encode_header(length, page_offset);
+        let address = slab::allocate(HEADER_BYTES + length);
+        let header = encode_header(length);
         assert_eq!(address.addr().get() & !ADDRESS_MASK, 0, "address overlaps the tag bits");
         // SAFETY: the new allocation is 8-aligned and holds the header and `length` bytes.
         unsafe {
@@ -70,15 +63,10 @@ impl ThinBytes {
         self.0.as_ptr().map_addr(|bits| bits & ADDRESS_MASK)
     }
 
-    /// The length and the page offset.
     #[inline]
-    fn read_header(&self) -> (usize, u16) {
+    fn read_length(&self) -> usize {
         // SAFETY: the allocation is aligned and starts with an initialized `u32`.
-        let header = unsafe { self.address().cast::<u32>().read() };
-        match header.checked_sub(IS_IN_SLAB) {
-            Some(fields) => (usize::from(fields as u16), (fields >> 16) as u16),
-            None => (header as usize, 0),
-        }
+        unsafe { self.address().cast::<u32>().read() as usize }
     }
 
     #[inline]
@@ -98,7 +86,7 @@ impl ThinBytes {
         if get_allocation_size(length) != self.allocated_bytes() {
             return self.assign(Self::from_parts(&[&self[..old_length.min(length)]], length));
         }
-        let header = encode_header(length, self.read_header().1);
+        let header = encode_header(length);
         // SAFETY: the allocation size is the same for both lengths, so it holds `length` bytes.
         unsafe {
             let end = self.address().add(HEADER_BYTES + old_length);
@@ -151,9 +139,7 @@ impl Deref for ThinBytes {
     #[inline]
     fn deref(&self) -> &[u8] {
         // SAFETY: the header is followed by that many initialized bytes, owned by `self`.
-        unsafe {
-            std::slice::from_raw_parts(self.address().add(HEADER_BYTES), self.read_header().0)
-        }
+        unsafe { std::slice::from_raw_parts(self.address().add(HEADER_BYTES), self.read_length()) }
     }
 }
 
@@ -162,7 +148,7 @@ impl DerefMut for ThinBytes {
     fn deref_mut(&mut self) -> &mut [u8] {
         // SAFETY: as in `deref`, and `self` is borrowed exclusively.
         unsafe {
-            std::slice::from_raw_parts_mut(self.address().add(HEADER_BYTES), self.read_header().0)
+            std::slice::from_raw_parts_mut(self.address().add(HEADER_BYTES), self.read_length())
         }
     }
 }
@@ -170,11 +156,11 @@ impl DerefMut for ThinBytes {
 impl Drop for ThinBytes {
     #[inline]
     fn drop(&mut self) {
-        let (length, page_offset) = self.read_header();
+        let length = self.read_length();
         // SAFETY: `from_parts` allocated this block, and `resize` preserves the block size.
         unsafe {
             let address = NonNull::new_unchecked(self.address());
-            slab::deallocate(Block { address, page_offset }, HEADER_BYTES + length);
+            slab::deallocate(address, HEADER_BYTES + length);
         }
     }
 }

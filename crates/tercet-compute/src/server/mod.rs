@@ -191,6 +191,7 @@ fn spawn_reactor(
     // `--max-clients` bounds the channel.
     let (sender, receiver) = mpsc::unbounded_channel();
     event_loop.spawn(async move {
+        tercet_data::register_serving_thread();
         let reactor = Reactor::new(Worker::get_current(node, index), wake_queue, epoll, receiver);
         tokio::task::spawn_local(reactor.run());
     });
