@@ -274,13 +274,20 @@ impl Execution {
     /// Afterwards another slot may be attached.
     #[inline]
     pub fn finish(&mut self) -> CommandResult<Option<CommitDependency>> {
+        self.finish_retaining_lock().0
+    }
+
+    /// Like [`Self::finish`], but returns the slot instead of unlocking it.
+    #[inline]
+    pub fn finish_retaining_lock(
+        &mut self,
+    ) -> (CommandResult<Option<CommitDependency>>, Option<LockedSlot>) {
         if self.effects.is_empty() && self.messages.is_empty() {
             let dependency =
                 if self.uses_committed_view { None } else { self.find_dependency(false) };
-            self.locked_slot = None;
-            return Ok(dependency);
+            return (Ok(dependency), self.locked_slot.take());
         }
-        self.finish_with_changes()
+        (self.finish_with_changes(), self.locked_slot.take())
     }
 
     fn finish_with_changes(&mut self) -> CommandResult<Option<CommitDependency>> {
@@ -289,9 +296,7 @@ impl Execution {
             let limit = Record::MAX_PAYLOAD_LENGTH;
             return Err(format!("the changes exceed {limit} bytes, and none was applied").into());
         }
-        let dependency = self.log_changes();
-        self.locked_slot = None;
-        Ok(dependency)
+        Ok(self.log_changes())
     }
 
     fn log_changes(&mut self) -> Option<CommitDependency> {

@@ -15,7 +15,7 @@ use super::replies::ReplyQueue;
 use crate::commands::{Origin, make_abort_error, queue_command};
 use crate::execution::OwnedCommand;
 use crate::replication::ClockReading;
-use crate::slots::Access;
+use crate::slots::{Access, LockedSlot};
 
 pub(super) enum Dispatch {
     Completed,
@@ -30,6 +30,9 @@ pub(super) struct Batch {
     pub arrival: ClockReading,
     /// The cycle counter at the end of the previous command, so that timing costs one reading.
     pub command_start: Instant,
+    /// The previous command's slot. If two event loops alternated on a hot slot, each command would
+    /// fetch its cache lines from the other core. Must be cleared before any other slot is locked.
+    pub retained_slot: Option<LockedSlot>,
 }
 
 impl Batch {
@@ -165,10 +168,11 @@ impl Batch {
         {
             return false;
         }
-        let Ok(locked) = node.slots.try_admit(slot, access, self.arrival, &state.client.waker)
-        else {
-            return false;
+        let admission = match self.retained_slot.take().filter(|locked| locked.slot == slot) {
+            Some(locked) => locked.readmit(access, self.arrival, &state.client.waker),
+            None => node.slots.try_admit(slot, access, self.arrival, &state.client.waker),
         };
+        let Ok(locked) = admission else { return false };
         let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
         execution.attach_slot(locked, self.now);
         let offset = replies.get_offset();
@@ -188,7 +192,9 @@ impl Batch {
         let duration = self.end_command();
         let encoded = &reply.buffer[offset..];
         state.record_call(Some(slot), (spec, arguments), encoded, duration, Origin::Client);
-        let dependency = execution.finish().unwrap_or_else(|error| {
+        let result;
+        (result, self.retained_slot) = execution.finish_retaining_lock();
+        let dependency = result.unwrap_or_else(|error| {
             reply.buffer.truncate(offset);
             state.write_rejection(None, &error, &mut reply);
             None

@@ -166,7 +166,8 @@ impl Session {
         }
         let start = Instant::now();
         let now = now.unwrap_or_else(read_clocks);
-        let mut batch = Batch { now, arrival: self.arrival, command_start: start };
+        let mut batch =
+            Batch { now, arrival: self.arrival, command_start: start, retained_slot: None };
         let mut offset = 0;
         self.batch_end = loop {
             if offset == input.len() {
@@ -181,6 +182,7 @@ impl Session {
                 break BatchEnd::Interrupted;
             }
             if self.scanned_length == 0 && state.is_authenticated {
+                batch.retained_slot = None;
                 let mut prefetcher = self.worker.prefetcher.borrow_mut();
                 self.scanned_length = prefetcher.scan_requests(&state.node.slots, &input[offset..]);
                 prefetcher.finish_lookups(&state.node.slots);
@@ -203,6 +205,7 @@ impl Session {
                 Dispatch::Completed => {}
                 Dispatch::CommitsPending => break BatchEnd::CommitsPending,
                 Dispatch::Operation(command) => {
+                    batch.retained_slot = None;
                     let mut state = self.state.take().expect("no operation is running");
                     state.arrival = self.arrival;
                     state.has_unknown_outcome |=

@@ -77,6 +77,45 @@ impl DerefMut for LockedSlot {
     }
 }
 
+impl LockedSlot {
+    /// [`Slots::try_admit`] for a slot that is still locked after an earlier command.
+    #[inline]
+    pub fn readmit(
+        self,
+        access: Access,
+        arrival: ClockReading,
+        waker: &Waker,
+    ) -> Result<Self, Obstacle> {
+        self.check_status(access)?.check_lease(arrival, waker)
+    }
+
+    #[inline]
+    fn check_status(mut self, access: Access) -> Result<Self, Obstacle> {
+        // A write may have been acknowledged, so committed reads must see it from now on.
+        let OwnedSlot { table, log, .. } = &mut *self;
+        table.advance_commit(log.commit_lsn());
+        match self.log.status() {
+            SlotStatus::Recovering | SlotStatus::Fenced => Err(Obstacle::NotServed { since: None }),
+            SlotStatus::Stalled => Err(Obstacle::Stalled),
+            _ if access == Access::Read => Ok(self),
+            SlotStatus::NoQuorum => Err(Obstacle::NoQuorum),
+            SlotStatus::DiskFull if access == Access::Insert => Err(Obstacle::DiskFull),
+            _ if self.log.is_congested() => Err(Obstacle::Congested),
+            _ => Ok(self),
+        }
+    }
+
+    #[inline]
+    fn check_lease(self, arrival: ClockReading, waker: &Waker) -> Result<Self, Obstacle> {
+        match self.log.poll_lease(arrival, waker) {
+            Poll::Ready(Ok(())) => Ok(self),
+            Poll::Ready(Err(_)) => Err(Obstacle::NotServed { since: None }),
+            Poll::Pending if self.log.status() == SlotStatus::NoQuorum => Err(Obstacle::NoQuorum),
+            Poll::Pending => Err(Obstacle::NoLease),
+        }
+    }
+}
+
 impl Slots {
     /// Locks `slot` for a request that was received before `arrival`.
     ///
@@ -89,13 +128,7 @@ impl Slots {
         arrival: ClockReading,
         waker: &Waker,
     ) -> Result<LockedSlot, Obstacle> {
-        let locked = self.try_admit_without_lease(slot, access, waker)?;
-        match locked.log.poll_lease(arrival, waker) {
-            Poll::Ready(Ok(())) => Ok(locked),
-            Poll::Ready(Err(_)) => Err(Obstacle::NotServed { since: None }),
-            Poll::Pending if locked.log.status() == SlotStatus::NoQuorum => Err(Obstacle::NoQuorum),
-            Poll::Pending => Err(Obstacle::NoLease),
-        }
+        self.try_admit_without_lease(slot, access, waker)?.check_lease(arrival, waker)
     }
 
     /// Locks `slot` for work that sends no reply.
@@ -113,19 +146,7 @@ impl Slots {
         if !cell.is_served.load(Relaxed) {
             return Err(Obstacle::NotServed { since: Some(state.interruption_time) });
         }
-        let mut locked = LockedSlot { state, slot };
-        // A write may have been acknowledged, so committed reads must see it from now on.
-        let OwnedSlot { table, log, .. } = &mut *locked;
-        table.advance_commit(log.commit_lsn());
-        match locked.log.status() {
-            SlotStatus::Recovering | SlotStatus::Fenced => Err(Obstacle::NotServed { since: None }),
-            SlotStatus::Stalled => Err(Obstacle::Stalled),
-            _ if access == Access::Read => Ok(locked),
-            SlotStatus::NoQuorum => Err(Obstacle::NoQuorum),
-            SlotStatus::DiskFull if access == Access::Insert => Err(Obstacle::DiskFull),
-            _ if locked.log.is_congested() => Err(Obstacle::Congested),
-            _ => Ok(locked),
-        }
+        LockedSlot { state, slot }.check_status(access)
     }
 
     pub(crate) fn is_change_pending(&self, slot: Slot) -> bool {

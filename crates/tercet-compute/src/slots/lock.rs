@@ -10,9 +10,8 @@ use parking_lot::Mutex;
 const LOCKED: u8 = 1;
 const HAS_WAITERS: u8 = 2;
 
-/// Tens of microseconds: longer than the prefetching of a pipeline, and about the CPU time of
-/// parking a task and waking it from another thread.
-const SPIN_COUNT: usize = 1500;
+/// About 100 µs: longer than one pipeline holds a hot slot, so that its waiter need not park.
+const SPIN_COUNT: usize = 5000;
 
 /// An unfair asynchronous mutex. Unlocking wakes every waiter and hands the lock to none, because
 /// a lock handed to a task that is not running would stall a hot slot for a scheduling delay.
