@@ -66,13 +66,14 @@ impl MissingKeys {
 
     /// The caller must not hold the lock of `slot`.
     pub async fn fetch_all(self, node: &Node, slot: Slot) -> CommandResult {
+        let residency = &node.ownership.residency;
+        let make_error = || node.find_redirect(slot).unwrap_or(CommandError::NotResident);
+        let _waiter = residency.admit_waiter(slot).ok_or_else(make_error)?;
         let mut fetches = stream::iter(self.0)
-            .map(|(key, members)| node.ownership.residency.fetch_key(slot, &key, members))
+            .map(|(key, members)| residency.fetch_key(slot, key.into(), members))
             .buffer_unordered(MAX_CONCURRENT_FETCHES);
         while let Some(result) = fetches.next().await {
-            if result != Ok(Ok(())) {
-                return Err(node.find_redirect(slot).unwrap_or(CommandError::NotResident));
-            }
+            result.map_err(|_| make_error())?;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, SlotTable, hash_member};
 use tercet_log::{HashRange, Slot};
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::ResidencyManager;
@@ -21,8 +21,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(2);
 const LARGE_KEY_WAIT: Duration = Duration::from_millis(150);
 const MAX_AWAITED_KEY_BYTES: u64 = 16 << 20;
 const MAX_FETCHED_MEMBERS: usize = 1024;
-/// Commands that may wait for members of one loading key; more get `Loading`. A member costs a
-/// disk read per section, so a busy key would otherwise occupy the disks and the clients' pools.
+/// Commands that may wait for members of one loading key; others need the whole key. A member
+/// costs a disk read per section, so a busy key would otherwise saturate the disks.
 const MAX_MEMBER_WAITERS: usize = 8;
 /// A script that has written waits even for a large key: giving up reloads the slot, which would
 /// restart that key's load.
@@ -55,20 +55,57 @@ fn acquire_ticket(table: &mut SlotTable, key: &[u8]) -> Option<FetchTicket> {
 }
 
 impl ResidencyManager {
+    /// Counts a command as waiting for fetches until the result is dropped. Returns `None` if it
+    /// must be refused instead.
+    pub fn admit_waiter(&self, slot: Slot) -> Option<impl Drop> {
+        let id = self.shedder.lock().add_waiter(slot, std::time::Instant::now())?;
+        Some(scopeguard::guard(id, |id| self.shedder.lock().remove_waiter(id)))
+    }
+
+    /// Prepares for the first commands of claimed slots, which share their replicas.
+    pub(super) fn expect_fetches(&self, slots: &[Slot]) {
+        self.fetch_client.prepare_fetches(slots);
+        let (topology, now) = (self.reader.controller.get_topology(), std::time::Instant::now());
+        let mut shedder = self.shedder.lock();
+        for &slot in slots {
+            // A planned move must cause no error.
+            if topology.slots.get(slot).is_some_and(|placement| placement.handoff.is_none()) {
+                shedder.record_takeover(slot, now);
+            }
+        }
+    }
+
     /// Makes `key` resident, or only `members` of it if it is large. After `Ok` the caller checks
     /// again, because the key may have been evicted or the slot lost.
-    pub fn fetch_key(
+    pub async fn fetch_key(
         self: &Arc<Self>,
         slot: Slot,
-        key: &[u8],
+        key: Bytes,
         members: Option<Vec<Bytes>>,
-    ) -> oneshot::Receiver<Result<(), FetchError>> {
-        let (sender, receiver) = oneshot::channel();
-        let (manager, key) = (self.clone(), Bytes::copy_from_slice(key));
-        self.fetch_runtime.spawn(async move {
-            _ = sender.send(manager.wait_for_key(slot, key, members.unwrap_or_default()).await);
-        });
-        receiver
+    ) -> Result<(), FetchError> {
+        let mut receiver = self.join_fetch(slot, key.clone());
+        loop {
+            let progress = receiver.borrow_and_update().clone();
+            match progress {
+                Progress::Finished(result) => return result,
+                Progress::Started => _ = receiver.changed().await,
+                Progress::Large { ticket, wait_deadline, member_permits } => {
+                    if let Some(members) = &members
+                        && (1..=MAX_FETCHED_MEMBERS).contains(&members.len())
+                        && let Ok(_permit) = member_permits.try_acquire()
+                    {
+                        let fetches = members
+                            .iter()
+                            .map(|member| self.fetch_member(slot, &key, &ticket, member));
+                        return try_join_all(fetches).await.map(drop);
+                    }
+                    if Instant::now() >= wait_deadline {
+                        return Err(FetchError::Loading);
+                    }
+                    _ = timeout_at(wait_deadline, receiver.changed()).await;
+                }
+            }
+        }
     }
 
     /// [`Self::fetch_key`] for a script, which holds the slot's lock.
@@ -144,35 +181,6 @@ impl ResidencyManager {
             receiver
         };
         pending_fetches.entry((slot, key.clone())).or_insert_with(start_fetch).clone()
-    }
-
-    async fn wait_for_key(
-        self: &Arc<Self>,
-        slot: Slot,
-        key: Bytes,
-        members: Vec<Bytes>,
-    ) -> Result<(), FetchError> {
-        let mut receiver = self.join_fetch(slot, key.clone());
-        loop {
-            let progress = receiver.borrow_and_update().clone();
-            match progress {
-                Progress::Finished(result) => return result,
-                Progress::Started => _ = receiver.changed().await,
-                Progress::Large { ticket, member_permits, .. }
-                    if (1..=MAX_FETCHED_MEMBERS).contains(&members.len()) =>
-                {
-                    let _permit = member_permits.try_acquire().or(Err(FetchError::Loading))?;
-                    let fetches =
-                        members.iter().map(|member| self.fetch_member(slot, &key, &ticket, member));
-                    return try_join_all(fetches).await.map(drop);
-                }
-                Progress::Large { wait_deadline, .. } => {
-                    _ = timeout_at(wait_deadline, receiver.changed())
-                        .await
-                        .or(Err(FetchError::Loading))?;
-                }
-            }
-        }
     }
 
     async fn run_fetch(

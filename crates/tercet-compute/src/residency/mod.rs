@@ -15,6 +15,7 @@ mod pacer;
 mod preload;
 mod reader;
 mod scans;
+mod shedding;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -63,6 +64,7 @@ pub struct ResidencyManager {
     tables: RwLock<BTreeMap<Slot, (TableId, Arc<SlotLog>)>>,
     next_generation: AtomicU64,
     pending_fetches: Mutex<keys::PendingFetches>,
+    shedder: Mutex<shedding::Shedder>,
     /// Has its own thread, so that fetches do not queue behind bulk loading.
     pub(crate) fetch_runtime: Handle,
     pub(crate) loader_runtime: Handle,
@@ -118,6 +120,7 @@ impl ResidencyManager {
             tables: RwLock::default(),
             next_generation: AtomicU64::new(0),
             pending_fetches: Mutex::default(),
+            shedder: Mutex::default(),
             fetch_runtime,
             loader_runtime: Box::leak(Box::new(loader_runtime)).handle().clone(),
             thread_count,

@@ -50,7 +50,7 @@ impl ResidencyManager {
     /// Loads what these slots, which share their replicas, do not hold yet.
     pub(crate) fn load_in_background(self: &Arc<Self>, slots: &[Slot]) {
         let tables: Vec<_> = slots.iter().filter_map(|&slot| self.get_table_id(slot)).collect();
-        self.fetch_client.prepare_fetches(slots);
+        self.expect_fetches(slots);
         self.loader_runtime.spawn(self.clone().load_tables(tables));
     }
 

@@ -5,12 +5,14 @@
 //! | main | accepting, leases, topology, reports, metrics | never |
 //! | `append` | append connections and the WAL write | yes |
 //! | `read` and its pool | read connections and copies from peers | the pool only |
+//! | `fetch` and its workers | fetches of keys that clients wait for | the workers only |
 //! | one per background task | see [`background`] | yes |
 
 mod append;
 mod background;
 mod control;
 mod copy;
+mod fetch;
 mod lease;
 mod metrics;
 mod rate_limiter;
@@ -52,6 +54,7 @@ struct Server {
     append_runtime: Handle,
     read_runtime: Handle,
     urgent_read_runtime: Handle,
+    fetch_jobs: crossbeam_channel::Sender<fetch::FetchJob>,
     append: AppendState,
     background: BackgroundState,
     copy_limiter: RateLimiter,
@@ -105,6 +108,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     let (node, writer) = StorageNode::start(disk, id, &controller.get_topology(), read_clock());
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
+    let (fetch_jobs, fetch_job_receiver) = crossbeam_channel::unbounded();
     let server = Arc::new(Server {
         node,
         network,
@@ -113,6 +117,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         append_runtime: spawn_runtime("append")?,
         read_runtime: spawn_runtime("read")?,
         urgent_read_runtime: spawn_runtime("fetch")?,
+        fetch_jobs,
         append: AppendState::default(),
         background: BackgroundState::new(&config),
         copy_limiter: RateLimiter::new(config.catch_up_rate.as_u64()),
@@ -128,6 +133,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     server.read_runtime.spawn(async { lower_thread_priority() });
     listener.set_runtime(Service::StorageControl, server.read_runtime.clone());
     background::spawn_threads(&server)?;
+    fetch::spawn_threads(&server, fetch_job_receiver)?;
     server.append_runtime.spawn(append::write_batches(server.clone(), writer));
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
@@ -183,7 +189,7 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
                 Service::Append => append::serve_connection(&server, id, connection).await,
                 Service::Lease => lease::serve_connection(&server, id, connection).await,
                 Service::Read | Service::UrgentRead => {
-                    read::serve_connection(&server, connection).await
+                    read::serve_connection(&server, preamble.service, connection).await
                 }
                 Service::StorageControl => control::serve_connection(&server, connection).await,
                 _ => Err(anyhow::anyhow!("a storage node does not provide this service")),

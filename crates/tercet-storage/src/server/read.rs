@@ -1,27 +1,36 @@
-//! Read connections. Each request runs on a pool thread, which blocks while its reader lags.
+//! Read connections. A request of unbounded size runs on a pool thread, which blocks while its
+//! reader lags.
 
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_log::message::{ReadRequest, ReadResponse};
-use tercet_net::{Connection, Receiver, Sender};
+use tercet_log::message::{ReadOperation, ReadRequest, ReadResponse};
+use tercet_net::{Connection, Receiver, Sender, Service};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::Server;
+use super::fetch::FetchJob;
 
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const MAX_QUEUED_RESPONSES: usize = 8;
+const MAX_QUEUED_URGENT_RESPONSES: usize = 32;
 /// A reader that accepts nothing for this long loses its threads and the files that it pins.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
+pub(super) type Responses = Vec<ReadResponse>;
+
 pub(super) async fn serve_connection(
     server: &Arc<Server>,
+    service: Service,
     connection: Connection,
 ) -> anyhow::Result<()> {
-    let (response_sender, responses) = mpsc::channel(MAX_QUEUED_RESPONSES);
+    let (response_sender, responses) = mpsc::channel(match service {
+        Service::UrgentRead => MAX_QUEUED_URGENT_RESPONSES,
+        _ => MAX_QUEUED_RESPONSES,
+    });
     tokio::select! {
         result = receive_requests(server, connection.receiver, response_sender) => Ok(result?),
         result = send_responses(connection.sender, responses) => Ok(result?),
@@ -31,22 +40,26 @@ pub(super) async fn serve_connection(
 async fn receive_requests(
     server: &Arc<Server>,
     mut receiver: Receiver,
-    responses: mpsc::Sender<ReadResponse>,
+    responses: mpsc::Sender<Responses>,
 ) -> io::Result<()> {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
     loop {
         let request: ReadRequest = receiver.receive().await?;
-        let permit = permits.clone().acquire_owned().await;
         server.metrics.count_read(&request.operation);
+        if let ReadOperation::Fetch { max_key_bytes: Some(_), .. } = request.operation {
+            let permit = responses.clone().reserve_owned().await.map_err(io::Error::other)?;
+            _ = server.fetch_jobs.send(FetchJob { request, permit });
+            continue;
+        }
+        let permit = permits.clone().acquire_owned().await;
         let (server, responses) = (server.clone(), responses.clone());
         tokio::task::spawn_blocking(move || {
-            server.node.serve_read(
-                &request,
-                &mut |response| match responses.blocking_send(response) {
-                    Ok(()) => ControlFlow::Continue(()),
-                    Err(_) => ControlFlow::Break(()),
-                },
-            );
+            server.node.serve_read(&request, &mut |response| match responses
+                .blocking_send(vec![response])
+            {
+                Ok(()) => ControlFlow::Continue(()),
+                Err(_) => ControlFlow::Break(()),
+            });
             drop(permit);
         });
     }
@@ -54,11 +67,12 @@ async fn receive_requests(
 
 async fn send_responses(
     mut sender: Sender,
-    mut responses: mpsc::Receiver<ReadResponse>,
+    mut responses: mpsc::Receiver<Responses>,
 ) -> io::Result<()> {
     let mut batch = Vec::new();
-    while responses.recv_many(&mut batch, MAX_QUEUED_RESPONSES).await > 0 {
-        for response in batch.drain(..) {
+    let max_count = responses.max_capacity();
+    while responses.recv_many(&mut batch, max_count).await > 0 {
+        for response in batch.drain(..).flatten() {
             sender.enqueue(&response)?;
         }
         timeout(SEND_TIMEOUT, sender.flush()).await??;
