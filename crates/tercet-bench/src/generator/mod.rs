@@ -117,6 +117,11 @@ pub struct LoadConfig {
     #[arg(long, default_value = "1000")]
     pub connections: NonZeroUsize,
 
+    /// Largest percentage of a node's connections that carry retries, such as the backlog of a slot
+    /// that has recovered. Each thread uses at least one
+    #[arg(long, default_value = "25")]
+    pub retry_percent: NonZeroUsize,
+
     /// Operations that a connection sends together
     #[arg(long, default_value = "1")]
     pub pipeline: NonZeroUsize,

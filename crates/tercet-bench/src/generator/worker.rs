@@ -262,7 +262,8 @@ impl<'a, W: Workload> Worker<'a, W> {
             let node = &mut self.router.nodes[node_index];
             let Some(&index) = node.idle_connections.front() else { return };
             let is_retry = !node.retry_queue.is_empty()
-                && node.retrying_connection_count < self.connections_per_node.div_ceil(4);
+                && node.retrying_connection_count * 100
+                    < self.connections_per_node * self.config.retry_percent.get();
             let is_due = |request: &Request<_>| {
                 self.is_draining || request.intended_time + MAX_PIPELINE_WAIT <= now
             };

@@ -47,6 +47,23 @@ fn measure_scan(
 }
 
 #[test]
+fn preparing_fetches_reads_only_indexes_and_changes_no_result() {
+    let mut node = create_node_with_large_key();
+    node.commit(1, (0..1000).map(|index| encode_set(&index.to_string(), b"unflushed"))).unwrap();
+    let before = node.engine.get_statistics();
+    node.engine.prepare_fetches(&[0, 1, 2]).unwrap();
+    let read_bytes =
+        node.engine.get_statistics().run_read_bytes_total - before.run_read_bytes_total;
+    assert!((1..before.run_bytes / 20).contains(&read_bytes), "read_bytes {read_bytes}");
+
+    node.commit(1, [encode_set("1", b"newest")]).unwrap();
+    for (key, expected) in [("1", "newest"), ("999", "unflushed"), ("1000", "value")] {
+        let output = node.scan(create_request(1, select_key(key, HashRange::ALL))).unwrap();
+        assert_eq!(output.effects, encode_set(key, expected.as_bytes()));
+    }
+}
+
+#[test]
 fn partial_reads_skip_the_rest_of_the_slot() {
     let node = create_node_with_large_key();
     let run_bytes = node.engine.get_statistics().run_bytes;
