@@ -3,5 +3,6 @@
 mod capacity;
 mod recovery;
 mod scale;
+mod scale_out;
 mod status;
 mod support;
