@@ -1,17 +1,18 @@
 //! Data for takeover experiments, and the timing of one slot's takeover.
 
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use tercet_resp::Value;
-use tercet_testkit::{ClusterClient, DEFAULT_TIMEOUT, Node, Role, SlotOwner};
+use tercet_testkit::{ClusterClient, DEFAULT_TIMEOUT, Node, NodeIndex, Role, SlotOwner};
 
 use crate::experiment::{Experiment, System};
-use crate::generator::{Run, get_slot_tag};
+use crate::generator::{Endpoint, Run, get_slot_tag};
 use crate::report::Report;
 use crate::statistics::Latencies;
-use crate::testbed::{ScheduleResult, TercetCluster, Testbed, sum_metric};
+use crate::testbed::{FaultKind, FaultTargets, ScheduleResult, TercetCluster, Testbed, sum_metric};
 
 const BALLAST_VALUE_BYTES: u64 = 1000;
 /// The rest of a ballast value is zeros, so that three replicas of 33 GB fit on a small disk.
@@ -92,7 +93,9 @@ pub(crate) fn write_ballast(testbed: &TercetCluster, size: ByteSize) -> anyhow::
         "--keys {key_count} --value-size {BALLAST_RANDOM_BYTES} --command PING --setup 'SETRANGE {{<tag>}}:ballast:<key> {offset} <random>'"
     ))?;
     workload.tag_slots = get_first_node_slots(testbed)?;
+    let start_time = Instant::now();
     workload.preload(&testbed.get_endpoint(), &load)?;
+    eprintln!("wrote the ballast in {:.1?}", start_time.elapsed());
     ensure!(
         get_first_node_slots(testbed)? == workload.tag_slots,
         "slots of compute-0 moved during the preload"
@@ -105,6 +108,8 @@ pub(crate) struct WrittenTail {
     logged_bytes: f64,
     /// Reads of the tail's data, each with its reply.
     samples: Vec<(Vec<String>, Value)>,
+    /// The node that took the slot over in the previous round.
+    previous_claimant: Mutex<Option<NodeIndex>>,
 }
 
 impl WrittenTail {
@@ -113,7 +118,7 @@ impl WrittenTail {
         testbed: &TercetCluster,
         kind: LogTail,
     ) -> anyhow::Result<Self> {
-        let endpoint = testbed.get_endpoint();
+        let (endpoint, start_time) = (testbed.get_endpoint(), Instant::now());
         let (flags, reads) =
             kind.describe_workload(experiment, &format!("{{{}}}:tail", get_slot_tag(TAIL_SLOT)));
         let Experiment { workload, load, .. } = Experiment::parse_flags(&format!(
@@ -138,6 +143,7 @@ impl WrittenTail {
             testbed.find_owner(TAIL_SLOT)? == owner,
             "slot {TAIL_SLOT} moved while its tail was written"
         );
+        eprintln!("wrote the log tail in {:.1?}", start_time.elapsed());
         let mut client = ClusterClient::new(endpoint.addresses);
         let take_sample = |read: &String| {
             let command: Vec<_> = read.split(' ').map(str::to_owned).collect();
@@ -147,6 +153,7 @@ impl WrittenTail {
         Ok(Self {
             logged_bytes: get_logged_bytes()? - initial_bytes,
             samples: reads.iter().map(take_sample).collect(),
+            previous_claimant: Mutex::new(None),
         })
     }
 
@@ -156,6 +163,7 @@ impl WrittenTail {
         experiment: &Experiment,
         testbed: &mut TercetCluster,
     ) -> anyhow::Result<(Report, ScheduleResult)> {
+        self.restart_previous_claimant(testbed)?;
         testbed.evict_page_cache()?;
         let mut survivors = testbed.get_nodes().to_vec();
         survivors.remove(testbed.find_owner(TAIL_SLOT)?);
@@ -167,7 +175,30 @@ impl WrittenTail {
             })?;
         let disk_read_bytes = report.usage["storage"].disk_read_bytes as f64;
         report.measurements.insert("disk read GB".to_owned(), disk_read_bytes / 1e9);
+        let claimants = Endpoint {
+            addresses: survivors.into_iter().map(|node| node.address).collect(),
+            ..Endpoint::default()
+        };
+        let slot_map = claimants.read_slot_map()?;
+        let owner = slot_map.iter().find(|owner| owner.slots.contains(&TAIL_SLOT));
+        let address = &owner.with_context(|| format!("slot {TAIL_SLOT} has no owner"))?.address;
+        *self.previous_claimant.lock().unwrap() =
+            testbed.get_nodes().iter().position(|node| node.address == *address);
         Ok((report, schedule))
+    }
+
+    /// Ensures that no process except the owner has ever held the slot, and so has its memory mapped.
+    fn restart_previous_claimant(&self, testbed: &mut TercetCluster) -> anyhow::Result<()> {
+        let owner = testbed.find_owner(TAIL_SLOT)?;
+        let Some(claimant) =
+            self.previous_claimant.lock().unwrap().take().filter(|&node| node != owner)
+        else {
+            return Ok(());
+        };
+        let targets = FaultTargets { nodes: vec![claimant], peers: Vec::new() };
+        testbed.inject_fault(FaultKind::Kill, &targets)?;
+        testbed.end_fault(FaultKind::Kill, &targets)?;
+        testbed.wait_until_recovered()
     }
 
     /// Times the slot's recovery from `fault_time`, and checks that each sampled read is unchanged.
