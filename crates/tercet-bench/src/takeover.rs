@@ -54,9 +54,10 @@ impl LogTail {
         match self {
             Self::Distinct => describe_strings(key_count, 0.0),
             Self::Overwrite => describe_strings(key_count.min(1_000_000), 0.99),
+            // Ascending scores are quick to write. A load receives them in member hash order.
             Self::SortedSet => (
                 format!(
-                    "--keys 1 --members {member_count} --setup 'ZADD {key} [ <integer> user<member> ]' --command 'ZINCRBY {key} <integer> user<member>'"
+                    "--keys 1 --members {member_count} --setup 'ZADD {key} [ <sequence> user<member> ]' --command 'ZINCRBY {key} 1 user<member>'"
                 ),
                 format_samples(&format!("ZREVRANK {key} user"), member_count),
             ),
