@@ -34,7 +34,7 @@ pub struct ReplicaChange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Preload {
     AllKeys,
-    /// The owner is degraded, so only keys that are too large to fetch on demand are loaded.
+    /// The owner is degraded, so only keys that are too large to fetch on demand must be loaded.
     LargeKeys,
 }
 

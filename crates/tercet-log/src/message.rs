@@ -227,11 +227,9 @@ pub enum ReadOperation {
     /// Each slot's durable records from the given LSN on: `Records` items, in which slots may
     /// interleave, and one `LogEnd` or `Failed` per slot after its records.
     ReadLog { starts: Vec<(Slot, Lsn)>, committed_only: bool },
-    /// Like `Scan`, but only the keys whose estimated size exceeds `min_key_bytes`.
-    ScanLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
     /// A hint that fetches of these slots will follow. It is answered with no item.
     PrepareFetches { slots: Vec<Slot> },
-    /// Like `ScanLargeKeys`, but each key is only named, by a `LargeKey` item.
+    /// Like `Scan`, but with only the `LargeKey` items of the keys that exceed `min_key_bytes`.
     ListLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
 }
 

@@ -128,6 +128,11 @@ impl TakeoverPlanner {
     ) -> Verdict {
         let Round { now, liveness, .. } = *round;
         let owner = placement.assigned_owner;
+        if placement.handoff.is_some() && !self.backoffs.is_empty() {
+            // A planned handoff starts only from a served slot, so any cascade has ended.
+            self.backoffs[usize::from(range.first)..=usize::from(range.last)]
+                .fill(Backoff::default());
+        }
         let is_suspected = if liveness.is_owner_renewing(placement) {
             liveness.is_owner_blocked(placement) && can_other_node_commit(round, placement)
         } else if liveness.get_compute_health(owner.node).has_exited() {

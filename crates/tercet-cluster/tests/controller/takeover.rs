@@ -55,6 +55,19 @@ fn takes_over_from_paused_node_only_after_timeout() {
 }
 
 #[test]
+fn timeout_does_not_grow_if_slots_return_between_takeovers() {
+    let mut cluster = MockCluster::start(6, 6);
+    let node = cluster.get_owner(0);
+    for _ in 0..6 {
+        cluster.get_node_mut(node).state = ProcessState::Paused;
+        assert_eq!(cluster.run_until(|cluster| cluster.count_slots(node) == 0), 1600 * MILLISECOND);
+        cluster.get_node_mut(node).state = ProcessState::Running;
+        cluster.run_until(|cluster| cluster.get_owner(0) == node);
+        cluster.run_until_stable();
+    }
+}
+
+#[test]
 fn new_leader_takes_over_lost_zone() {
     let mut cluster = MockCluster::start(60, 30);
     cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);

@@ -92,7 +92,7 @@ impl Claims {
         let table = match snapshot {
             None if is_held => None,
             None => Some(self.residency.create_table(adopted.lsn)),
-            Some(snapshot) if snapshot.lsn >= adopted.lsn => Some(snapshot.table),
+            Some(snapshot) if snapshot.position.lsn >= adopted.lsn => Some(snapshot.table),
             Some(snapshot) => {
                 let catch_up = self.queued_catch_ups.entry((epoch, replicas)).or_default();
                 catch_up.snapshots.insert(slot, snapshot);
@@ -138,7 +138,8 @@ impl Claims {
         let CatchUp { mut snapshots, target_lsns } = catch_up;
         for (slot, lsn) in target_lsns {
             if self.find_claim(slot, epoch).is_some() {
-                let current = snapshots.extract_if(slot..=slot, |_, old| old.lsn >= lsn).next();
+                let current =
+                    snapshots.extract_if(slot..=slot, |_, old| old.position.lsn >= lsn).next();
                 let table =
                     current.map_or_else(|| self.residency.create_table(lsn), |entry| entry.1.table);
                 self.install_table(slot, Some(table)).await;

@@ -85,7 +85,7 @@ impl Manager {
                 Some((epoch, catch_up)) = self.claims.join_catch_up() => {
                     self.claims.handle_caught_up(epoch, catch_up).await;
                 }
-                Some(ranges) = self.preloads.wait_for_batch() => {
+                ranges = self.preloads.wait_for_batch() => {
                     let (target, incarnation) = self.identity;
                     let command = ClientCommand::HandoffReady { target, incarnation, ranges };
                     self.controller.submit_command(command);

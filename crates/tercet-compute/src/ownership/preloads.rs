@@ -3,20 +3,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use tercet_cluster::Preload;
 use tercet_log::{Slot, SlotRange};
-use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::task::JoinSet;
+use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
+use tokio::time::{Instant, timeout_at};
 
-use crate::residency::{PreloadTokens, ResidencyManager, Snapshot, Snapshots};
+use crate::residency::{PreloadTokens, ResidencyManager, ScannedBatch, Snapshot, Snapshots};
 use crate::slots::Slots;
 
 /// Slots are preloaded and handed off in batches of this size, which bounds each batch's pause.
 const BATCH_SLOT_COUNT: usize = 256;
-/// In an evacuation, the slots of a range that have large keys load in this many batches.
-const MAX_LARGE_KEY_BATCH_COUNT: usize = 8;
+/// In an evacuation, slots that are not scanned by then are served before they are loaded.
+const EVACUATION_SCAN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a claim takes over from its slot's preload.
 #[derive(Default)]
@@ -33,65 +33,93 @@ struct PendingPreload {
     token: Arc<()>,
 }
 
-#[derive(Default)]
 struct ReadyBatch {
     tokens: PreloadTokens,
     snapshots: Snapshots,
     handoff_guard: Option<Arc<OwnedMutexGuard<()>>>,
-    /// Slots that are not ready, because they have large keys.
-    deferred_tokens: PreloadTokens,
+}
+
+/// The preload of one batch.
+struct BatchTask {
+    residency: Arc<ResidencyManager>,
+    sender: mpsc::UnboundedSender<ReadyBatch>,
+    start_time: Instant,
+}
+
+impl BatchTask {
+    async fn run_planned(self, tokens: PreloadTokens, handoff_lock: Arc<Mutex<()>>) {
+        let mut batch = ScannedBatch::default();
+        self.residency.preload_slots(&tokens, &mut batch).await;
+        self.send_batch(tokens, batch, Some(handoff_lock.lock_owned().await)).await;
+    }
+
+    /// Only slots with large keys wait beyond the timeout, because they would answer TRYAGAIN.
+    async fn run_evacuation(self, mut tokens: PreloadTokens) {
+        let large_keys = self.residency.list_large_keys(&tokens).await;
+        let large_tokens = tokens.extract_if(.., |slot, _| large_keys.contains_key(slot)).collect();
+        let preload_large_slots = async {
+            let batch = self.residency.preload_large_keys(&large_tokens, &large_keys).await;
+            self.send_batch(large_tokens, batch, None).await;
+        };
+        let preload_other_slots = async {
+            let mut batch = ScannedBatch::default();
+            let deadline = self.start_time + EVACUATION_SCAN_TIMEOUT;
+            _ = timeout_at(deadline, self.residency.preload_slots(&tokens, &mut batch)).await;
+            self.send_batch(tokens, batch, None).await;
+        };
+        tokio::join!(preload_large_slots, preload_other_slots);
+    }
+
+    async fn send_batch(
+        &self,
+        tokens: PreloadTokens,
+        batch: ScannedBatch,
+        handoff_guard: Option<OwnedMutexGuard<()>>,
+    ) {
+        let Some(&first_slot) = tokens.keys().next() else { return };
+        let snapshots = self.residency.update_snapshots(batch).await;
+        let (slot_count, snapshot_count) = (tokens.len(), snapshots.len());
+        let preload_time = self.start_time.elapsed();
+        tracing::info!(first_slot, slot_count, snapshot_count, ?preload_time, "preloaded slots");
+        let handoff_guard = handoff_guard.map(Arc::new);
+        _ = self.sender.send(ReadyBatch { tokens, snapshots, handoff_guard });
+    }
 }
 
 pub(super) struct Preloads {
     residency: Arc<ResidencyManager>,
     slots: Arc<Slots>,
     pending: BTreeMap<Slot, Box<PendingPreload>>,
-    tasks: JoinSet<ReadyBatch>,
+    sender: mpsc::UnboundedSender<ReadyBatch>,
+    ready_batches: mpsc::UnboundedReceiver<ReadyBatch>,
     /// Batches that are handed off together all pause for as long as their sum takes.
     handoff_lock: Arc<Mutex<()>>,
 }
 
 impl Preloads {
     pub fn new(residency: Arc<ResidencyManager>, slots: Arc<Slots>) -> Self {
-        let (pending, tasks, handoff_lock) = Default::default();
-        Self { residency, slots, pending, tasks, handoff_lock }
+        let (pending, handoff_lock) = Default::default();
+        let (sender, ready_batches) = mpsc::unbounded_channel();
+        Self { residency, slots, pending, sender, ready_batches, handoff_lock }
     }
 
     /// The slots of `range` share their replicas.
     pub fn start_preload(&mut self, range: SlotRange, preload: Preload) {
-        let mut tokens = PreloadTokens::new();
-        for slot in range.iter() {
-            self.cancel_preload(slot);
-            tokens.insert(slot, Arc::downgrade(&self.pending.entry(slot).or_default().token));
-        }
-        if preload == Preload::AllKeys {
-            return self.spawn_batches(tokens, BATCH_SLOT_COUNT, preload);
-        }
-        // An evacuation is urgent, so the slots without a large key are ready at once.
-        let residency = self.residency.clone();
-        let task = async move {
-            let large_slots = residency.find_slots_with_large_keys(&tokens).await;
-            let deferred_tokens =
-                tokens.extract_if(.., |slot, _| large_slots.contains(slot)).collect();
-            ReadyBatch { tokens, deferred_tokens, ..ReadyBatch::default() }
-        };
-        self.tasks.spawn_on(task, &self.residency.loader_runtime);
-    }
-
-    fn spawn_batches(&mut self, tokens: PreloadTokens, batch_slot_count: usize, preload: Preload) {
-        for batch in Vec::from_iter(tokens).chunks(batch_slot_count) {
-            let tokens = PreloadTokens::from_iter(batch.iter().cloned());
-            let (residency, handoff_lock) = (self.residency.clone(), self.handoff_lock.clone());
-            let task = async move {
-                let start_time = Instant::now();
-                let (snapshots, guard) =
-                    residency.preload_slots(&tokens, preload, handoff_lock.lock_owned()).await;
-                let preload_time = start_time.elapsed();
-                tracing::info!(slot_count = snapshots.len(), ?preload_time, "preloaded slots");
-                let handoff_guard = Some(Arc::new(guard));
-                ReadyBatch { tokens, snapshots, handoff_guard, ..ReadyBatch::default() }
+        for batch in Vec::from_iter(range.iter()).chunks(BATCH_SLOT_COUNT) {
+            let mut tokens = PreloadTokens::new();
+            for &slot in batch {
+                self.cancel_preload(slot);
+                tokens.insert(slot, Arc::downgrade(&self.pending.entry(slot).or_default().token));
+            }
+            let (residency, sender) = (self.residency.clone(), self.sender.clone());
+            let task = BatchTask { residency, sender, start_time: Instant::now() };
+            let runtime = &self.residency.loader_runtime;
+            match preload {
+                Preload::AllKeys => {
+                    runtime.spawn(task.run_planned(tokens, self.handoff_lock.clone()))
+                }
+                Preload::LargeKeys => runtime.spawn(task.run_evacuation(tokens)),
             };
-            self.tasks.spawn_on(task, &self.residency.loader_runtime);
         }
     }
 
@@ -105,13 +133,12 @@ impl Preloads {
         self.pending.remove(&slot).map(|preload| preload.result).unwrap_or_default()
     }
 
-    /// Returns the next slots to report as ready, or `None` if no preload is running.
-    /// Cancellation loses nothing.
-    pub async fn wait_for_batch(&mut self) -> Option<Vec<SlotRange>> {
+    /// Returns the next slots to report as ready. Cancellation loses nothing.
+    pub async fn wait_for_batch(&mut self) -> Vec<SlotRange> {
         let mut ready_slots = Vec::new();
         while ready_slots.is_empty() {
-            let ReadyBatch { tokens, mut snapshots, handoff_guard, deferred_tokens } =
-                self.tasks.join_next().await?.expect("a panic aborts");
+            let ReadyBatch { tokens, mut snapshots, handoff_guard } =
+                self.ready_batches.recv().await.expect("`self` has a sender");
             for (slot, _) in tokens.into_iter().filter(|(_, token)| token.strong_count() > 0) {
                 let (snapshot, _handoff_guard) = (snapshots.remove(&slot), handoff_guard.clone());
                 self.pending.entry(slot).or_default().result =
@@ -119,9 +146,7 @@ impl Preloads {
                 ready_slots.push((slot, ()));
             }
             self.slots.drop_in_background(snapshots);
-            let batch_slot_count = deferred_tokens.len().div_ceil(MAX_LARGE_KEY_BATCH_COUNT);
-            self.spawn_batches(deferred_tokens, batch_slot_count.max(1), Preload::LargeKeys);
         }
-        Some(SlotRange::coalesce(ready_slots).into_iter().map(|(range, ())| range).collect())
+        SlotRange::coalesce(ready_slots).into_iter().map(|(range, ())| range).collect()
     }
 }

@@ -1,13 +1,13 @@
 //! Loads one large key, in parallel member ranges if it has members.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tercet_data::{KeyBuilder, LoadedKey, ValueType};
-use tercet_log::message::{ReadItem, ReadOperation};
-use tercet_log::{HashRange, Slot};
+use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
+use tercet_log::{HashRange, Lsn, Slot};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -17,8 +17,18 @@ use super::{FetchError, ResidencyManager};
 const MIN_BYTES_PER_RANGE: u64 = 4 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
+/// The state of a slot that a load reads.
+#[derive(Clone)]
+pub(super) enum KeySource {
+    /// At least this node's commit LSN, for as long as it owns the slot.
+    OwnedSlot,
+    /// Any committed state, for as long as the token has an owner.
+    Preload(Weak<()>),
+}
+
 /// One member range of a key.
 struct RangeJob {
+    source: KeySource,
     slot: Slot,
     key: Bytes,
     range_index: usize,
@@ -34,6 +44,17 @@ impl ResidencyManager {
         key: &Bytes,
         estimated_bytes: u64,
     ) -> Result<LoadedKey, FetchError> {
+        Ok(self.read_large_key(slot, key, estimated_bytes, &KeySource::OwnedSlot).await?.0)
+    }
+
+    /// Also returns the least LSN at which a member range was read.
+    pub(super) async fn read_large_key(
+        self: &Arc<Self>,
+        slot: Slot,
+        key: &Bytes,
+        estimated_bytes: u64,
+        source: &KeySource,
+    ) -> Result<(LoadedKey, Lsn), FetchError> {
         let _permit = self.large_key_permits.acquire().await;
         let start = Instant::now();
         let range_count =
@@ -41,7 +62,8 @@ impl ResidencyManager {
         let mut ranges = HashRange::ALL.split(range_count).enumerate();
         let mut tasks = JoinSet::new();
         let mut spawn_range = |(range_index, member_range), type_sender| {
-            let job = RangeJob { slot, key: key.clone(), range_index, member_range, type_sender };
+            let (source, key) = (source.clone(), key.clone());
+            let job = RangeJob { source, slot, key, range_index, member_range, type_sender };
             tasks.spawn_on(self.clone().load_member_range(job), &self.loader_runtime);
         };
         // Any range of a string, list or stream is the whole value, so the type decides.
@@ -51,7 +73,8 @@ impl ResidencyManager {
             matches!(value_type.await, Ok(ValueType::Hash | ValueType::Set | ValueType::SortedSet));
         ranges.filter(|_| has_members).for_each(|range| spawn_range(range, None));
 
-        let mut parts = tasks.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let (mut parts, lsns): (Vec<_>, Vec<_>) =
+            tasks.join_all().await.into_iter().collect::<Result<_, _>>()?;
         let transfer_time = start.elapsed();
         let (sender, loaded) = oneshot::channel();
         rayon::spawn(move || {
@@ -62,17 +85,25 @@ impl ResidencyManager {
         });
         let loaded = loaded.await.expect("a panic aborts");
         tracing::info!(slot, estimated_bytes, ?transfer_time, total_time = ?start.elapsed(), "loaded a large key");
-        loaded.ok_or(FetchError::Loading)
+        loaded.zip(lsns.into_iter().min()).ok_or(FetchError::Loading)
     }
 
     async fn load_member_range(
         self: Arc<Self>,
         mut job: RangeJob,
-    ) -> Result<KeyBuilder, FetchError> {
+    ) -> Result<(KeyBuilder, Lsn), FetchError> {
         let mut attempt = 0;
         loop {
-            let target = self.get_read_target(job.slot).ok_or(FetchError::Unavailable)?;
             let RangeJob { slot, member_range, .. } = job;
+            let target = match &job.source {
+                KeySource::OwnedSlot => self.get_read_target(slot),
+                KeySource::Preload(token) => (token.strong_count() > 0).then_some(ReadTarget {
+                    slot,
+                    owner_epoch: None,
+                    min_lsn: 0,
+                }),
+            };
+            let target = target.ok_or(FetchError::Unavailable)?;
             let operation = ReadOperation::Fetch {
                 target,
                 key: job.key.clone(),
@@ -80,7 +111,7 @@ impl ResidencyManager {
                 max_key_bytes: None,
             };
             match self.stream_member_range(&mut job, operation, attempt).await {
-                Ok(builder) => return Ok(builder),
+                Ok(part) => return Ok(part),
                 Err(error) => tracing::debug!(slot, %error, "cannot load a large key"),
             }
             sleep(RETRY_DELAY * attempt.min(50)).await;
@@ -93,7 +124,7 @@ impl ResidencyManager {
         job: &mut RangeJob,
         operation: ReadOperation,
         attempt: u32,
-    ) -> io::Result<KeyBuilder> {
+    ) -> io::Result<(KeyBuilder, Lsn)> {
         let mut stream =
             self.reader.open_stream(job.slot, operation, job.range_index, attempt).await?;
         let mut builder = KeyBuilder::new(job.member_range.first..=job.member_range.last);
@@ -107,7 +138,7 @@ impl ResidencyManager {
                         _ = sender.send(value_type);
                     }
                 }
-                Some(ReadItem::SnapshotEnd { .. }) => return Ok(builder),
+                Some(ReadItem::SnapshotEnd { lsn, .. }) => return Ok((builder, lsn)),
                 other => return Err(io::Error::other(format!("the replica answered {other:?}"))),
             }
         }

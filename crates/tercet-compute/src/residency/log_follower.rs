@@ -5,12 +5,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use tercet_data::SlotTable;
+use tercet_data::effect::{EffectClass, EffectError, decode_effects};
 use tercet_log::message::{ReadItem, ReadOperation};
 use tercet_log::{Lsn, REPLICA_COUNT, RecordBatch, Slot};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::{ResidencyManager, Snapshots};
+use super::{ResidencyManager, ScannedBatch, Snapshot, Snapshots};
 
 /// Shorter than a flush, so that the records are still in the replica's memory.
 const BUFFER_INTERVAL: Duration = Duration::from_millis(100);
@@ -20,6 +23,47 @@ const SHORT_PASS_DURATION: Duration = Duration::from_millis(5);
 const MAX_PASS_COUNT: u32 = 8;
 /// Clients wait meanwhile. After this long, serving with no key resident is the lesser cost.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// Which records a preloaded table contains.
+pub(crate) struct ReplayPosition {
+    pub lsn: Lsn,
+    /// Keys that were read by themselves, each with the least LSN of its member ranges. Member
+    /// updates and deadlines are idempotent, so the ranges that are ahead of it converge by replay.
+    key_lsns: BTreeMap<Bytes, Lsn>,
+}
+
+impl ReplayPosition {
+    pub(super) fn from_lsn(lsn: Lsn) -> Self {
+        Self { lsn, key_lsns: BTreeMap::new() }
+    }
+
+    pub(super) fn from_key_lsns(key_lsns: BTreeMap<Bytes, Lsn>) -> Option<Self> {
+        Some(Self { lsn: *key_lsns.values().min()?, key_lsns })
+    }
+
+    /// Skips the record at `lsn` unless it is the next one.
+    fn apply_record(
+        &mut self,
+        table: &mut SlotTable,
+        lsn: Lsn,
+        effects: &[u8],
+    ) -> Result<(), EffectError> {
+        if lsn != self.lsn + 1 {
+            return Ok(());
+        }
+        self.lsn = lsn;
+        for effect in decode_effects(effects) {
+            let effect = effect?;
+            if effect.class() == EffectClass::Clear {
+                self.key_lsns.clear();
+            }
+            if self.key_lsns.get(effect.key) < Some(&lsn) {
+                table.apply_effect(effect)?;
+            }
+        }
+        Ok(())
+    }
+}
 
 /// The records that commit while slots are scanned. Once a replica has flushed them, it can supply
 /// them only by reading its WAL, and only until that is recycled.
@@ -49,21 +93,24 @@ impl LogBuffer {
 }
 
 impl ResidencyManager {
-    /// Brings `snapshots` close to the end of their logs, which still grow.
-    pub(super) async fn update_snapshots(&self, snapshots: &mut Snapshots, mut buffer: LogBuffer) {
-        while let Ok(records) = buffer.0.try_recv() {
-            apply_records(snapshots, records);
+    /// Brings the snapshots close to the end of their logs, which still grow.
+    pub(crate) async fn update_snapshots(&self, batch: ScannedBatch) -> Snapshots {
+        let mut snapshots = batch.snapshots;
+        if let Some(LogBuffer(mut receiver)) = batch.log_buffer {
+            while let Ok(records) = receiver.try_recv() {
+                apply_records(&mut snapshots, records);
+            }
         }
-        drop(buffer);
         let mut attempt = 0;
         for _ in 0..MAX_PASS_COUNT {
             let start_time = Instant::now();
-            match self.follow_logs(snapshots, attempt).await {
+            match self.follow_logs(&mut snapshots, attempt).await {
                 Ok(()) if start_time.elapsed() < SHORT_PASS_DURATION => break,
                 Ok(()) => {}
                 Err(_) => attempt += 1,
             }
         }
+        snapshots
     }
 
     /// Tries to bring each snapshot to the LSN that `target_lsns` has for its slot.
@@ -74,7 +121,10 @@ impl ResidencyManager {
     ) {
         let follow = async {
             for attempt in 0.. {
-                if snapshots.iter().all(|(slot, snapshot)| snapshot.lsn >= target_lsns[slot]) {
+                if snapshots
+                    .iter()
+                    .all(|(slot, snapshot)| snapshot.position.lsn >= target_lsns[slot])
+                {
                     return;
                 }
                 if attempt >= REPLICA_COUNT as u32 {
@@ -87,7 +137,8 @@ impl ResidencyManager {
     }
 
     async fn follow_logs(&self, snapshots: &mut Snapshots, attempt: u32) -> io::Result<()> {
-        let starts = snapshots.iter().map(|(&slot, snapshot)| (slot, snapshot.lsn + 1)).collect();
+        let starts =
+            snapshots.iter().map(|(&slot, snapshot)| (slot, snapshot.position.lsn + 1)).collect();
         self.read_logs(starts, attempt, |records| apply_records(snapshots, records)).await.map(drop)
     }
 
@@ -118,11 +169,65 @@ impl ResidencyManager {
 fn apply_records(snapshots: &mut Snapshots, records: RecordBatch) {
     for record in records.decode().map_while(Result::ok) {
         let (slot, lsn) = (record.header().slot, record.header().lsn);
-        if let Some(snapshot) = snapshots.get_mut(&slot).filter(|old| old.lsn + 1 == lsn) {
-            snapshot.lsn = lsn;
-            if let Err(error) = snapshot.table.apply_effects(record.payload()) {
-                tracing::error!(slot, lsn, %error, "a record does not apply to the preloaded slot");
-                snapshots.remove(&slot);
+        if let Some(Snapshot { table, position, .. }) = snapshots.get_mut(&slot)
+            && let Err(error) = position.apply_record(table, lsn, record.payload())
+        {
+            tracing::warn!(slot, lsn, %error, "a record does not apply to the preloaded slot");
+            snapshots.remove(&slot);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+    use tercet_data::{End, KeyHasher, ValueView};
+
+    use super::*;
+
+    const KEYS: [&[u8]; 2] = [b"first", b"second"];
+
+    fn read_list(table: &mut SlotTable, key: &[u8]) -> Vec<u8> {
+        match table.begin(0, &mut Vec::new()).get_value(key).unwrap() {
+            Some(ValueView::List(list)) => list.iter().map(|element| element[0]).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn push_element(table: &mut SlotTable, key: &[u8], element: u8, effects: &mut Vec<u8>) {
+        table.begin(0, effects).write_list(key).unwrap().push(End::Back, &[element]);
+    }
+
+    #[test]
+    fn keys_read_at_different_lsns_converge() {
+        for seed in 0..500 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let [mut source, mut copy] = [(); 2].map(|()| SlotTable::new(KeyHasher::new(1)));
+            let key_lsns =
+                BTreeMap::from(KEYS.map(|key| (Bytes::from(key), rng.random_range(1..=20))));
+            let mut records = Vec::new();
+            for lsn in 1..=20 {
+                let (key, mut effects) = (KEYS[rng.random_range(0..KEYS.len())], Vec::new());
+                match rng.random_range(0..15) {
+                    0 => source.begin(0, &mut effects).clear(),
+                    1 => _ = source.begin(0, &mut effects).delete(key),
+                    _ => push_element(&mut source, key, lsn as u8, &mut effects),
+                }
+                records.push((lsn, effects));
+                for key in KEYS.into_iter().filter(|&key| key_lsns[key] == lsn) {
+                    for element in read_list(&mut source, key) {
+                        push_element(&mut copy, key, element, &mut Vec::new());
+                    }
+                }
+            }
+            let mut position = ReplayPosition::from_key_lsns(key_lsns).unwrap();
+            // A gap and a repetition.
+            for (lsn, effects) in records[10..].iter().chain(&records) {
+                position.apply_record(&mut copy, *lsn, effects).unwrap();
+            }
+            for key in KEYS {
+                assert_eq!(read_list(&mut copy, key), read_list(&mut source, key), "seed {seed}");
             }
         }
     }

@@ -39,7 +39,7 @@ pub use self::keys::FetchError;
 pub(crate) use self::memory::MemoryBudget;
 use self::metrics::Metrics;
 use self::pacer::Pacer;
-pub(crate) use self::preload::{PreloadTokens, Snapshot, Snapshots};
+pub(crate) use self::preload::{PreloadTokens, ScannedBatch, Snapshot, Snapshots};
 use self::reader::StorageReader;
 use crate::ComputeConfig;
 use crate::replication::SlotLog;

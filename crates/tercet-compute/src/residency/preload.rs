@@ -5,24 +5,25 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tercet_cluster::Preload;
-use tercet_data::effect::decode_effects;
-use tercet_data::{FetchTicket, KeyBuilder, LoadedSegment, SegmentBuilder, SlotTable};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tercet_data::{LoadedSegment, SegmentBuilder, SlotTable};
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
-use tercet_log::{HashRange, Lsn, Slot};
+use tercet_log::{HashRange, Slot};
 use tokio::time::sleep;
 
-use super::log_follower::LogBuffer;
+use super::large_keys::KeySource;
+use super::log_follower::{LogBuffer, ReplayPosition};
 use super::memory::Reservation;
 use super::reader::ReadStream;
 use super::{LARGE_KEY_BYTES, ResidencyManager};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
-/// A slot's committed state at `lsn`.
+/// A slot's committed state at `position`.
 pub(crate) struct Snapshot {
     pub table: SlotTable,
-    pub lsn: Lsn,
+    pub position: ReplayPosition,
     _reservation: Reservation,
 }
 
@@ -31,6 +32,16 @@ pub(crate) type Snapshots = BTreeMap<Slot, Snapshot>;
 
 /// Slots that share their replicas. A slot's preload is cancelled once its token has no owner.
 pub(crate) type PreloadTokens = BTreeMap<Slot, Weak<()>>;
+
+/// By slot, each large key and its estimated size in bytes.
+pub(crate) type LargeKeys = BTreeMap<Slot, BTreeMap<Bytes, u64>>;
+
+/// Snapshots, and the records that have committed since their scan began.
+#[derive(Default)]
+pub(crate) struct ScannedBatch {
+    pub(super) snapshots: Snapshots,
+    pub(super) log_buffer: Option<LogBuffer>,
+}
 
 /// Waits before a repeated `attempt`, and returns the slots that are neither cancelled nor done.
 async fn select_targets(
@@ -52,39 +63,60 @@ async fn select_targets(
 }
 
 impl ResidencyManager {
-    /// Retries until every slot that is not cancelled is scanned. Then waits for `permit`, and
-    /// returns it with snapshots that are a few milliseconds old.
-    pub(crate) async fn preload_slots<P>(
+    /// Retries until every slot that is not cancelled is in `batch`. If the future is dropped,
+    /// `batch` keeps the complete slots.
+    pub(crate) async fn preload_slots(
         self: &Arc<Self>,
         tokens: &PreloadTokens,
-        preload: Preload,
-        permit: impl Future<Output = P>,
-    ) -> (Snapshots, P) {
-        let scan_permit = self.scan_permits.acquire().await;
-        let log_buffer = LogBuffer::start(self, tokens.keys().copied()).await;
-        let mut snapshots = Snapshots::new();
+        batch: &mut ScannedBatch,
+    ) {
+        let _permit = self.scan_permits.acquire().await;
+        batch.log_buffer = Some(LogBuffer::start(self, tokens.keys().copied()).await);
+        let snapshots = &mut batch.snapshots;
         for attempt in 0.. {
             let scanned_slots = BTreeSet::from_iter(snapshots.keys().copied());
             let Some(targets) = select_targets(tokens, attempt, &scanned_slots).await else {
                 break;
             };
-            if let Err(error) = self.scan_snapshots(targets, preload, attempt, &mut snapshots).await
-            {
+            if let Err(error) = self.scan_snapshots(targets, attempt, snapshots).await {
                 tracing::debug!(%error, "cannot preload slots");
             }
         }
-        drop(scan_permit);
-        let permit = permit.await;
-        self.update_snapshots(&mut snapshots, log_buffer).await;
-        (snapshots, permit)
+    }
+
+    /// Loads only `large_keys`, whose slots are those of `tokens`.
+    pub(crate) async fn preload_large_keys(
+        self: &Arc<Self>,
+        tokens: &PreloadTokens,
+        large_keys: &LargeKeys,
+    ) -> ScannedBatch {
+        let log_buffer = Some(LogBuffer::start(self, tokens.keys().copied()).await);
+        let loads = tokens.iter().map(|(&slot, token)| async move {
+            let source = KeySource::Preload(token.clone());
+            let keys = &large_keys[&slot];
+            let loads =
+                keys.iter().map(|(key, &size)| self.read_large_key(slot, key, size, &source));
+            let mut table = SlotTable::new_unloaded(self.reader.get_hasher());
+            let mut key_lsns = BTreeMap::new();
+            for (key, result) in keys.keys().zip(join_all(loads).await) {
+                let ((loaded, lsn), ticket) = (result.ok()?, table.begin_fetch(key)?);
+                table.install_key(&ticket, loaded);
+                key_lsns.insert(key.clone(), lsn);
+            }
+            let position = ReplayPosition::from_key_lsns(key_lsns)?;
+            let mut reservation = self.memory.create_reservation();
+            reservation.resize(table.memory_bytes() as u64);
+            Some((slot, Snapshot { table, position, _reservation: reservation }))
+        });
+        ScannedBatch {
+            snapshots: join_all(loads).await.into_iter().flatten().collect(),
+            log_buffer,
+        }
     }
 
     /// Retries until every slot that is not cancelled is checked.
-    pub(crate) async fn find_slots_with_large_keys(
-        &self,
-        tokens: &PreloadTokens,
-    ) -> BTreeSet<Slot> {
-        let (mut checked_slots, mut large_slots) = (BTreeSet::new(), BTreeSet::new());
+    pub(crate) async fn list_large_keys(&self, tokens: &PreloadTokens) -> LargeKeys {
+        let (mut checked_slots, mut large_keys) = (BTreeSet::new(), LargeKeys::new());
         for attempt in 0.. {
             let Some(targets) = select_targets(tokens, attempt, &checked_slots).await else {
                 break;
@@ -98,44 +130,36 @@ impl ResidencyManager {
             };
             while let Ok(Some(item)) = stream.next_item().await {
                 match item {
-                    ReadItem::LargeKey { slot, .. } => _ = large_slots.insert(slot),
+                    ReadItem::LargeKey { slot, key, estimated_bytes } => {
+                        large_keys.entry(slot).or_default().insert(key, estimated_bytes);
+                    }
                     ReadItem::SnapshotEnd { slot, .. } => _ = checked_slots.insert(slot),
                     _ => {}
                 }
             }
         }
-        large_slots
+        large_keys
     }
 
     async fn scan_snapshots(
         &self,
         targets: Vec<ReadTarget>,
-        preload: Preload,
         attempt: u32,
         snapshots: &mut Snapshots,
     ) -> io::Result<()> {
         let (first_slot, slot_count) = (targets[0].slot, targets.len());
-        let operation = match preload {
-            Preload::AllKeys => {
-                ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None }
-            }
-            Preload::LargeKeys => {
-                ReadOperation::ScanLargeKeys { targets, min_key_bytes: LARGE_KEY_BYTES }
-            }
-        };
+        let operation =
+            ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None };
         let mut stream = self.reader.open_stream(first_slot, operation, 0, attempt).await?;
         for _ in 0..slot_count {
             let mut table = SlotTable::new_unloaded(self.reader.get_hasher());
             let mut reservation = self.memory.create_reservation();
-            let last_item = match preload {
-                Preload::AllKeys => {
-                    self.receive_all_keys(&mut stream, &mut table, &mut reservation).await?
-                }
-                Preload::LargeKeys => receive_selected_keys(&mut stream, &mut table).await?,
-            };
+            let last_item =
+                self.receive_all_keys(&mut stream, &mut table, &mut reservation).await?;
             if let Some(ReadItem::SnapshotEnd { slot, lsn, .. }) = last_item {
                 reservation.resize(table.memory_bytes() as u64);
-                snapshots.insert(slot, Snapshot { table, lsn, _reservation: reservation });
+                let position = ReplayPosition::from_lsn(lsn);
+                snapshots.insert(slot, Snapshot { table, position, _reservation: reservation });
             }
         }
         Ok(())
@@ -164,32 +188,6 @@ impl ResidencyManager {
             };
             builder.push_effects(&effects).map_err(io::Error::other)?;
             std::iter::from_fn(|| builder.pop_segment()).for_each(&mut install_segment);
-        }
-    }
-}
-
-/// Installs each key by itself, so that the table treats all others as unknown.
-async fn receive_selected_keys(
-    stream: &mut ReadStream,
-    table: &mut SlotTable,
-) -> io::Result<Option<ReadItem>> {
-    let mut keys: Vec<(FetchTicket, KeyBuilder)> = Vec::new();
-    loop {
-        let item = stream.next_item().await?;
-        let Some(ReadItem::Effects { effects, .. }) = item else {
-            for (ticket, builder) in keys {
-                table.install_key(&ticket, tokio::task::block_in_place(|| builder.finish()));
-            }
-            return Ok(item);
-        };
-        for effect in decode_effects(&effects) {
-            let effect = effect.map_err(io::Error::other)?;
-            if keys.last().is_none_or(|(ticket, _)| ticket.key() != effect.key) {
-                let ticket = table.begin_fetch(effect.key).ok_or(io::ErrorKind::InvalidData)?;
-                keys.push((ticket, KeyBuilder::new(0..=u64::MAX)));
-            }
-            let (_, builder) = keys.last_mut().expect("a key was just added");
-            builder.push_effects(effect.encoded).map_err(io::Error::other)?;
         }
     }
 }

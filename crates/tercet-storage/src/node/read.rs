@@ -20,8 +20,7 @@ const ITEM_OVERHEAD_BYTES: usize = 32;
 #[derive(Clone, Copy)]
 enum SizeFilter {
     AtMost(Option<u64>),
-    Above(u64),
-    /// Like `Above`, without the keys' effects.
+    /// Without the keys' effects.
     NamesAbove(u64),
 }
 
@@ -108,10 +107,6 @@ impl<F: FileSystem> StorageNode<F> {
                     &mut writer,
                 );
             }
-            ReadOperation::ScanLargeKeys { ref targets, min_key_bytes } => {
-                let filter = SizeFilter::Above(min_key_bytes);
-                self.scan_slots(node_check, targets, Selection::ALL, filter, &mut writer);
-            }
             ReadOperation::PrepareFetches { ref slots } => {
                 let mut slots = slots.clone();
                 slots.retain(|&slot| usize::from(slot) < tercet_log::SLOT_COUNT);
@@ -151,9 +146,6 @@ impl<F: FileSystem> StorageNode<F> {
                 match filter {
                     SizeFilter::AtMost(max_key_bytes) => {
                         scanner.scan(ScanRequest { max_key_bytes, ..request }, emit)
-                    }
-                    SizeFilter::Above(min_key_bytes) => {
-                        scanner.scan_large_keys(request, min_key_bytes, emit)
                     }
                     SizeFilter::NamesAbove(min_key_bytes) => {
                         let request = ScanRequest { max_key_bytes: Some(0), ..request };

@@ -33,9 +33,7 @@ impl Metrics {
         match operation {
             ReadOperation::Fetch { .. } => self.fetches.inc(),
             ReadOperation::PrepareFetches { .. } => return,
-            ReadOperation::Scan { .. }
-            | ReadOperation::ScanLargeKeys { .. }
-            | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
+            ReadOperation::Scan { .. } | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
             ReadOperation::ReadLog { .. } => self.log_reads.inc(),
         };
     }
