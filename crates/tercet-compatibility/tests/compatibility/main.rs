@@ -5,6 +5,7 @@ mod conformance;
 mod examples;
 mod failover;
 mod game;
+mod pipelines;
 mod tools;
 
 use std::path::{Path, PathBuf};

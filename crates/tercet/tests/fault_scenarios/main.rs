@@ -1,6 +1,7 @@
 //! The promises under faults: real processes, recorded load and a checked history.
 //! `tercet-chaos list` prints the schedule of each scenario.
 
+mod evacuation;
 mod isolation;
 
 use tercet_bench::experiment::{Experiment, System};

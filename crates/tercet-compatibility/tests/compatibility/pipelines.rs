@@ -1,0 +1,147 @@
+//! Clients' pipelines keep their order across the MOVED replies of handoffs and an evacuation.
+//!
+//! Each client pushes 1, 2, 3, ... to the list `{order}:NAME`, and accepts no error.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use fred::prelude::{ClientLike, ListInterface, ServerConfig};
+use tercet_bench::testbed::{Fault, TercetCluster, TercetConfig, Testbed};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, wait_until};
+
+use crate::{build_script_command, wait_for_success};
+
+const SCRIPTS: [(&str, &str); 5] = [
+    ("redis-py", "python/pipelines.py"),
+    ("redis-py-asyncio", "python/pipelines.py"),
+    ("glide", "python/pipelines.py"),
+    ("ioredis", "nodejs/pipelines.js"),
+    ("node-redis", "nodejs/pipelines.js"),
+];
+const PIPELINE_LENGTH: usize = 50;
+const DRAIN_COUNT: usize = 3;
+
+fn iter_client_names() -> impl Iterator<Item = &'static str> {
+    SCRIPTS.into_iter().map(|(name, _)| name).chain(["redis-rs", "fred"])
+}
+
+fn make_key(name: &str) -> String {
+    format!("{{order}}:{name}")
+}
+
+#[test]
+fn pipelines_keep_their_order_across_handoffs_and_evacuation() {
+    let delay: Fault = "delay:compute-0@0s".parse().unwrap();
+    let mut testbed = TercetCluster::start(&TercetConfig {
+        builder: Cluster::builder(),
+        schedule: std::slice::from_ref(&delay),
+        zone_round_trip: Duration::ZERO,
+        is_proxy_busy_polling: false,
+        loop_disk_bytes: 0,
+        seed: 0,
+    })
+    .unwrap();
+    let cluster = &mut testbed.cluster;
+    let (port, stop_file) = (cluster.port(), cluster.directory().join("stop"));
+    let programs = SCRIPTS.map(|(name, script)| {
+        let mut command = build_script_command(script);
+        command.arg(name).arg(&stop_file).arg(port.to_string());
+        (name, cluster.processes_mut().spawn(&mut command, name))
+    });
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let tasks = [
+        runtime.spawn(run_redis_rs(port, stop_file.clone())),
+        runtime.spawn(run_fred(port, stop_file.clone())),
+    ];
+
+    wait_for_progress(cluster);
+    let owner = cluster.find_owner("order");
+    for flag in ["--no-wait", "--cancel"].repeat(DRAIN_COUNT) {
+        let old_owner = cluster.find_owner("order");
+        cluster.run_command(&["drain", &cluster.node(owner).address, flag]);
+        wait_for_handoff(cluster, old_owner);
+    }
+    let delay = Fault { selector: format!("zone-{}", cluster.node(owner).zone), ..delay };
+    let targets = delay.resolve_targets(&testbed).unwrap();
+    testbed.inject_fault(delay.kind, &targets).unwrap();
+    let cluster = &mut testbed.cluster;
+    wait_for_handoff(cluster, owner);
+
+    File::create(stop_file).unwrap();
+    for (name, pid) in programs {
+        wait_for_success(cluster.processes_mut(), pid, name);
+    }
+    tasks.into_iter().for_each(|task| runtime.block_on(task).unwrap());
+    let mut client = cluster.connect();
+    for name in iter_client_names() {
+        let list = client.call(["LRANGE", &make_key(name), "0", "-1"]);
+        let elements = list.as_array().unwrap().iter();
+        let mut numbers: Vec<usize> =
+            elements.map(|element| element.as_str().unwrap().parse().unwrap()).collect();
+        // docs/clients.md describes what these two do to a pipeline that is partly redirected.
+        let mut seen_numbers = HashSet::new();
+        match name {
+            "redis-rs" => numbers.retain(|&number| seen_numbers.insert(number)),
+            "fred" => numbers.chunks_mut(PIPELINE_LENGTH).for_each(<[_]>::sort_unstable),
+            _ => {}
+        }
+        let mismatch = numbers.into_iter().zip(1..).find(|(actual, expected)| actual != expected);
+        assert_eq!(mismatch, None, "{name} reordered, repeated or lost a write");
+    }
+}
+
+fn wait_for_handoff(cluster: &Cluster, old_owner: NodeIndex) {
+    wait_until("the slot moves", DEFAULT_TIMEOUT, || cluster.find_owner("order") != old_owner);
+    wait_for_progress(cluster);
+}
+
+fn wait_for_progress(cluster: &Cluster) {
+    let mut client = cluster.connect();
+    for name in iter_client_names() {
+        let mut read_length = || client.call(["LLEN", &make_key(name)]).as_integer().unwrap();
+        let min_length = read_length() + 2 * PIPELINE_LENGTH as i64;
+        wait_until(&format!("{name} makes progress"), DEFAULT_TIMEOUT, || {
+            read_length() >= min_length
+        });
+    }
+}
+
+async fn run_redis_rs(port: u16, stop_file: PathBuf) {
+    let client = redis::cluster::ClusterClient::new([format!("redis://127.0.0.1:{port}")]).unwrap();
+    let connection = &client.get_async_connection().await.unwrap();
+    send_pipelines(stop_file, |numbers| async move {
+        let mut pipeline = redis::pipe();
+        numbers.for_each(|number| _ = pipeline.rpush(make_key("redis-rs"), number));
+        pipeline.exec_async(&mut connection.clone()).await.unwrap();
+    })
+    .await;
+}
+
+async fn run_fred(port: u16, stop_file: PathBuf) {
+    let server = ServerConfig::new_clustered(vec![("127.0.0.1", port)]);
+    let config = fred::prelude::Config { server, ..Default::default() };
+    let client = &fred::prelude::Builder::from_config(config).build().unwrap();
+    client.init().await.unwrap();
+    send_pipelines(stop_file, |numbers| async move {
+        let pipeline = client.pipeline();
+        for number in numbers {
+            let () = pipeline.rpush(make_key("fred"), number.to_string()).await.unwrap();
+        }
+        pipeline.all::<Vec<i64>>().await.unwrap();
+    })
+    .await;
+}
+
+async fn send_pipelines<F: Future<Output = ()>>(
+    stop_file: PathBuf,
+    send_pipeline: impl Fn(Range<usize>) -> F,
+) {
+    for first in (1..).step_by(PIPELINE_LENGTH).take_while(|_| !stop_file.exists()) {
+        send_pipeline(first..first + PIPELINE_LENGTH).await;
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
