@@ -24,6 +24,13 @@ const MAX_PASS_COUNT: u32 = 8;
 /// Clients wait meanwhile. After this long, serving with no key resident is the lesser cost.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// The arguments by which `StorageReader::open_stream` selects a replica.
+#[derive(Clone, Copy, Default)]
+struct ReplicaChoice {
+    offset: usize,
+    attempt: u32,
+}
+
 /// Which records a preloaded table contains.
 pub(crate) struct ReplayPosition {
     pub lsn: Lsn,
@@ -73,8 +80,9 @@ impl LogBuffer {
     /// Collects the records after the slots' current commit LSNs, until it is dropped or full.
     pub async fn start(manager: &Arc<ResidencyManager>, slots: impl Iterator<Item = Slot>) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
+        let replica = ReplicaChoice::default();
         let starts = slots.map(|slot| (slot, Lsn::MAX)).collect();
-        let mut starts = manager.read_logs(starts, 0, drop).await.unwrap_or_default();
+        let mut starts = manager.read_logs(starts, replica, drop).await.unwrap_or_default();
         let manager = manager.clone();
         tokio::spawn(async move {
             let mut buffered_bytes = 0;
@@ -85,7 +93,8 @@ impl LogBuffer {
                     buffered_bytes += records.0.len();
                     _ = sender.send(records);
                 };
-                starts = manager.read_logs(starts, 0, buffer_records).await.unwrap_or_default();
+                starts =
+                    manager.read_logs(starts, replica, buffer_records).await.unwrap_or_default();
             }
         });
         Self(receiver)
@@ -101,13 +110,13 @@ impl ResidencyManager {
                 apply_records(&mut snapshots, records);
             }
         }
-        let mut attempt = 0;
+        let mut replica = ReplicaChoice::default();
         for _ in 0..MAX_PASS_COUNT {
             let start_time = Instant::now();
-            match self.follow_logs(&mut snapshots, attempt).await {
+            match self.follow_logs(&mut snapshots, replica).await {
                 Ok(()) if start_time.elapsed() < SHORT_PASS_DURATION => break,
                 Ok(()) => {}
-                Err(_) => attempt += 1,
+                Err(_) => replica.attempt += 1,
             }
         }
         snapshots
@@ -120,38 +129,43 @@ impl ResidencyManager {
         target_lsns: &BTreeMap<Slot, Lsn>,
     ) {
         let follow = async {
-            for attempt in 0.. {
-                if snapshots
-                    .iter()
-                    .all(|(slot, snapshot)| snapshot.position.lsn >= target_lsns[slot])
-                {
-                    return;
+            let mut replica = ReplicaChoice::default();
+            while snapshots.iter().any(|(slot, old)| old.position.lsn < target_lsns[slot]) {
+                let read_count = replica.offset + replica.attempt as usize;
+                if read_count >= REPLICA_COUNT {
+                    sleep(Duration::from_millis(read_count as u64)).await;
                 }
-                if attempt >= REPLICA_COUNT as u32 {
-                    sleep(Duration::from_millis(attempt.into())).await;
+                // A replica that is behind learns the commit LSN sooner than a slow one answers.
+                match self.follow_logs(snapshots, replica).await {
+                    Ok(()) => replica.offset += 1,
+                    Err(_) => replica.attempt += 1,
                 }
-                _ = self.follow_logs(snapshots, attempt).await;
             }
         };
         _ = timeout(CATCH_UP_TIMEOUT, follow).await;
     }
 
-    async fn follow_logs(&self, snapshots: &mut Snapshots, attempt: u32) -> io::Result<()> {
+    async fn follow_logs(
+        &self,
+        snapshots: &mut Snapshots,
+        replica: ReplicaChoice,
+    ) -> io::Result<()> {
         let starts =
             snapshots.iter().map(|(&slot, snapshot)| (slot, snapshot.position.lsn + 1)).collect();
-        self.read_logs(starts, attempt, |records| apply_records(snapshots, records)).await.map(drop)
+        self.read_logs(starts, replica, |records| apply_records(snapshots, records)).await.map(drop)
     }
 
     /// Reads committed records. Returns the `starts` of the next call, without the slots that failed.
     async fn read_logs(
         &self,
         starts: Vec<(Slot, Lsn)>,
-        attempt: u32,
+        replica: ReplicaChoice,
         mut handle_records: impl FnMut(RecordBatch),
     ) -> io::Result<Vec<(Slot, Lsn)>> {
         let Some(&(first_slot, _)) = starts.first() else { return Ok(starts) };
         let operation = ReadOperation::ReadLog { starts, committed_only: true };
-        let mut stream = self.reader.open_stream(first_slot, operation, 0, attempt).await?;
+        let mut stream =
+            self.reader.open_stream(first_slot, operation, replica.offset, replica.attempt).await?;
         let mut next_starts = Vec::new();
         while let Some(item) = stream.next_item().await? {
             match item {

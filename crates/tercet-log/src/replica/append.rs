@@ -171,9 +171,9 @@ impl Replica {
     pub(super) fn raise_promise(&mut self, slot: Slot, epoch: Epoch, incarnation: Incarnation) {
         let state = self.slots.get_mut(slot).expect("the slot is hosted");
         if epoch > state.log.promised_epoch {
+            self.lease_groups.invalidate_holder(state.log.promised_incarnation);
             state.queue_write(LogWrite::Fence { slot, epoch, incarnation }, &mut self.queue);
             self.counters.fences += 1;
-            self.lease_groups.invalidate_renewals();
             self.detach_slot(slot, RejectionReason::StaleEpoch { promised_epoch: epoch });
         }
     }

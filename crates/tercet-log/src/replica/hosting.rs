@@ -29,6 +29,21 @@ pub struct Hosting {
     pub incarnation: Incarnation,
 }
 
+/// Hostings without their owners, as maximal ranges.
+pub(super) type Layout = Vec<(SlotRange, ReplicaRole, Vec<NodeId>)>;
+
+fn merge_layout(hostings: &[Hosting]) -> Layout {
+    let runs = hostings.chunk_by(|left, right| {
+        left.range.last + 1 == right.range.first
+            && (left.role, &left.peers) == (right.role, &right.peers)
+    });
+    let merge_run = |run: &[Hosting]| {
+        let range = SlotRange::new(run[0].range.first, run[run.len() - 1].range.last);
+        (range, run[0].role, run[0].peers.clone())
+    };
+    runs.map(merge_run).collect()
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReplicaStatus {
     pub member_slot_count: u32,
@@ -50,6 +65,12 @@ impl Replica {
     /// The first topology must come from a linearizable read made after the process started,
     /// because it restores any promises that the disk has lost. Later ones must not be older.
     pub fn handle_topology(&mut self, hostings: &[Hosting], down_nodes: Vec<NodeId>, now: Time) {
+        // Most topologies change only owners, and appends wait while every slot is visited.
+        let layout = merge_layout(hostings);
+        if self.has_topology && layout == self.layout && down_nodes == self.down_nodes {
+            return;
+        }
+        self.layout = layout;
         let is_hosted = |slot: Slot| {
             let index = hostings.partition_point(|hosting| hosting.range.last < slot);
             hostings.get(index).is_some_and(|hosting| hosting.range.contains(slot))

@@ -49,6 +49,11 @@ impl LeaseGroups {
         self.renewable.clear();
     }
 
+    /// The same for a change that affects only the slots promised to `holder`.
+    pub fn invalidate_holder(&mut self, holder: Incarnation) {
+        self.renewable.remove(&holder);
+    }
+
     /// The time until no process other than `claimant` holds one of `leases`. A process that takes
     /// over from itself stops using its old lease, so it need not wait for it.
     pub fn get_barrier(&self, leases: &SlotLeases, claimant: Incarnation, now: Time) -> Duration {
@@ -145,7 +150,7 @@ impl Replica {
         holder: Incarnation,
         ranges: &[(SlotRange, Epoch)],
     ) -> Result<(), ProtocolError> {
-        self.lease_groups.renewable.remove(&holder);
+        self.lease_groups.invalidate_holder(holder);
         for (slot, epoch) in expand_ranges(ranges)? {
             let Some(state) = self.slots.get_member(slot) else { continue };
             state.leases.granted.retain(|lease| (lease.epoch, lease.holder) != (epoch, holder));
