@@ -38,7 +38,7 @@ fn wake_connection(data: *const ()) {
 
 #[derive(Clone, Copy)]
 pub(super) struct WakeQueue {
-    thread_index: usize,
+    pub thread_index: usize,
 }
 
 impl WakeQueue {

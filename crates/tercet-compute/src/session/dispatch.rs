@@ -110,7 +110,7 @@ impl Batch {
 
     /// Returns the command's slot.
     #[inline]
-    fn validate_command(
+    pub fn validate_command(
         &self,
         state: &mut SessionState,
         spec: &CommandSpec,
@@ -139,7 +139,7 @@ impl Batch {
 
     /// Whether neither MONITOR nor CLIENT PAUSE applies to the command.
     #[inline]
-    fn can_execute_inline(&self, state: &SessionState, is_write: bool) -> bool {
+    pub fn can_execute_inline(&self, state: &SessionState, is_write: bool) -> bool {
         !state.node.monitors.is_active()
             && !state.node.pause.is_active(self.now.monotonic, is_write)
     }
