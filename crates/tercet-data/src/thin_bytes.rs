@@ -95,6 +95,11 @@ impl ThinBytes {
         }
     }
 
+    #[inline]
+    pub fn prefetch_prefix(&self, length: usize) {
+        tercet_prefetch::prefetch_bytes(self.address(), HEADER_BYTES + length);
+    }
+
     /// Requests up to 2 KiB without reading the allocation.
     #[inline]
     pub fn prefetch_contents(&self) {

@@ -18,6 +18,10 @@ pub(super) enum Step {
     /// What the bucket refers to.
     Reference,
     Leaf,
+    /// For a read, which needs only a few cache lines of the leaf.
+    Element {
+        leaf_id: u32,
+    },
     /// The lowest branch on the path to the new score.
     TargetBranch,
     TargetLeafHeader {

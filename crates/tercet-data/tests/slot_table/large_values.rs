@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tercet_data::effect::decode_effects;
-use tercet_data::{End, ExpiryUpdate, SlotTable};
+use tercet_data::{End, ExpiryUpdate, MemberPrefetch, ScoreChange, SlotTable, hash_member};
 
 use crate::HASHER;
 use crate::model::{Value, collect_scan, read_key};
@@ -48,6 +48,38 @@ fn random_keys_are_nearly_uniform() {
             .or_insert(0) += 1;
     }
     assert!(counts.len() == 2000 && counts.values().all(|count| (120..300).contains(count)));
+}
+
+#[test]
+fn member_prefetch_ends_although_the_tree_changes_between_its_steps() {
+    const MAX_STEP_COUNT: usize = 7;
+    let (mut table, mut effects) = (SlotTable::new(HASHER), Vec::new());
+    let mut lookups = Vec::new();
+    for round in 0..40u64 {
+        let draw_number = |index: u32| hash_member(round, &index.to_le_bytes());
+        let member_count = [0, 1, 200, 6000, 6000][draw_number(0) as usize % 5];
+        let mut transaction = table.begin(1, &mut effects);
+        let mut writer = transaction.write_sorted_set(b"scores").unwrap();
+        for index in 0..member_count {
+            writer.insert(&u32::to_le_bytes(index), draw_number(index) as f64);
+        }
+        writer.remove_range(member_count as usize..usize::MAX);
+        drop(writer);
+        for index in (0..6000u32).step_by(50) {
+            for change in [
+                None,
+                Some(ScoreChange::Set(draw_number(index) as f64)),
+                Some(ScoreChange::Add(f64::NAN)),
+            ] {
+                lookups.push((index.to_le_bytes(), MemberPrefetch::new(change), 0));
+            }
+        }
+        lookups.retain_mut(|(member, progress, step_count)| {
+            *step_count += 1;
+            assert!(*step_count <= MAX_STEP_COUNT);
+            table.prefetch_member(HASHER.hash_key(b"scores"), member, progress)
+        });
+    }
 }
 
 #[test]

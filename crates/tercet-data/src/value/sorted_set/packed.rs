@@ -8,6 +8,8 @@
 
 use std::ops::Range;
 
+use tercet_prefetch::prefetch_value;
+
 use super::{Element, compare_elements};
 use crate::memory::Buffer;
 use crate::thin_bytes::ThinBytes;
@@ -92,6 +94,18 @@ impl<'a> PackedSortedSet<'a> {
     pub fn find(self, member: &[u8]) -> Option<usize> {
         memchr::memchr_iter(get_fingerprint(member), self.fingerprints)
             .find(|&index| self.get_member(index) == member)
+    }
+
+    /// Reads the fingerprints, and requests what [`Self::find`] and [`Self::get_score`] read next.
+    /// The member's offset is an estimate.
+    #[inline]
+    pub fn prefetch_element(self, member: &[u8]) {
+        for index in memchr::memchr_iter(get_fingerprint(member), self.fingerprints) {
+            prefetch_value(&self.ends[index.saturating_sub(1)..=index]);
+            prefetch_value(&self.scores[index]);
+            let estimate_offset = |index| self.members.len() * index / self.len();
+            prefetch_value(&self.members[estimate_offset(index)..estimate_offset(index + 1)]);
+        }
     }
 
     #[inline]

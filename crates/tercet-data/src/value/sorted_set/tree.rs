@@ -129,8 +129,22 @@ impl Tree {
                 find_leaf_id().inspect(|&id| prefetch_value(&self.leaves[id]));
                 Some(Step::Leaf)
             }
+            Step::Leaf if score_change.is_none() => {
+                let leaf_id = find_leaf_id()?;
+                self.prefetch_parent(leaf_id);
+                self.leaves[leaf_id].bytes.prefetch_prefix(1 + MAX_LEAF_ELEMENTS);
+                Some(Step::Element { leaf_id })
+            }
+            Step::Element { leaf_id } => {
+                let leaf = self.leaves.get(leaf_id).filter(|leaf| !leaf.bytes.is_empty())?;
+                leaf.as_set().prefetch_element(member);
+                None
+            }
             Step::Leaf => {
-                find_leaf_id().inspect(|&id| self.prefetch_leaf_and_parent(id));
+                if let Some(leaf_id) = find_leaf_id() {
+                    self.prefetch_parent(leaf_id);
+                    self.leaves[leaf_id].bytes.prefetch_contents();
+                }
                 score_change.and(Some(Step::TargetBranch))
             }
             Step::TargetBranch => {
@@ -159,20 +173,21 @@ impl Tree {
     }
 
     #[inline]
-    fn prefetch_leaf_and_parent(&self, leaf_id: u32) {
-        let leaf = &self.leaves[leaf_id];
-        if let Some(parent_id) = leaf.parent_id {
+    fn prefetch_parent(&self, leaf_id: u32) {
+        if let Some(parent_id) = self.leaves[leaf_id].parent_id {
             self.branches[parent_id].prefetch_children();
         }
-        leaf.bytes.prefetch_contents();
     }
 
     #[inline]
     fn locate(&self, hash: u64, member: &[u8]) -> Option<Location> {
         let mut found = None;
         let position = self.index.find(hash, |leaf_id| {
-            self.prefetch_leaf_and_parent(leaf_id);
-            found = self.leaves[leaf_id].as_set().find(member).map(|index| (leaf_id, index));
+            let leaf = &self.leaves[leaf_id];
+            leaf.bytes.prefetch_prefix(1 + MAX_LEAF_ELEMENTS);
+            self.prefetch_parent(leaf_id);
+            leaf.as_set().prefetch_element(member);
+            found = leaf.as_set().find(member).map(|index| (leaf_id, index));
             found.is_some()
         })?;
         found.map(|(leaf_id, index)| Location { position, leaf_id, index })
@@ -257,6 +272,7 @@ impl Tree {
         else {
             return;
         };
+        location.inspect(|location| self.leaves[location.leaf_id].bytes.prefetch_contents());
         let mut leaf_id = self.root_id;
         for _ in 0..self.height {
             let branch = &mut self.branches[leaf_id];
