@@ -98,6 +98,7 @@ impl Prefetcher {
                 table.prefetch_bucket(lookup.key_hash);
                 if lookup.is_write {
                     prefetch_for_write(&**log);
+                    table.prefetch_undo_log();
                     prefetch_value(&slots.next_expiries_ms[usize::from(lookup.slot)]);
                 }
                 prefetch_value(&**log);
@@ -131,7 +132,7 @@ impl Prefetcher {
         if self.lookups.len() == MAX_LOOKUPS_PER_SCAN {
             self.free_undo_records(slots);
         }
-        prefetch_cell(slots.get_cell(slot), false);
+        prefetch_cell(slots.get_cell(slot), true);
         self.lookups.push(Lookup { slot, ..Lookup::default() });
     }
 

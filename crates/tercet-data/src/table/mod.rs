@@ -77,9 +77,9 @@ pub struct SlotTable {
     /// `None` if every key of the slot has an entry.
     unloaded: Option<Box<UnloadedKeys>>,
     evicted_key_count: usize,
-    garbage: Garbage,
     pub(crate) entries: HashIndex<Entry>,
     pub(crate) versions: Versions,
+    garbage: Garbage,
     entry_bytes: usize,
     expiring_key_count: usize,
     deadline_sum_ms: u128,
@@ -172,7 +172,7 @@ impl SlotTable {
     /// Makes the records up to `commit_lsn` visible to committed reads.
     #[inline]
     pub fn advance_commit(&mut self, commit_lsn: u64) {
-        if self.has_uncommitted_writes() {
+        if self.versions.may_have_committed(commit_lsn) {
             self.versions.advance_commit(commit_lsn, &mut self.garbage);
         }
     }

@@ -209,12 +209,22 @@ impl Histories {
 pub(crate) struct Versions {
     pub is_enabled: bool,
     pending_clear_count: u32,
+    /// These two summaries spare most commands the cache misses on another key's undo records.
+    /// At most the LSN of the first element of `pending`.
+    min_pending_lsn: u64,
+    /// A Bloom filter of the keys of `histories`.
+    key_filter: u64,
     /// One element per undo record, in log order.
     pending: VecDeque<PendingUndo>,
     histories: Histories,
     /// Identifies the record that is being built.
     record_number: u64,
     last_history_id: u64,
+}
+
+#[inline]
+fn get_filter_bit(key_hash: u64) -> u64 {
+    1 << (key_hash % 64)
 }
 
 impl Versions {
@@ -230,6 +240,9 @@ impl Versions {
 
     #[inline]
     pub fn find(&self, key_hash: u64, key: &[u8]) -> Option<&KeyHistory> {
+        if self.key_filter & get_filter_bit(key_hash) == 0 {
+            return None;
+        }
         self.histories.find(key_hash, key)
     }
 
@@ -253,6 +266,7 @@ impl Versions {
         if !self.is_enabled {
             return undo.discard(garbage);
         }
+        self.key_filter |= get_filter_bit(key_hash);
         let create_history = || {
             self.last_history_id += 1;
             let (id, key) = (self.last_history_id, SmallBytes::from_slice(key));
@@ -305,6 +319,14 @@ impl Versions {
         let unsealed =
             self.pending.iter_mut().rev().take_while(|pending| pending.lsn == UNSEALED_LSN);
         unsealed.for_each(|pending| pending.lsn = lsn);
+        if self.min_pending_lsn == 0 && !self.pending.is_empty() {
+            self.min_pending_lsn = lsn;
+        }
+    }
+
+    #[inline]
+    pub fn may_have_committed(&self, commit_lsn: u64) -> bool {
+        !self.is_empty() && self.min_pending_lsn <= commit_lsn
     }
 
     pub fn advance_commit(&mut self, commit_lsn: u64, garbage: &mut Garbage) {
@@ -316,7 +338,10 @@ impl Versions {
         }
         if self.pending.is_empty() {
             // Most slots are idle, so they must not retain buffers.
-            (self.pending, self.histories) = Default::default();
+            (self.pending, self.histories, self.min_pending_lsn, self.key_filter) =
+                Default::default();
+        } else {
+            self.min_pending_lsn = commit_lsn + 1;
         }
     }
 }

@@ -337,7 +337,9 @@ impl Writer {
     }
 
     fn handle_acknowledgements(&mut self, node: NodeId, slots: Vec<SlotProgress>, now: Time) {
-        slots.iter().filter_map(|progress| self.slots.get(progress.slot)).for_each(prefetch_value);
+        let writers = slots.iter().filter_map(|progress| self.slots.get(progress.slot));
+        writers.clone().for_each(prefetch_value);
+        writers.filter_map(|writer| writer.tail.front()).for_each(prefetch_value);
         for SlotProgress { slot, epoch, lsn } in slots {
             let Some(writer) = self.slots.find(slot, epoch) else { continue };
             let old_commit_lsn = writer.commit_lsn;
