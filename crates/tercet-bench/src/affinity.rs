@@ -14,12 +14,17 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::resources::ProcessMonitor;
 
 pub(crate) const GENERATOR_THREAD_NAME: &str = "generator";
+pub(crate) const SLEEPING_GENERATOR_THREAD_NAME: &str = "client";
 pub(crate) const PROXY_THREAD_NAME: &str = "proxy";
 /// Prefixes of the names of the threads that are pinned, in order of preference.
 const PINNED_THREAD_NAMES: [&str; 4] =
     [GENERATOR_THREAD_NAME, PROXY_THREAD_NAME, "event-loop", "replication"];
+/// Threads with long bursts at normal priority, and the threads on the write path that are kept
+/// apart from them.
+const BULK_THREAD_NAMES: [&str; 2] = [SLEEPING_GENERATOR_THREAD_NAME, "flush"];
+const URGENT_THREAD_NAMES: [&str; 2] = ["append", "maintenance"];
 /// At least one core in this many remains for all other threads.
-const CORES_PER_SHARED_CORE: usize = 5;
+const CORES_PER_SHARED_CORE: usize = 6;
 /// A new thread inherits its parent's core until the next pass.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -72,7 +77,14 @@ fn assign_cores<'a>(thread_names: &[String], cores: &'a [usize]) -> Vec<&'a [usi
     };
     let mut pinned_indexes = Vec::from_iter(PINNED_THREAD_NAMES.into_iter().flat_map(find_threads));
     pinned_indexes.truncate(cores.len() - cores.len().div_ceil(CORES_PER_SHARED_CORE));
-    let mut assignment = vec![&cores[pinned_indexes.len()..]; thread_names.len()];
+    let shared_cores = &cores[pinned_indexes.len()..];
+    let mut assignment = vec![shared_cores; thread_names.len()];
+    if let (bulk_cores @ [_, ..], urgent_cores) = shared_cores.split_at(shared_cores.len() / 3) {
+        for (names, cores) in [(BULK_THREAD_NAMES, bulk_cores), (URGENT_THREAD_NAMES, urgent_cores)]
+        {
+            names.into_iter().flat_map(find_threads).for_each(|index| assignment[index] = cores);
+        }
+    }
     for (index, core) in pinned_indexes.into_iter().zip(cores.chunks(1)) {
         assignment[index] = core;
     }
@@ -95,5 +107,7 @@ mod tests {
         let names = ["append", "event-loop-0", "proxy", "generator"].map(str::to_owned);
         assert_eq!(assign_cores(&names, &[2, 3, 4, 5, 6]), [&[5, 6][..], &[4], &[3], &[2]]);
         assert_eq!(assign_cores(&names, &[0, 1]), [[1], [1], [1], [0]]);
+        let names = ["append", "flush", "compaction"].map(str::to_owned);
+        assert_eq!(assign_cores(&names, &[0, 1, 2]), [&[1, 2][..], &[0], &[0, 1, 2]]);
     }
 }

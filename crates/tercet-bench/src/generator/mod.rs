@@ -22,7 +22,7 @@ pub use self::availability::get_slot_tag;
 use self::recorder::Interval;
 use self::worker::Worker;
 pub use self::worker::{is_refusal, parse_redirect};
-use crate::affinity::GENERATOR_THREAD_NAME;
+use crate::affinity::{GENERATOR_THREAD_NAME, SLEEPING_GENERATOR_THREAD_NAME};
 use crate::report::{Report, Second};
 use crate::resources::{MachineTime, ProcessMonitor, sum_usage};
 use crate::workload::Workload;
@@ -238,7 +238,11 @@ impl<'a> Run<'a> {
             .collect::<anyhow::Result<Vec<_>>>()?;
         let mut report = std::thread::scope(|scope| {
             for worker in workers {
-                let name = if self.config.no_busy_poll { "client" } else { GENERATOR_THREAD_NAME };
+                let name = if self.config.no_busy_poll {
+                    SLEEPING_GENERATOR_THREAD_NAME
+                } else {
+                    GENERATOR_THREAD_NAME
+                };
                 let builder = std::thread::Builder::new().name(name.to_owned());
                 builder.spawn_scoped(scope, || worker.run()).expect("cannot start a thread");
             }

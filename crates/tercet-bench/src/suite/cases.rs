@@ -47,7 +47,8 @@ pub(super) const LATENCY_CASES: &[Case] = &[
         --phase recovered@195s \
         --phase stalled-again@220s --fault stall-disk:zone-a@220s+60s \
         --phase second-failure@280s --fault kill:storage-1@280100ms"),
-    ("slow-zone", ALONE, "--phase healthy@0s \
+    // A node in the slow zone has 420 writes in flight until its slots have moved.
+    ("slow-zone", ALONE, "--connections 6000 --phase healthy@0s \
         --phase onset@20s --fault delay:zone-a@20s+40s --phase slow@23s --phase return@60s \
         --phase lossy-onset@140s --fault lossy-delay:zone-a@140s+40s --phase lossy@143s --phase return@180s \
         --phase flapping@260s --fault delay:zone-a@260s+3s --fault delay:zone-a@266s+3s --fault delay:zone-a@272s+3s \
@@ -55,7 +56,7 @@ pub(super) const LATENCY_CASES: &[Case] = &[
     ("background", ALONE, "--phase none@0s \
         --phase mass-expiry@40s --background '--start 40s --duration 40s --rate 50000 --pipeline 16 --command \"SET expiring:<sequence> 1 PXAT <deadline>\"' \
         --phase large-delete@110s --background '--start 110s --duration 2s --rate 10 --keys 1 --members 5000000 --setup \"ZADD large [ <integer> user<member> ]\" --command \"DEL large\"' \
-        --phase table-growth@115s --background '--start 115s --duration 55s --rate 50000 --pipeline 16 --command \"SET {growing}:<sequence> 1\"' \
+        --phase table-growth@115s --background '--start 115s --duration 55s --rate 10000 --pipeline 16 --command \"SET {growing}:<sequence> 1\"' \
         --phase reconnects@170s --background '--start 170s --duration 2s --rate 1000 --connections 10000 --command \"GET key:<key>\"' \
         --background '--start 173s --duration 2s --rate 1000 --connections 10000 --command \"GET key:<key>\"' \
         --phase large-values@177s --background '--start 177s --duration 63s --rate 20 --keys 100 --value-size 1000000 --command \"SET large:<key> <random>\"' \

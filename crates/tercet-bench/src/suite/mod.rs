@@ -80,7 +80,7 @@ impl SuiteConfig {
                     self.run_cases("--rate 300000 --duration 8s", TAKEOVER_CASES, &mut add_result)
                 }
                 Suite::Latency => self.run_cases(
-                    "--rate 300000 --duration 5m --zone-round-trip 1ms",
+                    "--rate 300000 --duration 5m --zone-round-trip 1ms --threads 8 --pin-threads",
                     LATENCY_CASES,
                     &mut add_result,
                 ),

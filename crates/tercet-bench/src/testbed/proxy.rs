@@ -28,6 +28,8 @@ const TIMEOUT_PROBABILITY: f64 = 0.1;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The receive window of one direction of a connection.
 const MAX_BUFFERED_BYTES: usize = 6 << 20;
+/// Bounds the time for which a bulk transfer delays the other connections of its thread.
+const MAX_TURN_BYTES: usize = 32 << 10;
 const SCAN_INTERVAL: Duration = Duration::from_millis(10);
 const FIRST_LISTENER_TOKEN: usize = usize::MAX / 2;
 
@@ -172,7 +174,7 @@ impl<'a> Pipe<'a> {
     }
 
     fn receive(&mut self, mut source: &TcpStream, scratch: &mut [u8], now: Instant) {
-        while self.is_readable && !self.has_source_closed && self.bytes.len() < MAX_BUFFERED_BYTES {
+        if self.can_receive() {
             match source.read(scratch) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
                 Ok(0) | Err(_) => self.has_source_closed = true,
@@ -189,10 +191,10 @@ impl<'a> Pipe<'a> {
         while let Some((_, length)) = self.delayed.pop_front_if(|chunk| chunk.0 <= now) {
             self.deliverable_length += length;
         }
-        while self.deliverable_length > 0 && self.is_writable && self.is_link_up() {
+        if self.can_deliver() {
             let front = self.bytes.as_slices().0;
-            let length = match destination.write(&front[..front.len().min(self.deliverable_length)])
-            {
+            let max_length = self.deliverable_length.min(MAX_TURN_BYTES);
+            let length = match destination.write(&front[..front.len().min(max_length)]) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 // The opposite pipe reports the failure, after the bytes that it still holds.
                 result => result.unwrap_or(self.deliverable_length),
@@ -201,6 +203,23 @@ impl<'a> Pipe<'a> {
             self.bytes.drain(..length);
             self.deliverable_length -= length;
         }
+    }
+
+    fn can_receive(&self) -> bool {
+        // A receiver that is slower than the link fills the sockets' buffers, and not this one.
+        let has_space = self.bytes.len() < MAX_BUFFERED_BYTES
+            && (self.is_writable || self.deliverable_length < MAX_TURN_BYTES);
+        self.is_readable && !self.has_source_closed && has_space
+    }
+
+    fn can_deliver(&self) -> bool {
+        self.deliverable_length > 0 && self.is_writable && self.is_link_up()
+    }
+
+    /// Returns when the pipe has work that no event will announce.
+    fn get_wake_time(&self, now: Instant) -> Option<Instant> {
+        let delivery_time = self.delayed.front().map(|chunk| chunk.0);
+        (self.can_receive() || self.can_deliver()).then_some(now).or(delivery_time)
     }
 
     fn is_link_up(&self) -> bool {
@@ -281,7 +300,8 @@ fn relay_connections(
 ) {
     let mut sessions = HashMap::<usize, Session>::new();
     let mut next_session_id = 0;
-    let (mut ready, mut active_ids, mut scratch) = (Vec::new(), Vec::new(), vec![0; 256 << 10]);
+    let (mut ready, mut active_ids, mut scratch) =
+        (Vec::new(), Vec::new(), vec![0; MAX_TURN_BYTES]);
     let (mut next_scan_time, mut wake_time) = (Instant::now(), Instant::now());
     while !network.is_stopping.load(Relaxed) {
         poller.wait(wake_time, &mut ready);
@@ -321,7 +341,7 @@ fn relay_connections(
                 return false;
             }
             let delivery_time =
-                session.pipes.iter().filter_map(|pipe| Some(pipe.delayed.front()?.0)).min();
+                session.pipes.iter().filter_map(|pipe| pipe.get_wake_time(now)).min();
             wake_time = wake_time.min(delivery_time.unwrap_or(wake_time));
             delivery_time.is_some()
         });
