@@ -11,7 +11,7 @@ use crate::config::EngineConfig;
 use crate::error::{EngineError, IoContext, Result};
 use crate::fs::FileSystem;
 use crate::log_writer::LogWriter;
-use crate::read::SegmentSummaries;
+use crate::read::WalIndex;
 use crate::recovery::recover;
 use crate::run::ScanLimiter;
 use crate::slot_table::SlotTable;
@@ -45,7 +45,7 @@ pub(crate) struct Shared<F: FileSystem> {
     /// Every record that left a memtable is before this WAL position.
     pub flushed_position: SharedU64,
     pub min_retained_wal_bytes: SharedU64,
-    pub segment_summaries: SegmentSummaries,
+    pub wal_index: WalIndex,
     pub is_flush_requested: AtomicBool,
     pub is_disk_full: AtomicBool,
     /// A slot was marked as corrupt at some time.

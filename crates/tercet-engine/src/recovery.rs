@@ -49,7 +49,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         applied_position: SharedU64::default(),
         flushed_position: SharedU64::default(),
         min_retained_wal_bytes: SharedU64::default(),
-        segment_summaries: Default::default(),
+        wal_index: Default::default(),
         is_flush_requested: false.into(),
         is_disk_full: false.into(),
         has_found_corruption: false.into(),

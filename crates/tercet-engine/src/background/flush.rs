@@ -89,6 +89,7 @@ impl<F: FileSystem> Engine<F> {
         let mut catalog = shared.catalog.lock();
         self.install_sections(&stored_slots, &runs);
         catalog.runs.extend(runs.into_iter().map(|run| (run.id, run)));
+        shared.wal_index.add_flush(&shared.wal, replay_position, &stored_slots);
         catalog.state_file_ids.push(state_file_id);
         catalog.replay_position = replay_position;
         shared.counters.flushed_bytes.set(appended_bytes);

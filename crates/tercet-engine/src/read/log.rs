@@ -2,18 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tercet_log::durable::LogWrite;
 use tercet_log::message::{ReadError, ReadItem};
-use tercet_log::{EpochHistory, Lsn, Record, RecordBatch, RecordHeader, Slot};
+use tercet_log::{EpochHistory, Lsn, RecordBatch, RecordHeader, Slot};
 
 use super::ITEM_BYTES;
+use super::wal_index::decode_records;
 use crate::engine::Engine;
 use crate::error::Result;
 use crate::fs::FileSystem;
-use crate::wal::{Batch, Entry, Wal, WalReader, decode_entry};
+use crate::wal::WalReader;
 
 /// The flushed records of one slot that remain to be found in the WAL.
 struct FlushedRange {
@@ -111,7 +109,9 @@ impl<F: FileSystem> Engine<F> {
         let wal = &self.shared.wal;
         let end_position = self.shared.flushed_position.get();
         let mut reader = WalReader::new(wal, end_position);
-        reader.position = self.find_start_position(ranges, &mut reader)?;
+        reader.read_length = self.shared.config.scan_read_bytes;
+        let starts = ranges.iter().map(|(&slot, range)| (slot, range.next_lsn)).collect();
+        reader.position = self.shared.wal_index.find_start_position(wal, starts, &mut reader)?;
         while !output.is_cancelled
             && let Some(batch) = reader.read_batch(end_position)?
         {
@@ -126,77 +126,6 @@ impl<F: FileSystem> Engine<F> {
             }
         }
         Ok(())
-    }
-
-    /// Searches backward from the reader's position for the oldest segment that a range starts in.
-    fn find_start_position(
-        &self,
-        ranges: &BTreeMap<Slot, FlushedRange>,
-        reader: &mut WalReader<'_, F>,
-    ) -> Result<u64> {
-        let wal = &self.shared.wal;
-        let mut start_position = reader.position;
-        let mut remaining: Vec<_> =
-            ranges.iter().map(|(&slot, range)| (slot, range.next_lsn)).collect();
-        for number in (0..start_position.div_ceil(wal.segment_bytes)).rev() {
-            if remaining.is_empty() || number < wal.get_segment_range().start {
-                break;
-            }
-            let min_lsns = self.shared.segment_summaries.get_min_lsns(wal, number, reader)?;
-            let previous_count = remaining.len();
-            remaining.retain(|&(slot, next_lsn)| {
-                let index = min_lsns.binary_search_by_key(&slot, |&(slot, _)| slot);
-                !index.is_ok_and(|index| min_lsns[index].1 <= next_lsn)
-            });
-            if remaining.len() < previous_count {
-                start_position = number * wal.segment_bytes;
-            }
-        }
-        Ok(start_position.max(wal.get_segment_range().start * wal.segment_bytes))
-    }
-}
-
-fn decode_records(mut batch: Batch) -> impl Iterator<Item = Record> {
-    std::iter::from_fn(move || decode_entry(&mut batch.entries)).filter_map(|entry| match entry {
-        Entry::Write(LogWrite::Append(record)) => Some(record),
-        _ => None,
-    })
-}
-
-/// Each slot's lowest LSN among the batches that start in one segment, in slot order.
-type MinLsns = Arc<[(Slot, Lsn)]>;
-
-/// Readers build the summaries on demand, so appends maintain no WAL index.
-#[derive(Default)]
-pub struct SegmentSummaries(Mutex<BTreeMap<u64, MinLsns>>);
-
-impl SegmentSummaries {
-    fn get_min_lsns<F: FileSystem>(
-        &self,
-        wal: &Wal<F>,
-        number: u64,
-        reader: &mut WalReader<'_, F>,
-    ) -> Result<MinLsns> {
-        if let Some(min_lsns) = self.0.lock().get(&number) {
-            return Ok(min_lsns.clone());
-        }
-        reader.position = number * wal.segment_bytes;
-        let segment_end = reader.position + wal.segment_bytes;
-        let end_position = segment_end.min(wal.durable_position.get());
-        let mut min_lsns = BTreeMap::new();
-        while let Some(batch) = reader.read_batch(end_position)? {
-            for record in decode_records(batch) {
-                let min_lsn = min_lsns.entry(record.header().slot).or_insert(Lsn::MAX);
-                *min_lsn = record.header().lsn.min(*min_lsn);
-            }
-        }
-        let min_lsns: MinLsns = min_lsns.into_iter().collect();
-        if end_position == segment_end {
-            let mut summaries = self.0.lock();
-            summaries.insert(number, min_lsns.clone());
-            *summaries = summaries.split_off(&wal.get_segment_range().start);
-        }
-        Ok(min_lsns)
     }
 }
 

@@ -3,9 +3,10 @@
 mod log;
 mod prepare;
 mod scan;
+mod wal_index;
 
-pub use log::SegmentSummaries;
 pub use scan::{ScanRequest, Scanner};
+pub use wal_index::WalIndex;
 
 /// The size at which an `Effects` or `Records` item is emitted.
 const ITEM_BYTES: usize = 256 << 10;

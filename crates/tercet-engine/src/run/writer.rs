@@ -15,7 +15,7 @@ use crate::selection::IndexKey;
 const BLOCKS_PER_PARTITION: usize = 32;
 const BLOCKS_PER_LARGE_KEY: usize = 16;
 /// A WAL write can queue behind one background write, so these are kept small.
-const BLOCKS_PER_WRITE: usize = 32;
+const BLOCKS_PER_WRITE: usize = 8;
 
 /// Builds one run file. Dropping an unfinished writer removes the file.
 ///

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 
 use super::Wal;
-use super::frame::Frame;
+use super::frame::{Frame, MAX_FRAME_LENGTH};
 use crate::error::{EngineError, IoContext, Result};
 use crate::format::FileKind;
 use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
@@ -12,19 +12,24 @@ pub struct Batch {
     pub entries: Bytes,
 }
 
-/// Reads batches in order, one whole segment at a time.
-pub struct WalReader<'a, F> {
+/// Reads batches in order.
+pub struct WalReader<'a, F: FileSystem> {
     wal: &'a Wal<F>,
     /// The position of the next frame.
     pub position: u64,
+    /// The size of one read: a multiple of the page size, and by default a whole segment.
+    pub read_length: usize,
     buffer: AlignedBuffer,
-    buffered_segment: Option<u64>,
+    /// The prefix of the open segment that `buffer` holds.
+    buffered_length: usize,
+    open_segment: Option<(u64, F::File)>,
 }
 
 impl<'a, F: FileSystem> WalReader<'a, F> {
     pub fn new(wal: &'a Wal<F>, position: u64) -> Self {
         let buffer = AlignedBuffer::new(wal.segment_bytes as usize);
-        Self { wal, position, buffer, buffered_segment: None }
+        let read_length = buffer.len();
+        Self { wal, position, read_length, buffer, buffered_length: 0, open_segment: None }
     }
 
     /// Returns the next complete batch that starts before `end_position`. `None` with `position`
@@ -70,17 +75,24 @@ impl<'a, F: FileSystem> WalReader<'a, F> {
 
     fn read_frame(&mut self, position: u64) -> Result<Option<Frame<'_>>> {
         let number = position / self.wal.segment_bytes;
-        if self.buffered_segment != Some(number) {
-            if !self.wal.get_segment_range().contains(&number) {
-                return Ok(None);
+        let format_name = || FileKind::Segment.format_name(number);
+        let (_, file) = match &mut self.open_segment {
+            Some(segment) if segment.0 == number => segment,
+            _ if !self.wal.get_segment_range().contains(&number) => return Ok(None),
+            other => {
+                self.buffered_length = 0;
+                let name = format_name();
+                other.insert((number, self.wal.fs.open(&name).context("open", &name)?))
             }
-            self.buffered_segment = None;
-            let name = FileKind::Segment.format_name(number);
-            let file = self.wal.fs.open(&name).context("open", &name)?;
-            file.read_direct(0, &mut self.buffer).context("read", &name)?;
-            self.buffered_segment = Some(number);
-        }
+        };
         let offset = (position % self.wal.segment_bytes) as usize;
-        Ok(Frame::decode(&self.buffer[offset..], position, self.wal.salt))
+        while self.buffered_length < self.buffer.len().min(offset + MAX_FRAME_LENGTH) {
+            let start = self.buffered_length;
+            let end = self.buffer.len().min(start + self.read_length);
+            file.read_direct(start as u64, &mut self.buffer[start..end])
+                .context("read", &format_name())?;
+            self.buffered_length = end;
+        }
+        Ok(Frame::decode(&self.buffer[offset..self.buffered_length], position, self.wal.salt))
     }
 }

@@ -12,7 +12,7 @@ use crate::statistics::SharedU64;
 
 const TEMPORARY_NAME: &str = "wal-next.tmp";
 const MAX_SPARE_SEGMENT_COUNT: u64 = 3;
-const ZERO_WRITE_BYTES: u64 = 256 << 10;
+const ZERO_WRITE_BYTES: u64 = 128 << 10;
 
 pub struct Wal<F> {
     pub fs: Arc<F>,

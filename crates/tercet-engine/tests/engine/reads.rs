@@ -154,6 +154,25 @@ fn read_log_serves_flushed_records_while_the_wal_is_retained() {
     assert_eq!([0, 2].map(|slot| (logs[&slot].0.len(), logs[&slot].1)), [(0, false), (2, true)]);
 }
 
+#[test]
+fn read_log_finds_starts_on_both_sides_of_every_flush() {
+    let config = EngineConfig { max_retained_wal_bytes: u64::MAX, ..EngineConfig::minimal() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    node.engine.set_min_retained_wal_bytes(u64::MAX);
+    // Slot 1 is written once per several flushes. LSN 1 of each slot starts its epoch.
+    for index in 0..400 {
+        let payload = encode_set("key", &generate_bytes(index, 1000));
+        node.commit((index % 20 == 0).into(), [payload]).unwrap();
+        node.run_background_steps().unwrap();
+    }
+    for busy_lsn in 2..=381 {
+        let quiet_lsn = 2 + busy_lsn * 7 % 20;
+        let logs = collect_log(&node.engine, &[(0, busy_lsn), (1, quiet_lsn)], true);
+        let actual = [0, 1].map(|slot| (logs[&slot].0.len() as u64, logs[&slot].1));
+        assert_eq!(actual, [(382 - busy_lsn, true), (22 - quiet_lsn, true)]);
+    }
+}
+
 /// Each record sets 20 keys to its LSN, so any mix of two states is visible.
 #[test]
 fn concurrent_scans_are_consistent_on_a_real_disk() {

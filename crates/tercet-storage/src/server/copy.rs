@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
@@ -19,6 +19,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request is ended and installed at this size, because its slots hold streamed records.
 const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
+
+/// See [`compute_gap_budget`].
+const GAP_BYTES_PER_STREAMED_BYTE: u64 = 3;
+const INITIAL_GAP_BYTES_PER_SECOND: f64 = 8e6;
+const GAP_RATE_INCREASE_PER_SECOND: f64 = 2e6;
+const UNLIMITED_GAP_BYTES: u64 = 4 << 20;
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Server {
     pub(super) async fn connect_to_peer(
@@ -60,6 +67,14 @@ async fn receive_copy(
     let node = &server.node;
     let mut connection = server.connect_to_peer(request.storage_node, Service::Read).await?;
     timeout(RESPONSE_TIMEOUT, connection.send(request)).await??;
+    let count_streamed_bytes = || node.lock_replica().counters().streamed_bytes;
+    let is_urgent = || node.lock_replica().is_copy_urgent(request.request_id);
+    let (start_time, initial_streamed_bytes) = (Instant::now(), count_streamed_bytes());
+    // A learner has no stream from which to tell the write rate.
+    let is_gap = matches!(request.operation, ReadOperation::ReadLog { committed_only: false, .. });
+    let get_gap_budget = || {
+        compute_gap_budget(start_time.elapsed(), count_streamed_bytes() - initial_streamed_bytes)
+    };
     loop {
         let response: ReadResponse = timeout(RESPONSE_TIMEOUT, connection.receive()).await??;
         let previous_bytes = receiver.received_bytes();
@@ -75,8 +90,38 @@ async fn receive_copy(
         if matches!(request.operation, ReadOperation::ReadLog { .. }) {
             server.append.wait_for_batch().await;
         }
-        if !node.lock_replica().is_copy_urgent(request.request_id) {
+        if !is_urgent() {
             server.copy_limiter.wait_for_budget(response_bytes);
         }
+        while is_gap && receiver.received_bytes() as u64 > get_gap_budget() && !is_urgent() {
+            std::thread::sleep(BUDGET_POLL_INTERVAL);
+        }
+    }
+}
+
+/// Returns how many bytes a member may have copied. The peer reads them from the disk that every
+/// commit now waits for, so the copy is only a few times as fast as the writes. It accelerates,
+/// which bounds the time for a large gap on a quiet node (`journal/latency-disk-faults.md`).
+fn compute_gap_budget(elapsed: Duration, streamed_bytes: u64) -> u64 {
+    let seconds = elapsed.as_secs_f64();
+    let mean_rate = INITIAL_GAP_BYTES_PER_SECOND + GAP_RATE_INCREASE_PER_SECOND * seconds / 2.0;
+    UNLIMITED_GAP_BYTES
+        + GAP_BYTES_PER_STREAMED_BYTE * streamed_bytes
+        + (mean_rate * seconds) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gap_budget_covers_a_minute_of_writes_within_20_seconds() {
+        for write_rate in [1_000, 4_000_000, 50_000_000] {
+            assert!(
+                compute_gap_budget(Duration::from_secs(20), 20 * write_rate) >= 60 * write_rate
+            );
+        }
+        assert!(compute_gap_budget(Duration::from_secs(1), 4_000_000) < 30_000_000);
+        assert!(compute_gap_budget(Duration::from_secs(45), 0) > 2 << 30);
     }
 }
