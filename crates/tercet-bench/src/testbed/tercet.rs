@@ -78,8 +78,9 @@ impl TercetCluster {
 
     fn install_proxy(&mut self, config: &TercetConfig) -> anyhow::Result<()> {
         let storage_nodes = self.cluster.find_nodes(Role::Storage);
-        // The traffic is proportional to the number of compute nodes.
-        let thread_count = storage_nodes.len().min(self.cluster.find_nodes(Role::Compute).len());
+        // A compute node at peak load occupies a third of a thread.
+        let thread_count =
+            storage_nodes.len().min(self.cluster.find_nodes(Role::Compute).len().div_ceil(2));
         let mut listeners = Vec::new();
         // A compute node's advertised address is the clients', who are not delayed.
         for index in [storage_nodes, self.cluster.find_nodes(Role::Controller)].concat() {

@@ -29,6 +29,8 @@ const WRITE_AMPLIFICATION_BUDGET: f64 = 5.0;
 pub(super) struct BackgroundState {
     limiter: RateLimiter,
     pending_pause_ns: AtomicU64,
+    /// The bytes per second at which compaction keeps up.
+    needed_rate: AtomicU64,
     wal_thread: OnceLock<Thread>,
     flush_thread: OnceLock<Thread>,
 }
@@ -38,6 +40,7 @@ impl BackgroundState {
         Self {
             limiter: RateLimiter::new(config.background_io_rate.as_u64()),
             pending_pause_ns: AtomicU64::new(0),
+            needed_rate: AtomicU64::new(0),
             wal_thread: OnceLock::new(),
             flush_thread: OnceLock::new(),
         }
@@ -57,7 +60,10 @@ impl BackgroundState {
     }
 
     fn pace_io(&self, byte_count: usize) {
-        thread::sleep(Duration::from_nanos(self.pending_pause_ns.swap(0, Ordering::Relaxed)));
+        let pause = Duration::from_nanos(self.pending_pause_ns.swap(0, Ordering::Relaxed));
+        // At saturation every WAL write is slow, and whole pauses would starve compaction.
+        let needed_rate = self.needed_rate.load(Ordering::Relaxed).max(1);
+        thread::sleep(pause.min(Duration::from_secs_f64(byte_count as f64 / needed_rate as f64)));
         self.limiter.wait_for_budget(byte_count);
     }
 }
@@ -93,6 +99,7 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
             appended_bytes - std::mem::replace(&mut previous_appended_bytes, appended_bytes);
         let append_rate = recent_bytes as f64 / STORAGE_REPORT_INTERVAL.as_secs_f64();
         let needed_rate = (append_rate * WRITE_AMPLIFICATION_BUDGET) as u64;
+        server.background.needed_rate.store(needed_rate, Ordering::Relaxed);
         server
             .background
             .limiter
