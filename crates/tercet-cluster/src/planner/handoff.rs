@@ -10,6 +10,7 @@ use tercet_log::{Epoch, NodeId, SLOT_COUNT, Slot, SlotRange, Time};
 
 use super::Round;
 use super::distribution::{Holder, Tolerance, balance_ranges};
+use super::liveness::Process;
 use super::takeover::scatter_over_compute_nodes;
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
@@ -19,6 +20,9 @@ use crate::{ClientCommand, Command, ComputeNode, HandoffPhase, LeaderCommand, Pr
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const TARGET_DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Clients reconnect to a restarted node after a backoff, and would wait for that if slots returned
+/// to it at once.
+const RETURN_DELAY: Duration = Duration::from_millis(500);
 /// A node gets its slots back in this many steps, one at a time.
 const RETURN_STEP_COUNT: usize = 4;
 const MIN_RETURN_STEP_SLOT_COUNT: usize = 16;
@@ -37,6 +41,7 @@ pub struct HandoffPlanner {
     /// By assigned epoch, which changes when preloading ends, and target.
     phases: ConditionTimers<(Epoch, NodeId)>,
     disconnected_targets: ConditionTimers<NodeId>,
+    available_processes: ConditionTimers<Process>,
     /// Nodes that have slots to get back and no step in progress.
     idle_targets: ConditionTimers<NodeId>,
     last_degraded_times: BTreeMap<NodeId, Time>,
@@ -146,6 +151,17 @@ impl HandoffPlanner {
         self.last_degraded_times.extend(degraded_nodes.map(|(&node, _)| (node, now)));
         self.last_degraded_times.retain(|_, time| now < *time + RECOVERY_PERIOD);
 
+        let mut available_targets = BTreeSet::new();
+        for (&id, node) in &topology.compute_nodes {
+            if liveness.get_compute_health(id).is_available()
+                && self.available_processes.observe_key((id, node.incarnation), now) >= RETURN_DELAY
+                && node.is_active()
+            {
+                available_targets.insert(id);
+            }
+        }
+        self.available_processes.finish_round(now);
+
         let ranges = topology.slots.ranges();
         let busy_targets: BTreeSet<_> =
             ranges.iter().filter_map(|(_, placement)| Some(placement.handoff?.target)).collect();
@@ -159,8 +175,7 @@ impl HandoffPlanner {
                 && placement.is_claimed()
                 && placement.handoff.is_none()
                 && !busy_targets.contains(&target)
-                && topology.compute_nodes[&target].is_active()
-                && liveness.get_compute_health(target).is_available()
+                && available_targets.contains(&target)
                 && !liveness.is_target_blocked(target, placement);
             if !is_returnable
                 || (self.last_degraded_times.contains_key(&target)

@@ -118,3 +118,14 @@ fn completes_handoff_when_owner_does_not_release() {
     assert_eq!(cluster.get_placement(0).handoff.unwrap().phase, HandoffPhase::Releasing);
     assert!(cluster.run_until(|cluster| cluster.count_slots(node) == 0) < SECOND);
 }
+
+#[test]
+fn lets_clients_reconnect_before_slots_return_to_restarted_node() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_owner(0);
+    cluster.set_draining(node, true).unwrap();
+    cluster.run_until_stable();
+    cluster.restart_compute_node(node);
+    cluster.assert_no_slot_moves(500 * MILLISECOND);
+    assert!(cluster.run_until(|cluster| cluster.count_slots(node) > 0) < SECOND);
+}
