@@ -116,8 +116,8 @@ pub fn apply_queue<F: FileSystem>(slots: &mut [SlotData<F>], writes: &WriteQueue
     // A slot has no other entry between its last one and the queue's, so either sequence number
     // makes replay skip the same entries.
     let last_sequence = writes.next_sequence.saturating_sub(1);
-    writes.visit_writes(|index, write| {
-        let data = &mut slots[index];
+    writes.visit_writes(|slot, write| {
+        let data = &mut slots[usize::from(slot) % GROUP_SIZE];
         let log = &mut data.state.log;
         match write {
             QueuedWrite::Record(record) => {

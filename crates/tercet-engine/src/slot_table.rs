@@ -11,9 +11,10 @@ use crate::fs::FileSystem;
 use crate::slot::{SlotData, apply_queue};
 use crate::write_queue::{GROUP_COUNT, GROUP_SIZE, WriteQueue, WriteQueues};
 
-/// A queue that exceeds the memtable size divided by this is applied in the background, which
-/// bounds the work that is left to a reader.
-const LONG_QUEUE_DIVISOR: usize = 32;
+/// A queue that exceeds the memtable size divided by its divisor is processed in the background,
+/// which bounds the work that is left to a reader.
+const INCOMING_QUEUE_DIVISOR: usize = 128;
+const GROUP_QUEUE_DIVISOR: usize = 32;
 
 pub struct Group<F: FileSystem> {
     /// Empty until first use.
@@ -33,8 +34,8 @@ impl<F: FileSystem> Group<F> {
 /// Lock order: one group, then `queues`. No lock is held during I/O.
 pub struct SlotTable<F: FileSystem> {
     groups: Box<[Mutex<Group<F>>]>,
-    queues: Mutex<WriteQueues>,
-    max_queue_bytes: usize,
+    queues: WriteQueues,
+    memtable_bytes: usize,
     has_long_queue: AtomicBool,
 }
 
@@ -44,15 +45,16 @@ impl<F: FileSystem> SlotTable<F> {
         Self {
             groups: (0..GROUP_COUNT).map(create_group).collect(),
             // Entry headers and commits take up to a quarter more than the records.
-            queues: Mutex::new(WriteQueues::new(memtable_bytes.saturating_add(memtable_bytes / 4))),
-            max_queue_bytes: memtable_bytes / LONG_QUEUE_DIVISOR,
+            queues: WriteQueues::new(memtable_bytes.saturating_add(memtable_bytes / 4)),
+            memtable_bytes,
             has_long_queue: AtomicBool::new(false),
         }
     }
 
     /// Makes `writes`, which have consecutive sequence numbers, visible to [`Self::lock`].
     pub fn enqueue_writes(&self, writes: &[LogWrite], first_sequence: u64) {
-        if self.queues.lock().push_writes(writes, first_sequence) > self.max_queue_bytes {
+        let record_bytes = self.queues.push_writes(writes, first_sequence);
+        if record_bytes > self.memtable_bytes / INCOMING_QUEUE_DIVISOR {
             self.has_long_queue.store(true, Ordering::Relaxed);
         }
     }
@@ -63,7 +65,8 @@ impl<F: FileSystem> SlotTable<F> {
 
     pub fn apply_long_queues(&self) {
         if self.has_long_queue.swap(false, Ordering::Relaxed) {
-            let group_indexes = self.queues.lock().find_long_queues(self.max_queue_bytes);
+            let group_indexes =
+                self.queues.find_long_queues(self.memtable_bytes / GROUP_QUEUE_DIVISOR);
             group_indexes.into_iter().for_each(|index| drop(self.lock_and_apply(index)));
         }
     }
@@ -84,10 +87,10 @@ impl<F: FileSystem> SlotTable<F> {
     }
 
     pub fn lock_and_apply(&self, group_index: usize) -> MutexGuard<'_, Group<F>> {
-        let (mut group, mut writes) = self.take_writes(group_index);
+        let (mut group, writes) = self.take_writes(group_index);
         if !writes.is_empty() {
             apply_queue(group.allocate_slots(), &writes);
-            self.queues.lock().recycle_pages(&mut writes);
+            self.queues.recycle_pages(writes);
         }
         group
     }
@@ -109,13 +112,13 @@ impl<F: FileSystem> SlotTable<F> {
             apply_queue(&mut group.slots, &writes);
             self.release_frozen_writes(writes);
         }
-        let writes = self.queues.lock().take_queue(group_index);
+        let writes = self.queues.take_queue(group_index);
         (group, writes)
     }
 
     pub fn release_frozen_writes(&self, writes: Arc<WriteQueue>) {
-        if let Some(mut writes) = Arc::into_inner(writes) {
-            self.queues.lock().recycle_pages(&mut writes);
+        if let Some(writes) = Arc::into_inner(writes) {
+            self.queues.recycle_pages(writes);
         }
     }
 

@@ -1,9 +1,13 @@
 //! Logged writes that are not yet applied to their slots.
 //!
-//! Applying one write costs two cache and TLB misses: the slot and the end of its memtable. The log
-//! writer therefore only copies it to the queue of the slot's group. A reader or a flush applies
-//! the whole queue at once, while the group's slots stay in the cache.
+//! The append thread sleeps during each WAL write, after which every page that it touches costs a
+//! cache and a TLB miss. It therefore only copies its writes to one *incoming* queue. A reader or
+//! the flush thread distributes that queue to one queue per group of slots, and applies a group's
+//! queue at once (`journal/storage-cpu.md`).
 
+use std::ops::DerefMut;
+
+use parking_lot::Mutex;
 use tercet_log::durable::LogWrite;
 use tercet_log::{Lsn, RecordKind, SLOT_COUNT, Slot};
 use tercet_prefetch::prefetch_bytes;
@@ -16,15 +20,15 @@ pub const GROUP_COUNT: usize = SLOT_COUNT / GROUP_SIZE;
 const PAGE_BYTES: usize = 32 << 10;
 /// A larger record is shared with the message that carried it.
 const MAX_COPIED_RECORD_BYTES: usize = 4 << 10;
-/// Kind (1 byte), index of the slot in its group (1), body length (2).
-const ENTRY_HEADER_LENGTH: usize = 4;
+/// Kind (1 byte), slot (2), body length (2).
+const ENTRY_HEADER_LENGTH: usize = 5;
 const RECORD_KIND: u8 = 0;
 const COMMIT_KIND: u8 = 1;
 const OTHER_KIND: u8 = 2;
-const PREFETCH_COUNT: usize = 32;
-const MAX_PREFETCHED_BYTES: usize = 512;
+const WRITE_PREFETCH_DISTANCE: usize = 512;
 const READ_PREFETCH_DISTANCE: usize = 2 << 10;
 
+#[derive(Clone, Copy)]
 pub enum QueuedWrite<'a> {
     /// An encoded record that is not an `EpochStart`.
     Record(&'a [u8]),
@@ -32,12 +36,13 @@ pub enum QueuedWrite<'a> {
     Other(&'a LogWrite),
 }
 
-/// The writes of one group, in log order.
+/// Writes in log order.
 #[derive(Default)]
 pub struct WriteQueue {
     open_page: Vec<u8>,
     pub record_bytes: usize,
-    /// Follows the sequence number of the last write that is not deferrable, or is 0.
+    /// Exceeds the sequence number of each queued write that is not deferrable, and of no write
+    /// that is queued later.
     pub next_sequence: u64,
     full_pages: Vec<Vec<u8>>,
     /// The write of each entry of `OTHER_KIND`.
@@ -49,13 +54,48 @@ impl WriteQueue {
         self.open_page.is_empty()
     }
 
-    /// Visits each write with the index of its slot in the group.
     #[inline]
-    pub fn visit_writes(&self, mut visit: impl FnMut(usize, QueuedWrite<'_>)) {
+    fn push_write(&mut self, slot: Slot, write: QueuedWrite, next_sequence: u64, pool: &PagePool) {
+        let (record_length, is_deferrable) = match write {
+            QueuedWrite::Record(record) => {
+                self.push_entry(RECORD_KIND, slot, record, pool);
+                (record.len(), false)
+            }
+            QueuedWrite::Commit(lsn) => {
+                self.push_entry(COMMIT_KIND, slot, &lsn.to_le_bytes(), pool);
+                (0, true)
+            }
+            QueuedWrite::Other(write) => {
+                self.push_entry(OTHER_KIND, slot, &[], pool);
+                self.other_writes.push(write.clone());
+                (get_record_length(write), is_deferrable(write))
+            }
+        };
+        self.record_bytes += record_length;
+        if !is_deferrable {
+            self.next_sequence = next_sequence;
+        }
+    }
+
+    #[inline(always)]
+    fn push_entry(&mut self, kind: u8, slot: Slot, body: &[u8], pool: &PagePool) {
+        let page = &mut self.open_page;
+        if page.len() + ENTRY_HEADER_LENGTH + body.len() > page.capacity() {
+            let full_page = std::mem::replace(page, pool.take_page());
+            self.full_pages.extend((!full_page.is_empty()).then_some(full_page));
+        }
+        prefetch_bytes(page.as_ptr_range().end.wrapping_add(WRITE_PREFETCH_DISTANCE), body.len());
+        page.push(kind);
+        page.extend_from_slice(&(u32::from(slot) | (body.len() as u32) << 16).to_le_bytes());
+        page.extend_from_slice(body);
+    }
+
+    #[inline]
+    pub fn visit_writes(&self, mut visit: impl FnMut(Slot, QueuedWrite<'_>)) {
         let mut other_writes = self.other_writes.iter();
         for page in self.full_pages.iter().chain([&self.open_page]) {
             let mut entries = &page[..];
-            while let Some((&[kind, index, length @ ..], rest)) =
+            while let Some((&[kind, slot_low, slot_high, length @ ..], rest)) =
                 entries.split_first_chunk::<ENTRY_HEADER_LENGTH>()
             {
                 let body;
@@ -66,105 +106,91 @@ impl WriteQueue {
                     COMMIT_KIND => QueuedWrite::Commit(read_u64(body, 0)),
                     _ => QueuedWrite::Other(other_writes.next().expect("the entry has a write")),
                 };
-                visit(index.into(), write);
+                visit(Slot::from_le_bytes([slot_low, slot_high]), write);
             }
         }
     }
 }
 
-/// The queues of all groups.
+/// Free pages. The allocator would return them to the kernel, and each reuse would cost page faults.
+struct PagePool {
+    pages: Mutex<Vec<Vec<u8>>>,
+    max_page_count: usize,
+}
+
+impl PagePool {
+    fn take_page(&self) -> Vec<u8> {
+        let page = self.pages.lock().pop();
+        page.unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES))
+    }
+}
+
+/// Lock order: `by_group`, `incoming`, `pool`. The log writer does not take `by_group`.
 pub struct WriteQueues {
-    queues: Box<[WriteQueue]>,
-    /// The allocator would return these to the kernel, and each reuse would cost page faults.
-    free_pages: Vec<Vec<u8>>,
-    max_free_page_count: usize,
+    by_group: Mutex<Box<[WriteQueue]>>,
+    incoming: Mutex<WriteQueue>,
+    pool: PagePool,
 }
 
 impl WriteQueues {
     pub fn new(max_free_bytes: usize) -> Self {
+        let max_page_count = max_free_bytes.div_ceil(PAGE_BYTES);
         Self {
-            queues: (0..GROUP_COUNT).map(|_| WriteQueue::default()).collect(),
-            free_pages: Vec::new(),
-            max_free_page_count: max_free_bytes.div_ceil(PAGE_BYTES),
+            by_group: Mutex::new((0..GROUP_COUNT).map(|_| WriteQueue::default()).collect()),
+            incoming: Mutex::default(),
+            pool: PagePool { pages: Mutex::default(), max_page_count },
         }
     }
 
-    /// Returns the highest `record_bytes` among the queues of `writes`.
-    pub fn push_writes(&mut self, writes: &[LogWrite], first_sequence: u64) -> usize {
-        let mut max_record_bytes = 0;
-        for (index, write) in writes.iter().enumerate() {
-            if index % PREFETCH_COUNT == 0 {
-                writes[index..]
-                    .iter()
-                    .take(PREFETCH_COUNT)
-                    .for_each(|next| self.prefetch_end(next));
-            }
-            let queue = match write {
+    /// Returns the `record_bytes` of the incoming queue.
+    pub fn push_writes(&self, writes: &[LogWrite], first_sequence: u64) -> usize {
+        let mut incoming = self.incoming.lock();
+        for (next_sequence, write) in (first_sequence + 1..).zip(writes) {
+            let queued = match write {
                 LogWrite::Append(record)
                     if record.header().kind != RecordKind::EpochStart
                         && record.as_bytes().len() <= MAX_COPIED_RECORD_BYTES =>
                 {
-                    self.push_entry(RECORD_KIND, record.header().slot, record.as_bytes())
+                    QueuedWrite::Record(record.as_bytes())
                 }
-                LogWrite::Commit { slot, lsn } => {
-                    self.push_entry(COMMIT_KIND, *slot, &lsn.to_le_bytes())
-                }
-                _ => {
-                    let queue = self.push_entry(OTHER_KIND, write.slot(), &[]);
-                    queue.other_writes.push(write.clone());
-                    queue
-                }
+                LogWrite::Commit { lsn, .. } => QueuedWrite::Commit(*lsn),
+                _ => QueuedWrite::Other(write),
             };
-            if !is_deferrable(write) {
-                queue.next_sequence = first_sequence + index as u64 + 1;
-                queue.record_bytes += get_record_length(write);
-                max_record_bytes = max_record_bytes.max(queue.record_bytes);
-            }
+            incoming.push_write(write.slot(), queued, next_sequence, &self.pool);
         }
-        max_record_bytes
+        incoming.record_bytes
     }
 
-    #[inline]
-    fn prefetch_end(&self, write: &LogWrite) {
-        let page = &self.queues[usize::from(write.slot()) / GROUP_SIZE].open_page;
-        prefetch_bytes(page.as_ptr_range().end, get_record_length(write).min(MAX_PREFETCHED_BYTES));
+    /// Moves the incoming writes to the groups' queues, and returns those.
+    fn distribute_writes(&self) -> impl DerefMut<Target = Box<[WriteQueue]>> {
+        let mut queues = self.by_group.lock();
+        let incoming = std::mem::take(&mut *self.incoming.lock());
+        incoming.visit_writes(|slot, write| {
+            let queue = &mut queues[usize::from(slot) / GROUP_SIZE];
+            queue.push_write(slot, write, incoming.next_sequence, &self.pool);
+        });
+        self.recycle_pages(incoming);
+        queues
     }
 
-    #[inline]
-    fn push_entry(&mut self, kind: u8, slot: Slot, body: &[u8]) -> &mut WriteQueue {
-        let queue = &mut self.queues[usize::from(slot) / GROUP_SIZE];
-        if queue.open_page.len() + ENTRY_HEADER_LENGTH + body.len() > queue.open_page.capacity() {
-            let page = self.free_pages.pop().unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES));
-            let full_page = std::mem::replace(&mut queue.open_page, page);
-            queue.full_pages.extend((!full_page.is_empty()).then_some(full_page));
-        }
-        let index = (usize::from(slot) % GROUP_SIZE) as u8;
-        let [length_low, length_high] = (body.len() as u16).to_le_bytes();
-        queue.open_page.extend_from_slice(&[kind, index, length_low, length_high]);
-        queue.open_page.extend_from_slice(body);
-        queue
-    }
-
-    pub fn take_queue(&mut self, group_index: usize) -> WriteQueue {
-        std::mem::take(&mut self.queues[group_index])
+    /// Removes all writes of one group.
+    pub fn take_queue(&self, group_index: usize) -> WriteQueue {
+        std::mem::take(&mut self.distribute_writes()[group_index])
     }
 
     /// The indexes of the groups whose `record_bytes` exceeds `max_record_bytes`.
     pub fn find_long_queues(&self, max_record_bytes: usize) -> Vec<usize> {
-        (0..GROUP_COUNT)
-            .filter(|&index| self.queues[index].record_bytes > max_record_bytes)
-            .collect()
+        let queues = self.distribute_writes();
+        (0..GROUP_COUNT).filter(|&index| queues[index].record_bytes > max_record_bytes).collect()
     }
 
-    /// Takes the pages that the free list has room for. The caller drops the rest of `queue`.
-    pub fn recycle_pages(&mut self, queue: &mut WriteQueue) {
-        let pages = &mut queue.full_pages;
-        pages.extend((!queue.open_page.is_empty()).then(|| std::mem::take(&mut queue.open_page)));
-        while self.free_pages.len() < self.max_free_page_count
-            && let Some(mut page) = pages.pop()
-        {
-            page.clear();
-            self.free_pages.push(page);
+    pub fn recycle_pages(&self, mut queue: WriteQueue) {
+        if !queue.is_empty() {
+            queue.full_pages.push(std::mem::take(&mut queue.open_page));
+            queue.full_pages.iter_mut().for_each(Vec::clear);
+            let mut free_pages = self.pool.pages.lock();
+            let count = queue.full_pages.len().min(self.pool.max_page_count - free_pages.len());
+            free_pages.extend(queue.full_pages.drain(..count));
         }
     }
 }
@@ -205,7 +231,7 @@ mod tests {
     #[test]
     fn each_group_yields_its_writes_in_order_from_recycled_pages() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
-        let mut queues = WriteQueues::new(4 * PAGE_BYTES);
+        let queues = WriteQueues::new(4 * PAGE_BYTES);
         let mut expected: [Vec<LogWrite>; 3] = Default::default();
         for _ in 0..200 {
             let write_count = random.random_range(0..400);
@@ -216,10 +242,9 @@ mod tests {
             }
 
             let group_index = random.random_range(0..expected.len());
-            let mut queue = queues.take_queue(group_index);
+            let queue = queues.take_queue(group_index);
             let mut actual = Vec::new();
-            queue.visit_writes(|index, write| {
-                let slot = (group_index * GROUP_SIZE + index) as Slot;
+            queue.visit_writes(|slot, write| {
                 actual.push(match write {
                     QueuedWrite::Record(record) => LogWrite::Append(
                         Record::decode(&mut Bytes::copy_from_slice(record)).unwrap(),
@@ -231,8 +256,8 @@ mod tests {
             });
             assert_eq!(queue.record_bytes, actual.iter().map(get_record_length).sum::<usize>());
             assert_eq!(actual, std::mem::take(&mut expected[group_index]));
-            queues.recycle_pages(&mut queue);
-            assert!(queues.free_pages.len() <= 4);
+            queues.recycle_pages(queue);
+            assert!(queues.pool.pages.lock().len() <= 4);
         }
     }
 }
