@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tercet_data::effect::{Effect, EffectClass, EffectError, Reducer};
+use tercet_data::effect::{Effect, EffectClass, EffectError, Opcode, Reducer};
 use tercet_log::Lsn;
 
 use super::MemtableSnapshot;
@@ -56,6 +56,9 @@ impl MemtableSnapshot {
         // The newest effect that supersedes the whole selection.
         let mut min_sequence = None;
         for (chunk_index, chunk) in self.chunks.iter().enumerate().rev() {
+            if selection == Selection::ALL {
+                entries.reserve((chunk.last_lsn - chunk.base_lsn) as usize);
+            }
             let visit = |effect: Effect<'a>, offset: u32| {
                 let sequence = (chunk_index as u64) << 32 | u64::from(offset);
                 if effect.class() == EffectClass::Clear {
@@ -104,12 +107,34 @@ impl SortedEffects<'_> {
                 group.sort_unstable_by_key(|entry| (entry.decode().sort_key(), entry.sequence));
                 0
             });
-            for entry in iterate_entries(group).filter(|entry| entry.sequence >= min_sequence) {
-                reducer.push(entry.decode(), entry.sequence, emit)?;
-            }
+            reduce_group(group, min_sequence, &mut reducer, emit)?;
         }
-        reducer.finish(emit)
+        Ok(())
     }
+}
+
+/// Emits the reduction of the effects of one key hash from `min_sequence` on.
+#[inline]
+fn reduce_group(
+    group: &[SortEntry<'_>],
+    min_sequence: u64,
+    reducer: &mut Reducer,
+    emit: &mut impl FnMut(Effect<'_>),
+) -> Result<(), EffectError> {
+    let is_live = |entry: &&SortEntry| entry.sequence >= min_sequence;
+    let mut live_entries = group.iter().filter(is_live);
+    if let (Some(entry), None) = (live_entries.next(), live_entries.next()) {
+        let effect = entry.decode();
+        // The reducer would copy such an effect and emit it unchanged.
+        if effect.class() == EffectClass::Replacement && effect.opcode != Opcode::Delete {
+            emit(effect);
+            return Ok(());
+        }
+    }
+    for entry in iterate_entries(group).filter(is_live) {
+        reducer.push(entry.decode(), entry.sequence, emit)?;
+    }
+    reducer.finish(emit)
 }
 
 /// Returns the sequence of the newest replacement among the effects of one key hash, or 0. Returns

@@ -13,23 +13,21 @@ fn compute_block_checksum(block: &[u8], run_id: u64, offset: u64) -> u32 {
     compute_checksum(&block[4..]) ^ (run_id as u32).wrapping_mul(0x9e37_79b1) ^ offset as u32
 }
 
-/// Appends a block that will be at `offset` of the run.
+/// Fills `block`, which will be at `offset` of the run, with a header and `stored`.
 pub fn encode_block(
     stored: &[u8],
     uncompressed_length: usize,
     run_id: u64,
     offset: u64,
-    output: &mut Vec<u8>,
+    block: &mut [u8],
 ) {
-    let start = output.len();
-    output.extend_from_slice(&[0; 4]);
-    for length in [stored.len(), uncompressed_length] {
+    for (index, length) in [(4, stored.len()), (8, uncompressed_length)] {
         let length = u32::try_from(length).expect("a block is shorter than 4 GiB");
-        output.extend_from_slice(&length.to_le_bytes());
+        block[index..index + 4].copy_from_slice(&length.to_le_bytes());
     }
-    output.extend_from_slice(stored);
-    let checksum = compute_block_checksum(&output[start..], run_id, offset);
-    output[start..start + 4].copy_from_slice(&checksum.to_le_bytes());
+    block[HEADER_LENGTH..].copy_from_slice(stored);
+    let checksum = compute_block_checksum(block, run_id, offset);
+    block[..4].copy_from_slice(&checksum.to_le_bytes());
 }
 
 /// The length of the whole block, not yet verified.

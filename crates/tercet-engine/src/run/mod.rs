@@ -16,6 +16,7 @@ use std::sync::Arc;
 pub use cursor::{Cursor, CursorPool};
 pub use file::{ReadBuffer, Run, ScanLimiter};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tercet_log::{Lsn, Slot};
 pub use writer::RunWriter;
 
@@ -62,7 +63,7 @@ pub struct SectionContents {
     pub uncompressed_bytes: u64,
     pub key_count: u64,
     pub replacement_count: u64,
-    pub partitions: Vec<Partition>,
+    pub partitions: SmallVec<[Partition; 1]>,
     /// The hash and uncompressed size of each key that spans many blocks, in ascending order.
     pub large_keys: Vec<(u64, u64)>,
 }

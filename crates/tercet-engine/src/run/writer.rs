@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use tercet_data::effect::{Effect, EffectClass};
 
-use super::block::{Compressor, encode_block};
+use super::block::{Compressor, HEADER_LENGTH, encode_block};
 use super::file::{Directory, FOOTER_LENGTH, encode_footer};
 use super::index::IndexBuilder;
 use super::{BlockHandle, Partition, Run, SectionContents, SectionHeader};
@@ -27,9 +27,9 @@ pub struct RunWriter<F: FileSystem> {
     file: F::File,
     is_finished: bool,
     /// Encoded bytes that follow the `written_length` bytes of the file.
-    pending: Vec<u8>,
+    pending: PendingBytes,
     written_length: u64,
-    write_buffer: AlignedBuffer,
+    write_length: usize,
     compressor: Compressor,
     directory: Directory,
     /// The index block of each partition of `directory` and `section`, in order.
@@ -39,6 +39,27 @@ pub struct RunWriter<F: FileSystem> {
     block: Vec<u8>,
     last_effect_offset: usize,
     key: CurrentKey,
+}
+
+/// A growable buffer that direct writes can use without a copy.
+#[derive(Default)]
+struct PendingBytes {
+    buffer: AlignedBuffer,
+    length: usize,
+}
+
+impl PendingBytes {
+    /// Returns `byte_count` new bytes at the end, for the caller to overwrite.
+    fn add_bytes(&mut self, byte_count: usize) -> &mut [u8] {
+        let start = self.length;
+        self.length += byte_count;
+        if self.length > self.buffer.len() {
+            let mut buffer = AlignedBuffer::new(self.length.max(2 * start));
+            buffer[..start].copy_from_slice(&self.buffer[..start]);
+            self.buffer = buffer;
+        }
+        &mut self.buffer[start..self.length]
+    }
 }
 
 #[derive(Default)]
@@ -61,9 +82,10 @@ impl<F: FileSystem> RunWriter<F> {
             file: shared.fs.create(&name).context("create", &name)?,
             name,
             is_finished: false,
-            pending: Vec::new(),
+            pending: PendingBytes::default(),
             written_length: 0,
-            write_buffer: AlignedBuffer::new(shared.config.block_bytes * BLOCKS_PER_WRITE),
+            write_length: (shared.config.block_bytes * BLOCKS_PER_WRITE)
+                .next_multiple_of(PAGE_SIZE),
             compressor: Compressor::default(),
             directory: Vec::new(),
             index_blocks: Vec::new(),
@@ -88,7 +110,7 @@ impl<F: FileSystem> RunWriter<F> {
     }
 
     fn end_offset(&self) -> u64 {
-        self.written_length + self.pending.len() as u64
+        self.written_length + self.pending.length as u64
     }
 
     /// Adds the current section's next effect in storage order.
@@ -133,7 +155,8 @@ impl<F: FileSystem> RunWriter<F> {
         }
         let offset = self.end_offset();
         let stored = self.compressor.compress(&self.block);
-        encode_block(stored, self.block.len(), self.id, offset, &mut self.pending);
+        let output = self.pending.add_bytes(HEADER_LENGTH + stored.len());
+        encode_block(stored, self.block.len(), self.id, offset, output);
         self.block.clear();
         self.index.entries.push((last_key, self.create_handle(offset)));
         if self.index.entries.len() == BLOCKS_PER_PARTITION {
@@ -177,22 +200,21 @@ impl<F: FileSystem> RunWriter<F> {
     /// Writes the buffered blocks, once they fill a write.
     #[inline]
     pub fn write_pending(&mut self, pace: &mut dyn FnMut(usize)) -> Result<()> {
-        if self.pending.len() < self.write_buffer.len() {
+        if self.pending.length < self.write_length {
             return Ok(());
         }
-        self.write_prefix(self.pending.len() - self.pending.len() % self.write_buffer.len(), pace)
+        self.write_prefix(self.pending.length - self.pending.length % self.write_length, pace)
     }
 
     fn write_prefix(&mut self, length: usize, pace: &mut dyn FnMut(usize)) -> Result<()> {
         let mut offset = self.written_length;
-        for bytes in self.pending[..length].chunks(self.write_buffer.len()) {
+        for bytes in self.pending.buffer[..length].chunks(self.write_length) {
             pace(bytes.len());
-            let aligned = &mut self.write_buffer[..bytes.len()];
-            aligned.copy_from_slice(bytes);
-            self.file.write_direct(offset, aligned).context("write", &self.name)?;
+            self.file.write_direct(offset, bytes).context("write", &self.name)?;
             offset += bytes.len() as u64;
         }
-        self.pending.drain(..length);
+        self.pending.buffer.copy_within(length..self.pending.length, 0);
+        self.pending.length -= length;
         self.written_length = offset;
         self.shared.counters.run_written_bytes.add(length as u64);
         Ok(())
@@ -200,7 +222,8 @@ impl<F: FileSystem> RunWriter<F> {
 
     fn add_uncompressed_block(&mut self, contents: &[u8]) -> BlockHandle {
         let offset = self.end_offset();
-        encode_block(contents, contents.len(), self.id, offset, &mut self.pending);
+        let output = self.pending.add_bytes(HEADER_LENGTH + contents.len());
+        encode_block(contents, contents.len(), self.id, offset, output);
         self.create_handle(offset)
     }
 
@@ -213,9 +236,9 @@ impl<F: FileSystem> RunWriter<F> {
             self.write_pending(pace)?;
         }
         let footer = encode_footer(self.add_uncompressed_block(&serialize(&directory)));
-        let length = (self.pending.len() + FOOTER_LENGTH).next_multiple_of(PAGE_SIZE);
-        self.pending.resize(length - FOOTER_LENGTH, 0);
-        self.pending.extend_from_slice(&footer);
+        let length = (self.pending.length + FOOTER_LENGTH).next_multiple_of(PAGE_SIZE);
+        self.pending.add_bytes(length - FOOTER_LENGTH - self.pending.length).fill(0);
+        self.pending.add_bytes(FOOTER_LENGTH).copy_from_slice(&footer);
         self.write_prefix(length, pace)?;
         self.file.sync().sync_context(&self.name)?;
         self.shared.fs.sync_directory().sync_context(&self.name)?;
