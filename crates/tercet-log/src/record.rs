@@ -118,6 +118,7 @@ impl Record {
         Ok(Self { header, encoded: input.split_to(length) })
     }
 
+    #[inline]
     pub fn header(&self) -> &RecordHeader {
         &self.header
     }
@@ -130,6 +131,7 @@ impl Record {
         &self.encoded[Self::HEADER_LENGTH..]
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &Bytes {
         &self.encoded
     }

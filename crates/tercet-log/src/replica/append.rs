@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use tercet_prefetch::prefetch_value;
 
 use super::slot::Stream;
 use super::{ConnectionId, DiskSpace, Replica};
@@ -85,7 +84,7 @@ impl Replica {
             }
             WriterMessage::Append { records, commits } => {
                 let slots = records.peek_slots().chain(commits.iter().map(|commit| commit.slot));
-                slots.filter_map(|slot| self.slots.get(slot)).for_each(prefetch_value);
+                slots.for_each(|slot| self.slots.prefetch_slot(slot));
                 for record in records.decode() {
                     self.handle_record(connection, record?)?;
                 }
@@ -156,7 +155,7 @@ impl Replica {
     /// Ends the slot's stream, if it has one, and tells its owner.
     pub(super) fn detach_slot(&mut self, slot: Slot, reason: RejectionReason) {
         if let Some(stream) = self.remove_stream(slot) {
-            self.reject_request(stream.connection, slot, stream.history.last_epoch(), reason);
+            self.reject_request(stream.connection, slot, stream.start.epoch, reason);
         }
     }
 
@@ -244,6 +243,7 @@ impl Replica {
             state.truncate_log(common_lsn.max(commit_lsn), &mut self.queue);
         state.stream = Some(Stream {
             connection,
+            start,
             history,
             next_lsn,
             min_acknowledged_lsn: start.lsn.max(next_lsn - 1),
@@ -269,7 +269,7 @@ impl Replica {
     ) -> Result<bool, RejectionReason> {
         let Some(state) = self.slots.get(slot) else { return Ok(false) };
         if let Some(stream) = &state.stream
-            && (stream.connection, stream.history.last_epoch()) == (connection, epoch)
+            && (stream.connection, stream.start.epoch) == (connection, epoch)
         {
             return Ok(true);
         }
@@ -313,7 +313,7 @@ impl Replica {
         self.counters.streamed_records += 1;
         self.counters.streamed_bytes += length as u64;
 
-        let is_receiving_snapshot = state.catch_up.is_receiving_snapshot;
+        let is_receiving_snapshot = state.is_receiving_snapshot;
         if header.lsn == state.log.last_lsn + 1 && !is_receiving_snapshot {
             state.append_record(record, &mut self.queue);
         } else if header.lsn > state.log.last_lsn {

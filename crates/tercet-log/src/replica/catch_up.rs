@@ -60,8 +60,6 @@ pub(super) struct CatchUp {
 pub(super) struct SlotCatchUp {
     pub is_corrupt: bool,
     pub is_learner_ready: bool,
-    /// While set, the log does not grow, so that the snapshot covers all of it.
-    pub is_receiving_snapshot: bool,
     /// The `last_lsn` whose successor a peer had already folded.
     too_old_lsn: Option<Lsn>,
     /// Whether a request other than `ShortGap` is active.
@@ -148,9 +146,7 @@ impl Replica {
                 self.catch_up.lower_deadline(state.catch_up.retry_time);
                 return true;
             }
-            if (state.catch_up.has_bulk_request && !is_hedged)
-                || state.catch_up.is_receiving_snapshot
-            {
+            if (state.catch_up.has_bulk_request && !is_hedged) || state.is_receiving_snapshot {
                 return true;
             }
             for peer in list_sources(state, kind, &self.down_nodes) {
@@ -165,7 +161,7 @@ impl Replica {
                 {
                     batch.insert(slot);
                     state.catch_up.has_bulk_request = true;
-                    state.catch_up.is_receiving_snapshot = kind == CopyKind::Snapshot;
+                    state.is_receiving_snapshot = kind == CopyKind::Snapshot;
                     break;
                 }
             }
@@ -251,7 +247,7 @@ impl Replica {
         let state = self.slots.get_mut(records[0].header().slot).expect("the slot is hosted");
         // Otherwise the log may end in a divergent record, which nothing must follow (I4).
         let is_prefix = state.stream.is_some() || !state.is_member();
-        if !is_prefix || state.catch_up.is_receiving_snapshot {
+        if !is_prefix || state.is_receiving_snapshot {
             return;
         }
         let previous_lsn = state.log.last_lsn;
@@ -362,7 +358,7 @@ impl Replica {
             catch_up.last_failed_peer = delay.is_none().then_some(copy.peer);
         }
         if copy.kind == CopyKind::Snapshot {
-            catch_up.is_receiving_snapshot = false;
+            state.is_receiving_snapshot = false;
             // Once every peer has failed to send a snapshot, one may still have the records.
             if catch_up.failure_count.is_multiple_of(5) {
                 catch_up.too_old_lsn = None;

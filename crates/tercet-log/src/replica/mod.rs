@@ -32,6 +32,8 @@ use crate::durable::{LogState, LogWrite};
 use crate::message::{ReplicaMessage, SlotProgress, Trust};
 use crate::{DiskMark, NodeId, Slot, Time};
 
+const MAX_RESERVED_ACKNOWLEDGEMENTS: usize = 256;
+
 /// Identifies one accepted connection. The driver never reuses a value, and later connections
 /// have greater ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -202,6 +204,8 @@ impl Replica {
     /// Ends the batch, after which the engine's durable position is `wal_position`.
     pub fn handle_writes_durable(&mut self, wal_position: u64, now: Time) {
         self.mark.wal_position = wal_position;
+        self.in_flight_slots.iter().for_each(|&slot| self.slots.prefetch_slot(slot));
+        let slot_count = self.in_flight_slots.len();
         for slot in self.in_flight_slots.drain(..) {
             let Some(state) = self.slots.get_mut(slot) else { continue };
             state.durable_lsn = state.in_flight_lsn;
@@ -212,9 +216,12 @@ impl Replica {
             // The log now holds every record that was committed with an acknowledgement of an
             // earlier boot, so it no longer matters whether the disk was rolled back (I9).
             state.trust = Trust::Verified;
-            let epoch = stream.history.last_epoch();
+            let epoch = stream.start.epoch;
             let connection = self.connections.get_mut(&stream.connection);
             let connection = connection.expect("closing a connection detaches its slots");
+            if connection.acknowledgements.is_empty() {
+                connection.acknowledgements.reserve(slot_count.min(MAX_RESERVED_ACKNOWLEDGEMENTS));
+            }
             connection.acknowledgements.push(SlotProgress { slot, epoch, lsn: state.durable_lsn });
         }
 

@@ -1,30 +1,38 @@
 //! One slot's state on one replica.
 
 use std::collections::VecDeque;
+use std::mem::offset_of;
 
 use super::catch_up::SlotCatchUp;
 use super::lease::SlotLeases;
 use super::{ConnectionId, DiskWrite, ReplicaRole};
 use crate::durable::{LogState, LogWrite};
 use crate::message::{RejectionReason, Trust};
-use crate::{Epoch, EpochHistory, Incarnation, Lsn, NodeId, Record, RecordKind, Slot};
+use crate::{Epoch, EpochHistory, Incarnation, LogPosition, Lsn, NodeId, Record, RecordKind, Slot};
 
+/// The part of a [`SlotReplica`] that a streamed record, its acknowledgement and its commit use.
+const APPEND_STATE_BYTES: usize = offset_of!(SlotReplica, stream) + offset_of!(Stream, history);
+
+/// The field order here and in [`Stream`] determines [`APPEND_STATE_BYTES`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[repr(C, align(64))]
 pub(super) struct SlotReplica {
-    pub slot: Slot,
     /// Includes the queued and in-flight writes.
     pub log: LogState,
     /// The engine's log equals `log` up to here.
     pub durable_lsn: Lsn,
     /// The value of `durable_lsn` after the batch in flight.
     pub in_flight_lsn: Lsn,
+    pub slot: Slot,
+    /// While set, the log does not grow, so that the snapshot covers all of it.
+    pub is_receiving_snapshot: bool,
     /// Whether the slot is in [`WriteQueue::changed_slots`].
     pub is_changed: bool,
     /// `None` if the slot is not hosted, and before the first topology.
     pub role: Option<ReplicaRole>,
-    pub peers: Vec<NodeId>,
     pub trust: Trust,
     pub stream: Option<Stream>,
+    pub peers: Vec<NodeId>,
     pub leases: SlotLeases,
     pub catch_up: SlotCatchUp,
 }
@@ -34,7 +42,8 @@ pub(super) struct SlotReplica {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Stream {
     pub connection: ConnectionId,
-    pub history: EpochHistory,
+    /// The last entry of `history`.
+    pub start: LogPosition,
     /// The LSN of the next record on the connection.
     pub next_lsn: Lsn,
     /// Covers the epoch's start, and all that the owner had committed when it attached.
@@ -45,6 +54,7 @@ pub(super) struct Stream {
     pub is_fence_queued: bool,
     /// The owner's commit LSN, which can be past the end of the replica's log.
     pub commit_lsn: Lsn,
+    pub history: EpochHistory,
     /// Consecutive streamed records that cannot be appended yet.
     pub held_records: VecDeque<Record>,
 }
@@ -54,7 +64,10 @@ impl Stream {
     pub fn contains(&self, record: &Record) -> bool {
         let position = record.position();
         let is_epoch_start = record.header().kind == RecordKind::EpochStart;
-        let start = self.history.entries().iter().rfind(|start| start.lsn <= position.lsn);
+        let start = match self.start.lsn <= position.lsn {
+            true => Some(&self.start),
+            false => self.history.entries().iter().rfind(|start| start.lsn <= position.lsn),
+        };
         start.is_some_and(|start| {
             start.epoch == position.epoch && is_epoch_start == (start.lsn == position.lsn)
         })
@@ -75,6 +88,7 @@ impl SlotReplica {
             durable_lsn: log.last_lsn,
             in_flight_lsn: log.last_lsn,
             log,
+            is_receiving_snapshot: false,
             is_changed: false,
             role: None,
             peers: Vec::new(),
@@ -160,7 +174,7 @@ impl SlotReplica {
     pub fn release_held_records(&mut self, queue: &mut WriteQueue) -> usize {
         let Some(mut stream) = self.stream.take() else { return 0 };
         let mut released_bytes = 0;
-        while !self.catch_up.is_receiving_snapshot
+        while !self.is_receiving_snapshot
             && let Some(record) =
                 stream.held_records.pop_front_if(|held| held.header().lsn <= self.log.last_lsn + 1)
         {
@@ -194,6 +208,13 @@ impl SlotMap {
 
     pub fn get_mut(&mut self, slot: Slot) -> Option<&mut SlotReplica> {
         self.states.get_mut(usize::from(*self.indexes.get(usize::from(slot))?))
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, slot: Slot) {
+        if let Some(state) = self.get(slot) {
+            tercet_prefetch::prefetch_bytes(std::ptr::from_ref(state).cast(), APPEND_STATE_BYTES);
+        }
     }
 
     pub fn get_member(&mut self, slot: Slot) -> Option<&mut SlotReplica> {
