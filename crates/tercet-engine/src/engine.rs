@@ -48,6 +48,8 @@ pub(crate) struct Shared<F: FileSystem> {
     pub wal_index: WalIndex,
     pub is_flush_requested: AtomicBool,
     pub is_disk_full: AtomicBool,
+    /// The last flush was caused by a threshold and not by a request.
+    pub is_busy: AtomicBool,
     /// A slot was marked as corrupt at some time.
     pub has_found_corruption: AtomicBool,
     /// Something changed since the planner last found no work. Planning visits every section.

@@ -34,7 +34,7 @@ impl<F: FileSystem> Group<F> {
 /// Lock order: one group, then `queues`. No lock is held during I/O.
 pub struct SlotTable<F: FileSystem> {
     groups: Box<[Mutex<Group<F>>]>,
-    queues: WriteQueues,
+    pub queues: WriteQueues,
     memtable_bytes: usize,
     has_long_queue: AtomicBool,
 }
@@ -44,8 +44,8 @@ impl<F: FileSystem> SlotTable<F> {
         let create_group = |_| Mutex::new(Group { slots: Vec::new(), frozen_writes: None });
         Self {
             groups: (0..GROUP_COUNT).map(create_group).collect(),
-            // Entry headers and commits take up to a quarter more than the records.
-            queues: WriteQueues::new(memtable_bytes.saturating_add(memtable_bytes / 4)),
+            // The next memtable fills during a flush.
+            queues: WriteQueues::new(memtable_bytes.saturating_mul(2)),
             memtable_bytes,
             has_long_queue: AtomicBool::new(false),
         }

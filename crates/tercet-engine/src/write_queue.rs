@@ -184,6 +184,11 @@ impl WriteQueues {
         (0..GROUP_COUNT).filter(|&index| queues[index].record_bytes > max_record_bytes).collect()
     }
 
+    pub fn release_free_pages(&self) {
+        let pages = std::mem::take(&mut *self.pool.pages.lock());
+        drop(pages);
+    }
+
     pub fn recycle_pages(&self, mut queue: WriteQueue) {
         if !queue.is_empty() {
             queue.full_pages.push(std::mem::take(&mut queue.open_page));

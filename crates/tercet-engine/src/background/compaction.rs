@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use tercet_data::effect::Effect;
 
-use super::planner::{Task, sum_disk_bytes};
+use super::planner::{SpacePolicy, Task, sum_disk_bytes};
 use crate::engine::Engine;
 use crate::error::Result;
 use crate::fs::FileSystem;
@@ -28,9 +28,14 @@ impl<F: FileSystem> Engine<F> {
         if !shared.needs_planning.swap(false, Ordering::AcqRel) {
             return Ok(false);
         }
-        let is_disk_full = shared.is_disk_full.load(Ordering::Relaxed);
-        let Some(step) = planner.plan_step(&self.collect_sections(), &shared.config, is_disk_full)
-        else {
+        let policy = if shared.is_disk_full.load(Ordering::Relaxed) {
+            SpacePolicy::ReclaimAll
+        } else if shared.is_busy.load(Ordering::Relaxed) {
+            SpacePolicy::Busy
+        } else {
+            SpacePolicy::Idle
+        };
+        let Some(step) = planner.plan_step(&self.collect_sections(), &shared.config, policy) else {
             return Ok(false);
         };
         shared.request_planning();

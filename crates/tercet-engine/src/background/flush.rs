@@ -18,6 +18,10 @@ use crate::selection::Selection;
 use crate::slot::{SlotData, apply_queue};
 use crate::write_queue::{GROUP_COUNT, GROUP_SIZE};
 
+/// A file is freed only when the checkpoint sweep has passed all of its slots. With several files
+/// per flush, the sweep frees space as it goes, and can be slower for the same peak.
+const FILES_PER_MEMTABLE: u64 = 4;
+
 /// One slot as of the moment when the flush visited it.
 struct FlushInput<F: FileSystem> {
     stored: StoredSlot,
@@ -56,8 +60,16 @@ impl<F: FileSystem> Engine<F> {
     pub fn run_flush_step(&self, pace: &mut dyn FnMut(usize)) -> Result<bool> {
         let _guard = self.shared.flush_lock.lock();
         let is_requested = self.shared.is_flush_requested.swap(false, Ordering::Relaxed);
-        if !(self.exceeds_flush_thresholds(1) || (is_requested && self.has_unflushed_changes())) {
+        let is_busy = self.exceeds_flush_thresholds(1);
+        if !is_busy && !is_requested {
             self.shared.slots.apply_long_queues();
+            return Ok(false);
+        }
+        if self.shared.is_busy.swap(is_busy, Ordering::Relaxed) != is_busy {
+            self.shared.request_planning();
+        }
+        if !is_busy && !self.has_unflushed_changes() {
+            self.shared.slots.queues.release_free_pages();
             return Ok(false);
         }
         self.flush(pace).inspect_err(|_| self.request_flush())?;
@@ -86,6 +98,8 @@ impl<F: FileSystem> Engine<F> {
             .inspect_err(|_| runs.iter().for_each(|run| shared.remove_obsolete_file(&run.name)))?;
         shared.flushed_position.set(shared.wal.durable_position.get());
 
+        // The queues are at their longest, so pages that are free now will not be needed again.
+        shared.slots.queues.release_free_pages();
         let mut catalog = shared.catalog.lock();
         self.install_sections(&stored_slots, &runs);
         catalog.runs.extend(runs.into_iter().map(|run| (run.id, run)));
@@ -110,6 +124,10 @@ impl<F: FileSystem> Engine<F> {
         for mut input in (0..GROUP_COUNT).flat_map(|index| self.capture_group(index)) {
             let LogState { commit_lsn, last_lsn, .. } = input.stored.state.log;
             if input.stored.flushed_lsn != commit_lsn {
+                if writer.end_offset() > shared.config.memtable_bytes / FILES_PER_MEMTABLE {
+                    runs.push(writer.finish(pace)?);
+                    writer = RunWriter::create(shared)?;
+                }
                 match write_section(&input, &mut writer, pace) {
                     Ok(()) => input.stored.flushed_lsn = commit_lsn,
                     // The records are kept in the state file, and the other slots are unaffected.

@@ -11,10 +11,20 @@ use tercet_log::Slot;
 
 use crate::config::EngineConfig;
 use crate::fs::FileSystem;
-use crate::run::{CHECKPOINT_LEVEL, Section};
+use crate::run::{CHECKPOINT_LEVEL, Run, Section};
 
 /// Files much smaller than a step are combined once there are this many.
 const MAX_SMALL_FILE_COUNT: usize = 64;
+/// The least budget of a busy node, in memtables. Without it, a small data set would be rewritten
+/// after every flush.
+const MIN_BUSY_BUDGET_MEMTABLE_COUNT: u64 = 4;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum SpacePolicy {
+    Idle,
+    Busy,
+    ReclaimAll,
+}
 
 /// Rewrites consecutive sections of one slot as one section.
 pub struct Task<F: FileSystem> {
@@ -30,6 +40,55 @@ pub struct Step<F: FileSystem> {
 /// Each slot's sections, in slot order. No element is empty.
 pub type Slots<F> = [Vec<Section<F>>];
 
+struct SpaceUsage {
+    /// The allowed size of dead sections and estimated garbage.
+    budget_bytes: u64,
+    is_over_budget: bool,
+    small_file_count: usize,
+    /// By level, the size of the sections of the slots that can be checkpointed.
+    tail_bytes: [u64; 256],
+}
+
+impl SpaceUsage {
+    fn measure<F: FileSystem>(
+        slots: &Slots<F>,
+        config: &EngineConfig,
+        policy: SpacePolicy,
+    ) -> Self {
+        let mut runs = BTreeMap::new();
+        let (mut section_bytes, mut garbage_bytes, mut tail_bytes) = (0, 0, [0; 256]);
+        for sections in slots {
+            runs.extend(sections.iter().map(|section| (section.run.id, &section.run)));
+            section_bytes += sum_disk_bytes(sections);
+            if can_checkpoint(sections, config) {
+                garbage_bytes += estimate_garbage_bytes(sections);
+                for section in get_tail(sections) {
+                    tail_bytes[usize::from(section.level)] += section.contents().get_disk_bytes();
+                }
+            }
+        }
+        let dead_bytes: u64 = runs.values().map(|run| run.get_dead_bytes()).sum();
+        let mut budget_bytes =
+            (section_bytes - garbage_bytes).saturating_mul(config.max_space_overhead_percent) / 100;
+        if policy == SpacePolicy::Busy {
+            let min_bytes = config.memtable_bytes.saturating_mul(MIN_BUSY_BUDGET_MEMTABLE_COUNT);
+            budget_bytes = budget_bytes.max(min_bytes);
+        }
+        Self {
+            budget_bytes,
+            is_over_budget: policy == SpacePolicy::ReclaimAll
+                || dead_bytes + garbage_bytes > budget_bytes,
+            small_file_count: runs.values().filter(|run| is_small(run, config)).count(),
+            tail_bytes,
+        }
+    }
+
+    /// Whether `level` is so large that a merge of it would be rewritten by a checkpoint soon.
+    fn is_checkpoint_near(&self, level: u8) -> bool {
+        self.tail_bytes[usize::from(level)] > self.budget_bytes / 2
+    }
+}
+
 #[derive(Default)]
 pub struct Planner {
     /// The next slot of each level's merge sweep, while one is in progress.
@@ -42,20 +101,29 @@ impl Planner {
         &mut self,
         slots: &Slots<F>,
         config: &EngineConfig,
-        is_disk_full: bool,
+        policy: SpacePolicy,
     ) -> Option<Step<F>> {
-        self.plan_merge(slots, config).or_else(|| self.plan_checkpoint(slots, config, is_disk_full))
+        let usage = SpaceUsage::measure(slots, config, policy);
+        self.plan_merge(slots, config, &usage)
+            .or_else(|| self.plan_checkpoint(slots, config, &usage))
     }
 
-    /// Merges a level in all slots once any slot has `merge_fan_in` sections of it.
+    /// Merges a level in all slots once any slot has `merge_fan_in` sections of it. Shortly before
+    /// a checkpoint the limit is twice that, and during one three times.
     fn plan_merge<F: FileSystem>(
         &mut self,
         slots: &Slots<F>,
         config: &EngineConfig,
+        usage: &SpaceUsage,
     ) -> Option<Step<F>> {
         for sections in slots {
-            for group in group_by_level(sections).filter(|group| group.len() >= config.merge_fan_in)
-            {
+            let needs_merge = |group: &&[Section<F>]| {
+                let is_deferred =
+                    usage.is_checkpoint_near(group[0].level) && can_checkpoint(sections, config);
+                let factor = if is_deferred { 2 + usize::from(usage.is_over_budget) } else { 1 };
+                group.len() >= factor * config.merge_fan_in
+            };
+            for group in group_by_level(sections).filter(needs_merge) {
                 self.merge_cursors.entry(group[0].level).or_insert(0);
             }
         }
@@ -79,27 +147,12 @@ impl Planner {
         &mut self,
         slots: &Slots<F>,
         config: &EngineConfig,
-        is_disk_full: bool,
+        usage: &SpaceUsage,
     ) -> Option<Step<F>> {
-        let runs: BTreeMap<_, _> =
-            slots.iter().flatten().map(|section| (section.run.id, &section.run)).collect();
-        let dead_bytes: u64 = runs.values().map(|run| run.get_dead_bytes()).sum();
-        let section_bytes: u64 = slots.iter().map(|sections| sum_disk_bytes(sections)).sum();
-        let garbage_bytes: u64 = slots
-            .iter()
-            .filter(|sections| can_checkpoint(sections, config))
-            .map(|sections| estimate_garbage_bytes(sections))
-            .sum();
-        let budget_bytes =
-            (section_bytes - garbage_bytes).saturating_mul(config.max_space_overhead_percent) / 100;
-        let is_over_budget = is_disk_full || dead_bytes + garbage_bytes > budget_bytes;
-        let is_small = |file_length| file_length < config.compaction_step_bytes / 16;
-        let has_many_small_files =
-            runs.values().filter(|run| is_small(run.file_length)).count() > MAX_SMALL_FILE_COUNT;
-
+        let is_over_budget = usage.is_over_budget;
         let needs_copy = |Section { run, .. }: &&Section<F>| {
             run.needs_rewrite.load(Ordering::Relaxed)
-                || (has_many_small_files && is_small(run.file_length))
+                || (usage.small_file_count > MAX_SMALL_FILE_COUNT && is_small(run, config))
                 || (is_over_budget && run.get_dead_bytes() > run.file_length / 4)
         };
         let plan_slot = |sections: &[Section<F>]| {
@@ -145,6 +198,10 @@ fn collect_tasks<F: FileSystem>(
         tasks.extend(slot_tasks);
     }
     (tasks, None)
+}
+
+fn is_small<F: FileSystem>(run: &Run<F>, config: &EngineConfig) -> bool {
+    run.file_length < config.compaction_step_bytes / 16
 }
 
 fn group_by_level<F: FileSystem>(sections: &[Section<F>]) -> impl Iterator<Item = &[Section<F>]> {

@@ -109,7 +109,7 @@ impl<F: FileSystem> RunWriter<F> {
         self.section.key_count == 0
     }
 
-    fn end_offset(&self) -> u64 {
+    pub fn end_offset(&self) -> u64 {
         self.written_length + self.pending.length as u64
     }
 

@@ -63,6 +63,28 @@ fn disk_use_is_bounded_under_overwrites() {
 }
 
 #[test]
+fn small_data_set_is_checkpointed_rarely_while_busy_and_fully_once_idle() {
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), create_config()).unwrap();
+    let live_bytes = 250 * 256;
+    let mut round_count = 0;
+    while round_count < 40 || node.engine.get_statistics().run_bytes < 4 * live_bytes {
+        round_count += 1;
+        assert!(round_count < 50, "garbage does not accumulate");
+        let generate_set = |index: u64| {
+            encode_set(&index.to_string(), &generate_bytes(round_count << 8 | index, 256))
+        };
+        node.commit(1, (0..250).map(generate_set)).unwrap();
+        node.run_background_steps().unwrap();
+    }
+    let statistics = node.engine.get_statistics();
+    assert!(3 * statistics.checkpoint_count < statistics.flush_count, "{statistics:?}");
+
+    node.flush();
+    let run_bytes = node.engine.get_statistics().run_bytes;
+    assert!(run_bytes < 2 * live_bytes, "run_bytes {run_bytes}");
+}
+
+#[test]
 fn checkpoint_min_tail_defers_checkpoints_but_not_merges() {
     let config = EngineConfig { checkpoint_min_tail_bytes: 1 << 30, ..create_config() };
     let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
