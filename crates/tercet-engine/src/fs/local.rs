@@ -32,7 +32,11 @@ impl LocalFileSystem {
             TryLockError::Error(error) => error,
         })?;
         for entry in fs::read_dir(&path)? {
-            allocate_holes(&entry?)?;
+            let entry = entry?;
+            allocate_holes(&entry).map_err(|error| {
+                let message = format!("cannot allocate {}: {error}", entry.path().display());
+                io::Error::new(error.kind(), message)
+            })?;
         }
         Ok(Self { path, directory: Arc::new(directory) })
     }

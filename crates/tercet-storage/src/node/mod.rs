@@ -6,6 +6,7 @@ mod digest;
 mod maintenance;
 mod read;
 mod recovery;
+mod spare_file;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};

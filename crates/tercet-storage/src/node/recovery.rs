@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ClusterId, StorageRegistration};
-use tercet_engine::fs::{FileSystem, read_checked_file, write_checked_file};
+use tercet_engine::fs::{FileSystem, read_checked_file};
 use tercet_engine::{Engine, EngineError, LogWriter, Result, is_engine_file};
 use tercet_log::replica::BootHistory;
 use tercet_log::{DiskMark, Incarnation};
 
 use super::NodeOptions;
+use super::spare_file::write_with_spare_space;
 
 const IDENTITY_FILE_NAME: &str = "identity";
 /// Marks the files of a corrupt engine, which are kept until the node is rebuilt.
@@ -35,7 +36,7 @@ impl Identity {
 
     pub fn save(&self, fs: &impl FileSystem) -> Result<()> {
         let contents = postcard::to_stdvec(self).expect("an identity is serializable");
-        write_checked_file(fs, IDENTITY_FILE_NAME, &contents)
+        write_with_spare_space(fs, IDENTITY_FILE_NAME, &contents)
     }
 }
 
