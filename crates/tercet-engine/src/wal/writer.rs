@@ -1,17 +1,26 @@
+use memmap2::{Advice, MmapMut};
+
 use super::Wal;
 use super::frame::{Frame, HEADER_LENGTH, MAX_FRAME_LENGTH};
 use crate::error::{IoContext, Result};
 use crate::format::FileKind;
-use crate::fs::{AlignedBuffer, File, FileSystem};
+use crate::fs::{File, FileSystem};
+
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
 
 pub struct WalWriter<F: FileSystem> {
     open_segment: Option<(u64, F::File)>,
-    frame_buffer: AlignedBuffer,
+    /// A huge page, if possible: a direct write pins each page and makes it a DMA segment.
+    frame_buffer: MmapMut,
 }
 
 impl<F: FileSystem> WalWriter<F> {
     pub fn new(wal: &Wal<F>) -> Self {
-        let frame_buffer = AlignedBuffer::new(MAX_FRAME_LENGTH.min(wal.segment_bytes as usize));
+        let mut frame_buffer = MmapMut::map_anon(HUGE_PAGE_BYTES.min(wal.segment_bytes) as usize)
+            .expect("cannot allocate the WAL frame buffer");
+        _ = frame_buffer.advise(Advice::HugePage);
+        // The first write must not wait for the page fault.
+        frame_buffer[0] = 1;
         Self { open_segment: None, frame_buffer }
     }
 
