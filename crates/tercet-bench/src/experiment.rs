@@ -109,6 +109,10 @@ pub struct Experiment {
     #[arg(long = "phase", value_name = "NAME@START")]
     pub phases: Vec<PhaseStart>,
 
+    /// Also report the disk space and write amplification of Tercet's storage nodes
+    #[arg(long, conflicts_with_all = ["ballast", "faults"])]
+    pub measure_disk: bool,
+
     /// Further data, in 1 KB strings, for the slots of Tercet's compute-0
     #[arg(long, value_name = "SIZE")]
     pub ballast: Option<ByteSize>,
@@ -165,6 +169,7 @@ impl Experiment {
             self.log_tail.map(|kind| WrittenTail::write(self, &testbed, kind)).transpose()?;
         self.run_rounds(&mut testbed, |testbed| match &tail {
             Some(tail) => tail.measure_round(self, testbed),
+            None if self.measure_disk => crate::disk_usage::measure_round(self, testbed),
             None => self.measure_round(system, testbed, |_| Ok(Vec::new())),
         })
     }

@@ -7,6 +7,7 @@
 
 mod affinity;
 mod background;
+mod disk_usage;
 pub mod experiment;
 pub mod generator;
 pub mod part;

@@ -89,7 +89,9 @@ pub(super) const THROUGHPUT_CASES: &[Case] = &[
     ("threads-8", WITH_MEMORY, with_string_mix!("--compute-threads 8 --peer-arguments '--io-threads 8'")),
     ("zincrby", WITH_MEMORY, "--compute-nodes 1 --storage-nodes 3 --pipeline 16 --keys 1 --members 5000000 --setup 'ZADD board [ <integer> user<member> ]' --command 'ZINCRBY board <integer> user<member> => *'"),
     ("zrevrank", WITH_MEMORY, "--compute-nodes 1 --storage-nodes 3 --pipeline 16 --keys 1 --members 5000000 --setup 'ZADD board [ <integer> user<member> ]' --command 'ZREVRANK board user<member> => *'"),
-    ("set-10KB", WITH_DURABLE, "--compute-nodes 1 --storage-nodes 3 --connections 200 --duration 15s --keys 100000 --value-size 10000 --command 'SET key:<key> <random> => OK'"),
+    ("set-10KB", WITH_DURABLE, "--compute-nodes 1 --storage-nodes 3 --connections 200 --duration 20s --keys 100000 --value-size 10000 --measure-disk --setup 'SET key:<key> <random>' --command 'SET key:<key> <random> => OK'"),
+    ("disk-game", ALONE, "--measure-disk --pipeline 16 --duration 90s"),
+    ("disk-overwrite", ALONE, "--measure-disk --pipeline 16 --rate 300000 --warmup 10s --duration 50s --keys 12000000 --setup 'SET key:<key> <random>' --command 'SET key:<key> <random> => OK'"),
 ];
 
 #[rustfmt::skip]

@@ -103,6 +103,25 @@ impl GameData {
         }
     }
 
+    /// Returns the size of the players' keys, fields and values, and of the members and scores.
+    pub fn count_live_bytes(&self) -> u64 {
+        let player = self.player_count / 2;
+        let keys = [format_session_key, format_inventory_key, format_balance_key];
+        let key_bytes: usize = keys.iter().map(|format_key| format_key(player).len()).sum();
+        let count_item_bytes = |item| {
+            format_item(item).len() + format_integer(self.get_initial_number(player, item)).len()
+        };
+        let player_bytes = key_bytes
+            + MEAN_SESSION_BYTES
+            + (0..ITEM_COUNT).map(count_item_bytes).sum::<usize>()
+            + format_integer(INITIAL_BALANCE).len();
+        let leaderboards = 0..self.large_leaderboard_count + self.small_leaderboard_count;
+        let member_count: u64 =
+            leaderboards.map(|index| u64::from(self.get_member_count(index))).sum();
+        u64::from(self.player_count) * player_bytes as u64
+            + member_count * (format_member(0).len() + size_of::<f64>()) as u64
+    }
+
     /// Returns the preloaded number of a player's item or of a leaderboard's member.
     pub fn get_initial_number(&self, key_index: u32, member_index: u32) -> i64 {
         (hash_pair(self.seed, key_index, member_index) % 1_000_000_000) as i64

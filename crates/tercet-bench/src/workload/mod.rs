@@ -197,6 +197,14 @@ impl WorkloadConfig {
         })
     }
 
+    /// Returns the size of the preloaded `game` data, or else of one value for each key.
+    pub fn count_live_bytes(&self) -> u64 {
+        if self.commands.is_empty() {
+            return GameData::new(self).count_live_bytes();
+        }
+        u64::from(self.keys.get()) * u64::from(self.value_size)
+    }
+
     pub fn measure(&self, run: &Run) -> anyhow::Result<Report> {
         let report = if self.commands.is_empty() {
             run.execute(&Game::new(self, run.endpoint)?)?

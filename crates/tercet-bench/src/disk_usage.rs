@@ -1,0 +1,64 @@
+//! Disk space and write amplification of Tercet's storage nodes during a run.
+
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, Instant};
+
+use tercet_testkit::{Node, Role};
+
+use crate::experiment::{Experiment, System};
+use crate::report::Report;
+use crate::resources::ProcessMonitor;
+use crate::testbed::{ScheduleResult, Testbed, sum_metric};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const REPLICA_COUNT: f64 = 3.0;
+
+/// Runs one round, and adds the disk measurements to its report.
+pub(crate) fn measure_round(
+    experiment: &Experiment,
+    testbed: &mut dyn Testbed,
+) -> anyhow::Result<(Report, ScheduleResult)> {
+    let (nodes, monitor) = (testbed.get_nodes().to_vec(), testbed.get_monitor());
+    let live_bytes = experiment.workload.count_live_bytes() as f64;
+    let duration = experiment.load.duration;
+    experiment.measure_round(System::Tercet, testbed, |start_time| {
+        std::thread::sleep(start_time.saturating_duration_since(Instant::now()));
+        let initial_counters = read_counters(&nodes, &monitor)?;
+        let mut ratios = Vec::new();
+        while start_time.elapsed() < duration {
+            ratios.push(sum_allocated_bytes(&nodes) as f64 / REPLICA_COUNT / live_bytes);
+            std::thread::sleep(SAMPLE_INTERVAL);
+        }
+        let counters = read_counters(&nodes, &monitor)?;
+        let [logged_bytes, written_bytes, read_bytes, checkpoint_count] =
+            std::array::from_fn(|index| counters[index] - initial_counters[index]);
+        let elapsed_seconds = start_time.elapsed().as_secs_f64();
+        Ok(vec![
+            ("live GB", live_bytes / 1e9),
+            ("mean disk/live", ratios.iter().sum::<f64>() / ratios.len() as f64),
+            ("peak disk/live", ratios.into_iter().fold(0.0, f64::max)),
+            ("logged MB/s", logged_bytes / REPLICA_COUNT / elapsed_seconds / 1e6),
+            ("written/logged", written_bytes / logged_bytes),
+            ("read/logged", read_bytes / logged_bytes),
+            ("checkpoint steps", checkpoint_count),
+        ])
+    })
+}
+
+/// Returns the bytes logged, written and read by all storage nodes, and their checkpoint steps.
+fn read_counters(nodes: &[Node], monitor: &ProcessMonitor) -> anyhow::Result<[f64; 4]> {
+    let usage = monitor.sample_usage()["storage"];
+    Ok([
+        sum_metric(nodes, Role::Storage, "tercet_storage_appended_bytes_total")?,
+        usage.disk_write_bytes as f64,
+        usage.disk_read_bytes as f64,
+        sum_metric(nodes, Role::Storage, "tercet_storage_checkpoints_total")?,
+    ])
+}
+
+/// Skips a file that is removed during the listing.
+fn sum_allocated_bytes(nodes: &[Node]) -> u64 {
+    let storage_nodes = nodes.iter().filter(|node| node.role == Role::Storage);
+    let entries = storage_nodes.flat_map(|node| &node.data_dir).flat_map(walkdir::WalkDir::new);
+    entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.blocks() * 512)).sum()
+}
