@@ -6,7 +6,10 @@
 
 use std::alloc::{self, Layout};
 use std::cell::RefCell;
+use std::iter::successors;
 use std::ptr::NonNull;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -65,7 +68,14 @@ static OPEN_PAGES: [Mutex<OpenPages>; CLASS_COUNT] =
 
 /// A 16-aligned allocation.
 type Block = NonNull<u8>;
+/// A hint that can be read without the lock. A stale value costs a lock or a new page.
+static HAS_OPEN_PAGES: [AtomicBool; CLASS_COUNT] = [const { AtomicBool::new(false) }; CLASS_COUNT];
+
 type Blocks = SmallVec<[Block; 2 * BATCH_LENGTH]>;
+
+fn get_page_offset(block: &Block) -> usize {
+    block.addr().get() % PAGE_BYTES
+}
 
 impl SizeClass {
     #[inline]
@@ -85,23 +95,54 @@ impl SizeClass {
         (1 << ((PAGE_BYTES - PAGE_HEADER_BYTES) / usize::from(self.block_bytes))) - 1
     }
 
-    /// Adds from 1 to `max_count` free blocks to the empty `blocks`.
-    #[cold]
-    fn take_blocks(self, blocks: &mut Blocks, max_count: usize) {
-        let mut pages = OPEN_PAGES[self.index()].lock();
-        if pages.0.is_empty() {
-            // The page fault of a new page must not delay other threads.
-            drop(pages);
-            let page = allocate_page().cast::<PageHeader>();
-            // SAFETY: the new page is aligned and larger than a header.
-            unsafe {
-                page.write(PageHeader { free_blocks: self.all_blocks_mask(), open_index: 0 })
-            };
-            pages = OPEN_PAGES[self.index()].lock();
-            // SAFETY: the page is of this class, and is not in the list.
-            unsafe { pages.add(page) };
+    /// Returns the first block of a new page, all of whose blocks belong to the caller.
+    fn start_page() -> Block {
+        let page = allocate_page();
+        // SAFETY: the new page is aligned, and larger than a header and a block.
+        unsafe {
+            page.cast().write(PageHeader { free_blocks: 0, open_index: 0 });
+            page.add(PAGE_HEADER_BYTES)
         }
-        while blocks.len() < max_count
+    }
+
+    /// The block that follows `block` in its page.
+    fn get_next_block(self, block: &Block) -> Option<Block> {
+        let block_bytes = usize::from(self.block_bytes);
+        // SAFETY: the next block ends inside the page.
+        (get_page_offset(block) + 2 * block_bytes <= PAGE_BYTES)
+            .then(|| unsafe { block.add(block_bytes) })
+    }
+
+    /// Adds from 1 to `BATCH_LENGTH` free blocks to the empty `cache.blocks`.
+    ///
+    /// A growing heap does not take the class's lock, with which a preempted loader thread would
+    /// block the event loops.
+    #[cold]
+    fn refill_cache(self, cache: &mut ClassCache) {
+        if cache.unused_block.is_none() && HAS_OPEN_PAGES[self.index()].load(Relaxed) {
+            self.take_blocks(&mut cache.blocks);
+        }
+        if cache.blocks.is_empty() {
+            let first = cache.unused_block.take().unwrap_or_else(Self::start_page);
+            let mut blocks = successors(Some(first), |block| self.get_next_block(block));
+            cache.blocks.extend(blocks.by_ref().take(BATCH_LENGTH));
+            cache.unused_block = blocks.next();
+        }
+    }
+
+    /// # Safety
+    /// `cache` is of this class.
+    unsafe fn release_cache(self, cache: ClassCache) {
+        let unused_blocks = successors(cache.unused_block, |block| self.get_next_block(block));
+        let blocks: Vec<_> = unused_blocks.chain(cache.blocks).collect();
+        // SAFETY: cached blocks are unused, and the cache is consumed.
+        unsafe { self.return_blocks(&blocks) };
+    }
+
+    /// Moves free blocks of the open pages to `blocks`, until it has `BATCH_LENGTH`.
+    fn take_blocks(self, blocks: &mut Blocks) {
+        let mut pages = OPEN_PAGES[self.index()].lock();
+        while blocks.len() < BATCH_LENGTH
             && let Some(&(mut page)) = pages.0.last()
         {
             // SAFETY: listed pages are allocated, and the lock is held.
@@ -115,13 +156,21 @@ impl SizeClass {
             // SAFETY: `free_blocks` has bits only for blocks inside the page.
             blocks.push(unsafe { page.cast::<u8>().add(page_offset.into()) });
         }
+        self.publish_open_pages(&pages);
+    }
+
+    /// Writes only on a change, because the flags of all classes share two cache lines.
+    fn publish_open_pages(self, pages: &OpenPages) {
+        let has_open_pages = !pages.0.is_empty();
+        if HAS_OPEN_PAGES[self.index()].load(Relaxed) != has_open_pages {
+            HAS_OPEN_PAGES[self.index()].store(has_open_pages, Relaxed);
+        }
     }
 
     /// # Safety
-    /// `take_blocks` of this class returned the blocks, and they are not used afterwards.
+    /// `refill_cache` of this class returned the blocks, and they are not used afterwards.
     #[cold]
     unsafe fn return_blocks(self, blocks: &[Block]) {
-        let get_page_offset = |block: &Block| block.addr().get() % PAGE_BYTES;
         // SAFETY: a page is aligned to its size.
         let get_page = |block: &Block| unsafe { block.sub(get_page_offset(block)) };
         blocks
@@ -146,6 +195,7 @@ impl SizeClass {
                 }
             }
         }
+        self.publish_open_pages(&pages);
         drop(pages);
         for page in empty_pages {
             // SAFETY: no block or list refers to the page.
@@ -177,20 +227,28 @@ impl OpenPages {
     }
 }
 
-/// One thread's free blocks, indexed by class.
-struct ThreadCache(Vec<Blocks>);
+/// One thread's free blocks of one class.
+#[derive(Default)]
+struct ClassCache {
+    blocks: Blocks,
+    /// This block and the rest of its page have never been used.
+    unused_block: Option<Block>,
+}
+
+/// Indexed by class.
+struct ThreadCache(Vec<ClassCache>);
 
 impl Drop for ThreadCache {
     fn drop(&mut self) {
-        for (class, blocks) in SIZE_CLASSES.iter().zip(&self.0) {
-            // SAFETY: cached blocks are unused, and a class's index maps back to that class.
-            unsafe { class.return_blocks(blocks) };
+        for (class, cache) in SIZE_CLASSES.iter().zip(self.0.drain(..)) {
+            // SAFETY: a class's index maps back to that class.
+            unsafe { class.release_cache(cache) };
         }
     }
 }
 
 thread_local! {
-    static CACHE: RefCell<ThreadCache> = RefCell::new(ThreadCache((0..CLASS_COUNT).map(|_| Blocks::new()).collect()));
+    static CACHE: RefCell<ThreadCache> = RefCell::new(ThreadCache((0..CLASS_COUNT).map(|_| ClassCache::default()).collect()));
 }
 
 fn get_layout(size: usize) -> Layout {
@@ -218,16 +276,22 @@ pub(crate) fn allocate(size: usize) -> Block {
     let Some(class) = SizeClass::find(size) else {
         return allocate_globally(get_block_size(size));
     };
-    let take_block = |blocks: &mut Blocks, batch_length: usize| {
-        if blocks.is_empty() {
-            class.take_blocks(blocks, batch_length);
+    let take_block = |cache: &mut ClassCache| {
+        if cache.blocks.is_empty() {
+            class.refill_cache(cache);
         }
-        blocks.pop().expect("take_blocks adds a block")
+        cache.blocks.pop().expect("refill_cache adds a block")
     };
-    // The cache is gone while a thread runs its destructors.
-    CACHE
-        .try_with(|cache| take_block(&mut cache.borrow_mut().0[class.index()], BATCH_LENGTH))
-        .unwrap_or_else(|_| take_block(&mut Blocks::new(), 1))
+    CACHE.try_with(|cache| take_block(&mut cache.borrow_mut().0[class.index()])).unwrap_or_else(
+        |_| {
+            // The thread's cache is gone while it runs its destructors.
+            let mut cache = ClassCache::default();
+            let block = take_block(&mut cache);
+            // SAFETY: only this class filled the cache.
+            unsafe { class.release_cache(cache) };
+            block
+        },
+    )
 }
 
 /// # Safety
@@ -239,7 +303,7 @@ pub(crate) unsafe fn deallocate(block: Block, size: usize) {
         return unsafe { alloc::dealloc(block.as_ptr(), get_layout(get_block_size(size))) };
     };
     let result = CACHE.try_with(|cache| {
-        let blocks = &mut cache.borrow_mut().0[class.index()];
+        let blocks = &mut cache.borrow_mut().0[class.index()].blocks;
         if blocks.len() == blocks.inline_size() {
             // SAFETY: cached blocks are unused and of this class, and are removed next.
             unsafe { class.return_blocks(&blocks[..BATCH_LENGTH]) };
@@ -256,6 +320,32 @@ pub(crate) unsafe fn deallocate(block: Block, size: usize) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn blocks_do_not_overlap_when_threads_exit_with_partly_used_pages() {
+        const SIZE: usize = 1100;
+        let mut live_blocks = Vec::new();
+        for value in 0..40u8 {
+            let allocate_filled_block = move |_| {
+                let block = allocate(SIZE);
+                assert!(get_page_offset(&block) + SIZE <= PAGE_BYTES);
+                // SAFETY: the block has this size, and no other user.
+                unsafe { block.write_bytes(value, SIZE) };
+                (block.expose_provenance(), value)
+            };
+            let thread =
+                std::thread::spawn(move || Vec::from_iter((0..value).map(allocate_filled_block)));
+            live_blocks.extend(thread.join().unwrap());
+        }
+        for (address, value) in live_blocks {
+            let block = Block::with_exposed_provenance(address);
+            // SAFETY: the block is initialized, and is not used afterwards.
+            unsafe {
+                assert!(block.cast::<[u8; SIZE]>().read() == [value; SIZE]);
+                deallocate(block, SIZE);
+            }
+        }
+    }
 
     #[test]
     fn block_sizes_are_tight_and_identify_their_class() {
