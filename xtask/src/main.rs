@@ -107,8 +107,13 @@ fn run_benchmarks(shell: &Shell, arguments: &[String]) -> anyhow::Result<()> {
 fn run_linters(shell: &Shell) -> anyhow::Result<()> {
     tools::install_python_packages(shell)?;
     tools::install_node_packages(shell)?;
-    let python =
-        ["--config", &format!("{PYTHON_DIRECTORY}/pyproject.toml"), PYTHON_DIRECTORY, "examples"];
+    let python = [
+        "--config",
+        &format!("{PYTHON_DIRECTORY}/pyproject.toml"),
+        PYTHON_DIRECTORY,
+        "examples",
+        "xtask",
+    ];
     let commands = [
         cmd!(shell, "cargo fmt --all --check"),
         cmd!(shell, "cargo clippy --locked --workspace --all-targets -- -D warnings"),

@@ -14,27 +14,24 @@ const REDIS_PY_VERSION: &str = "8.2.1";
 const TCL_SUITE_VERSION: &str = "7.0.15";
 
 pub fn install_test_tools(shell: &Shell) -> anyhow::Result<()> {
-    install_python_packages(shell)?;
     install_node_packages(shell)?;
-    install_conda_package(shell, "seaweedfs", "4.18")?;
-    install_servers(shell, "7.2")
+    install_servers(shell, "7.2")?;
+    install_conda_package(shell, "seaweedfs", "4.18")
 }
 
 pub fn install_servers(shell: &Shell, redis_version: &str) -> anyhow::Result<()> {
+    install_python_packages(shell)?;
     // Valkey also installs a `redis-server`, so Redis is added last and precedes it on PATH.
     install_conda_package(shell, "valkey-server", "9.1")?;
     install_conda_package(shell, "redis-server", redis_version)
 }
 
+/// Needs the Python packages.
 fn install_conda_package(shell: &Shell, name: &str, version: &str) -> anyhow::Result<()> {
     let directory =
         install_once(shell, &format!("target/tools/{name}-{version}"), version, |directory| {
-            require_program(shell, "micromamba", "see https://mamba.readthedocs.io")?;
-            let command = cmd!(
-                shell,
-                "micromamba create -y -q -p {directory} -c conda-forge {name}={version}"
-            );
-            Ok(command.ignore_stdout().run()?)
+            let installer = cmd!(shell, "python3 xtask/install_conda_package.py {name}={version}");
+            Ok(installer.arg(directory).run()?)
         })?;
     prepend_to_path(shell, directory.join("bin"))
 }
