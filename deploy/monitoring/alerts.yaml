@@ -95,7 +95,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} compute nodes are evacuated for latency or a wrong clock"
+          summary: "{{ $value }} compute nodes are evacuated for latency"
           runbook: docs/runbook.md#latency-is-high
       - alert: TercetMemoryPressure
         expr: rate(tercet_compute_evicted_bytes_total[5m]) > 0

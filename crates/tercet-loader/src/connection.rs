@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tercet_net::Network;
+use tercet_net::{Network, read_password_file};
 use tercet_resp::{ReplyScanner, Value, encode_request};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
@@ -93,9 +93,7 @@ impl Connector {
     pub fn with_login(mut self, user: Option<&str>, password_path: Option<&Path>) -> Result<Self> {
         self.user = user.map(String::from);
         if let Some(path) = password_path {
-            self.password = Some(parse_file(path, |contents| {
-                Ok(str::from_utf8(contents)?.trim_end_matches(['\r', '\n']).to_owned())
-            })?);
+            self.password = Some(read_password_file(path)?);
         }
         Ok(self)
     }

@@ -45,14 +45,19 @@ impl Credentials {
                     PrivateKeyDer::from_pem_file(&key_path)?,
                 )?)
         })?;
-        let password = name_file_in_error(&password_path, || {
-            match fs::read_to_string(&password_path)?.trim_start_matches('\u{feff}').trim() {
-                "" => Err("the password is empty".into()),
-                password => Ok(password.to_owned()),
-            }
-        })?;
+        let password = read_password_file(&password_path)?;
         Ok(Self { connector: Arc::new(client_config).into(), acceptor, password })
     }
+}
+
+/// Ignores a byte order mark and surrounding white space.
+pub fn read_password_file(path: &Path) -> io::Result<String> {
+    name_file_in_error(path, || {
+        match fs::read_to_string(path)?.trim_start_matches('\u{feff}').trim() {
+            "" => Err("the password is empty".into()),
+            password => Ok(password.to_owned()),
+        }
+    })
 }
 
 /// With `client_authority_path`, callers must present a certificate that it has signed.
@@ -147,4 +152,19 @@ pub fn run_create_credentials(args: CreateCredentialsArgs) -> io::Result<()> {
         directory.join(PASSWORD_FILE).display()
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn password_excludes_byte_order_mark_and_surrounding_white_space() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "\u{feff}two words  \r\n \n").unwrap();
+        assert_eq!(read_password_file(file.path()).unwrap(), "two words");
+        fs::write(&file, "\n").unwrap();
+        let error = read_password_file(file.path()).unwrap_err().to_string();
+        assert_eq!(error, format!("cannot use {}: the password is empty", file.path().display()));
+    }
 }

@@ -12,7 +12,8 @@ pub mod threads;
 pub use config::{NetworkConfig, NodeConfig, parse_address};
 pub use connection::{Connection, Receiver, Sender};
 pub use credentials::{
-    CreateCredentialsArgs, create_credentials, load_tls_acceptor, run_create_credentials,
+    CreateCredentialsArgs, create_credentials, load_tls_acceptor, read_password_file,
+    run_create_credentials,
 };
 pub use handshake::{Preamble, Service};
 pub use network::{Listener, Network};

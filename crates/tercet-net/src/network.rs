@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -12,6 +13,8 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::clock::read_wall_clock_ms;
+use crate::connection::make_invalid_data_error;
 use crate::credentials::{Credentials, NODE_NAME};
 use crate::handshake::{VERSION_HEADER, read_version_header};
 use crate::{Connection, NetworkConfig, NodeConfig, Preamble, Service};
@@ -24,6 +27,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// After a long partition, a new connection works sooner than TCP's retransmission backoff allows.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
+const WARNING_INTERVAL_MS: u64 = 10_000;
 
 /// This process's identity on the internal network. Cheap to clone.
 #[derive(Clone, Default)]
@@ -31,6 +35,7 @@ pub struct Network {
     zone: Arc<str>,
     address: Arc<str>,
     credentials: Option<Arc<Credentials>>,
+    last_warning_period: Arc<AtomicU64>,
 }
 
 impl Network {
@@ -97,12 +102,25 @@ impl Network {
                     let name = NODE_NAME.try_into().expect("NODE_NAME is a valid DNS name");
                     Ok(Connection::new(split(credentials.connector.connect(name, stream).await?)))
                 }
-                (true, None) => Err(io::Error::other("the node requires --credentials")),
-                (false, Some(_)) => Err(io::Error::other("the node runs without --credentials")),
+                (true, None) => Err(make_invalid_data_error("the node requires --credentials")),
+                (false, Some(_)) => {
+                    Err(make_invalid_data_error("the node runs without --credentials"))
+                }
             }
         };
         let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from).flatten();
-        result.map_err(|error| add_context(error, "connect to", address))
+        let result = result.map_err(|error| add_context(error, "connect to", address));
+        result.inspect_err(|error| self.warn_if_incompatible(error))
+    }
+
+    /// Callers retry silently, but only an operator can fix mismatched credentials or versions.
+    fn warn_if_incompatible(&self, error: &io::Error) {
+        let period = read_wall_clock_ms() / WARNING_INTERVAL_MS;
+        if error.kind() == io::ErrorKind::InvalidData
+            && self.last_warning_period.swap(period, Ordering::Relaxed) != period
+        {
+            tracing::warn!("{error}");
+        }
     }
 
     pub async fn bind(&self, address: &str) -> io::Result<Listener> {

@@ -40,7 +40,13 @@ fn no_secret_is_in_a_log_argv_status_or_metric() {
     }
 
     let mut status = cluster.build_command(&["status", "--controller-timeout", "1s"]);
-    assert!(
-        !status.env("TERCET_CREDENTIALS", other_credentials).output().unwrap().status.success()
-    );
+    let outputs = [
+        (status.env("TERCET_CREDENTIALS", other_credentials).output(), "invalid peer certificate"),
+        (status.env_remove("TERCET_CREDENTIALS").output(), "the node requires --credentials"),
+    ];
+    for (output, expected) in outputs {
+        let output = output.unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && log.contains(expected), "{log}");
+    }
 }
