@@ -152,6 +152,10 @@ impl File for SimulatedFile {
         result
     }
 
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        self.write_direct(0, &tercet_engine::fs::AlignedBuffer::new(length as usize))
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.fs.start_operation()?.get_inode(self.inode).sync();
         Ok(())

@@ -127,6 +127,10 @@ impl File for LocalFile {
         self.direct.write_all_at(data, offset)
     }
 
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(&self.direct, FallocateFlags::empty(), 0, length)?)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.direct.sync_data()
     }

@@ -39,6 +39,8 @@ pub trait File: Send + Sync + 'static {
     fn read_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `data`, bypassing the page cache. Arguments are aligned to [`PAGE_SIZE`].
     fn write_direct(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Extends an empty file with `length` zeros and reserves their space, without writing them.
+    fn allocate(&self, length: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
 }

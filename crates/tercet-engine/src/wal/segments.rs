@@ -13,6 +13,8 @@ use crate::statistics::SharedU64;
 const TEMPORARY_NAME: &str = "wal-next.tmp";
 const MAX_SPARE_SEGMENT_COUNT: u64 = 3;
 const ZERO_WRITE_BYTES: u64 = 128 << 10;
+/// From this mean frame size on, pre-writing costs more than the metadata updates that it avoids.
+const MIN_BULK_FRAME_BYTES: u64 = 128 << 10;
 
 pub struct Wal<F> {
     pub fs: Arc<F>,
@@ -22,6 +24,8 @@ pub struct Wal<F> {
     pub durable_position: SharedU64,
     /// Where recovery would start. Earlier segments serve only `read_log`.
     pub replay_position: SharedU64,
+    /// The number of frames in the last segment that the writer has filled.
+    pub frames_per_segment: SharedU64,
     first_segment: SharedU64,
     end_segment: SharedU64,
     /// Serializes changes to the segment range. The writer takes it only if no spare is ready.
@@ -56,6 +60,7 @@ impl<F: FileSystem> Wal<F> {
             salt,
             durable_position: SharedU64::new(replay_position),
             replay_position: SharedU64::new(replay_position),
+            frames_per_segment: SharedU64::new(u64::MAX),
             first_segment: SharedU64::new(range.start),
             end_segment: SharedU64::new(range.end),
             change_lock: Mutex::new(()),
@@ -131,13 +136,19 @@ impl<F: FileSystem> Wal<F> {
         Ok(())
     }
 
-    /// Writes every page, so that later synchronous writes change no file system metadata.
+    /// Writes every page, so that later synchronous writes change no file system metadata. Under a
+    /// bulk load, whose disk traffic that would double, it only allocates the pages.
     fn write_empty_segment(&self) -> Result<()> {
         let file = self.fs.create(TEMPORARY_NAME).context("create", TEMPORARY_NAME)?;
-        let zeros = AlignedBuffer::new(ZERO_WRITE_BYTES.min(self.segment_bytes) as usize);
-        for offset in (0..self.segment_bytes).step_by(zeros.len()) {
-            let length = zeros.len().min((self.segment_bytes - offset) as usize);
-            file.write_direct(offset, &zeros[..length]).context("write", TEMPORARY_NAME)?;
+        let is_bulk_load =
+            self.frames_per_segment.get() <= self.segment_bytes.div_ceil(MIN_BULK_FRAME_BYTES);
+        // Writing zeros works without `fallocate`, and reports any other failure again.
+        if !is_bulk_load || file.allocate(self.segment_bytes).is_err() {
+            let zeros = AlignedBuffer::new(ZERO_WRITE_BYTES.min(self.segment_bytes) as usize);
+            for offset in (0..self.segment_bytes).step_by(zeros.len()) {
+                let length = zeros.len().min((self.segment_bytes - offset) as usize);
+                file.write_direct(offset, &zeros[..length]).context("write", TEMPORARY_NAME)?;
+            }
         }
         file.sync().sync_context(TEMPORARY_NAME)
     }

@@ -12,6 +12,8 @@ pub struct WalWriter<F: FileSystem> {
     open_segment: Option<(u64, F::File)>,
     /// A huge page, if possible: a direct write pins each page and makes it a DMA segment.
     frame_buffer: MmapMut,
+    /// `None` if the current segment was started before the last restart.
+    segment_frame_count: Option<u64>,
 }
 
 impl<F: FileSystem> WalWriter<F> {
@@ -21,7 +23,7 @@ impl<F: FileSystem> WalWriter<F> {
         _ = frame_buffer.advise(Advice::HugePage);
         // The first write must not wait for the page fault.
         frame_buffer[0] = 1;
-        Self { open_segment: None, frame_buffer }
+        Self { open_segment: None, frame_buffer, segment_frame_count: None }
     }
 
     /// Makes `batch` durable at `wal.durable_position`. After a non-fatal error nothing is written.
@@ -41,6 +43,12 @@ impl<F: FileSystem> WalWriter<F> {
     }
 
     fn write_frame(&mut self, wal: &Wal<F>, position: u64, frame: &Frame) -> std::io::Result<()> {
+        if position.is_multiple_of(wal.segment_bytes)
+            && let Some(frame_count) = self.segment_frame_count.replace(0)
+        {
+            wal.frames_per_segment.set(frame_count);
+        }
+        self.segment_frame_count = self.segment_frame_count.map(|count| count + 1);
         let number = position / wal.segment_bytes;
         let (_, file) = match &mut self.open_segment {
             Some(segment) if segment.0 == number => segment,
@@ -73,4 +81,34 @@ fn split_batch(
         position += frame.padded_length() as u64;
         Some((frame_position, frame))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fs::LocalFileSystem;
+    use crate::wal::WalReader;
+
+    #[test]
+    fn log_is_readable_across_pre_written_and_allocated_segments() {
+        let directory = tempfile::tempdir().unwrap();
+        let fs = LocalFileSystem::new(directory.path()).unwrap();
+        let wal = Wal::open(fs.into(), 256 << 10, 1, 0).unwrap();
+        let (mut writer, mut reader) = (WalWriter::new(&wal), WalReader::new(&wal, 0));
+        let mut expected_batches = Vec::new();
+        for frames_per_segment in [2, 4, 1] {
+            for index in 0..3 * frames_per_segment {
+                let frame_bytes = (wal.segment_bytes / frames_per_segment) as usize;
+                let batch = vec![index as u8; frame_bytes - HEADER_LENGTH];
+                writer.write_batch(&wal, &batch, u64::MAX).unwrap();
+                while wal.run_step(u64::MAX, u64::MAX).unwrap() {}
+                expected_batches.push(batch);
+            }
+            assert_eq!(wal.frames_per_segment.get(), frames_per_segment);
+        }
+        for expected in expected_batches {
+            assert!(reader.read_batch(u64::MAX).unwrap().unwrap().entries == expected);
+        }
+        reader.verify_end().unwrap();
+    }
 }
