@@ -1,11 +1,12 @@
 //! Sequential reading of an RDB file, with one value or part of a value in memory at a time.
 
-use std::io::{self, BufRead, ErrorKind, Read};
+use std::io::BufRead;
 
 use crate::decoder::{Decoder, MAX_STRING_BYTES};
 use crate::encoder::Encoder;
 use crate::format::*;
 use crate::packed::parse_number;
+use crate::recording_reader::RecordingReader;
 use crate::{RdbError, RdbValue, Result};
 
 /// Lower bytes are value types.
@@ -21,8 +22,6 @@ const DEADLINE_SECONDS: u8 = 0xfd;
 const SELECT_DATABASE: u8 = 0xfe;
 const END_OF_FILE: u8 = 0xff;
 
-/// The checksum is several times faster on blocks of this size than on single fields.
-const CHECKSUM_BLOCK_BYTES: usize = 32 << 10;
 const MODULE_NAME_ALPHABET: &[u8; 64] =
     b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
@@ -41,49 +40,6 @@ pub struct KeyHeader {
     pub database: u64,
     pub name: Vec<u8>,
     pub deadline_ms: Option<u64>,
-}
-
-/// Keeps the bytes that have been read and are not yet in `digest`.
-struct RecordingReader<R> {
-    input: R,
-    recorded: Vec<u8>,
-    digest: crc_fast::Digest,
-    digested_bytes: u64,
-}
-
-impl<R: BufRead> Read for RecordingReader<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.input.read(buffer).inspect(|&length| self.recorded.extend(&buffer[..length]))
-    }
-
-    #[inline]
-    fn read_exact(&mut self, buffer: &mut [u8]) -> io::Result<()> {
-        self.input.read_exact(buffer).inspect(|()| self.recorded.extend_from_slice(buffer))
-    }
-}
-
-impl<R: BufRead> RecordingReader<R> {
-    fn record_bytes(&mut self, mut length: usize) -> io::Result<()> {
-        while length > 0 {
-            let available = self.input.fill_buf()?;
-            let count = available.len().min(length);
-            if count == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            self.recorded.extend_from_slice(&available[..count]);
-            self.input.consume(count);
-            length -= count;
-        }
-        Ok(())
-    }
-
-    fn update_digest(&mut self, min_bytes: usize) {
-        if self.recorded.len() >= min_bytes {
-            self.digest.update(&self.recorded);
-            self.digested_bytes += self.recorded.len() as u64;
-            self.recorded.clear();
-        }
-    }
 }
 
 /// An encoded field whose length is known without decoding it.
@@ -128,9 +84,7 @@ pub struct FileReader<R> {
 impl<R: BufRead> FileReader<R> {
     /// Reads the file header.
     pub fn new(input: R) -> Result<Self> {
-        let digest = crc_fast::Digest::new(CHECKSUM_ALGORITHM);
-        let input = RecordingReader { input, recorded: Vec::new(), digest, digested_bytes: 0 };
-        let mut decoder = Decoder { input };
+        let mut decoder = Decoder { input: RecordingReader::new(input) };
         let header: [u8; 9] = decoder.read_array()?;
         let version = header.strip_prefix(b"REDIS").or(header.strip_prefix(b"VALKEY"));
         check_version(parse_number(version.ok_or(RdbError::Invalid("file header"))?)?)?;
@@ -146,7 +100,7 @@ impl<R: BufRead> FileReader<R> {
 
     /// Returns the number of bytes read.
     pub fn get_offset(&self) -> u64 {
-        self.decoder.input.digested_bytes + self.decoder.input.recorded.len() as u64
+        self.decoder.input.get_offset()
     }
 
     /// Describes the last [`FileEntry::Key`].
@@ -159,7 +113,7 @@ impl<R: BufRead> FileReader<R> {
         self.key.deadline_ms = None;
         loop {
             let decoder = &mut self.decoder;
-            decoder.input.update_digest(CHECKSUM_BLOCK_BYTES);
+            decoder.input.restart_recording();
             let [opcode] = decoder.read_array()?;
             match opcode {
                 SLOT_INFO => decoder.skip_lengths(3)?,
@@ -178,10 +132,10 @@ impl<R: BufRead> FileReader<R> {
                 }
                 MODULE_METADATA => return self.read_module_metadata().map(Some),
                 END_OF_FILE => {
-                    decoder.input.update_digest(0);
-                    let actual = decoder.input.digest.finalize();
+                    let actual = decoder.input.compute_checksum();
                     // A server with `rdbchecksum no` writes zero.
                     let expected = u64::from_le_bytes(decoder.read_array()?);
+                    decoder.input.consume_input();
                     return if expected == 0 || expected == actual {
                         Ok(None)
                     } else {
@@ -189,7 +143,8 @@ impl<R: BufRead> FileReader<R> {
                     };
                 }
                 ..MIN_OPCODE => {
-                    (self.key.name, self.type_byte) = (decoder.read_string()?.into(), opcode);
+                    decoder.read_string()?[..].clone_into(&mut self.key.name);
+                    self.type_byte = opcode;
                     return Ok(Some(FileEntry::Key));
                 }
                 _ => return Err(RdbError::UnsupportedType(opcode)),
@@ -207,8 +162,7 @@ impl<R: BufRead> FileReader<R> {
     ///
     /// A string, a stream or a packed collection is always one part.
     pub fn read_value_part(&mut self, part_bytes: usize) -> Result<bool> {
-        self.decoder.input.update_digest(CHECKSUM_BLOCK_BYTES);
-        let mut start = self.decoder.input.recorded.len();
+        self.decoder.input.restart_recording();
         self.part.output.clear();
         self.part.output.push(self.type_byte);
         match get_layout(self.type_byte) {
@@ -217,13 +171,13 @@ impl<R: BufRead> FileReader<R> {
             Some((prefix_fields, element_fields)) => {
                 if self.remaining_element_count == 0 {
                     self.record_fields(prefix_fields)?;
-                    self.decoder.input.recorded[start..].clone_into(&mut self.value_prefix);
+                    self.decoder.input.get_recording().clone_into(&mut self.value_prefix);
                     self.remaining_element_count = self.decoder.read_length()?;
-                    start = self.decoder.input.recorded.len();
+                    self.decoder.input.restart_recording();
                 }
                 let mut element_count = 0;
                 while element_count < self.remaining_element_count
-                    && self.decoder.input.recorded.len() - start <= part_bytes
+                    && self.decoder.input.get_recording().len() <= part_bytes
                 {
                     self.record_fields(element_fields)?;
                     element_count += 1;
@@ -233,7 +187,7 @@ impl<R: BufRead> FileReader<R> {
                 self.part.write_length(element_count);
             }
         }
-        self.part.output.extend_from_slice(&self.decoder.input.recorded[start..]);
+        self.part.output.extend_from_slice(self.decoder.input.get_recording());
         Ok(self.remaining_element_count > 0)
     }
 
@@ -241,6 +195,11 @@ impl<R: BufRead> FileReader<R> {
     /// [`crate::decode_value`] or [`crate::finish_payload`].
     pub fn get_value_part(&self) -> &[u8] {
         &self.part.output
+    }
+
+    /// Whether the current value is a list, the only type whose parts must stay in order.
+    pub fn is_list(&self) -> bool {
+        matches!(self.type_byte, LIST | LIST_ZIPLIST | LIST_OF_ZIPLISTS | LIST_OF_LISTPACKS)
     }
 
     fn record_fields(&mut self, fields: &[Field]) -> Result<()> {
@@ -262,7 +221,7 @@ impl<R: BufRead> FileReader<R> {
             if length > MAX_STRING_BYTES {
                 return Err(RdbError::Invalid("string length"));
             }
-            decoder.input.record_bytes(length as usize)?;
+            decoder.input.take_bytes(length as usize)?;
         }
         Ok(())
     }
@@ -283,7 +242,7 @@ impl<R: BufRead> FileReader<R> {
                 _ => return Err(RdbError::Invalid("module field")),
             };
             self.record_fields(&[field])?;
-            self.decoder.input.update_digest(CHECKSUM_BLOCK_BYTES);
+            self.decoder.input.restart_recording();
         }
     }
 }

@@ -10,6 +10,7 @@ mod encoder;
 mod file;
 mod format;
 mod packed;
+mod recording_reader;
 mod stream;
 mod value;
 

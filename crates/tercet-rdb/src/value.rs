@@ -64,10 +64,7 @@ impl RdbValue<'_> {
                 let mut set = transaction.write_set(key)?;
                 members.iter().for_each(|member| _ = set.insert(member));
             }
-            Self::SortedSet(entries) => {
-                let mut set = transaction.write_sorted_set(key)?;
-                entries.iter().for_each(|(member, score)| _ = set.insert(member, *score));
-            }
+            Self::SortedSet(entries) => transaction.write_sorted_set(key)?.insert_all(entries),
             Self::Hash(fields) if fields.iter().all(|field| field.deadline_ms.is_none()) => {
                 let pairs = fields.iter().map(|field| (&*field.name, &*field.value));
                 transaction.write_hash(key)?.insert_all(pairs);

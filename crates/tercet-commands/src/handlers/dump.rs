@@ -1,5 +1,6 @@
 //! DUMP and RESTORE.
 
+use tercet_data::ExpiryUpdate;
 use tercet_rdb::{RdbError, RdbValue, decode_payload};
 
 use super::expiry::TimeFormat;
@@ -57,9 +58,16 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
     if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
         return delete_key(context, key).map(drop);
     }
-    value.store(context.transaction, key)?;
-    if let Some(deadline_ms) = deadline_ms {
-        context.transaction.set_deadline(key, Some(deadline_ms as u64))?;
+    match (value, deadline_ms.map(|deadline_ms| deadline_ms as u64)) {
+        (value, None) => value.store(context.transaction, key)?,
+        // This saves an effect and a reallocation.
+        (RdbValue::String(bytes), Some(deadline_ms)) => {
+            context.transaction.set_string(key, &bytes, ExpiryUpdate::At(deadline_ms))?;
+        }
+        (value, deadline_ms) => {
+            value.store(context.transaction, key)?;
+            context.transaction.set_deadline(key, deadline_ms)?;
+        }
     }
     context.emit_event(EventClasses::GENERIC, "restore", key);
     Ok(())

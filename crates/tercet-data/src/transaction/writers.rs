@@ -196,6 +196,29 @@ impl SortedSetWriter<'_> {
         self.update(member, |_| Some(score))
     }
 
+    /// Like [`Self::insert`] for each element, and faster for a new set or many elements.
+    pub fn insert_all(&mut self, elements: &[(impl AsRef<[u8]>, f64)]) {
+        let is_untouched = self.is_new() && self.is_empty() && !self.writer.entry().is_large();
+        if is_untouched && sorted_set::fill_packed(self.writer.begin_change(), elements) {
+            return;
+        }
+        for (index, (member, score)) in elements.iter().enumerate() {
+            self.prefetch_ahead(&elements[index..]);
+            self.insert(member.as_ref(), *score);
+        }
+    }
+
+    /// Overlaps the cache misses of a loop that updates each of `remaining_elements` in turn.
+    #[inline]
+    pub fn prefetch_ahead(&self, remaining_elements: &[(impl AsRef<[u8]>, f64)]) {
+        const DISTANCE: usize = 4;
+        if let Some((member, _)) = remaining_elements.get(DISTANCE)
+            && let Some(LargeValue::SortedSet(tree)) = self.writer.entry().as_large()
+        {
+            tree.prefetch_bucket(member.as_ref());
+        }
+    }
+
     /// Sets the score that `get_new_score` derives from the old score, and returns the old score.
     /// `None` or an equal score changes nothing. Panics on NaN.
     pub fn update(

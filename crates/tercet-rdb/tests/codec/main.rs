@@ -140,6 +140,44 @@ fn parts_of_a_value_hold_each_element_once() {
 }
 
 #[test]
+fn leaves_the_input_after_the_file_unread_with_any_buffer_size() {
+    for (file, ..) in FIXTURES {
+        let bytes = [file, b"PING"].concat();
+        for capacity in (1..40).chain([4096, bytes.len()]) {
+            let mut input = std::io::BufReader::with_capacity(capacity, &bytes[..]);
+            let mut reader = FileReader::new(&mut input).unwrap();
+            while let Some(entry) = reader.read_entry().unwrap() {
+                let FileEntry::Key = entry else { continue };
+                while reader.read_value_part(0).unwrap() {}
+                decode_value(reader.get_value_part()).unwrap();
+            }
+            assert_eq!(std::io::read_to_string(input).unwrap(), "PING", "capacity {capacity}");
+        }
+    }
+}
+
+#[test]
+fn stores_a_sorted_set_in_order_with_the_last_score_of_a_repeated_member() {
+    let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(1)), Vec::new());
+    let mut transaction = table.begin(1, &mut effects);
+    for (element_count, member_count) in [(1, 1), (5, 4), (128, 128), (129, 129), (300, 200)] {
+        let create_element = |index: u32| {
+            ((index % member_count).to_string().into_bytes(), f64::from(index * 7 % 5))
+        };
+        let elements = (0..element_count).map(create_element);
+        let entries =
+            elements.clone().map(|(member, score)| (tercet_rdb::Bytes::Owned(member), score));
+        RdbValue::SortedSet(entries.collect()).store(&mut transaction, b"key").unwrap();
+        let mut expected = Vec::from_iter(std::collections::BTreeMap::from_iter(elements));
+        expected.sort_by(|left, right| left.1.total_cmp(&right.1));
+        let set = transaction.get_sorted_set(b"key").unwrap().unwrap();
+        let actual: Vec<_> = set.iter().map(|(member, score)| (member.to_vec(), score)).collect();
+        assert_eq!(actual, expected);
+        assert!(expected.iter().all(|(member, score)| set.get_score(member) == Some(*score)));
+    }
+}
+
+#[test]
 fn stores_the_last_value_of_a_repeated_field() {
     let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(1)), Vec::new());
     let mut transaction = table.begin(1, &mut effects);

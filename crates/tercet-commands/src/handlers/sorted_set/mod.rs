@@ -141,7 +141,8 @@ pub(super) fn add_entries(
     let conditions = options.conditions;
     let (mut added_count, mut updated_count, mut last_score) = (0, 0, None);
     let mut set = context.transaction.write_sorted_set(key)?;
-    for &(member, operand) in entries {
+    for (index, &(member, operand)) in entries.iter().enumerate() {
+        set.prefetch_ahead(&entries[index..]);
         set.update(member, |old_score| {
             let Some(old_score) = old_score else {
                 last_score = (!conditions.if_present).then_some(operand);

@@ -66,6 +66,31 @@ pub(crate) fn insert(entry: &mut Entry, key_hash: u64, member: &[u8], score: f64
     convert_to_large(entry, key_hash).insert(member, score);
 }
 
+/// Writes `elements` to an empty set in one step. Returns false, and changes nothing, if they exceed
+/// the packed limits, a score is NaN or a member may be repeated.
+pub(crate) fn fill_packed(entry: &mut Entry, elements: &[(impl AsRef<[u8]>, f64)]) -> bool {
+    let elements = elements.iter().map(|(member, score)| (member.as_ref(), *score));
+    let sizes = elements.clone().map(|(member, _)| packed::ELEMENT_OVERHEAD + member.len());
+    if elements.len() > MAX_PACKED_COUNT
+        || sizes.sum::<usize>() >= MAX_PACKED_BYTES
+        || elements.clone().any(|(_, score)| score.is_nan())
+    {
+        return false;
+    }
+    let mut hashes: Vec<_> =
+        elements.clone().map(|(member, _)| xxhash_rust::xxh3::xxh3_64(member)).collect();
+    hashes.sort_unstable();
+    if hashes.windows(2).any(|pair| pair[0] == pair[1]) {
+        return false;
+    }
+    let mut elements: Vec<_> = elements.collect();
+    elements.sort_unstable_by(|&left, &right| compare_elements(left, right));
+    let bytes = packed::build(elements.iter().copied());
+    entry.set_length(bytes.len());
+    entry.bytes_mut().copy_from_slice(&bytes);
+    true
+}
+
 pub(crate) fn remove(entry: &mut Entry, member: &[u8]) {
     if let Some(LargeValue::SortedSet(tree)) = entry.as_large_mut() {
         tree.remove(member);
