@@ -50,7 +50,7 @@ pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()
         let thread_count = if args.overwrite { 1 } else { MAX_CONCURRENT_FILES };
         let import_file = move |input| import_snapshot(input, None, &reader_sink);
         read_files(&args.rdb, thread_count, import_file).await?;
-        sink.wait_for_commits().await;
+        sink.queue.wait_until_empty().await;
         let libraries = sink.libraries.lock().clone();
         libraries.load_into(&client).await
     };

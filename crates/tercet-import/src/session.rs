@@ -81,7 +81,7 @@ impl Session {
             _ = terminate.recv() => Err(anyhow!("received SIGTERM")),
         };
         self.writers.shutdown().await;
-        let cleanup = self.markers.delete_all(&mut self.client).await;
+        let cleanup = self.markers.delete_all(&self.client).await;
         let expired_key_count = self.sink.expired_key_count.load(Relaxed);
         if expired_key_count > 0 {
             print_line(format_args!("{expired_key_count} keys had expired and were not written."));

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use tercet_controller_client::ControllerClient;
 use tercet_net::{Network, NetworkConfig};
 use tercet_resp::Value;
@@ -65,23 +67,18 @@ pub fn check_transient_errors(replies: &[Value]) -> Result<()> {
     }
 }
 
-/// A client with at most one connection to each compute node. A clone opens its own.
+/// A client whose clones share a connection pool.
+#[derive(Clone)]
 pub struct ClusterClient {
     controller: ControllerClient,
     connector: Connector,
     /// By address.
-    connections: BTreeMap<String, Connection>,
-}
-
-impl Clone for ClusterClient {
-    fn clone(&self) -> Self {
-        Self::new(self.controller.clone(), self.connector.clone())
-    }
+    idle_connections: Arc<Mutex<BTreeMap<String, Vec<Connection>>>>,
 }
 
 impl ClusterClient {
     pub fn new(controller: ControllerClient, connector: Connector) -> Self {
-        Self { controller, connector, connections: BTreeMap::new() }
+        Self { controller, connector, idle_connections: Arc::default() }
     }
 
     fn find_owner(&self, slot: u16) -> Result<String> {
@@ -92,18 +89,35 @@ impl ClusterClient {
     }
 
     /// Returns the address of the owner of `slot`, and a connection for exclusive use.
-    pub async fn take_connection(&mut self, slot: u16) -> Result<(String, Connection)> {
+    pub async fn take_connection(&self, slot: u16) -> Result<(String, Connection)> {
         let address = self.find_owner(slot)?;
-        let connection = match self.connections.remove(&address) {
-            Some(connection) => connection,
-            None => self.connector.connect(&address).await?,
-        };
+        let connection = self.take_connection_to(&address).await?;
         Ok((address, connection))
     }
 
-    /// Makes a connection that has no outstanding request or watch available for reuse.
-    pub fn return_connection(&mut self, address: String, connection: Connection) {
-        self.connections.insert(address, connection);
+    async fn take_connection_to(&self, address: &str) -> Result<Connection> {
+        let idle_connection = self.idle_connections.lock().get_mut(address).and_then(Vec::pop);
+        match idle_connection {
+            Some(connection) => Ok(connection),
+            None => self.connector.connect(address).await,
+        }
+    }
+
+    /// Returns `result`, the outcome of using `connection`. After a success, which must leave no
+    /// outstanding request or watch, the connection is reused. A failure also closes the node's idle
+    /// connections, each of which would otherwise cost a retry if the node has restarted.
+    pub fn release_connection<T>(
+        &self,
+        address: String,
+        connection: Connection,
+        result: Result<T>,
+    ) -> Result<T> {
+        let mut idle_connections = self.idle_connections.lock();
+        match result {
+            Ok(_) => idle_connections.entry(address).or_default().push(connection),
+            Err(_) => _ = idle_connections.remove(&address),
+        }
+        result
     }
 
     /// Returns a transient error once `address` no longer owns `slot`. This ends a wait for a paused
@@ -119,7 +133,7 @@ impl ClusterClient {
 
     /// Returns the replies of each pipeline. One that gets a transient error is repeated from its
     /// start, so it must be idempotent.
-    pub async fn execute_pipelines(&mut self, pipelines: &[Pipeline]) -> Result<Vec<Vec<Value>>> {
+    pub async fn execute_pipelines(&self, pipelines: &[Pipeline]) -> Result<Vec<Vec<Value>>> {
         let (mut replies, mut retry) = (vec![None; pipelines.len()], Retry::default());
         while let Err(error) = self.execute_unanswered(pipelines, &mut replies).await {
             retry.wait_after(error).await?;
@@ -128,7 +142,7 @@ impl ClusterClient {
     }
 
     async fn execute_unanswered(
-        &mut self,
+        &self,
         pipelines: &[Pipeline],
         replies: &mut [Option<Vec<Value>>],
     ) -> Result<()> {
@@ -137,26 +151,22 @@ impl ClusterClient {
             let address = self.find_owner(pipelines[index].slot)?;
             indexes_by_address.entry(address).or_default().push(index);
         }
-        let (connector, mut exchanges) = (&self.connector, Vec::new());
+        let mut exchanges = Vec::new();
         for (address, indexes) in indexes_by_address {
-            let connection = self.connections.remove(&address);
             let requests: Vec<_> =
                 indexes.iter().map(|&index| &*pipelines[index].requests).collect();
             let reply_count = indexes.iter().map(|&index| pipelines[index].command_count).sum();
             exchanges.push(async move {
-                let mut connection = match connection {
-                    Some(connection) => connection,
-                    None => connector.connect(&address).await?,
-                };
-                let node_replies = connection.exchange(&requests, reply_count).await?;
-                anyhow::Ok((address, connection, indexes, node_replies.into_iter()))
+                let mut connection = self.take_connection_to(&address).await?;
+                let result = connection.exchange(&requests, reply_count).await.map_err(Into::into);
+                let node_replies = self.release_connection(address, connection, result)?;
+                anyhow::Ok((indexes, node_replies.into_iter()))
             });
         }
         let mut result = Ok(());
         for exchange in join_all(exchanges).await {
             match exchange {
-                Ok((address, connection, indexes, mut node_replies)) => {
-                    self.connections.insert(address, connection);
+                Ok((indexes, mut node_replies)) => {
                     for index in indexes {
                         let count = pipelines[index].command_count;
                         let pipeline_replies: Vec<_> = node_replies.by_ref().take(count).collect();

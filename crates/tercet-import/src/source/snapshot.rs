@@ -12,12 +12,13 @@ use super::topology::SlotSet;
 use crate::libraries::Libraries;
 use crate::quote_bytes;
 use crate::session::Sink;
-use crate::target::Write;
+use crate::target::{BATCH_BYTES, Write};
 
 /// RESTORE inserts this much of a collection, in a few milliseconds on an event loop.
 const FIRST_PART_BYTES: usize = 64 << 10;
-/// Enough small elements that the server inserts them on another thread.
-const PART_BYTES: usize = 1 << 20;
+/// Only full batches are written concurrently. They also have enough small elements that the server
+/// inserts them on another thread.
+const PART_BYTES: usize = BATCH_BYTES;
 /// A payload adds a version and a checksum to the value.
 const MAX_VALUE_BYTES: usize = Limits::DEFAULT.max_argument_bytes - 10;
 
@@ -81,7 +82,7 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
             if !is_expired {
                 sink.queue.push_write(slot, write, &reader.get_key().name, part);
             }
-            write = Write::Extend { deadline_ms };
+            write = Write::Extend { deadline_ms, is_commutative: !reader.is_list() };
             sink.snapshot_bytes.fetch_add(reader.get_offset() - reported_offset, Relaxed);
             reported_offset = reader.get_offset();
         }

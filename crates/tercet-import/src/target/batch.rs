@@ -16,7 +16,7 @@ pub enum Write {
     /// The data is an RDB value that creates the key.
     Create { deadline_ms: Option<u64> },
     /// The data is an RDB value with further elements of the key.
-    Extend { deadline_ms: Option<u64> },
+    Extend { deadline_ms: Option<u64>, is_commutative: bool },
     /// The data is a RESP request.
     Command,
 }
@@ -44,6 +44,15 @@ impl Batch {
 
     pub fn get_size_bytes(&self) -> usize {
         self.bytes.len() + self.items.len() * size_of::<Item>()
+    }
+
+    /// Whether this batch can be reordered with other commutative batches.
+    pub fn is_commutative(&self) -> bool {
+        let has_one_commutative_write = matches!(
+            self.items[..],
+            [Item { write: Write::Extend { is_commutative: true, .. }, .. }]
+        );
+        has_one_commutative_write && !self.clears_slot
     }
 
     pub fn add_write(&mut self, write: Write, key: &[u8], data: &[u8]) {
@@ -79,7 +88,7 @@ impl Batch {
                     let arguments = [b"RESTORE", key, deadline, &payload, b"ABSTTL", b"REPLACE"];
                     pipeline.add_command(&arguments[..5 + usize::from(overwrites)]);
                 }
-                Write::Extend { deadline_ms } => {
+                Write::Extend { deadline_ms, .. } => {
                     let value = decode_value(data)
                         .with_context(|| format!("cannot decode key {}", quote_bytes(key)))?;
                     pipeline.add_elements(key, &value, deadline_ms);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use batch::Write;
-pub use queue::WriteQueue;
+pub use queue::{BATCH_BYTES, WriteQueue};
 use tercet_loader::ClusterClient;
 use tercet_resp::Value;
 pub use writer::{Markers, SlotWriter};

@@ -3,18 +3,22 @@
 //! Each slot has a *marker* key, and each transaction stores its unique ID there. An attempt first
 //! watches and reads the marker, and sends the transaction only if the ID is absent. Of all attempts
 //! that did not find the ID, at most one can execute, because it fails the others' watches. That
-//! includes an attempt that a paused node or the network delivers late.
+//! includes an attempt that a paused node or the network delivers late. Concurrent transactions of a
+//! slot use different markers.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use tercet_loader::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors};
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 
 use super::WriteQueue;
 use super::batch::Batch;
+use super::queue::WritePermit;
 use crate::quote_bytes;
 
 const MARKER_PREFIX: &str = "tercet-import:";
@@ -22,37 +26,42 @@ const MARKER_PREFIX: &str = "tercet-import:";
 const MARKER_TTL_SECONDS: &[u8] = b"86400";
 const KEYS_PER_DELETION: &[u8] = b"1000";
 
-/// The marker key of each slot, named uniquely for this process.
+/// The marker keys, named uniquely for this process.
 pub struct Markers {
-    keys: Vec<Vec<u8>>,
+    run_id: u32,
+    /// A hash tag of each slot.
+    tags: Vec<u32>,
+    used_permits: Mutex<BTreeSet<WritePermit>>,
     /// Transactions whose commit only a marker confirmed.
     pub lost_reply_count: AtomicU64,
 }
 
 impl Markers {
     pub fn generate() -> Self {
-        let run_id: u32 = rand::random();
-        let mut keys = vec![Vec::new(); SLOT_COUNT.into()];
-        let (mut tags, mut remaining_count) = (0u32.., SLOT_COUNT);
-        while remaining_count > 0
-            && let Some(tag) = tags.next()
-        {
-            let key = &mut keys[usize::from(hash_slot(itoa::Buffer::new().format(tag).as_bytes()))];
-            if key.is_empty() {
-                *key = format!("{MARKER_PREFIX}{run_id:08x}:{{{tag}}}").into_bytes();
-                remaining_count -= 1;
-            }
+        let (mut tags, mut tag, mut remaining_count) = (vec![0; SLOT_COUNT.into()], 0, SLOT_COUNT);
+        while remaining_count > 0 {
+            tag += 1;
+            let slot = usize::from(hash_slot(itoa::Buffer::new().format(tag).as_bytes()));
+            remaining_count -= u16::from(std::mem::replace(&mut tags[slot], tag) == 0);
         }
-        Self { keys, lost_reply_count: AtomicU64::new(0) }
+        let (used_permits, lost_reply_count) = Default::default();
+        Self { run_id: rand::random(), tags, used_permits, lost_reply_count }
+    }
+
+    fn format_key(&self, WritePermit { slot, marker_index }: WritePermit) -> Vec<u8> {
+        let tag = self.tags[usize::from(slot)];
+        format!("{MARKER_PREFIX}{:08x}:{{{tag}}}:{marker_index}", self.run_id).into_bytes()
     }
 
     pub fn is_marker(key: &[u8]) -> bool {
         key.starts_with(MARKER_PREFIX.as_bytes())
     }
 
-    pub async fn delete_all(&self, client: &mut ClusterClient) -> Result<()> {
-        let encode = |(slot, key): (_, &Vec<u8>)| Pipeline::from_command(slot, &[b"DEL", key]);
-        let pipelines: Vec<_> = (0..).zip(&self.keys).map(encode).collect();
+    pub async fn delete_all(&self, client: &ClusterClient) -> Result<()> {
+        let encode = |&permit: &WritePermit| {
+            Pipeline::from_command(permit.slot, &[b"DEL", &self.format_key(permit)])
+        };
+        let pipelines: Vec<_> = self.used_permits.lock().iter().map(encode).collect();
         let replies = client.execute_pipelines(&pipelines).await?;
         match replies.iter().flatten().find_map(Value::as_error) {
             Some(error) => bail!("cannot delete the keys {MARKER_PREFIX}*: {error}"),
@@ -63,6 +72,7 @@ impl Markers {
 
 struct Transaction {
     id: [u8; 16],
+    marker: Vec<u8>,
     markers: Arc<Markers>,
     pipeline: Pipeline,
 }
@@ -71,30 +81,26 @@ struct Transaction {
 type Failure = (usize, String);
 
 impl Transaction {
-    fn begin(slot: u16, markers: &Arc<Markers>) -> Self {
-        let (id, marker): ([u8; 16], _) = (rand::random(), &markers.keys[usize::from(slot)]);
-        let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
-        pipeline.add_command(&[b"SET", marker, &id, b"EX", MARKER_TTL_SECONDS]);
-        Self { id, markers: markers.clone(), pipeline }
+    fn begin(permit: WritePermit, markers: &Arc<Markers>) -> Self {
+        markers.used_permits.lock().insert(permit);
+        let (id, marker): ([u8; 16], _) = (rand::random(), markers.format_key(permit));
+        let mut pipeline = Pipeline::from_command(permit.slot, &[b"MULTI"]);
+        pipeline.add_command(&[b"SET", &marker, &id, b"EX", MARKER_TTL_SECONDS]);
+        Self { id, marker, markers: markers.clone(), pipeline }
     }
 
-    fn get_marker(&self) -> &[u8] {
-        &self.markers.keys[usize::from(self.pipeline.slot)]
-    }
-
-    async fn commit(&mut self, client: &mut ClusterClient) -> Result<Option<Failure>> {
+    async fn commit(&mut self, client: &ClusterClient) -> Result<Option<Failure>> {
         self.pipeline.add_command(&[b"EXEC"]);
         let (slot, mut retry) = (self.pipeline.slot, Retry::default());
         loop {
             let attempt = async {
                 let (address, mut connection) = client.take_connection(slot).await?;
-                let failure = tokio::select! {
+                let result = tokio::select! {
                     biased;
-                    result = self.try_commit(&mut connection) => result?,
-                    error = client.wait_for_owner_change(slot, &address) => return Err(error),
+                    result = self.try_commit(&mut connection) => result,
+                    error = client.wait_for_owner_change(slot, &address) => Err(error),
                 };
-                client.return_connection(address, connection);
-                Ok(failure)
+                client.release_connection(address, connection, result)
             };
             match attempt.await {
                 Ok(failure) => return Ok(failure),
@@ -104,7 +110,7 @@ impl Transaction {
     }
 
     async fn try_commit(&self, connection: &mut Connection) -> Result<Option<Failure>> {
-        let marker = self.get_marker();
+        let marker = &self.marker;
         let mut check = Pipeline::from_command(self.pipeline.slot, &[b"WATCH", marker]);
         check.add_command(&[b"GET", marker]);
         let replies = connection.exchange(&[&check.requests], check.command_count).await?;
@@ -129,21 +135,6 @@ impl Transaction {
     }
 }
 
-struct EncodedBatch {
-    batch: Batch,
-    transaction: Transaction,
-    /// The index in the transaction of each write's first command.
-    command_indexes: Vec<usize>,
-}
-
-impl EncodedBatch {
-    fn new(slot: u16, batch: Batch, markers: &Arc<Markers>, overwrites: bool) -> Result<Self> {
-        let mut transaction = Transaction::begin(slot, markers);
-        let command_indexes = batch.encode_commands(&mut transaction.pipeline, overwrites)?;
-        Ok(Self { batch, transaction, command_indexes })
-    }
-}
-
 pub struct SlotWriter {
     pub client: ClusterClient,
     pub markers: Arc<Markers>,
@@ -152,38 +143,26 @@ pub struct SlotWriter {
 
 impl SlotWriter {
     /// Returns only an error.
-    pub async fn write_batches(mut self, queue: &WriteQueue) -> Result<()> {
+    pub async fn write_batches(self, queue: &WriteQueue) -> Result<()> {
         loop {
-            let (slot, batch) = queue.take_batch().await;
-            let mut encoded = EncodedBatch::new(slot, batch, &self.markers, self.overwrites)?;
-            loop {
-                // The next batch is encoded while the server executes this one.
-                let next = queue.take_next_batch(slot).map(|batch| {
-                    let (markers, overwrites) = (self.markers.clone(), self.overwrites);
-                    let start_time = batch.start_time;
-                    let encode = move || EncodedBatch::new(slot, batch, &markers, overwrites);
-                    (start_time, tokio::task::spawn_blocking(encode))
-                });
-                let (next_start_time, next_encoding) = next.unzip();
-                self.write_batch(slot, &mut encoded)
-                    .await
-                    .with_context(|| format!("cannot write to slot {slot}"))?;
-                queue.complete_batch(slot, &encoded.batch, next_start_time);
-                let Some(next_encoding) = next_encoding else { break };
-                encoded = next_encoding.await??;
-            }
+            let (permit, batch) = queue.take_batch().await;
+            self.write_batch(permit, &batch)
+                .await
+                .with_context(|| format!("cannot write to slot {}", permit.slot))?;
+            queue.complete_batch(permit, &batch);
         }
     }
 
-    async fn write_batch(&mut self, slot: u16, encoded: &mut EncodedBatch) -> Result<()> {
-        let EncodedBatch { batch, transaction, command_indexes } = encoded;
+    async fn write_batch(&self, permit: WritePermit, batch: &Batch) -> Result<()> {
         if batch.clears_slot {
-            self.clear_slot(slot).await?;
+            self.clear_slot(permit).await?;
         }
-        if command_indexes.is_empty() {
+        if batch.get_size_bytes() == 0 {
             return Ok(());
         }
-        let Some((failed_index, error)) = transaction.commit(&mut self.client).await? else {
+        let mut transaction = Transaction::begin(permit, &self.markers);
+        let command_indexes = batch.encode_commands(&mut transaction.pipeline, self.overwrites)?;
+        let Some((failed_index, error)) = transaction.commit(&self.client).await? else {
             return Ok(());
         };
         let write_index = command_indexes[1..].partition_point(|&index| index <= failed_index);
@@ -195,26 +174,24 @@ impl SlotWriter {
         bail!("key {key}: {error}")
     }
 
-    async fn clear_slot(&mut self, slot: u16) -> Result<()> {
-        let slot_text = slot.to_string();
+    async fn clear_slot(&self, permit: WritePermit) -> Result<()> {
+        let slot_text = permit.slot.to_string();
         let arguments =
             [b"CLUSTER", &b"GETKEYSINSLOT"[..], slot_text.as_bytes(), KEYS_PER_DELETION];
-        let request = [Pipeline::from_command(slot, &arguments)];
+        let request = [Pipeline::from_command(permit.slot, &arguments)];
         loop {
             let reply = self.client.execute_pipelines(&request).await?.remove(0).remove(0);
             let keys = reply.as_array().with_context(|| format!("cannot list keys: {reply:?}"))?;
-            let mut transaction = Transaction::begin(slot, &self.markers);
+            let mut transaction = Transaction::begin(permit, &self.markers);
             let mut deletion = vec![&b"UNLINK"[..]];
             deletion.extend(
-                keys.iter()
-                    .filter_map(Value::as_bytes)
-                    .filter(|key| *key != transaction.get_marker()),
+                keys.iter().filter_map(Value::as_bytes).filter(|key| *key != transaction.marker),
             );
             if deletion.len() == 1 {
                 return Ok(());
             }
             transaction.pipeline.add_command(&deletion);
-            if let Some((_, error)) = transaction.commit(&mut self.client).await? {
+            if let Some((_, error)) = transaction.commit(&self.client).await? {
                 bail!("cannot delete keys: {error}");
             }
         }

@@ -147,7 +147,7 @@ impl Verification {
 
     async fn find_extra_keys(
         &self,
-        mut client: ClusterClient,
+        client: ClusterClient,
         sender: mpsc::Sender<Batch>,
     ) -> Result<()> {
         let encode_listing = |slot: u16| {
@@ -181,7 +181,7 @@ impl Verification {
 
     async fn compare_batches(
         self: Arc<Self>,
-        mut client: ClusterClient,
+        client: ClusterClient,
         receiver: Arc<tokio::sync::Mutex<mpsc::Receiver<Batch>>>,
     ) -> Result<()> {
         loop {
