@@ -1,8 +1,18 @@
 #!/usr/bin/env bash
-# Compares `tercet import` with one Valkey that loads the same RDB file of the game workload.
-# Needs tercet, tercet-bench, valkey-server and valkey-cli on PATH. Arguments go to
-# `tercet-bench preload`. Data is written to $TMPDIR, and ports start at $PORT.
+# Compares `tercet import` with one Valkey that loads the same RDB file.
+# Usage: benchmark.sh game|strings|hashes|sorted-sets|large-strings [tercet-bench preload flags]
+# Needs tercet, tercet-bench, valkey-server, valkey-cli and jq on PATH. Data is written to $TMPDIR,
+# and ports start at $PORT.
 set -euo pipefail
+case ${1:-} in
+  game) flags=() ;;
+  strings) flags=(--keys 3000000 --value-size 32 --setup 'SET key:<key> <value>') ;;
+  hashes) flags=(--keys 5000 --members 1000 --setup 'HSET key:<key> [ <member> <integer> ]') ;;
+  sorted-sets) flags=(--keys 5000 --members 1000 --setup 'ZADD key:<key> [ <integer> <member> ]') ;;
+  large-strings) flags=(--keys 24000 --value-size 20000 --setup 'SET key:<key> <value>') ;;
+  *) sed -n 's/^# Usage/usage/p' "$0" >&2 && exit 2 ;;
+esac
+[[ $1 == game ]] || flags+=(--command 'EXISTS key:<key>')
 port=${PORT:-7000}
 valkey_port=$((port + 100))
 export TERCET_CONTROLLERS=127.0.0.1:$((port + 20))
@@ -27,16 +37,22 @@ start_valkey() {
     --cluster-enabled yes --cluster-announce-ip 127.0.0.1 --save '' >valkey.log &
   wait_until grep 'Ready to accept' valkey.log
 }
+# Includes the start of the cluster.
+print_server_usage() {
+  for pid in $(jq '.processes[].pid' tercet-data/cluster.json); do cat "/proc/$pid"/{stat,io}; done |
+    awk -v hertz="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } /^write_bytes/ { bytes += $2 }
+      END { printf "Servers: %.1f CPU-seconds, %.2f GB written.\n", ticks / hertz, bytes / 1e9 }'
+}
 
 start_valkey
 call_valkey CLUSTER ADDSLOTSRANGE 0 16383 >/dev/null
 wait_until call_valkey DEL key
-tercet-bench preload --addresses 127.0.0.1:$valkey_port "$@"
+tercet-bench preload --addresses 127.0.0.1:$valkey_port "${flags[@]}" "${@:2}"
 call_valkey SAVE >/dev/null
 stop_last_job
 du -h dump.rdb
 
-for _ in $(seq "${REPEAT:-3}"); do
+for run in $(seq "${REPEAT:-3}"); do
   rm valkey.log
   start_valkey
   echo "Valkey: $(grep -o 'DB loaded from disk.*' valkey.log)"
@@ -44,8 +60,9 @@ for _ in $(seq "${REPEAT:-3}"); do
 
   tercet dev --port "$port" --compute-nodes 6 --storage-nodes 6 --threads 2 &>tercet.log &
   wait_until test -f tercet-data/cluster.json
-  tercet import --rdb dump.rdb
-  tercet import --verify --rdb dump.rdb | tail -1
+  tercet import --rdb dump.rdb | tail -1
+  print_server_usage
+  ((run > 1)) || tercet import --verify --rdb dump.rdb | tail -1
   stop_last_job
   rm -r tercet-data
 done
