@@ -138,7 +138,8 @@ fn build_archive(shell: &Shell) -> anyhow::Result<()> {
     cmd!(shell, "install -D target/release/tercet {directory}/bin/tercet").run()?;
     // Symbols stay, for backtraces.
     cmd!(shell, "strip --strip-debug {directory}/bin/tercet").run()?;
-    let files = cmd!(shell, "git ls-files README.md LICENSE docs deploy examples").read()?;
+    let files =
+        cmd!(shell, "git ls-files README.md CHANGELOG.md LICENSE docs deploy examples").read()?;
     cmd!(shell, "cp --parents --target-directory {directory}").args(files.lines()).quiet().run()?;
     shell.change_dir("target/dist");
     cmd!(shell, "tar --create --gzip --sort=name --owner=0 --group=0 --file {name}.tar.gz {name}")

@@ -61,8 +61,7 @@ impl RdbValue<'_> {
                 elements.iter().for_each(|element| list.push(End::Back, element));
             }
             Self::Set(members) => {
-                let mut set = transaction.write_set(key)?;
-                members.iter().for_each(|member| _ = set.insert(member));
+                transaction.write_set(key)?.insert_all(members.iter().map(Bytes::as_ref));
             }
             Self::SortedSet(entries) => transaction.write_sorted_set(key)?.insert_all(entries),
             Self::Hash(fields) if fields.iter().all(|field| field.deadline_ms.is_none()) => {
