@@ -5,8 +5,8 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::batch_scheduler::{Pacing, is_send_scheduled};
+use super::batch_scheduler::is_send_scheduled;
 use super::staging::{BatchState, StagedBatch, Staging};
 use super::{ClaimEvent, SlotLog, read_clocks, read_time};
 
@@ -37,7 +37,7 @@ type Wakers = SmallVec<[Waker; 16]>;
 pub(super) struct Appender {
     state: CachePadded<Mutex<State>>,
     is_congested: AtomicBool,
-    pub pacing: CachePadded<Pacing>,
+    uncommitted_count: CachePadded<AtomicUsize>,
     timeout_changed: Notify,
     staging: Staging,
     has_own_thread: bool,
@@ -82,7 +82,7 @@ impl Appender {
         Self {
             state: Mutex::new(state).into(),
             is_congested,
-            pacing: Default::default(),
+            uncommitted_count: Default::default(),
             timeout_changed,
             staging,
             has_own_thread,
@@ -92,6 +92,10 @@ impl Appender {
 
     pub fn is_congested(&self) -> bool {
         self.is_congested.load(Relaxed)
+    }
+
+    pub fn get_uncommitted_count(&self) -> usize {
+        self.uncommitted_count.load(Relaxed)
     }
 
     /// The number of records that the calling thread has staged, and the time of the first.
@@ -119,7 +123,6 @@ impl Appender {
     }
 
     pub fn request_flush(&self) {
-        self.pacing.record_send(read_time());
         if self.has_own_thread {
             self.flush_requested.notify_one()
         } else {
@@ -289,9 +292,6 @@ impl Appender {
                 state.prefetch_logs(&message);
                 state.writer.handle_message(node, message, now);
             });
-            if self.pacing.is_deferred_batch_due(now) {
-                self.request_flush();
-            }
         }
     }
 
@@ -305,7 +305,7 @@ impl Appender {
         if is_congested != self.is_congested() {
             self.is_congested.store(is_congested, Relaxed);
         }
-        self.pacing.set_uncommitted_count(state.writer.count_pending_appends());
+        self.uncommitted_count.store(state.writer.count_pending_appends(), Relaxed);
         if state.writer.next_timeout() < state.scheduled_timeout {
             self.timeout_changed.notify_one();
         }

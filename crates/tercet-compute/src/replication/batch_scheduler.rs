@@ -7,8 +7,6 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use tercet_log::Time;
@@ -30,8 +28,6 @@ const IGNORED_UNCOMMITTED_COUNT: usize = 16;
 /// Ends the wait for a larger batch, because the uncommitted records may have lost their quorum.
 const SMALL_BATCH_TIMEOUT: Duration = Duration::from_millis(1);
 
-const MIN_BATCH_SPACING: Duration = Duration::from_micros(600);
-
 thread_local! {
     static IS_IN_ROUND: Cell<bool> = const { Cell::new(false) };
 }
@@ -48,42 +44,6 @@ pub(crate) enum NextRound {
     NotNeeded,
     Immediately,
     After(Duration),
-}
-
-/// What the schedulers of a node share. A stale value delays a batch until its timeout at most.
-#[derive(Default)]
-pub(super) struct Pacing {
-    uncommitted_count: AtomicUsize,
-    last_send_ns: AtomicU64,
-    has_deferred_batch: AtomicBool,
-}
-
-impl Pacing {
-    pub fn set_uncommitted_count(&self, count: usize) {
-        self.uncommitted_count.store(count, Relaxed);
-    }
-
-    pub fn record_send(&self, now: Time) {
-        self.last_send_ns.store(now.0, Relaxed);
-        self.has_deferred_batch.store(false, Relaxed);
-    }
-
-    /// Call after an acknowledgement, because the loop that deferred the batch may be asleep.
-    pub fn is_deferred_batch_due(&self, now: Time) -> bool {
-        self.has_deferred_batch.load(Relaxed) && !self.is_storage_busy(now)
-    }
-
-    fn is_storage_busy(&self, now: Time) -> bool {
-        self.uncommitted_count.load(Relaxed) > 0
-            && now < Time(self.last_send_ns.load(Relaxed)) + MIN_BATCH_SPACING
-    }
-
-    /// Returns whether a batch that is otherwise due must wait.
-    fn defer_batch(&self, now: Time) -> bool {
-        let is_deferred = self.is_storage_busy(now);
-        self.has_deferred_batch.store(is_deferred, Relaxed);
-        is_deferred
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -159,13 +119,10 @@ impl BatchScheduler {
         let batch = BatchStatus {
             age: now.duration_since(start_time),
             staged_count: own_count * self.thread_count,
-            uncommitted_count: self.appender.pacing.uncommitted_count.load(Relaxed),
+            uncommitted_count: self.appender.get_uncommitted_count(),
         };
         let next_round = self.policy.find_next_round(batch, is_idle);
         if next_round == NextRound::NotNeeded {
-            if self.appender.pacing.defer_batch(now) {
-                return NextRound::After(MIN_BATCH_SPACING);
-            }
             self.appender.request_flush();
         }
         next_round
