@@ -71,9 +71,9 @@ The logs of one kill in a fault run split the outage: detection 12 ms, the assig
 fencing and `EpochStart` 9 to 19 ms, the rest of the lease 439 to 467 ms, and 11 ms until a client's first success.
 
 **On demand is worse for the other slots**, and far worse with the full data set, where they time out at 250 ms.
-This is not profiled. The suspects are commands that wait for a fetch ahead of others on a shared connection, the
-generator's backlog that arrives all at once, and 40 loader threads on a machine that the load already half fills.
-Untried: fewer loader threads, and `TRYAGAIN` for a slow fetch.
+We suspected commands that wait for a fetch ahead of others on a shared connection, the generator's backlog that
+arrives all at once, and 40 loader threads on a machine that the load already half fills. `takeover-other-slots.md`
+has the profile, in which the two largest causes were none of these.
 
 ## A lost write, caused by loading early
 

@@ -16,25 +16,34 @@ const MAX_WAIT: Duration = Duration::from_millis(3);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct WaiterId(u64);
 
+struct Takeover {
+    time: Instant,
+    min_waiter_count: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Shedder {
-    takeover_times: HashMap<Slot, Instant>,
+    takeovers: HashMap<Slot, Takeover>,
     start_times: BTreeMap<WaiterId, Instant>,
     last_id: WaiterId,
 }
 
 impl Shedder {
     pub fn record_takeover(&mut self, slot: Slot, now: Instant) {
-        self.takeover_times.insert(slot, now);
+        // A slot's first answer ends its outage, so its first waiter has precedence.
+        self.takeovers.insert(slot, Takeover { time: now, min_waiter_count: 2 * MIN_WAITER_COUNT });
     }
 
     /// Returns `None` if a command for `slot` must not wait for a fetch.
     pub fn add_waiter(&mut self, slot: Slot, now: Instant) -> Option<WaiterId> {
-        if self.start_times.len() >= MIN_WAITER_COUNT
-            && self.start_times.values().next().is_some_and(|&oldest| now > oldest + MAX_WAIT)
-            && self.takeover_times.get(&slot).is_some_and(|&time| now < time + SHEDDING_PERIOD)
-        {
-            return None;
+        if let Some(takeover) = self.takeovers.get_mut(&slot) {
+            if now < takeover.time + SHEDDING_PERIOD
+                && self.start_times.len() >= takeover.min_waiter_count
+                && self.start_times.values().next().is_some_and(|&oldest| now > oldest + MAX_WAIT)
+            {
+                return None;
+            }
+            takeover.min_waiter_count = MIN_WAITER_COUNT;
         }
         self.last_id.0 += 1;
         self.start_times.insert(self.last_id, now);
@@ -60,6 +69,9 @@ mod tests {
 
         assert_eq!(shedder.add_waiter(1, later), None);
         assert!(shedder.add_waiter(2, later).is_some());
+        shedder.record_takeover(3, start);
+        assert!(shedder.add_waiter(3, later).is_some());
+        assert_eq!(shedder.add_waiter(3, later), None);
         assert!(shedder.add_waiter(1, start + SHEDDING_PERIOD).is_some());
 
         shedder.remove_waiter(oldest);
