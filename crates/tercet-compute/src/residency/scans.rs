@@ -12,7 +12,7 @@ use tercet_data::{LoadedSegment, Residency, SegmentBuilder};
 use tercet_log::message::{ReadItem, ReadOperation};
 use tercet_log::{HashRange, Slot};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::keys::Progress;
 use super::reader::ReadStream;
@@ -24,6 +24,7 @@ const SPLIT_THRESHOLD_BYTES: u64 = 8 << 20;
 const BYTES_PER_RANGE: u64 = 32 << 20;
 const MAX_RANGES_PER_SLOT: u64 = 1024;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum Job {
     Scan(Scan),
@@ -62,6 +63,7 @@ impl ResidencyManager {
         };
         let mut jobs: Vec<_> = tables.chunks(SLOTS_PER_SCAN).map(create_job).collect();
         let mut tasks = JoinSet::new();
+        tasks.spawn(self.clone().plan_large_keys(tables));
         loop {
             for (job_index, job) in jobs.into_iter().enumerate() {
                 match job {
@@ -76,6 +78,20 @@ impl ResidencyManager {
         }
         self.metrics.loading_slots.dec_by(slot_count as i64);
         tracing::info!(slot_count, load_time = ?start.elapsed(), "finished loading slots");
+    }
+
+    /// Commands are refused while their large key loads, so those loads start without waiting for
+    /// a scan to reach them. The scans report any that this misses.
+    async fn plan_large_keys(self: Arc<Self>, tables: Vec<TableId>) -> Vec<Job> {
+        let token = Arc::new(());
+        let tokens = tables.iter().map(|table| (table.slot, Arc::downgrade(&token))).collect();
+        let mut large_keys =
+            timeout(LISTING_TIMEOUT, self.list_large_keys(&tokens)).await.unwrap_or_default();
+        let plan_table = |table: TableId| {
+            let keys = large_keys.remove(&table.slot).unwrap_or_default().into_keys();
+            keys.map(move |key| Job::LargeKey(table, key))
+        };
+        tables.into_iter().flat_map(plan_table).collect()
     }
 
     /// Returns the work that remains.
