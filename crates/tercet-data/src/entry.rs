@@ -151,6 +151,10 @@ impl Entry {
         entry
     }
 
+    pub fn relocate(&mut self) {
+        self.0.relocate();
+    }
+
     /// An entry with the same key, type and deadline, and no value.
     pub fn to_evicted(&self) -> Self {
         let mut entry = Self::new(self.key(), self.value_type(), self.deadline_ms(), &[]);

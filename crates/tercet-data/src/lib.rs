@@ -21,6 +21,7 @@ mod varint;
 pub use effect::EffectError;
 pub use hasher::{KeyHasher, hash_member};
 pub use page_pool::{get_slab_bytes, register_serving_thread};
+pub use slab::get_fragmented_bytes;
 pub use table::{
     FetchTicket, Garbage, KeyBuilder, LoadedKey, LoadedSegment, Residency, SegmentBuilder,
     SlotTable,

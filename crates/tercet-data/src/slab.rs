@@ -6,7 +6,7 @@
 
 use std::alloc::{self, Layout};
 use std::cell::RefCell;
-use std::iter::successors;
+use std::iter::{from_fn, successors};
 use std::ptr::NonNull;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +24,8 @@ const CLASS_COUNT: usize = MAX_SLAB_BYTES / ALIGNMENT + 1;
 const PAGE_HEADER_BYTES: usize = size_of::<PageHeader>().next_multiple_of(ALIGNMENT);
 /// Blocks move between a thread's cache and the shared pages in batches of this size.
 const BATCH_LENGTH: usize = 15;
+/// A page with this many free bytes is worth emptying.
+const SPARSE_PAGE_FREE_BYTES: usize = PAGE_BYTES / 16;
 
 #[derive(Clone, Copy)]
 struct SizeClass {
@@ -58,13 +60,16 @@ struct PageHeader {
 
 /// The pages of one class that have a free block.
 #[repr(align(32))]
-struct OpenPages(Vec<NonNull<PageHeader>>);
+struct OpenPages {
+    headers: Vec<NonNull<PageHeader>>,
+    free_block_count: usize,
+}
 
 // SAFETY: the pages are heap memory with no tie to a thread.
 unsafe impl Send for OpenPages {}
 
 static OPEN_PAGES: [Mutex<OpenPages>; CLASS_COUNT] =
-    [const { Mutex::new(OpenPages(Vec::new())) }; CLASS_COUNT];
+    [const { Mutex::new(OpenPages { headers: Vec::new(), free_block_count: 0 }) }; CLASS_COUNT];
 
 /// A 16-aligned allocation.
 type Block = NonNull<u8>;
@@ -142,33 +147,36 @@ impl SizeClass {
     /// Moves free blocks of the open pages to `blocks`, until it has `BATCH_LENGTH`.
     fn take_blocks(self, blocks: &mut Blocks) {
         let mut pages = OPEN_PAGES[self.index()].lock();
-        while blocks.len() < BATCH_LENGTH
-            && let Some(&(mut page)) = pages.0.last()
-        {
-            // SAFETY: listed pages are allocated, and the lock is held.
-            let header = unsafe { page.as_mut() };
-            let block_index = { header.free_blocks }.trailing_zeros() as u16;
-            header.free_blocks &= header.free_blocks - 1;
-            if header.free_blocks == 0 {
-                pages.0.pop();
-            }
-            let page_offset = PAGE_HEADER_BYTES as u16 + block_index * self.block_bytes;
-            // SAFETY: `free_blocks` has bits only for blocks inside the page.
-            blocks.push(unsafe { page.cast::<u8>().add(page_offset.into()) });
-        }
+        blocks.extend(from_fn(|| self.take_block(&mut pages)).take(BATCH_LENGTH));
         self.publish_open_pages(&pages);
+    }
+
+    /// Takes a block of the last open page.
+    fn take_block(self, pages: &mut OpenPages) -> Option<Block> {
+        let mut page = *pages.headers.last()?;
+        // SAFETY: listed pages are allocated, and the lock is held.
+        let header = unsafe { page.as_mut() };
+        let block_index = { header.free_blocks }.trailing_zeros() as u16;
+        header.free_blocks &= header.free_blocks - 1;
+        if header.free_blocks == 0 {
+            pages.headers.pop();
+        }
+        pages.free_block_count -= 1;
+        let page_offset = PAGE_HEADER_BYTES as u16 + block_index * self.block_bytes;
+        // SAFETY: `free_blocks` has bits only for blocks inside the page.
+        Some(unsafe { page.cast::<u8>().add(page_offset.into()) })
     }
 
     /// Writes only on a change, because the flags of all classes share two cache lines.
     fn publish_open_pages(self, pages: &OpenPages) {
-        let has_open_pages = !pages.0.is_empty();
+        let has_open_pages = !pages.headers.is_empty();
         if HAS_OPEN_PAGES[self.index()].load(Relaxed) != has_open_pages {
             HAS_OPEN_PAGES[self.index()].store(has_open_pages, Relaxed);
         }
     }
 
     /// # Safety
-    /// `refill_cache` of this class returned the blocks, and they are not used afterwards.
+    /// The blocks are of this class and in use, and they are not used afterwards.
     #[cold]
     unsafe fn return_blocks(self, blocks: &[Block]) {
         // SAFETY: a page is aligned to its size.
@@ -178,6 +186,7 @@ impl SizeClass {
             .for_each(|block| tercet_prefetch::prefetch_bytes(get_page(block).as_ptr(), 1));
         let mut empty_pages = SmallVec::<[_; BATCH_LENGTH]>::new();
         let mut pages = OPEN_PAGES[self.index()].lock();
+        pages.free_block_count += blocks.len();
         for block in blocks {
             let mut page = get_page(block).cast::<PageHeader>();
             let block_bit =
@@ -191,6 +200,7 @@ impl SizeClass {
                     pages.add(page);
                 } else if free_blocks == self.all_blocks_mask() {
                     pages.remove(page);
+                    pages.free_block_count -= free_blocks.count_ones() as usize;
                     empty_pages.push(page);
                 }
             }
@@ -209,8 +219,8 @@ impl OpenPages {
     /// `page` is an allocated page of this class and is not in the list.
     unsafe fn add(&mut self, mut page: NonNull<PageHeader>) {
         // SAFETY: `&mut self` implies that the class's lock is held.
-        unsafe { page.as_mut().open_index = self.0.len() as u32 };
-        self.0.push(page);
+        unsafe { page.as_mut().open_index = self.headers.len() as u32 };
+        self.headers.push(page);
     }
 
     /// # Safety
@@ -219,8 +229,8 @@ impl OpenPages {
         // SAFETY: listed pages are allocated, and `&mut self` implies that the lock is held.
         unsafe {
             let open_index = page.as_ref().open_index;
-            self.0.swap_remove(open_index as usize);
-            if let Some(moved) = self.0.get_mut(open_index as usize) {
+            self.headers.swap_remove(open_index as usize);
+            if let Some(moved) = self.headers.get_mut(open_index as usize) {
                 moved.as_mut().open_index = open_index;
             }
         }
@@ -315,6 +325,39 @@ pub(crate) unsafe fn deallocate(block: Block, size: usize) {
         // SAFETY: the caller gives up the block, which is of this class.
         unsafe { class.return_blocks(&[block]) };
     }
+}
+
+/// If the page of `block` is sparse, moves its contents to the page that is being filled, and
+/// returns the new block. Doing so for all blocks leaves the sparse pages full or empty.
+///
+/// # Safety
+/// As for [`deallocate`], except that `block` stays valid if the result is `None`.
+pub(crate) unsafe fn relocate(block: Block, size: usize) -> Option<Block> {
+    let class = SizeClass::find(size)?;
+    let block_bytes = usize::from(class.block_bytes);
+    let mut pages = OPEN_PAGES[class.index()].lock();
+    // SAFETY: a page is aligned to its size.
+    let page = unsafe { block.sub(get_page_offset(&block)) }.cast::<PageHeader>();
+    // SAFETY: `block` keeps its page allocated, and the lock is held.
+    let free_count = unsafe { page.as_ref().free_blocks }.count_ones() as usize;
+    if free_count * block_bytes < SPARSE_PAGE_FREE_BYTES || pages.headers.last() == Some(&page) {
+        return None;
+    }
+    let target = class.take_block(&mut pages)?;
+    drop(pages);
+    // SAFETY: the blocks are distinct and of this class, and the caller gives up `block`.
+    unsafe {
+        target.copy_from_nonoverlapping(block, block_bytes);
+        class.return_blocks(&[block]);
+    }
+    Some(target)
+}
+
+/// The bytes of the free blocks in partly used pages, which only their own class can use.
+pub fn get_fragmented_bytes() -> usize {
+    let classes = OPEN_PAGES.iter().enumerate();
+    let open_classes = classes.filter(|&(index, _)| HAS_OPEN_PAGES[index].load(Relaxed));
+    open_classes.map(|(index, pages)| pages.lock().free_block_count * index * ALIGNMENT).sum()
 }
 
 #[cfg(test)]

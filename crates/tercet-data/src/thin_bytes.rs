@@ -80,6 +80,15 @@ impl ThinBytes {
         *self = contents;
     }
 
+    /// Moves the contents out of a sparse slab page.
+    pub fn relocate(&mut self) {
+        let block = NonNull::new(self.address()).expect("the address is not null");
+        // SAFETY: `self` owns the block, which has this size, and replaces it if it has moved.
+        if let Some(target) = unsafe { slab::relocate(block, HEADER_BYTES + self.len()) } {
+            self.0 = target.map_addr(|bits| bits | self.0.addr().get() & !ADDRESS_MASK);
+        }
+    }
+
     /// Truncates, or extends with zeros.
     pub fn resize(&mut self, length: usize) {
         let old_length = self.len();

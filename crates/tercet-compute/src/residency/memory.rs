@@ -8,6 +8,7 @@ use std::time::Duration;
 use tercet_data::SlotTable;
 use tercet_log::{SLOT_COUNT, Slot};
 
+use super::defragmenter::Defragmenter;
 use super::{LARGE_KEY_BYTES, ResidencyManager};
 use crate::slots::Slots;
 
@@ -101,6 +102,7 @@ impl ResidencyManager {
         let mut next_slot = 0;
         // CLOCK frees nothing on its first pass over a table, and a round covers 1/16 of a pass.
         let mut empty_round_count = 0;
+        let mut defragmenter = Defragmenter::default();
         loop {
             let used_bytes = self.memory.sample_usage(&self.slots);
             if used_bytes > self.memory.limit_bytes {
@@ -112,6 +114,9 @@ impl ResidencyManager {
                 self.metrics.evicted_bytes.inc_by(evicted_bytes);
                 empty_round_count =
                     if evicted_bytes < excess_bytes / 256 { empty_round_count + 1 } else { 0 };
+            }
+            if defragmenter.run_step(&self.slots, used_bytes, self.memory.limit_bytes) {
+                continue;
             }
             let headroom_ms =
                 self.memory.get_share(LOADING_LIMIT_PERCENT).saturating_sub(used_bytes)

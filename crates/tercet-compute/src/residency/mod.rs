@@ -5,6 +5,7 @@
 //! again on demand. A key that is not resident has no uncommitted write, so any replica that has
 //! reached the slot's commit LSN has its current value.
 
+mod defragmenter;
 mod fetch_client;
 mod keys;
 mod large_keys;

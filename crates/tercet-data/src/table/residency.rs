@@ -378,15 +378,29 @@ impl SlotTable {
         }
     }
 
+    /// Returns about `count` positions from `cursor` on, and the next cursor.
+    fn scan_positions(&self, cursor: u64, count: usize) -> (Vec<Position>, u64) {
+        let mut positions = Vec::new();
+        let next_cursor = self.entries.scan(cursor, count, |entry, hash_prefix| {
+            positions.extend(self.entries.find(hash_prefix, |other| std::ptr::eq(entry, other)));
+        });
+        (positions, next_cursor)
+    }
+
+    /// Visits about `visit_count` entries from `cursor` on, and moves them out of sparse slab
+    /// pages. Returns the next cursor, which is 0 at the end.
+    pub fn defragment_entries(&mut self, cursor: u64, visit_count: usize) -> u64 {
+        let (positions, next_cursor) = self.scan_positions(cursor, visit_count);
+        positions.into_iter().for_each(|position| self.entries[position].relocate());
+        next_cursor
+    }
+
     /// Advances CLOCK eviction over about `visit_count` keys, and returns the bytes released. It
     /// evicts committed values of at most `max_value_bytes` that were not used since the last visit.
     pub fn evict_cold_keys(&mut self, visit_count: usize, max_value_bytes: usize) -> usize {
         assert!(self.versions.is_enabled, "eviction requires enable_versions");
-        let mut visited = Vec::new();
-        self.eviction_cursor =
-            self.entries.scan(self.eviction_cursor, visit_count, |entry, hash_prefix| {
-                visited.extend(self.entries.find(hash_prefix, |other| std::ptr::eq(entry, other)));
-            });
+        let visited;
+        (visited, self.eviction_cursor) = self.scan_positions(self.eviction_cursor, visit_count);
         let old_bytes = self.entry_bytes;
         for position in visited {
             let entry = &mut self.entries[position];

@@ -188,6 +188,29 @@ fn serves_more_data_than_the_memory_limit() {
 }
 
 #[test]
+fn sparse_slab_pages_are_freed_near_the_memory_limit() {
+    const STRING_COUNT: usize = 60_000;
+    let cluster = Cluster::builder().env("TERCET_MAX_MEMORY", "70MB").start();
+    let mut client = cluster.connect();
+    let format_value = |index: usize| format!("{index:01000}");
+    let create_set = |index| vec!["SET".to_owned(), make_key(index), format_value(index)];
+    send_commands(&mut client, (0..STRING_COUNT).map(create_set));
+    let mut connection = client.connect_to_owner("slot").unwrap();
+    let full_bytes = read_info_field(&mut connection, "used_memory");
+
+    // Every page keeps a quarter of its entries.
+    let deleted = (0..STRING_COUNT).filter(|index| index % 4 != 0);
+    send_commands(&mut client, deleted.map(|index| vec!["DEL".to_owned(), make_key(index)]));
+    wait_until("defragmentation", TIMEOUT, || {
+        read_info_field(&mut connection, "used_memory") < full_bytes - 15_000_000
+    });
+    for index in (0..STRING_COUNT).step_by(4) {
+        let actual = connection.call(["GET", &make_key(index)]);
+        assert_eq!(actual.as_str(), Some(&*format_value(index)));
+    }
+}
+
+#[test]
 fn memory_holder_keeps_no_socket_open_and_exits_with_its_node() {
     let cluster = Cluster::builder().start();
     let index = cluster.find_nodes(Role::Compute)[0];

@@ -1,0 +1,65 @@
+//! Frees sparse slab pages near the memory limit.
+//!
+//! Eviction and deletion free blocks that only values of the same size can reuse. Without this,
+//! a change of the value sizes can double the resident memory.
+
+use std::time::Duration;
+
+use tercet_data::{SlotTable, get_fragmented_bytes};
+use tercet_log::{SLOT_COUNT, Slot};
+
+use crate::slots::Slots;
+
+/// A pass starts when data and free blocks together exceed this share of the limit.
+const MIN_USAGE_PERCENT: u64 = 80;
+/// The free blocks must also have grown by this share of the limit since the last pass.
+const MIN_GROWTH_PERCENT: u64 = 10;
+const MIN_GROWTH_BYTES: u64 = 8 << 20;
+/// Bounds the time under a slot's lock.
+const KEYS_PER_VISIT: usize = 128;
+const VISITS_PER_STEP: usize = 32;
+/// Lets a serving thread that waits for this core run.
+const STEP_PAUSE: Duration = Duration::from_micros(200);
+
+#[derive(Default)]
+pub(super) struct Defragmenter {
+    /// The slot and scan cursor of the running pass.
+    position: Option<(Slot, u64)>,
+    /// What the last pass could not free, for example in the pages of large collections.
+    residual_bytes: u64,
+}
+
+impl Defragmenter {
+    /// Returns whether a pass is running.
+    pub fn run_step(&mut self, slots: &Slots, used_bytes: u64, limit_bytes: u64) -> bool {
+        let fragmented_bytes = get_fragmented_bytes() as u64;
+        self.residual_bytes = self.residual_bytes.min(fragmented_bytes);
+        let min_growth_bytes = MIN_GROWTH_BYTES.max(limit_bytes / 100 * MIN_GROWTH_PERCENT);
+        if used_bytes + fragmented_bytes > limit_bytes / 100 * MIN_USAGE_PERCENT
+            && fragmented_bytes - self.residual_bytes > min_growth_bytes
+        {
+            self.position.get_or_insert((0, 0));
+        }
+        for _ in 0..VISITS_PER_STEP {
+            let Some((slot, cursor)) = self.position else { return false };
+            self.position = visit_slot(slots, slot, cursor);
+            if self.position.is_none() {
+                // Blocks that were freed during the pass may be reclaimed by another.
+                self.residual_bytes += min_growth_bytes;
+            }
+        }
+        std::thread::sleep(STEP_PAUSE);
+        true
+    }
+}
+
+/// Returns the next position, unless the pass is complete.
+fn visit_slot(slots: &Slots, slot: Slot, cursor: u64) -> Option<(Slot, u64)> {
+    let defragment = |table: &mut SlotTable| table.defragment_entries(cursor, KEYS_PER_VISIT);
+    match slots.blocking_with_table(slot, defragment) {
+        None | Some(0) => (slot + 1..SLOT_COUNT as Slot)
+            .find(|&slot| slots.get_statistics(slot).key_count.get() > 0)
+            .map(|slot| (slot, 0)),
+        Some(cursor) => Some((slot, cursor)),
+    }
+}
