@@ -15,6 +15,8 @@ use tercet_resp::{Protocol, ReplyWriter};
 use crate::replication::read_time;
 use crate::statistics::Counter;
 
+const MAX_EXPECTED_MAILBOX_BYTES: usize = 1 << 20;
+
 pub(crate) type ClientId = u64;
 
 /// The endpoints of a client's socket.
@@ -66,6 +68,8 @@ pub(crate) struct ClientActivity {
 #[derive(Default)]
 struct Mailbox {
     messages: Vec<u8>,
+    /// The length last taken. Allocating it at once saves the copies of growing the buffer.
+    expected_length: usize,
     protocol: Protocol,
 }
 
@@ -102,6 +106,7 @@ impl Client {
             mailbox.messages = Vec::new();
             return self.kill();
         }
+        mailbox.messages.reserve(std::mem::take(&mut mailbox.expected_length));
         write(&mut ReplyWriter::new(&mut mailbox.messages, mailbox.protocol));
         if !self.has_messages.load(Relaxed) {
             self.has_messages.store(true, Release);
@@ -117,6 +122,7 @@ impl Client {
     pub fn take_messages(&self) -> Vec<u8> {
         let mut mailbox = self.mailbox.lock();
         self.has_messages.store(false, Relaxed);
+        mailbox.expected_length = mailbox.messages.len().min(MAX_EXPECTED_MAILBOX_BYTES);
         std::mem::take(&mut mailbox.messages)
     }
 

@@ -132,7 +132,7 @@ fn get_sets<'a>(
 
 fn collect_members(set: SetView<'_>) -> Vec<&[u8]> {
     let mut members = Vec::with_capacity(set.len());
-    set.iter().for_each(|member| members.push(member));
+    set.scan(0, usize::MAX, |member| members.push(member));
     members
 }
 
@@ -147,15 +147,17 @@ fn count_intersection(sets: Vec<Option<SetView>>, limit: usize) -> usize {
     const BATCH_LENGTHS: (usize, usize) = (8, 1024);
     let sets = sort_intersected_sets(sets);
     let Some((smallest, others)) = sets.split_first() else { return 0 };
-    let (mut candidates, mut count) = (smallest.iter().peekable(), 0);
+    let (mut cursor, mut count) = (0, 0);
     let mut batch = Vec::with_capacity(smallest.len().min(BATCH_LENGTHS.1));
-    while count < limit && candidates.peek().is_some() {
+    loop {
         let length = (limit - count).clamp(BATCH_LENGTHS.0, BATCH_LENGTHS.1);
-        batch.extend(candidates.by_ref().take(length));
+        cursor = smallest.scan(cursor, length, |member| batch.push(member));
         others.iter().for_each(|set| set.filter_candidates(&mut batch, true));
         count += batch.drain(..).len();
+        if cursor == 0 || count >= limit {
+            return count.min(limit);
+        }
     }
-    count.min(limit)
 }
 
 /// Returns the largest of `sets` and its index.

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult, ScanOptions, matches_glob};
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
-use tercet_resp::{get_hash_tag, hash_slot};
+use tercet_resp::{Protocol, ReplyWriter, get_hash_tag, hash_slot};
 
 use super::{Origin, ServerContext, parse_integer, parse_keyword};
 use crate::execution::{CommitDependency, Execution};
-use crate::replication::{read_clocks, read_time};
+use crate::replication::{ClockReading, read_clocks, read_time};
 use crate::slots::Access;
 use crate::worker::TimeSlice;
 
@@ -19,6 +19,7 @@ use crate::worker::TimeSlice;
 const CURSOR_SHIFT: u32 = 12;
 /// The most keys examined under one acquisition of a slot's lock.
 const SCAN_BATCH_SIZE: usize = 512;
+const COPY_BATCH_BYTES: usize = 256 << 10;
 /// How long a command waits for the names of a newly claimed slot's keys.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const LOAD_CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -28,6 +29,33 @@ enum Visit {
     RepeatSlot,
     NextSlot,
     Stop,
+}
+
+/// A time slice, and the clock reading that its steps share.
+struct Turn {
+    time_slice: TimeSlice,
+    now: ClockReading,
+}
+
+impl Turn {
+    fn start() -> Self {
+        Self { time_slice: TimeSlice::start(), now: read_clocks() }
+    }
+}
+
+/// Keys that are encoded as bulk strings.
+#[derive(Default)]
+struct KeyArray {
+    encoded: Vec<u8>,
+    length: usize,
+}
+
+impl KeyArray {
+    fn push(&mut self, key: &[u8]) {
+        self.encoded.reserve(512);
+        ReplyWriter::new(&mut self.encoded, Protocol::Resp2).write_bulk(key);
+        self.length += 1;
+    }
 }
 
 /// The slots that can hold keys that match `pattern`.
@@ -56,7 +84,7 @@ impl ServerContext<'_> {
     ) -> CommandResult {
         let topology = self.node.controller.get_topology();
         let mut dependencies = Vec::new();
-        let mut time_slice = TimeSlice::start();
+        let mut turn = Turn::start();
         let mut result = Ok(());
         // The enclosing transaction or script may have added keys that it has not logged yet.
         self.execution.get_slot().inspect(|&slot| self.node.slots.empty_slots.remove(slot));
@@ -68,8 +96,7 @@ impl ServerContext<'_> {
             {
                 continue;
             }
-            match self.visit_slot(slot, access, &mut step, &mut dependencies, &mut time_slice).await
-            {
+            match self.visit_slot(slot, access, &mut step, &mut dependencies, &mut turn).await {
                 Ok(ControlFlow::Continue(())) => continue,
                 Ok(ControlFlow::Break(())) => {}
                 Err(error) => result = Err(error),
@@ -108,13 +135,14 @@ impl ServerContext<'_> {
         access: Access,
         step: &mut impl FnMut(Slot, &mut Execution) -> CommandResult<Visit>,
         dependencies: &mut Vec<CommitDependency>,
-        time_slice: &mut TimeSlice,
+        turn: &mut Turn,
     ) -> CommandResult<ControlFlow<()>> {
         let locked_slot = self.execution.get_slot();
         let load_deadline = self.session.arrival.monotonic + LOAD_TIMEOUT;
         loop {
-            time_slice.yield_if_exhausted().await;
+            let is_turn_over;
             let visit = if locked_slot == Some(slot) {
+                is_turn_over = turn.time_slice.is_exhausted();
                 step(slot, self.execution)
             } else {
                 let locked = self.session.acquire_slot(slot, access, locked_slot.is_some()).await?;
@@ -123,13 +151,18 @@ impl ServerContext<'_> {
                 {
                     self.node.slots.empty_slots.insert(slot);
                 }
-                let now = read_clocks();
+                is_turn_over = turn.time_slice.is_exhausted();
+                let now = if is_turn_over { read_clocks() } else { turn.now };
                 let mut execution = self.session.create_execution(now, false);
                 execution.attach_slot(locked, now);
                 let visit = step(slot, &mut execution);
                 dependencies.extend(execution.finish()?);
                 visit
             };
+            if is_turn_over {
+                turn.time_slice.yield_if_exhausted().await;
+                *turn = Turn::start();
+            }
             match visit {
                 Ok(Visit::RepeatSlot) => {}
                 Ok(Visit::NextSlot) => return Ok(ControlFlow::Continue(())),
@@ -165,29 +198,32 @@ impl ServerContext<'_> {
         pattern: &[u8],
         limit: usize,
     ) -> CommandResult {
-        let (mut keys, mut cursor) = (Vec::new(), 0);
+        let (mut keys, mut cursor) = (KeyArray::default(), 0);
         let step = |_, execution: &mut Execution| {
             cursor = execution.with_transaction(|transaction| {
                 transaction.scan(cursor, SCAN_BATCH_SIZE, |key, _| {
-                    if keys.len() < limit && (pattern == b"*" || matches_glob(pattern, key)) {
-                        keys.push(key.to_vec());
+                    if keys.length < limit && (pattern == b"*" || matches_glob(pattern, key)) {
+                        keys.push(key);
                     }
                 })
             })?;
-            Ok(if cursor == 0 || keys.len() == limit { Visit::NextSlot } else { Visit::RepeatSlot })
+            Ok(if cursor == 0 || keys.length == limit {
+                Visit::NextSlot
+            } else {
+                Visit::RepeatSlot
+            })
         };
         Box::pin(self.read_slots(slots, step)).await?;
         self.write_key_array(keys).await;
         Ok(())
     }
 
-    async fn write_key_array(&mut self, keys: Vec<Vec<u8>>) {
-        let mut time_slice = TimeSlice::start();
-        self.reply.write_array_header(keys.len());
-        for (index, key) in keys.into_iter().enumerate() {
-            self.reply.write_bulk(key);
-            if index % SCAN_BATCH_SIZE == 0 {
-                time_slice.yield_if_exhausted().await;
+    async fn write_key_array(&mut self, keys: KeyArray) {
+        self.reply.write_array_header(keys.length);
+        for chunk in keys.encoded.chunks(COPY_BATCH_BYTES) {
+            self.reply.write_raw(chunk);
+            if chunk.len() == COPY_BATCH_BYTES {
+                tokio::task::yield_now().await;
             }
         }
     }
@@ -220,7 +256,8 @@ impl ServerContext<'_> {
         let options = ScanOptions::parse(options, None)?;
         let start_slot = (start_cursor % SLOT_COUNT as u64) as Slot;
         let mut position = (start_slot, (start_cursor - u64::from(start_slot)) << CURSOR_SHIFT);
-        let (mut keys, mut remaining_count, mut next_cursor) = (Vec::new(), options.count, 0);
+        let (mut keys, mut remaining_count, mut next_cursor) =
+            (KeyArray::default(), options.count, 0);
         let step = |slot, execution: &mut Execution| {
             let table_cursor = if slot == position.0 { position.1 } else { 0 };
             if remaining_count == 0 {
@@ -232,7 +269,7 @@ impl ServerContext<'_> {
                 transaction.scan(table_cursor, count, |key, value_type| {
                     remaining_count = remaining_count.saturating_sub(1);
                     if options.matches_key(key, value_type) {
-                        keys.push(key.to_vec());
+                        keys.push(key);
                     }
                 })
             })?;

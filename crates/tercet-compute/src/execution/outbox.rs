@@ -2,9 +2,10 @@
 //! script. Those of one slot are published in log order.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use ahash::HashMap;
 use parking_lot::Mutex;
 use tercet_commands::EventSink;
 use tercet_log::Slot;
@@ -34,13 +35,14 @@ impl Audience {
 
 pub(crate) struct Message {
     audience: Audience,
-    channel: Vec<u8>,
-    payload: Vec<u8>,
+    /// The channel, then the payload.
+    bytes: Vec<u8>,
+    channel_length: usize,
 }
 
 impl Message {
     pub fn new(audience: Audience, channel: &[u8], payload: &[u8]) -> Self {
-        Self { audience, channel: channel.to_vec(), payload: payload.to_vec() }
+        Self { audience, bytes: [channel, payload].concat(), channel_length: channel.len() }
     }
 
     /// Moves the events of `sink` to `messages`.
@@ -103,7 +105,8 @@ async fn drain_queue(node: &'static Node, slot: Slot) {
 }
 
 fn publish_messages(node: &Node, messages: &[Message]) {
-    for Message { audience, channel, payload } in messages {
+    for Message { audience, bytes, channel_length } in messages {
+        let (channel, payload) = bytes.split_at(*channel_length);
         audience.publish(node, channel, payload);
     }
 }

@@ -3,10 +3,11 @@
 mod bus;
 mod routes;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use ahash::HashMap;
 use parking_lot::RwLock;
 use tercet_commands::matches_glob;
 use tercet_log::Slot;

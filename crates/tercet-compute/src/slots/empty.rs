@@ -45,15 +45,15 @@ impl EmptySlots {
     /// Iterates over the slots of `range` that are not in the set.
     pub fn iter_others(&self, mut range: SlotRange) -> impl Iterator<Item = Slot> {
         std::iter::from_fn(move || {
-            while range.first <= range.last {
-                let word = self.locate_bit(range.first).0.load(Acquire);
-                let empty_count = (word >> (range.first % WORD_BITS)).trailing_ones() as Slot;
-                range.first += empty_count.max(1);
-                if empty_count == 0 {
-                    return Some(range.first - 1);
-                }
-            }
-            None
+            let first_index = range.first / WORD_BITS;
+            let words = self.0.get(first_index.into()..=(range.last / WORD_BITS).into())?;
+            let mut mask = u64::MAX << (range.first % WORD_BITS);
+            let slot = (first_index..).zip(words).find_map(|(index, word)| {
+                let others = !word.load(Acquire) & std::mem::replace(&mut mask, u64::MAX);
+                (others != 0).then(|| index * WORD_BITS + others.trailing_zeros() as Slot)
+            })?;
+            range.first = slot + 1;
+            (slot <= range.last).then_some(slot)
         })
     }
 }

@@ -135,8 +135,13 @@ pub(crate) fn execute_pfmerge(context: &mut Context, arguments: &[&[u8]]) -> Com
     if is_any_dense {
         sketch.store_dense(&registers);
     } else {
-        for (index, &value) in registers.iter().enumerate().filter(|(_, value)| **value > 0) {
-            sketch.raise_register(index, value)?;
+        let mut old_registers = [0; REGISTER_COUNT];
+        sketch.merge_into(&mut old_registers)?;
+        let blocks = registers.as_chunks::<16>().0.iter().zip(old_registers.as_chunks().0);
+        for (block_index, (new, old)) in blocks.enumerate().filter(|(_, (new, old))| new != old) {
+            for offset in (0..new.len()).filter(|&offset| new[offset] > old[offset]) {
+                sketch.raise_register(block_index * new.len() + offset, new[offset])?;
+            }
         }
     }
     store_sketch(context.transaction, key, sketch)?;

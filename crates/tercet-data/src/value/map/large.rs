@@ -104,16 +104,17 @@ impl LargeMap {
                 *hash = hash_member(self.key_hash, field);
                 self.pairs.prefetch_bucket(*hash);
             }
-            let mut has_candidates = [false; BATCH_LENGTH];
-            for (has_candidate, &hash) in has_candidates.iter_mut().zip(&*hashes) {
-                let position = self.pairs.find(hash, |_| true);
-                *has_candidate =
-                    position.map(|position| self.pairs[position].prefetch_key()).is_some();
+            let mut candidates = [None; BATCH_LENGTH];
+            for (candidate, &hash) in candidates.iter_mut().zip(&*hashes) {
+                *candidate = self.pairs.find(hash, |_| true).map(|position| &self.pairs[position]);
+                candidate.inspect(|pair| pair.prefetch_key());
             }
             for (offset, &hash) in hashes.iter().enumerate() {
                 let field = fields[start + offset];
-                let is_found = has_candidates[offset]
-                    && self.pairs.find(hash, |pair| split_pair(pair).0 == field).is_some();
+                let has_field = |pair: &ThinBytes| split_pair(pair).0 == field;
+                let is_found = candidates[offset].is_some_and(|pair| {
+                    has_field(pair) || self.pairs.find(hash, has_field).is_some()
+                });
                 fields[kept_count] = field;
                 kept_count += usize::from(is_found == is_present);
             }

@@ -32,8 +32,9 @@ impl FieldUndo {
 struct Overlay<'a>(Vec<&'a FieldUndo>);
 
 impl<'a> Overlay<'a> {
+    #[inline]
     fn contains(&self, field: &[u8]) -> bool {
-        self.0.binary_search_by(|undo| undo.field[..].cmp(field)).is_ok()
+        !self.0.is_empty() && self.0.binary_search_by(|undo| undo.field[..].cmp(field)).is_ok()
     }
 
     fn into_old_pairs(self) -> impl Iterator<Item = Pair<'a>> {
