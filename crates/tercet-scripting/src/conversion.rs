@@ -150,16 +150,19 @@ impl ReplyEncoder<'_, '_> {
                 }
             });
         }
+        let (length, header_start) = (lua.get_length(table), self.reply.get_offset());
+        self.reply.write_array_header(length);
+        let header = header_start..self.reply.get_offset();
         // An array ends at its first nil, which the length operator does not always find.
         while lua.push_element(table, count + 1) != Type::Nil {
+            self.write_value(lua.get_top(), depth);
             lua.pop(1);
             count += 1;
         }
-        self.reply.write_array_header(count);
-        for index in 1..=count {
-            lua.pop(1);
-            lua.push_element(table, index);
-            self.write_value(lua.get_top(), depth);
+        if count != length {
+            lua.poll_interrupt(self.reply.get_offset() - header_start);
+            self.reply.buffer.drain(header);
+            self.reply.insert_array_header(header_start, count);
         }
     }
 }

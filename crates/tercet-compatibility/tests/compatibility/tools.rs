@@ -1,4 +1,4 @@
-//! Administration, benchmark and monitoring tools.
+//! Administration, benchmark and monitoring tools, and the cluster features of clients.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -6,7 +6,13 @@ use std::process::Command;
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_for_value};
 
-use crate::run_program;
+use crate::{build_script_command, run_program};
+
+#[test]
+fn serves_replica_reads_functions_and_messages_to_cluster_clients() {
+    let cluster = Cluster::start();
+    run_program(build_script_command("python/features.py").arg(cluster.port().to_string()));
+}
 
 #[test]
 fn passes_valkey_cli_cluster_check() {

@@ -188,6 +188,11 @@ impl<'a> Lua<'a> {
         self.push_copy(ffi::lua_upvalueindex(1));
     }
 
+    /// Returns `#table`, which is at least the number of elements before the first nil.
+    pub(crate) fn get_length(self, table: c_int) -> usize {
+        call_api!(self, ffi::lua_objlen, table)
+    }
+
     /// Pushes `table[index]`, without metamethods.
     pub(crate) fn push_element(self, table: c_int, index: usize) -> Type {
         push_value!(self, ffi::lua_rawgeti_, table, index as c_int);
