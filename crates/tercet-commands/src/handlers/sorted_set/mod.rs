@@ -68,9 +68,10 @@ fn normalize_score(score: f64) -> f64 {
 pub(super) fn copy_entries<'a>(
     entries: impl IntoIterator<Item = (&'a [u8], f64)>,
 ) -> Vec<(Vec<u8>, f64)> {
-    entries.into_iter().map(|(member, score)| (member.to_vec(), score)).collect()
+    entries.into_iter().map(|(member, score)| (member.to_vec(), normalize_score(score))).collect()
 }
 
+/// `entries` come from [`copy_entries`].
 pub(super) fn store_entries(
     context: &mut Context,
     key: &[u8],
@@ -79,9 +80,7 @@ pub(super) fn store_entries(
 ) -> CommandResult {
     store_collection(context, key, (EventClasses::SORTED_SET, event), |transaction| {
         let mut set = transaction.write_sorted_set(key)?;
-        for (member, score) in entries {
-            set.insert(&member, normalize_score(score));
-        }
+        set.insert_all(&entries);
         Ok(set.len())
     })
 }
