@@ -31,16 +31,13 @@ enum Visit {
     Stop,
 }
 
-/// A time slice, and the clock reading that its steps share.
-struct Turn {
+/// What the steps of one command share.
+struct Traversal {
+    execution: Execution,
+    dependencies: Vec<CommitDependency>,
     time_slice: TimeSlice,
+    /// From the start of `time_slice`.
     now: ClockReading,
-}
-
-impl Turn {
-    fn start() -> Self {
-        Self { time_slice: TimeSlice::start(), now: read_clocks() }
-    }
 }
 
 /// Keys that are encoded as bulk strings.
@@ -83,8 +80,13 @@ impl ServerContext<'_> {
         mut step: impl FnMut(Slot, &mut Execution) -> CommandResult<Visit>,
     ) -> CommandResult {
         let topology = self.node.controller.get_topology();
-        let mut dependencies = Vec::new();
-        let mut turn = Turn::start();
+        let now = read_clocks();
+        let mut traversal = Traversal {
+            execution: self.session.create_execution(now, false),
+            dependencies: Vec::new(),
+            time_slice: TimeSlice::start(),
+            now,
+        };
         let mut result = Ok(());
         // The enclosing transaction or script may have added keys that it has not logged yet.
         self.execution.get_slot().inspect(|&slot| self.node.slots.empty_slots.remove(slot));
@@ -96,14 +98,14 @@ impl ServerContext<'_> {
             {
                 continue;
             }
-            match self.visit_slot(slot, access, &mut step, &mut dependencies, &mut turn).await {
+            match self.visit_slot(slot, access, &mut step, &mut traversal).await {
                 Ok(ControlFlow::Continue(())) => continue,
                 Ok(ControlFlow::Break(())) => {}
                 Err(error) => result = Err(error),
             }
             break;
         }
-        for dependency in dependencies {
+        for dependency in traversal.dependencies {
             if let Err(error) = dependency.wait_for_commit().await {
                 result = Err(dependency.describe_failure(self.node, error));
                 if dependency.is_write {
@@ -134,15 +136,14 @@ impl ServerContext<'_> {
         slot: Slot,
         access: Access,
         step: &mut impl FnMut(Slot, &mut Execution) -> CommandResult<Visit>,
-        dependencies: &mut Vec<CommitDependency>,
-        turn: &mut Turn,
+        Traversal { execution, dependencies, time_slice, now }: &mut Traversal,
     ) -> CommandResult<ControlFlow<()>> {
         let locked_slot = self.execution.get_slot();
         let load_deadline = self.session.arrival.monotonic + LOAD_TIMEOUT;
         loop {
-            let is_turn_over;
+            let is_exhausted;
             let visit = if locked_slot == Some(slot) {
-                is_turn_over = turn.time_slice.is_exhausted();
+                is_exhausted = time_slice.is_exhausted();
                 step(slot, self.execution)
             } else {
                 let locked = self.session.acquire_slot(slot, access, locked_slot.is_some()).await?;
@@ -151,17 +152,16 @@ impl ServerContext<'_> {
                 {
                     self.node.slots.empty_slots.insert(slot);
                 }
-                is_turn_over = turn.time_slice.is_exhausted();
-                let now = if is_turn_over { read_clocks() } else { turn.now };
-                let mut execution = self.session.create_execution(now, false);
+                is_exhausted = time_slice.is_exhausted();
+                let now = if is_exhausted { read_clocks() } else { *now };
                 execution.attach_slot(locked, now);
-                let visit = step(slot, &mut execution);
+                let visit = step(slot, execution);
                 dependencies.extend(execution.finish()?);
                 visit
             };
-            if is_turn_over {
-                turn.time_slice.yield_if_exhausted().await;
-                *turn = Turn::start();
+            if is_exhausted {
+                time_slice.yield_if_exhausted().await;
+                *now = read_clocks();
             }
             match visit {
                 Ok(Visit::RepeatSlot) => {}

@@ -15,21 +15,18 @@ pub(super) fn hash_element(element: &[u8]) -> (usize, u8) {
     (hash as usize % REGISTER_COUNT, rank as u8)
 }
 
-/// A block has few distinct values, so a vectorized pass for each beats one scalar pass.
-#[multiversion::multiversion(targets("x86_64+avx512bw+avx512vl", "x86_64+avx2"))]
 pub(super) fn build_histogram(registers: &Registers) -> Histogram {
-    let mut histogram = [0; _];
-    for block in registers.as_chunks::<128>().0 {
-        let (low, high) = (block.iter())
-            .fold((u8::MAX, 0), |(low, high), &value| (low.min(value), high.max(value)));
-        let mut remaining_count = block.len() as u8;
-        for value in low..high {
-            let count: u8 = block.iter().map(|&register| u8::from(register == value)).sum();
-            histogram[usize::from(value)] += u32::from(count);
-            remaining_count -= count;
-        }
-        histogram[usize::from(high)] += u32::from(remaining_count);
+    // Adjacent registers are often equal, so separate counters avoid a store-to-load dependency.
+    let mut counters = [[0u32; 64]; 8];
+    for values in registers.as_chunks::<8>().0.iter().filter(|&&values| values != [0; 8]) {
+        counters
+            .iter_mut()
+            .zip(values)
+            .for_each(|(lane, value)| lane[usize::from(value % 64)] += 1);
     }
+    let mut histogram: Histogram =
+        std::array::from_fn(|value| counters.iter().map(|lane| lane[value]).sum());
+    histogram[0] = REGISTER_COUNT as u32 - histogram[1..].iter().sum::<u32>();
     histogram
 }
 
