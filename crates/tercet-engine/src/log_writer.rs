@@ -9,7 +9,7 @@ use crate::fs::FileSystem;
 use crate::run::Section;
 use crate::snapshot::StagedSnapshot;
 use crate::wal::{Reset, WalWriter, encode_reset, encode_write};
-use crate::write_queue::{get_record_length, is_deferrable};
+use crate::write_queue::is_deferrable;
 
 /// Entries that need no sync are written anyway once they reach this size.
 const MAX_DEFERRED_BYTES: usize = 1 << 20;
@@ -44,8 +44,7 @@ impl<F: FileSystem> LogWriter<F> {
         let needs_sync =
             self.batch.len() >= MAX_DEFERRED_BYTES || !writes.iter().all(is_deferrable);
         let first_sequence = self.log_entries(writes, encode_write, needs_sync)?;
-        self.shared.slots.enqueue_writes(writes, first_sequence);
-        let appended_bytes: usize = writes.iter().map(get_record_length).sum();
+        let appended_bytes = self.shared.slots.enqueue_writes(writes, first_sequence);
         self.shared.counters.appended_bytes.add(appended_bytes as u64);
         self.shared.applied_position.set(self.wal_position());
         Ok(())

@@ -15,6 +15,7 @@ use crate::run::Run;
 use crate::slot_table::SlotTable;
 use crate::statistics::SharedU64;
 use crate::wal::{Entry, Wal, WalReader, decode_entry};
+use crate::write_queue::get_record_length;
 
 pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Result<Shared<F>> {
     assert!(
@@ -120,7 +121,8 @@ fn replay_wal<F: FileSystem>(shared: &Shared<F>, manifest: &Manifest) -> Result<
                     return Err(reader.create_error("the preceding batch contradicts the log"));
                 }
                 Entry::Write(write) => {
-                    shared.counters.appended_bytes.add(data.apply_write(&write, sequence));
+                    data.apply_write((&write).into(), sequence + 1, 0);
+                    shared.counters.appended_bytes.add(get_record_length(&write) as u64);
                 }
                 Entry::Reset(reset) => {
                     shared.next_id.set(shared.next_id.get().max(reset.generation + 1));

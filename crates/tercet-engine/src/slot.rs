@@ -4,11 +4,14 @@ use serde::{Deserialize, Serialize};
 use tercet_log::Lsn;
 use tercet_log::durable::{LogState, LogWrite};
 
+use crate::format::read_u64;
 use crate::fs::FileSystem;
 use crate::memtable::Memtable;
 use crate::run::Section;
 use crate::wal::Reset;
 use crate::write_queue::{GROUP_SIZE, QueuedWrite, WriteQueue, is_deferrable};
+
+const RECORD_LSN_OFFSET: usize = 8;
 
 /// The part of a slot that the state file stores.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -20,6 +23,61 @@ pub struct SlotState {
     pub next_sequence: u64,
     /// Up to this LSN, the WAL can hold records that were later truncated.
     pub max_discarded_lsn: Lsn,
+}
+
+/// What a write does to the slot's unflushed records.
+pub enum RecordChange<'a> {
+    Append(&'a [u8]),
+    /// Removes the records after this LSN.
+    Truncate(Lsn),
+}
+
+impl SlotState {
+    /// `next_sequence` exceeds the sequence number of `write`, and of no write that the caller
+    /// leaves unapplied.
+    #[inline]
+    pub fn apply_write<'a>(
+        &mut self,
+        write: QueuedWrite<'a>,
+        next_sequence: u64,
+    ) -> Option<RecordChange<'a>> {
+        let previous_last_lsn = self.log.last_lsn;
+        let write = match write {
+            QueuedWrite::Record(record) => {
+                self.log.last_lsn += 1;
+                self.next_sequence = next_sequence;
+                assert_eq!(
+                    read_u64(record, RECORD_LSN_OFFSET),
+                    self.log.last_lsn,
+                    "gap in the log"
+                );
+                return Some(RecordChange::Append(record));
+            }
+            QueuedWrite::Commit(lsn) => {
+                assert!(
+                    lsn <= previous_last_lsn,
+                    "commit of lsn {lsn} is invalid in {:?}",
+                    self.log
+                );
+                self.log.commit_lsn = self.log.commit_lsn.max(lsn);
+                return None;
+            }
+            QueuedWrite::Other(write) => write,
+        };
+        self.log.apply(write);
+        // A deferrable write may be lost in a crash, after which its sequence number is reused.
+        if !is_deferrable(write) {
+            self.next_sequence = next_sequence;
+        }
+        match *write {
+            LogWrite::Append(ref record) => Some(RecordChange::Append(record.as_bytes())),
+            LogWrite::Truncate { last_lsn, .. } if last_lsn < previous_last_lsn => {
+                self.max_discarded_lsn = self.max_discarded_lsn.max(previous_last_lsn);
+                Some(RecordChange::Truncate(last_lsn))
+            }
+            _ => None,
+        }
+    }
 }
 
 pub struct SlotData<F: FileSystem> {
@@ -49,33 +107,13 @@ impl<F: FileSystem> SlotData<F> {
         &self.sections
     }
 
-    /// Returns a copy that has no sections.
-    pub fn copy_log(&mut self) -> Self {
-        self.memtable.seal();
-        Self { state: self.state.clone(), memtable: self.memtable.clone(), ..Self::new() }
-    }
-
-    /// Returns the number of bytes added to the memtable.
     #[inline]
-    pub fn apply_write(&mut self, write: &LogWrite, sequence: u64) -> u64 {
-        let previous_last_lsn = self.state.log.last_lsn;
-        self.state.log.apply(write);
-        // A deferrable write may be lost in a crash, after which its sequence number is reused.
-        if !is_deferrable(write) {
-            self.state.next_sequence = sequence + 1;
+    pub fn apply_write(&mut self, write: QueuedWrite, next_sequence: u64, capacity_hint: usize) {
+        match self.state.apply_write(write, next_sequence) {
+            Some(RecordChange::Append(record)) => self.memtable.append(record, capacity_hint),
+            Some(RecordChange::Truncate(last_lsn)) => self.memtable.truncate(last_lsn),
+            None => {}
         }
-        match *write {
-            LogWrite::Append(ref record) => {
-                self.memtable.append(record.as_bytes(), 0);
-                return record.as_bytes().len() as u64;
-            }
-            LogWrite::Truncate { last_lsn, .. } if last_lsn < previous_last_lsn => {
-                self.state.max_discarded_lsn = self.state.max_discarded_lsn.max(previous_last_lsn);
-                self.memtable.truncate(last_lsn);
-            }
-            _ => {}
-        }
-        0
     }
 
     pub fn apply_reset(&mut self, reset: Reset, sequence: u64) {
@@ -113,23 +151,11 @@ impl<F: FileSystem> SlotData<F> {
 /// Applies `writes` to the slots of their group.
 pub fn apply_queue<F: FileSystem>(slots: &mut [SlotData<F>], writes: &WriteQueue) {
     let capacity_hint = 2 * writes.record_bytes / GROUP_SIZE;
-    // A slot has no other entry between its last one and the queue's, so either sequence number
-    // makes replay skip the same entries.
-    let last_sequence = writes.next_sequence.saturating_sub(1);
     writes.visit_writes(|slot, write| {
-        let data = &mut slots[usize::from(slot) % GROUP_SIZE];
-        let log = &mut data.state.log;
-        match write {
-            QueuedWrite::Record(record) => {
-                log.last_lsn += 1;
-                data.state.next_sequence = writes.next_sequence;
-                data.memtable.append(record, capacity_hint);
-            }
-            QueuedWrite::Commit(lsn) => {
-                assert!(lsn <= log.last_lsn, "commit of lsn {lsn} is invalid in {log:?}");
-                log.commit_lsn = log.commit_lsn.max(lsn);
-            }
-            QueuedWrite::Other(write) => _ = data.apply_write(write, last_sequence),
-        }
+        slots[usize::from(slot) % GROUP_SIZE].apply_write(
+            write,
+            writes.next_sequence,
+            capacity_hint,
+        );
     });
 }

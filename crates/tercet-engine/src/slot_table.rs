@@ -1,7 +1,7 @@
 //! All slots, in groups that share a lock and a [`WriteQueue`].
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tercet_log::Slot;
@@ -9,7 +9,7 @@ use tercet_log::durable::{LogState, LogWrite};
 
 use crate::fs::FileSystem;
 use crate::slot::{SlotData, apply_queue};
-use crate::write_queue::{GROUP_COUNT, GROUP_SIZE, WriteQueue, WriteQueues};
+use crate::write_queue::{GROUP_COUNT, GROUP_SIZE, WriteQueue, WriteQueues, get_record_length};
 
 /// A queue that exceeds the memtable size divided by its divisor is processed in the background,
 /// which bounds the work that is left to a reader.
@@ -19,7 +19,7 @@ const GROUP_QUEUE_DIVISOR: usize = 32;
 pub struct Group<F: FileSystem> {
     /// Empty until first use.
     pub slots: Vec<SlotData<F>>,
-    /// Writes that precede the queued ones. A flush has applied them to its own copy of `slots`.
+    /// Writes that precede the queued ones. A flush reads them in place.
     /// If they are still here when it ends, `slots` has the same logs as when it began.
     pub frozen_writes: Option<Arc<WriteQueue>>,
 }
@@ -36,7 +36,8 @@ pub struct SlotTable<F: FileSystem> {
     groups: Box<[Mutex<Group<F>>]>,
     pub queues: WriteQueues,
     memtable_bytes: usize,
-    has_long_queue: AtomicBool,
+    /// The size of the records queued since the last [`Self::apply_long_queues`].
+    unchecked_bytes: AtomicUsize,
 }
 
 impl<F: FileSystem> SlotTable<F> {
@@ -47,27 +48,29 @@ impl<F: FileSystem> SlotTable<F> {
             // The next memtable fills during a flush.
             queues: WriteQueues::new(memtable_bytes.saturating_mul(2)),
             memtable_bytes,
-            has_long_queue: AtomicBool::new(false),
+            unchecked_bytes: AtomicUsize::new(0),
         }
     }
 
     /// Makes `writes`, which have consecutive sequence numbers, visible to [`Self::lock`].
-    pub fn enqueue_writes(&self, writes: &[LogWrite], first_sequence: u64) {
-        let record_bytes = self.queues.push_writes(writes, first_sequence);
-        if record_bytes > self.memtable_bytes / INCOMING_QUEUE_DIVISOR {
-            self.has_long_queue.store(true, Ordering::Relaxed);
-        }
+    /// Returns the size of their records.
+    pub fn enqueue_writes(&self, writes: &[LogWrite], first_sequence: u64) -> usize {
+        self.queues.push_writes(writes, first_sequence);
+        let record_bytes = writes.iter().map(get_record_length).sum();
+        self.unchecked_bytes.fetch_add(record_bytes, Ordering::Relaxed);
+        record_bytes
     }
 
-    pub fn has_long_queue(&self) -> bool {
-        self.has_long_queue.load(Ordering::Relaxed)
+    pub fn needs_queue_check(&self) -> bool {
+        self.unchecked_bytes.load(Ordering::Relaxed) > self.memtable_bytes / INCOMING_QUEUE_DIVISOR
     }
 
     pub fn apply_long_queues(&self) {
-        if self.has_long_queue.swap(false, Ordering::Relaxed) {
-            let group_indexes =
-                self.queues.find_long_queues(self.memtable_bytes / GROUP_QUEUE_DIVISOR);
-            group_indexes.into_iter().for_each(|index| drop(self.lock_and_apply(index)));
+        if self.needs_queue_check() {
+            self.unchecked_bytes.store(0, Ordering::Relaxed);
+            for index in self.queues.find_long_queues(self.memtable_bytes / GROUP_QUEUE_DIVISOR) {
+                drop(self.lock_and_apply(index));
+            }
         }
     }
 

@@ -5,9 +5,7 @@
 //! the flush thread distributes that queue to one queue per group of slots, and applies a group's
 //! queue at once (`journal/storage-cpu.md`).
 
-use std::ops::DerefMut;
-
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tercet_log::durable::LogWrite;
 use tercet_log::{Lsn, RecordKind, SLOT_COUNT, Slot};
 use tercet_prefetch::prefetch_bytes;
@@ -20,6 +18,8 @@ pub const GROUP_COUNT: usize = SLOT_COUNT / GROUP_SIZE;
 const PAGE_BYTES: usize = 32 << 10;
 /// A larger record is shared with the message that carried it.
 const MAX_COPIED_RECORD_BYTES: usize = 4 << 10;
+/// A batch of this many writes touches each page several times, so it skips the incoming queue.
+const MIN_DISTRIBUTED_WRITE_COUNT: usize = 1024;
 /// Kind (1 byte), slot (2), body length (2).
 const ENTRY_HEADER_LENGTH: usize = 5;
 const RECORD_KIND: u8 = 0;
@@ -34,6 +34,22 @@ pub enum QueuedWrite<'a> {
     Record(&'a [u8]),
     Commit(Lsn),
     Other(&'a LogWrite),
+}
+
+impl<'a> From<&'a LogWrite> for QueuedWrite<'a> {
+    #[inline]
+    fn from(write: &'a LogWrite) -> Self {
+        match write {
+            LogWrite::Append(record)
+                if record.header().kind != RecordKind::EpochStart
+                    && record.as_bytes().len() <= MAX_COPIED_RECORD_BYTES =>
+            {
+                Self::Record(record.as_bytes())
+            }
+            LogWrite::Commit { lsn, .. } => Self::Commit(*lsn),
+            _ => Self::Other(write),
+        }
+    }
 }
 
 /// Writes in log order.
@@ -91,7 +107,7 @@ impl WriteQueue {
     }
 
     #[inline]
-    pub fn visit_writes(&self, mut visit: impl FnMut(Slot, QueuedWrite<'_>)) {
+    pub fn visit_writes<'a>(&'a self, mut visit: impl FnMut(Slot, QueuedWrite<'a>)) {
         let mut other_writes = self.other_writes.iter();
         for page in self.full_pages.iter().chain([&self.open_page]) {
             let mut entries = &page[..];
@@ -125,7 +141,9 @@ impl PagePool {
     }
 }
 
-/// Lock order: `by_group`, `incoming`, `pool`. The log writer does not take `by_group`.
+type GroupQueues<'a> = MutexGuard<'a, Box<[WriteQueue]>>;
+
+/// Lock order: `by_group`, `incoming`, `pool`. The log writer never waits for `by_group`.
 pub struct WriteQueues {
     by_group: Mutex<Box<[WriteQueue]>>,
     incoming: Mutex<WriteQueue>,
@@ -142,28 +160,26 @@ impl WriteQueues {
         }
     }
 
-    /// Returns the `record_bytes` of the incoming queue.
-    pub fn push_writes(&self, writes: &[LogWrite], first_sequence: u64) -> usize {
-        let mut incoming = self.incoming.lock();
-        for (next_sequence, write) in (first_sequence + 1..).zip(writes) {
-            let queued = match write {
-                LogWrite::Append(record)
-                    if record.header().kind != RecordKind::EpochStart
-                        && record.as_bytes().len() <= MAX_COPIED_RECORD_BYTES =>
-                {
-                    QueuedWrite::Record(record.as_bytes())
-                }
-                LogWrite::Commit { lsn, .. } => QueuedWrite::Commit(*lsn),
-                _ => QueuedWrite::Other(write),
-            };
-            incoming.push_write(write.slot(), queued, next_sequence, &self.pool);
+    pub fn push_writes(&self, writes: &[LogWrite], first_sequence: u64) {
+        let numbered_writes = (first_sequence + 1..).zip(writes);
+        if writes.len() >= MIN_DISTRIBUTED_WRITE_COUNT
+            && let Some(queues) = self.by_group.try_lock()
+        {
+            let mut queues = self.distribute_writes(queues);
+            for (next_sequence, write) in numbered_writes {
+                let queue = &mut queues[usize::from(write.slot()) / GROUP_SIZE];
+                queue.push_write(write.slot(), write.into(), next_sequence, &self.pool);
+            }
+            return;
         }
-        incoming.record_bytes
+        let mut incoming = self.incoming.lock();
+        for (next_sequence, write) in numbered_writes {
+            incoming.push_write(write.slot(), write.into(), next_sequence, &self.pool);
+        }
     }
 
-    /// Moves the incoming writes to the groups' queues, and returns those.
-    fn distribute_writes(&self) -> impl DerefMut<Target = Box<[WriteQueue]>> {
-        let mut queues = self.by_group.lock();
+    /// Moves the incoming writes to `queues`.
+    fn distribute_writes<'a>(&self, mut queues: GroupQueues<'a>) -> GroupQueues<'a> {
         let incoming = std::mem::take(&mut *self.incoming.lock());
         incoming.visit_writes(|slot, write| {
             let queue = &mut queues[usize::from(slot) / GROUP_SIZE];
@@ -175,12 +191,12 @@ impl WriteQueues {
 
     /// Removes all writes of one group.
     pub fn take_queue(&self, group_index: usize) -> WriteQueue {
-        std::mem::take(&mut self.distribute_writes()[group_index])
+        std::mem::take(&mut self.distribute_writes(self.by_group.lock())[group_index])
     }
 
     /// The indexes of the groups whose `record_bytes` exceeds `max_record_bytes`.
     pub fn find_long_queues(&self, max_record_bytes: usize) -> Vec<usize> {
-        let queues = self.distribute_writes();
+        let queues = self.distribute_writes(self.by_group.lock());
         (0..GROUP_COUNT).filter(|&index| queues[index].record_bytes > max_record_bytes).collect()
     }
 
@@ -239,13 +255,16 @@ mod tests {
         let queues = WriteQueues::new(4 * PAGE_BYTES);
         let mut expected: [Vec<LogWrite>; 3] = Default::default();
         for _ in 0..200 {
-            let write_count = random.random_range(0..400);
+            let write_count = random.random_range(0..2 * MIN_DISTRIBUTED_WRITE_COUNT);
             let writes: Vec<_> = (0..write_count).map(|_| generate_write(&mut random)).collect();
             queues.push_writes(&writes, 0);
             for write in writes {
                 expected[usize::from(write.slot()) / GROUP_SIZE].push(write);
             }
 
+            if random.random() {
+                continue;
+            }
             let group_index = random.random_range(0..expected.len());
             let queue = queues.take_queue(group_index);
             let mut actual = Vec::new();

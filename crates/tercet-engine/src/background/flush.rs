@@ -3,39 +3,29 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tercet_data::effect::EffectClass;
-use tercet_log::Slot;
-use tercet_log::durable::LogState;
+use tercet_log::{Lsn, Slot};
 
+use super::flush_input::FlushInput;
 use crate::catalog::StoredSlot;
 use crate::engine::{Engine, Shared};
-use crate::error::{EngineError, Result};
+use crate::error::Result;
 use crate::format::{FileKind, serialize};
 use crate::fs::{FileSystem, write_checked_file};
-use crate::memtable::MemtableSnapshot;
-use crate::run::{Run, RunWriter, Section, SectionHeader};
-use crate::selection::Selection;
-use crate::slot::{SlotData, apply_queue};
+use crate::memtable::split_records;
+use crate::run::{Run, RunWriter};
+use crate::slot::SlotData;
 use crate::write_queue::{GROUP_COUNT, GROUP_SIZE};
 
 /// A file is freed only when the checkpoint sweep has passed all of its slots. With several files
 /// per flush, the sweep frees space as it goes, and can be slower for the same peak.
 const FILES_PER_MEMTABLE: u64 = 4;
 
-/// One slot as of the moment when the flush visited it.
-struct FlushInput<F: FileSystem> {
-    stored: StoredSlot,
-    memtable: MemtableSnapshot,
-    has_sections: bool,
-    sections_with_large_keys: Vec<Section<F>>,
-}
-
 impl<F: FileSystem> Engine<F> {
     /// Cheap enough to call after each write.
     pub fn needs_flush_step(&self) -> bool {
         self.exceeds_flush_thresholds(1)
             || self.shared.is_flush_requested.load(Ordering::Relaxed)
-            || self.shared.slots.has_long_queue()
+            || self.shared.slots.needs_queue_check()
     }
 
     /// Whether appends must pause until a flush completes, to bound memory and the WAL.
@@ -121,26 +111,15 @@ impl<F: FileSystem> Engine<F> {
         let shared = &self.shared;
         let mut writer = RunWriter::create(shared)?;
         let mut stored_slots = Vec::new();
-        for mut input in (0..GROUP_COUNT).flat_map(|index| self.capture_group(index)) {
-            let LogState { commit_lsn, last_lsn, .. } = input.stored.state.log;
-            if input.stored.flushed_lsn != commit_lsn {
+        for group_index in 0..GROUP_COUNT {
+            self.visit_group(group_index, |input| {
                 if writer.end_offset() > shared.config.memtable_bytes / FILES_PER_MEMTABLE {
-                    runs.push(writer.finish(pace)?);
-                    writer = RunWriter::create(shared)?;
+                    let full_writer = std::mem::replace(&mut writer, RunWriter::create(shared)?);
+                    runs.push(full_writer.finish(pace)?);
                 }
-                match write_section(&input, &mut writer, pace) {
-                    Ok(()) => input.stored.flushed_lsn = commit_lsn,
-                    // The records are kept in the state file, and the other slots are unaffected.
-                    Err(error @ EngineError::InvalidEffects { .. }) => {
-                        tracing::error!(%error, "cannot flush a slot");
-                        writer.abandon_section();
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-            let records = input.memtable.get_records(input.stored.flushed_lsn, last_lsn);
-            input.stored.records = records.collect::<Vec<_>>().concat().into();
-            stored_slots.push(input.stored);
+                stored_slots.push(input.write_slot(&mut writer, pace)?);
+                Ok(())
+            })?;
         }
         if writer.section_count() > 0 {
             runs.push(writer.finish(pace)?);
@@ -151,38 +130,30 @@ impl<F: FileSystem> Engine<F> {
         Ok((stored_slots, state_file_id))
     }
 
-    /// Applies the group's queued writes to a copy of its slots. Unlike the slots' own memtables,
-    /// the copy is freed before the next group, which reuses the memory while it is in the cache.
-    fn capture_group(&self, group_index: usize) -> impl Iterator<Item = FlushInput<F>> {
-        let summarize_sections = |data: &SlotData<F>| {
-            let has_large_keys = |section: &&Section<F>| !section.contents().large_keys.is_empty();
-            let sections = data.sections();
-            (!sections.is_empty(), sections.iter().filter(has_large_keys).cloned().collect())
-        };
+    /// Visits each slot of the group that was ever written. Queued records are not copied.
+    fn visit_group(
+        &self,
+        group_index: usize,
+        visit: impl FnMut(FlushInput<F>) -> Result<()>,
+    ) -> Result<()> {
         let mut group = self.shared.slots.freeze_group(group_index);
-        let mut copies: Vec<_> = group.slots.iter_mut().map(SlotData::copy_log).collect();
-        let summaries: Vec<_> = group.slots.iter().map(summarize_sections).collect();
         let frozen_writes = group.frozen_writes.clone();
+        group.slots.iter_mut().for_each(|data| data.memtable.seal());
+        let memtables: Vec<_> =
+            group.slots.iter_mut().map(|data| data.memtable.create_snapshot()).collect();
+        let slots = ((group_index * GROUP_SIZE) as Slot..).zip(&group.slots);
+        let mut inputs: Vec<_> = slots.map(|(slot, data)| FlushInput::new(slot, data)).collect();
         drop(group);
-        if let Some(writes) = frozen_writes {
-            apply_queue(&mut copies, &writes);
-        }
 
-        let slots = ((group_index * GROUP_SIZE) as Slot..).zip(copies).zip(summaries);
-        slots.filter_map(|((slot, mut data), (has_sections, sections_with_large_keys))| {
-            data.memtable.seal();
-            (data.state.next_sequence != 0).then(|| FlushInput {
-                stored: StoredSlot {
-                    slot,
-                    state: data.state,
-                    flushed_lsn: data.memtable.base_lsn(),
-                    records: Default::default(),
-                },
-                memtable: data.memtable.create_snapshot(),
-                has_sections,
-                sections_with_large_keys,
-            })
-        })
+        for (input, memtable) in inputs.iter_mut().zip(&memtables) {
+            input.records.extend(memtable.get_records(0, Lsn::MAX).flat_map(split_records));
+        }
+        if let Some(writes) = &frozen_writes {
+            writes.visit_writes(|slot, write| {
+                inputs[usize::from(slot) % GROUP_SIZE].apply_write(write, writes.next_sequence);
+            });
+        }
+        inputs.into_iter().filter(|input| input.stored.state.next_sequence != 0).try_for_each(visit)
     }
 
     /// Replaces the flushed records of each slot with its section.
@@ -212,48 +183,4 @@ impl<F: FileSystem> Engine<F> {
             }
         }
     }
-}
-
-fn write_section<F: FileSystem>(
-    input: &FlushInput<F>,
-    writer: &mut RunWriter<F>,
-    pace: &mut dyn FnMut(usize),
-) -> Result<()> {
-    let StoredSlot { slot, ref state, flushed_lsn, .. } = input.stored;
-    let last_lsn = state.log.commit_lsn;
-    let convert_error = |error| EngineError::invalid_effects(slot, error);
-    let mut sorted =
-        input.memtable.sort_effects(last_lsn, Selection::ALL).map_err(convert_error)?;
-    let supersedes_sections = sorted.is_complete && input.has_sections;
-    sorted.is_complete |= !input.has_sections;
-    let mut header = SectionHeader {
-        slot,
-        generation: state.generation,
-        level: 0,
-        base_lsn: if sorted.is_complete { 0 } else { flushed_lsn },
-        last_lsn,
-        log_bytes: input.memtable.count_bytes(last_lsn),
-        superseded_large_key_bytes: 0,
-    };
-    let mut write_result = Ok(());
-    let reduce_result = sorted.reduce(&mut |effect| {
-        if effect.class() == EffectClass::Replacement {
-            for contents in input.sections_with_large_keys.iter().map(Section::contents) {
-                if let Some(key_bytes) = contents.find_large_key_bytes(effect.key_hash) {
-                    header.superseded_large_key_bytes +=
-                        contents.estimate_compressed_bytes(key_bytes);
-                }
-            }
-        }
-        if write_result.is_ok() {
-            writer.add_effect(effect);
-            write_result = writer.write_pending(pace);
-        }
-    });
-    write_result?;
-    reduce_result.map_err(convert_error)?;
-    if supersedes_sections || !writer.is_section_empty() {
-        writer.finish_section(header);
-    }
-    Ok(())
 }

@@ -7,6 +7,7 @@
 
 mod compaction;
 mod flush;
+mod flush_input;
 mod planner;
 mod scrub;
 

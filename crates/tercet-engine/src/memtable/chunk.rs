@@ -31,6 +31,20 @@ impl ChunkIndex {
     }
 }
 
+#[inline]
+fn read_record_length(records: &[u8]) -> usize {
+    const PAYLOAD_LENGTH_OFFSET: usize = 4;
+    Record::HEADER_LENGTH + read_u32(records, PAYLOAD_LENGTH_OFFSET) as usize
+}
+
+/// Yields each of the concatenated `records`.
+pub fn split_records(mut records: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let length = (!records.is_empty()).then(|| read_record_length(records))?;
+        records.split_off(..length)
+    })
+}
+
 impl Chunk {
     pub fn new(base_lsn: Lsn, last_lsn: Lsn, records: Vec<u8>) -> Self {
         Self { base_lsn, last_lsn, records, index: OnceLock::new() }
@@ -51,9 +65,7 @@ impl Chunk {
 
     #[inline]
     fn get_record_end(&self, offset: usize) -> usize {
-        const PAYLOAD_LENGTH_OFFSET: usize = 4;
-        let payload_length = read_u32(&self.records, offset + PAYLOAD_LENGTH_OFFSET);
-        offset + Record::HEADER_LENGTH + payload_length as usize
+        offset + read_record_length(&self.records[offset..])
     }
 
     /// Visits each effect of the records up to `last_lsn`, with its offset.

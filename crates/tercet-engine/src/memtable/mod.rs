@@ -9,15 +9,14 @@ mod sort;
 use std::sync::Arc;
 
 use chunk::Chunk;
+pub use chunk::split_records;
+pub use sort::SortedEffects;
 use tercet_log::Lsn;
-
-use crate::format::read_u64;
 
 /// Bounds what a reader copies under the slot lock and searches linearly.
 const MAX_OPEN_CHUNK_BYTES: usize = 256 << 10;
 /// A fetch searches a smaller open chunk linearly, and seals and indexes a larger one.
 const MAX_SEARCHED_BYTES: usize = 16 << 10;
-const RECORD_LSN_OFFSET: usize = 8;
 
 #[derive(Clone)]
 pub struct Memtable {
@@ -47,7 +46,6 @@ impl Memtable {
     /// `capacity_hint` is the expected size of this and the following records.
     #[inline]
     pub fn append(&mut self, record: &[u8], capacity_hint: usize) {
-        assert_eq!(read_u64(record, RECORD_LSN_OFFSET), self.last_lsn + 1, "gap in the log");
         if self.open.len() + record.len() > MAX_OPEN_CHUNK_BYTES {
             self.seal();
         }

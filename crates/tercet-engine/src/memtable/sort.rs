@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tercet_data::effect::{Effect, EffectClass, EffectError, Opcode, Reducer};
-use tercet_log::Lsn;
+use tercet_data::effect::{Effect, EffectClass, EffectError, Opcode, Reducer, decode_effects};
+use tercet_log::{Lsn, Record};
 
 use super::MemtableSnapshot;
 use crate::selection::{IndexKey, Selection};
@@ -87,7 +87,29 @@ impl MemtableSnapshot {
     }
 }
 
-impl SortedEffects<'_> {
+impl<'a> SortedEffects<'a> {
+    /// Sorts all effects of `records`, which are encoded and in log order.
+    pub fn from_records(records: &[&'a [u8]]) -> Result<Self, EffectError> {
+        let mut sorted = Self { entries: Vec::with_capacity(records.len()), is_complete: false };
+        for record in records {
+            for effect in decode_effects(&record[Record::HEADER_LENGTH..]) {
+                let effect = effect?;
+                if effect.class() == EffectClass::Clear {
+                    sorted.entries.clear();
+                    sorted.is_complete = true;
+                    continue;
+                }
+                sorted.entries.push(SortEntry {
+                    index_key: IndexKey::from_effect(&effect),
+                    sequence: sorted.entries.len() as u64,
+                    encoded: effect.encoded,
+                });
+            }
+        }
+        sorted.entries.sort_unstable_by_key(|entry| (entry.index_key, entry.sequence));
+        Ok(sorted)
+    }
+
     /// Emits the reduced effects. Deletes are dropped if `is_complete` is set.
     pub fn reduce(mut self, emit: &mut impl FnMut(Effect<'_>)) -> Result<(), EffectError> {
         let mut reducer = Reducer::new(self.is_complete);

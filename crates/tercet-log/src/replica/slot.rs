@@ -40,7 +40,10 @@ pub(super) struct SlotReplica {
 /// The attachment of the promised epoch's owner. While it exists, the replica's log is a prefix
 /// of the owner's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[repr(C)]
 pub(super) struct Stream {
+    /// Consecutive streamed records that cannot be appended yet. Holds the niche of an `Option`.
+    pub held_records: VecDeque<Record>,
     pub connection: ConnectionId,
     /// The last entry of `history`.
     pub start: LogPosition,
@@ -55,8 +58,6 @@ pub(super) struct Stream {
     /// The owner's commit LSN, which can be past the end of the replica's log.
     pub commit_lsn: Lsn,
     pub history: EpochHistory,
-    /// Consecutive streamed records that cannot be appended yet.
-    pub held_records: VecDeque<Record>,
 }
 
 impl Stream {
