@@ -1,3 +1,4 @@
+use std::io::IoSlice;
 use std::sync::Arc;
 
 use tercet_log::durable::LogWrite;
@@ -74,8 +75,14 @@ impl<F: FileSystem> LogWriter<F> {
     }
 
     fn reset_slots(&mut self, resets: Vec<(Reset, Option<Section<F>>)>) -> Result<()> {
-        let encode = |(reset, _): &(Reset, _), output: &mut _| encode_reset(reset, output);
-        let first_sequence = self.log_entries(&resets, encode, !resets.is_empty())?;
+        let first_sequence = self.log_entries(
+            &resets,
+            |(reset, _), output| {
+                encode_reset(reset, output);
+                &[]
+            },
+            !resets.is_empty(),
+        )?;
         for (sequence, (reset, section)) in (first_sequence..).zip(resets) {
             let mut data = self.shared.slots.lock(reset.slot);
             data.apply_reset(reset, sequence);
@@ -90,24 +97,34 @@ impl<F: FileSystem> LogWriter<F> {
 
     /// Returns the sequence number of the first entry: its batch's position plus its index in the
     /// batch. An entry takes at least one byte, so sequence numbers increase across batches.
-    fn log_entries<T>(
+    ///
+    /// `encode` appends an entry's header and returns its record, which requires `needs_sync`.
+    fn log_entries<'a, T>(
         &mut self,
-        entries: &[T],
-        encode: impl Fn(&T, &mut Vec<u8>),
+        entries: &'a [T],
+        encode: impl Fn(&'a T, &mut Vec<u8>) -> &'a [u8],
         needs_sync: bool,
     ) -> Result<u64> {
         let position = self.wal_position();
         let first_sequence = position + self.batch_entry_count;
         let deferred_length = self.batch.len();
+        let mut records = Vec::with_capacity(entries.len());
         for entry in entries {
-            encode(entry, &mut self.batch);
+            let record = encode(entry, &mut self.batch);
+            records.extend((!record.is_empty()).then_some((self.batch.len(), record)));
         }
         if !needs_sync {
             self.batch_entry_count += entries.len() as u64;
             return Ok(first_sequence);
         }
+        let (mut slices, mut start) = (Vec::with_capacity(2 * records.len() + 1), 0);
+        for (end, record) in records {
+            slices.extend([&self.batch[start..end], record].map(IoSlice::new));
+            start = end;
+        }
+        slices.push(IoSlice::new(&self.batch[start..]));
         self.wal_writer
-            .write_batch(&self.shared.wal, &self.batch, self.shared.get_retained_wal_bytes())
+            .write_batch(&self.shared.wal, &mut slices, self.shared.get_retained_wal_bytes())
             .inspect_err(|_| self.batch.truncate(deferred_length))?;
         self.shared.counters.wal_written_bytes.add(self.wal_position() - position);
         self.batch.clear();

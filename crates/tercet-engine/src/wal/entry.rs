@@ -42,7 +42,9 @@ fn encode_header(header: &EntryHeader, output: &mut Vec<u8>) {
     postcard::to_io(header, output).expect("serialization to a Vec cannot fail");
 }
 
-pub fn encode_write(write: &LogWrite, output: &mut Vec<u8>) {
+/// Appends the entry's header to `output`, and returns the bytes that follow it.
+#[inline]
+pub fn encode_write<'a>(write: &'a LogWrite, output: &mut Vec<u8>) -> &'a [u8] {
     let header = match *write {
         LogWrite::Append(_) => EntryHeader::Append,
         LogWrite::Fence { slot, epoch, incarnation } => {
@@ -53,9 +55,7 @@ pub fn encode_write(write: &LogWrite, output: &mut Vec<u8>) {
         LogWrite::PruneHistory { slot, epoch } => EntryHeader::PruneHistory(slot, epoch),
     };
     encode_header(&header, output);
-    if let LogWrite::Append(record) = write {
-        output.extend_from_slice(record.as_bytes());
-    }
+    if let LogWrite::Append(record) = write { record.as_bytes() } else { &[] }
 }
 
 pub fn encode_reset(reset: &Reset, output: &mut Vec<u8>) {

@@ -13,38 +13,39 @@ const VERSION: [u8; 2] = (FORMAT_VERSION as u16).to_le_bytes();
 pub const HEADER_LENGTH: usize = 32;
 pub const MAX_FRAME_LENGTH: usize = 1 << 20;
 
-pub struct Frame<'a> {
+#[derive(Clone, Copy)]
+pub struct Frame {
     /// Whether the frame starts its batch.
     pub is_first: bool,
     /// Whether the frame ends its batch.
     pub is_last: bool,
-    pub payload: &'a [u8],
+    pub payload_length: usize,
 }
 
-impl<'a> Frame<'a> {
+impl Frame {
     pub fn padded_length(&self) -> usize {
-        (HEADER_LENGTH + self.payload.len()).next_multiple_of(PAGE_SIZE)
+        (HEADER_LENGTH + self.payload_length).next_multiple_of(PAGE_SIZE)
     }
 
+    /// Adds the header and the padding to the payload, which is at `HEADER_LENGTH` of `buffer`.
     pub fn encode<'b>(&self, position: u64, salt: u64, buffer: &'b mut [u8]) -> &'b [u8] {
-        let end = HEADER_LENGTH + self.payload.len();
+        let end = HEADER_LENGTH + self.payload_length;
         let buffer = &mut buffer[..self.padded_length()];
         buffer[..4].copy_from_slice(&MAGIC);
         buffer[8..16].copy_from_slice(&position.to_le_bytes());
         buffer[16..24].copy_from_slice(&salt.to_le_bytes());
-        buffer[24..28].copy_from_slice(&(self.payload.len() as u32).to_le_bytes());
+        buffer[24..28].copy_from_slice(&(self.payload_length as u32).to_le_bytes());
         buffer[28..30].copy_from_slice(&VERSION);
         buffer[30] = self.is_first.into();
         buffer[31] = self.is_last.into();
-        buffer[HEADER_LENGTH..end].copy_from_slice(self.payload);
         buffer[end..].fill(0);
         let checksum = compute_checksum(&buffer[8..end]);
         buffer[4..8].copy_from_slice(&checksum.to_le_bytes());
         buffer
     }
 
-    /// Returns the frame at the start of `input` if it is intact and was written at `position`.
-    pub fn decode(input: &'a [u8], position: u64, salt: u64) -> Option<Self> {
+    /// Returns the first frame of `input` and its payload, if it is intact and belongs at `position`.
+    pub fn decode(input: &[u8], position: u64, salt: u64) -> Option<(Self, &[u8])> {
         let header = input.get(..HEADER_LENGTH)?;
         if header[..4] != MAGIC
             || read_u64(header, 8) != position
@@ -53,11 +54,10 @@ impl<'a> Frame<'a> {
         {
             return None;
         }
-        let frame = input.get(..HEADER_LENGTH + read_u32(header, 24) as usize)?;
-        (compute_checksum(&frame[8..]) == read_u32(header, 4)).then(|| Self {
-            is_first: header[30] != 0,
-            is_last: header[31] != 0,
-            payload: &frame[HEADER_LENGTH..],
-        })
+        let payload_length = read_u32(header, 24) as usize;
+        let bytes = input.get(..HEADER_LENGTH + payload_length)?;
+        let frame = Self { is_first: header[30] != 0, is_last: header[31] != 0, payload_length };
+        (compute_checksum(&bytes[8..]) == read_u32(header, 4))
+            .then_some((frame, &bytes[HEADER_LENGTH..]))
     }
 }

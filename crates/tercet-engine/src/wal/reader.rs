@@ -38,13 +38,13 @@ impl<'a, F: FileSystem> WalReader<'a, F> {
         let mut partial: Option<(u64, Vec<u8>)> = None;
         while partial.is_some() || self.position < end_position {
             let position = self.position;
-            let Some(frame) = self.read_frame(position)? else { break };
+            let Some((frame, payload)) = self.read_frame(position)? else { break };
             if frame.is_first {
                 // This discards a batch that a crash left incomplete.
                 partial = (position < end_position).then(|| (position, Vec::new()));
             }
             if let Some((_, entries)) = &mut partial {
-                entries.extend_from_slice(frame.payload);
+                entries.extend_from_slice(payload);
             }
             let is_last = frame.is_last;
             self.position = position + frame.padded_length() as u64;
@@ -73,7 +73,7 @@ impl<'a, F: FileSystem> WalReader<'a, F> {
         EngineError::corrupt(&name, self.position % self.wal.segment_bytes, reason)
     }
 
-    fn read_frame(&mut self, position: u64) -> Result<Option<Frame<'_>>> {
+    fn read_frame(&mut self, position: u64) -> Result<Option<(Frame, &[u8])>> {
         let number = position / self.wal.segment_bytes;
         let format_name = || FileKind::Segment.format_name(number);
         let (_, file) = match &mut self.open_segment {

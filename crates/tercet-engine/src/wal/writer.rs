@@ -1,3 +1,5 @@
+use std::io::{IoSlice, Write};
+
 use memmap2::{Advice, MmapMut};
 
 use super::Wal;
@@ -27,12 +29,22 @@ impl<F: FileSystem> WalWriter<F> {
     }
 
     /// Makes `batch` durable at `wal.durable_position`. After a non-fatal error nothing is written.
-    pub fn write_batch(&mut self, wal: &Wal<F>, batch: &[u8], retained_bytes: u64) -> Result<()> {
-        let frames = split_batch(batch, wal.durable_position.get(), wal.segment_bytes);
+    pub fn write_batch(
+        &mut self,
+        wal: &Wal<F>,
+        mut batch: &mut [IoSlice],
+        retained_bytes: u64,
+    ) -> Result<()> {
+        let batch_length = batch.iter().map(|slice| slice.len()).sum();
+        let frames = split_batch(batch_length, wal.durable_position.get(), wal.segment_bytes);
         let (last_position, last_frame) = frames.clone().last().expect("batch is not empty");
         let end_position = last_position + last_frame.padded_length() as u64;
         wal.reserve(end_position, retained_bytes)?;
         for (position, frame) in frames {
+            let mut payload = &mut self.frame_buffer[HEADER_LENGTH..][..frame.payload_length];
+            let length = payload.write_vectored(batch).expect("writing to a slice cannot fail");
+            assert_eq!(length, frame.payload_length);
+            IoSlice::advance_slices(&mut batch, length);
             if let error @ Err(_) = self.write_frame(wal, position, &frame) {
                 return error
                     .sync_context(&FileKind::Segment.format_name(position / wal.segment_bytes));
@@ -64,19 +76,20 @@ impl<F: FileSystem> WalWriter<F> {
 
 /// Yields each frame with its position. No frame crosses a segment boundary.
 fn split_batch(
-    batch: &[u8],
+    batch_length: usize,
     mut position: u64,
     segment_bytes: u64,
-) -> impl Iterator<Item = (u64, Frame<'_>)> + Clone {
-    let mut rest = batch;
+) -> impl Iterator<Item = (u64, Frame)> + Clone {
+    let mut remaining_length = batch_length;
     std::iter::from_fn(move || {
-        if rest.is_empty() {
+        if remaining_length == 0 {
             return None;
         }
         let capacity = MAX_FRAME_LENGTH.min((segment_bytes - position % segment_bytes) as usize);
-        let is_first = rest.len() == batch.len();
-        let payload = rest.split_off(..rest.len().min(capacity - HEADER_LENGTH))?;
-        let frame = Frame { is_first, is_last: rest.is_empty(), payload };
+        let is_first = remaining_length == batch_length;
+        let payload_length = remaining_length.min(capacity - HEADER_LENGTH);
+        remaining_length -= payload_length;
+        let frame = Frame { is_first, is_last: remaining_length == 0, payload_length };
         let frame_position = position;
         position += frame.padded_length() as u64;
         Some((frame_position, frame))
@@ -100,7 +113,7 @@ mod tests {
             for index in 0..3 * frames_per_segment {
                 let frame_bytes = (wal.segment_bytes / frames_per_segment) as usize;
                 let batch = vec![index as u8; frame_bytes - HEADER_LENGTH];
-                writer.write_batch(&wal, &batch, u64::MAX).unwrap();
+                writer.write_batch(&wal, &mut [std::io::IoSlice::new(&batch)], u64::MAX).unwrap();
                 while wal.run_step(u64::MAX, u64::MAX).unwrap() {}
                 expected_batches.push(batch);
             }
