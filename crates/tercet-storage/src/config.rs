@@ -34,7 +34,8 @@ pub struct StorageConfig {
     #[arg(long, value_name = "SIZE", value_parser = parse_positive_size)]
     pub max_disk_usage: Option<ByteSize>,
 
-    /// Bytes per second for flushes and compaction; exceeded as needed to keep up with writes
+    /// Bytes per second for flushes and compaction on an idle node. During writes, an eighth of
+    /// this, or what is needed to keep up
     #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_positive_size)]
     pub background_io_rate: ByteSize,
 

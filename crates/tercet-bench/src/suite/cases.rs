@@ -31,7 +31,7 @@ pub(super) const TAKEOVER_CASES: &[Case] = &[
     ("rolling-restart", ALONE, "--duration 60s --fault terminate:compute-0,compute-3@2s+0s --fault terminate:storage-0,storage-3,controller-0@12s+0s \
         --fault terminate:compute-1,compute-4@20s+0s --fault terminate:storage-1,storage-4,controller-1@30s+0s \
         --fault terminate:compute-2,compute-5@38s+0s --fault terminate:storage-2,storage-5,controller-2@48s+0s"),
-    ("memory-limit", ALONE, "--fault kill:zone-a@2s --duration 30s --leaderboard-members 100000 --env TERCET_MAX_MEMORY=500MB"),
+    ("memory-limit", ALONE, "--fault kill:zone-a@2s --duration 30s --leaderboard-members 100000 --env TERCET_MAX_MEMORY=346MB"),
 ];
 
 #[rustfmt::skip]
@@ -62,7 +62,7 @@ pub(super) const LATENCY_CASES: &[Case] = &[
         --phase large-values@177s --background '--start 177s --duration 63s --rate 20 --keys 100 --value-size 1000000 --command \"SET large:<key> <random>\"' \
         --phase none@240s"),
     ("loopback", ALONE, "--duration 30s --zone-round-trip 0ms"),
-    ("quorum-reads", ALONE, "--duration 30s --env TERCET_READ_MODE=quorum"),
+    ("quorum-reads", ALONE, "--duration 30s --connections 3000 --env TERCET_READ_MODE=quorum"),
     ("hot-key", WITH_DURABLE, "--duration 15s --rate 0 --compute-nodes 1 --storage-nodes 3 --compute-threads 8 --command 'INCR counter'"),
     ("peers", PEERS, "--duration 15s"),
 ];

@@ -19,6 +19,9 @@ use crate::resources::ProcessMonitor;
 /// Long enough to move tens of gigabytes back to a restarted node.
 const RECOVERY_TIMEOUT: Duration = Duration::from_mins(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_STORAGE_TIMEOUT: Duration = Duration::from_mins(1);
+/// Longer than the interval at which a storage node looks for background work.
+const IDLE_STORAGE_INTERVAL: Duration = Duration::from_millis(1200);
 
 pub struct TercetConfig<'a> {
     pub builder: ClusterBuilder,
@@ -178,6 +181,25 @@ impl TercetCluster {
             }
         }
         Ok(())
+    }
+
+    /// Waits for the compaction that a bulk load leaves behind, up to a time limit.
+    pub fn wait_for_idle_storage(&self) {
+        let read_counters = || -> Vec<f64> {
+            let names = ["tercet_storage_run_written_bytes", "tercet_storage_removed_bytes"];
+            // An older `--binary` lacks the second.
+            names
+                .iter()
+                .flat_map(|name| sum_metric(self.get_nodes(), Role::Storage, name))
+                .collect()
+        };
+        let (start_time, mut counters) = (Instant::now(), Vec::new());
+        while std::mem::replace(&mut counters, read_counters()) != counters
+            && start_time.elapsed() < IDLE_STORAGE_TIMEOUT
+        {
+            std::thread::sleep(IDLE_STORAGE_INTERVAL);
+        }
+        eprintln!("tercet: waited {:.1?} for compaction", start_time.elapsed());
     }
 
     /// Removes the storage nodes' files from the page cache.

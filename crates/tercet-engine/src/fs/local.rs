@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 
-use super::{File, FileSystem};
+use super::{File, FileSystem, ReleaseQueue};
 
 /// A directory on a file system that supports `O_DIRECT`.
 #[derive(Clone)]
 pub struct LocalFileSystem {
     path: PathBuf,
     directory: Arc<fs::File>,
+    release_queue: Option<Arc<ReleaseQueue>>,
 }
 
 impl LocalFileSystem {
@@ -38,7 +39,12 @@ impl LocalFileSystem {
                 io::Error::new(error.kind(), message)
             })?;
         }
-        Ok(Self { path, directory: Arc::new(directory) })
+        Ok(Self { path, directory: Arc::new(directory), release_queue: None })
+    }
+
+    /// Removed files then keep their blocks until the caller releases them through the queue.
+    pub fn enable_release_queue(&mut self) -> Arc<ReleaseQueue> {
+        self.release_queue.get_or_insert_default().clone()
     }
 
     fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<LocalFile> {
@@ -50,6 +56,11 @@ impl LocalFileSystem {
             .custom_flags((flags | OFlags::DIRECT).bits() as i32)
             .open(&path)?;
         let cached = fs::File::open(&path)?;
+        // Keeps the release queue from truncating the file.
+        cached.try_lock_shared().map_err(|error| match error {
+            TryLockError::WouldBlock => io::ErrorKind::NotFound.into(),
+            TryLockError::Error(error) => error,
+        })?;
         // Cached reads are point lookups, for which readahead only adds latency.
         rustix::fs::fadvise(&cached, 0, None, Advice::Random)?;
         Ok(LocalFile { direct, cached })
@@ -87,7 +98,13 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        let path = self.path.join(name);
+        let Some(queue) = &self.release_queue else { return fs::remove_file(path) };
+        let file = OpenOptions::new().write(true).open(&path);
+        fs::remove_file(path)?;
+        // After an error, the file has been freed at once.
+        _ = file.and_then(|file| queue.add_file(file));
+        Ok(())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -104,9 +121,13 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.directory)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        measure_available_bytes(&self.directory)
     }
+}
+
+pub(super) fn measure_available_bytes(file: &fs::File) -> io::Result<u64> {
+    let statistics = rustix::fs::fstatvfs(file)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
 pub struct LocalFile {

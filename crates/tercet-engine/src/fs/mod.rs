@@ -3,12 +3,14 @@
 mod aligned;
 mod atomic;
 mod local;
+mod release_queue;
 
 use std::io;
 
 pub use aligned::AlignedBuffer;
 pub use atomic::{read_checked_file, write_checked_file};
 pub use local::{LocalFile, LocalFileSystem};
+pub use release_queue::ReleaseQueue;
 
 /// The alignment of the offset, length and buffer address of direct I/O.
 pub const PAGE_SIZE: usize = 4096;

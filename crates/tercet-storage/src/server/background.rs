@@ -8,7 +8,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use tercet_cluster::STORAGE_REPORT_INTERVAL;
-use tercet_engine::fs::LocalFileSystem;
+use tercet_engine::fs::{LocalFileSystem, PAGE_SIZE, ReleaseQueue};
 use tercet_engine::{Engine, Result};
 
 use super::rate_limiter::RateLimiter;
@@ -25,8 +25,17 @@ const SLOW_WAL_WRITE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(10);
 /// The background rate is at least this multiple of the append rate, so that compaction keeps up.
 const WRITE_AMPLIFICATION_BUDGET: f64 = 5.0;
+/// Above this append rate, background I/O is spread out, so that few WAL writes queue behind it.
+const MAX_IDLE_APPEND_RATE: f64 = 100e3;
+const BUSY_RATE_DIVISOR: u64 = 8;
+/// Removed files shrink once per interval, at a multiple of the background rate, plus the rate that
+/// would free all of them in `RELEASE_BACKLOG_SECONDS`.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(5);
+const RELEASE_RATE_FACTOR: u64 = 2;
+const RELEASE_BACKLOG_SECONDS: u64 = 30;
 
 pub(super) struct BackgroundState {
+    pub release_queue: Arc<ReleaseQueue>,
     limiter: RateLimiter,
     pending_pause_ns: AtomicU64,
     /// The bytes per second at which compaction keeps up.
@@ -36,8 +45,9 @@ pub(super) struct BackgroundState {
 }
 
 impl BackgroundState {
-    pub fn new(config: &StorageConfig) -> Self {
+    pub fn new(config: &StorageConfig, release_queue: Arc<ReleaseQueue>) -> Self {
         Self {
+            release_queue,
             limiter: RateLimiter::new(config.background_io_rate.as_u64()),
             pending_pause_ns: AtomicU64::new(0),
             needed_rate: AtomicU64::new(0),
@@ -92,6 +102,18 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
     })?;
     server.background.flush_thread.get_or_init(|| flush_thread);
 
+    spawn_task(server, "release", IDLE_POLL_INTERVAL, |server| {
+        let BackgroundState { release_queue, limiter, .. } = &server.background;
+        let rate = (limiter.get_rate().saturating_mul(RELEASE_RATE_FACTOR))
+            .saturating_add(release_queue.get_queued_bytes() / RELEASE_BACKLOG_SECONDS);
+        let page_count = (rate as f64 * RELEASE_INTERVAL.as_secs_f64()) as u64 / PAGE_SIZE as u64;
+        let has_released = release_queue.release_bytes(page_count.max(1) * PAGE_SIZE as u64);
+        if has_released {
+            thread::sleep(RELEASE_INTERVAL);
+        }
+        Ok(has_released)
+    })?;
+
     let mut previous_appended_bytes = 0;
     spawn_task(server, "maintenance", STORAGE_REPORT_INTERVAL, move |server| {
         let appended_bytes = server.node.engine().get_statistics().appended_bytes_total;
@@ -100,10 +122,9 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
         let append_rate = recent_bytes as f64 / STORAGE_REPORT_INTERVAL.as_secs_f64();
         let needed_rate = (append_rate * WRITE_AMPLIFICATION_BUDGET) as u64;
         server.background.needed_rate.store(needed_rate, Ordering::Relaxed);
-        server
-            .background
-            .limiter
-            .set_rate(server.config.background_io_rate.as_u64().max(needed_rate));
+        let divisor = if append_rate > MAX_IDLE_APPEND_RATE { BUSY_RATE_DIVISOR } else { 1 };
+        let min_rate = server.config.background_io_rate.as_u64() / divisor;
+        server.background.limiter.set_rate(min_rate.max(needed_rate));
         server.node.run_maintenance(read_clock())?;
         server.append.request_batch();
         Ok(false)

@@ -157,6 +157,7 @@ impl Collector for NodeCollector {
             ("memtable_bytes", "Bytes of records in memory", engine.memtable_bytes),
             ("wal_bytes", "Size of the WAL", engine.wal_bytes),
             ("run_bytes", "Size of the run files", engine.run_bytes),
+            ("removed_bytes", "Space of removed files that is not free yet", server.background.release_queue.get_queued_bytes()),
             ("run_files", "Number of run files", engine.run_file_count),
             ("disk_capacity_bytes", "Size to which the data can grow", status.disk_total_bytes),
             ("disk_full", "1 if the disk counts as full", is_disk_full.into()),

@@ -92,10 +92,12 @@ pub fn run(config: StorageConfig) -> anyhow::Result<()> {
 async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     let network = Network::for_node(&config.node)?;
     let open_disk = || {
-        let fs = LocalFileSystem::new(&config.data_dir)?;
+        let mut fs = LocalFileSystem::new(&config.data_dir)?;
+        let release_queue = fs.enable_release_queue();
         RecoveredDisk::open(fs, config.build_node_options(), rand::random())
+            .map(|disk| (disk, release_queue))
     };
-    let mut disk = open_disk()
+    let (mut disk, release_queue) = open_disk()
         .with_context(|| format!("cannot open --data-dir {}", config.data_dir.display()))?;
     let mut listener = network.bind(&config.node.listen).await?;
     let started_server = Arc::new(OnceLock::new());
@@ -119,7 +121,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         urgent_read_runtime: spawn_runtime("fetch")?,
         fetch_jobs,
         append: AppendState::default(),
-        background: BackgroundState::new(&config),
+        background: BackgroundState::new(&config, release_queue),
         copy_limiter: RateLimiter::new(config.catch_up_rate.as_u64()),
         scrub_limiter: RateLimiter::new(config.scrub_rate.as_u64()),
         report_requested: Notify::new(),

@@ -20,6 +20,10 @@ impl RateLimiter {
         Self(Mutex::new(State { bytes_per_second, ready_time: Instant::now() }))
     }
 
+    pub fn get_rate(&self) -> u64 {
+        self.0.lock().bytes_per_second
+    }
+
     pub fn set_rate(&self, bytes_per_second: u64) {
         self.0.lock().bytes_per_second = bytes_per_second;
     }
