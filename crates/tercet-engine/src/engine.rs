@@ -9,7 +9,7 @@ use crate::background::Planner;
 use crate::catalog::Catalog;
 use crate::config::EngineConfig;
 use crate::error::{EngineError, IoContext, Result};
-use crate::fs::FileSystem;
+use crate::fs::{FileSystem, PAGE_SIZE};
 use crate::log_writer::LogWriter;
 use crate::read::WalIndex;
 use crate::recovery::recover;
@@ -17,6 +17,10 @@ use crate::run::ScanLimiter;
 use crate::slot_table::SlotTable;
 use crate::statistics::{Counters, EngineStatistics, SharedU64};
 use crate::wal::Wal;
+
+const MIN_BLOCKS_PER_TRANSFER: usize = 8;
+const MAX_BLOCKS_PER_TRANSFER: usize = 128;
+const TRANSFER_TO_BATCH_RATIO: usize = 8;
 
 /// A handle for reads and background steps, usable from any thread.
 pub struct Engine<F: FileSystem> {
@@ -78,6 +82,16 @@ impl<F: FileSystem> Shared<F> {
             .max(self.config.max_unflushed_wal_bytes)
             .max(self.min_retained_wal_bytes.get())
             .min(self.config.max_retained_wal_bytes)
+    }
+
+    /// The size of a background read or write. A WAL write can queue behind one, so it is small. But
+    /// a disk serves each thread in turn, so beside large WAL writes it must be large to keep up.
+    pub fn get_transfer_bytes(&self) -> usize {
+        let block_bytes = self.config.block_bytes;
+        let block_count =
+            TRANSFER_TO_BATCH_RATIO * self.counters.mean_batch_bytes.get() as usize / block_bytes;
+        let block_count = block_count.clamp(MIN_BLOCKS_PER_TRANSFER, MAX_BLOCKS_PER_TRANSFER);
+        (block_bytes << block_count.ilog2()).next_multiple_of(PAGE_SIZE)
     }
 
     /// A failure only leaks the file until the next recovery.

@@ -14,6 +14,7 @@ use crate::write_queue::is_deferrable;
 
 /// Entries that need no sync are written anyway once they reach this size.
 const MAX_DEFERRED_BYTES: usize = 1 << 20;
+const AVERAGED_BATCH_COUNT: u64 = 64;
 const MAX_IDLE_BUFFER_BYTES: usize = 16 << 20;
 
 /// The only handle that changes logs.
@@ -126,7 +127,10 @@ impl<F: FileSystem> LogWriter<F> {
         self.wal_writer
             .write_batch(&self.shared.wal, &mut slices, self.shared.get_retained_wal_bytes())
             .inspect_err(|_| self.batch.truncate(deferred_length))?;
-        self.shared.counters.wal_written_bytes.add(self.wal_position() - position);
+        let (counters, batch_bytes) = (&self.shared.counters, self.wal_position() - position);
+        counters.wal_written_bytes.add(batch_bytes);
+        let previous_bytes = counters.mean_batch_bytes.get() * (AVERAGED_BATCH_COUNT - 1);
+        counters.mean_batch_bytes.set((previous_bytes + batch_bytes) / AVERAGED_BATCH_COUNT);
         self.batch.clear();
         self.batch.shrink_to(MAX_IDLE_BUFFER_BYTES);
         self.batch_entry_count = 0;

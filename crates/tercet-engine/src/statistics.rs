@@ -49,6 +49,8 @@ pub(crate) struct Counters {
     /// The value of `appended_bytes` at the start of the last completed flush.
     pub flushed_bytes: SharedU64,
     pub wal_written_bytes: SharedU64,
+    /// An exponential moving average of the size of WAL batches.
+    pub mean_batch_bytes: SharedU64,
     pub run_bytes: SharedU64,
     pub run_file_count: SharedU64,
     pub run_written_bytes: SharedU64,

@@ -10,7 +10,7 @@ use crate::engine::Engine;
 use crate::error::Result;
 use crate::fs::FileSystem;
 use crate::merge::{MergeOutput, merge_cursors};
-use crate::run::{CHECKPOINT_LEVEL, CursorPool, RunWriter, Section, SectionHeader};
+use crate::run::{CHECKPOINT_LEVEL, CursorPool, RunWriter, ScanLimiter, Section, SectionHeader};
 use crate::selection::Selection;
 
 impl<F: FileSystem> Engine<F> {
@@ -43,6 +43,7 @@ impl<F: FileSystem> Engine<F> {
         let mut output = RunOutput { writer: RunWriter::create(shared)?, pace };
         let mut pool = CursorPool::default();
         for task in &step.tasks {
+            pool.limiter = Some(ScanLimiter::new(shared.get_transfer_bytes()));
             if let Err(error) = run_task(task, &mut pool, &mut output) {
                 let SectionHeader { slot, generation, .. } = *task.inputs[0];
                 if !shared.record_slot_error(slot, generation, &error) {

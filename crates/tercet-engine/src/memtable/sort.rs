@@ -8,6 +8,7 @@ use tercet_log::{Lsn, Record};
 use super::MemtableSnapshot;
 use crate::selection::{IndexKey, Selection};
 
+const MAX_PREFETCHED_BYTES: usize = 512;
 const PREFETCH_COUNT: usize = 32;
 
 struct SortEntry<'a> {
@@ -91,7 +92,14 @@ impl<'a> SortedEffects<'a> {
     /// Sorts all effects of `records`, which are encoded and in log order.
     pub fn from_records(records: &[&'a [u8]]) -> Result<Self, EffectError> {
         let mut sorted = Self { entries: Vec::with_capacity(records.len()), is_complete: false };
-        for record in records {
+        let prefetch_record = |record: &&[u8]| {
+            tercet_prefetch::prefetch_bytes(
+                record.as_ptr(),
+                record.len().min(MAX_PREFETCHED_BYTES),
+            );
+        };
+        let chunks = records.chunks(PREFETCH_COUNT);
+        for record in chunks.inspect(|chunk| chunk.iter().for_each(prefetch_record)).flatten() {
             for effect in decode_effects(&record[Record::HEADER_LENGTH..]) {
                 let effect = effect?;
                 if effect.class() == EffectClass::Clear {

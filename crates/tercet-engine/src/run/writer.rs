@@ -14,8 +14,6 @@ use crate::selection::IndexKey;
 
 const BLOCKS_PER_PARTITION: usize = 32;
 const BLOCKS_PER_LARGE_KEY: usize = 16;
-/// A WAL write can queue behind one background write, so these are kept small.
-const BLOCKS_PER_WRITE: usize = 8;
 
 /// Builds one run file. Dropping an unfinished writer removes the file.
 ///
@@ -84,8 +82,7 @@ impl<F: FileSystem> RunWriter<F> {
             is_finished: false,
             pending: PendingBytes::default(),
             written_length: 0,
-            write_length: (shared.config.block_bytes * BLOCKS_PER_WRITE)
-                .next_multiple_of(PAGE_SIZE),
+            write_length: shared.get_transfer_bytes(),
             compressor: Compressor::default(),
             directory: Vec::new(),
             index_blocks: Vec::new(),
@@ -216,6 +213,7 @@ impl<F: FileSystem> RunWriter<F> {
         self.pending.buffer.copy_within(length..self.pending.length, 0);
         self.pending.length -= length;
         self.written_length = offset;
+        self.write_length = self.shared.get_transfer_bytes();
         self.shared.counters.run_written_bytes.add(length as u64);
         Ok(())
     }

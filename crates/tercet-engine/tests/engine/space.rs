@@ -85,6 +85,26 @@ fn small_data_set_is_checkpointed_rarely_while_busy_and_fully_once_idle() {
 }
 
 #[test]
+fn background_write_size_follows_the_wal_batch_size() {
+    let config = EngineConfig { segment_bytes: 1 << 20, ..EngineConfig::default() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    for (records_per_batch, expected_bytes) in [(1, 128 << 10), (200, 2 << 20), (1, 128 << 10)] {
+        for batch_index in 0..6000 / records_per_batch {
+            let indexes = batch_index * records_per_batch..(batch_index + 1) * records_per_batch;
+            let generate_set =
+                |index: u64| encode_set(&index.to_string(), &generate_bytes(index, 4000));
+            node.commit(1, indexes.map(generate_set)).unwrap();
+        }
+        node.engine.request_flush();
+        let mut max_bytes = 0;
+        node.engine
+            .run_flush_step(&mut |byte_count| max_bytes = max_bytes.max(byte_count))
+            .unwrap();
+        assert_eq!(max_bytes, expected_bytes, "records_per_batch {records_per_batch}");
+    }
+}
+
+#[test]
 fn checkpoint_min_tail_defers_checkpoints_but_not_merges() {
     let config = EngineConfig { checkpoint_min_tail_bytes: 1 << 30, ..create_config() };
     let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
