@@ -15,6 +15,9 @@ use crate::{ComputeNode, LeaderCommand, Placement, ReplicaSet, push_range};
 /// How long an owner is missing from the reports before it loses its slots. With
 /// `HEALTH_TIMEOUT` this makes 1.5 s of silence.
 pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A new leader counts this much of the election timeout as suspicion of an owner whose whole zone
+/// is silent, since the previous leader probably failed with that zone.
+const ELECTION_CREDIT: Duration = Duration::from_millis(600);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slot's backoff is reset after this long without a takeover.
 const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(10);
@@ -54,6 +57,7 @@ enum Verdict {
 
 #[derive(Default)]
 pub struct TakeoverPlanner {
+    first_round_time: Option<Time>,
     suspicions: ConditionTimers<(Process, ReplicaSet)>,
     claims: ConditionTimers<(Epoch, ReplicaSet)>,
     /// By slot. Empty until the first takeover.
@@ -82,6 +86,7 @@ impl TakeoverPlanner {
     pub fn plan_commands(&mut self, round: &mut Round, weights: &SlotWeights) {
         let (mut failed, mut silent, mut timed_out) = (Vec::new(), Vec::new(), Vec::new());
         let mut claiming_slot_count = 0;
+        self.first_round_time.get_or_insert(round.now);
         for &(range, ref placement) in round.topology.slots.ranges() {
             let source = (range, placement.assigned_owner.node);
             match self.evaluate_range(round, range, placement) {
@@ -143,7 +148,7 @@ impl TakeoverPlanner {
         };
         let key = ((owner.node, owner.incarnation), placement.replicas);
         if is_suspected
-            && self.suspicions.observe_key(key, now)
+            && self.suspicions.observe_key(key, now) + self.get_election_credit(round, placement)
                 >= self.get_backoff(range, now).get_suspicion_timeout()
         {
             return Verdict::OwnerSilent;
@@ -168,6 +173,19 @@ impl TakeoverPlanner {
             age if age < CLAIM_TIMEOUT && placement.handoff.is_none() => Verdict::Claiming,
             _ => Verdict::Keep,
         }
+    }
+
+    fn get_election_credit(&self, round: &Round, placement: &Placement) -> Duration {
+        let Round { now, topology, liveness, .. } = *round;
+        let owner = placement.assigned_owner.node;
+        let is_zone_silent = !liveness.get_compute_health(owner).is_connected
+            && placement.replicas.iter().any(|&node| {
+                liveness.get_storage_report(node).is_none()
+                    && topology.storage_nodes[&node].zone == topology.compute_nodes[&owner].zone
+            });
+        let is_new_leader =
+            self.first_round_time.is_some_and(|time| now < time + 2 * SUSPICION_TIMEOUT);
+        if is_zone_silent && is_new_leader { ELECTION_CREDIT } else { Duration::ZERO }
     }
 
     /// Scatters `ranges` over the available nodes of the first of `filters` that matches any.

@@ -74,7 +74,7 @@ fn new_leader_takes_over_lost_zone() {
     cluster.now = cluster.now + SECOND;
     cluster.replace_leader();
 
-    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) <= 1200 * MILLISECOND);
+    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) <= 600 * MILLISECOND);
     cluster.assert_no_slot_moves(30 * SECOND);
     let status = cluster.get_status();
     assert!(status.compute_nodes.iter().all(|node| node.slot_count <= SLOT_COUNT / 40 + 1));
@@ -86,6 +86,16 @@ fn new_leader_takes_over_lost_zone() {
             "Zone a is down."
         ]
     );
+}
+
+#[test]
+fn new_leader_waits_full_timeout_for_single_owner() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_owner(0);
+    cluster.get_node_mut(node).state = ProcessState::Paused;
+    cluster.now = cluster.now + SECOND;
+    cluster.replace_leader();
+    assert_eq!(cluster.run_until(|cluster| cluster.get_owner(0) != node), 1100 * MILLISECOND);
 }
 
 #[test]
