@@ -116,12 +116,7 @@ impl Probe {
     async fn run(mut self, address: String) {
         let mut delay = MIN_RETRY_DELAY;
         loop {
-            let result = tokio::select! {
-                biased;
-                result = self.wait_for_welcome(&address) => result,
-                () = wait_for_attempt_timeout(self.has_leader.clone()) => continue,
-            };
-            match result {
+            match self.request_session(&address).await {
                 Ok((term, connection)) => {
                     let earliest_retry_time = Instant::now() + MIN_SESSION_INTERVAL;
                     let (guard, session_end) = oneshot::channel();
@@ -131,6 +126,7 @@ impl Probe {
                     sleep_until(earliest_retry_time).await;
                     delay = MIN_RETRY_DELAY;
                 }
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                     tracing::error!(address, %error, "the controller refused access");
                     sleep(WRONG_CLUSTER_RETRY_DELAY).await;
@@ -146,8 +142,16 @@ impl Probe {
         }
     }
 
-    async fn wait_for_welcome(&self, address: &str) -> io::Result<(u64, Connection)> {
-        let mut connection = self.network.connect(address, Service::Controller).await?;
+    async fn request_session(&self, address: &str) -> io::Result<(u64, Connection)> {
+        let connection = self.network.connect(address, Service::Controller).await?;
+        tokio::select! {
+            biased;
+            result = self.wait_for_welcome(connection) => result,
+            () = wait_for_attempt_timeout(self.has_leader.clone()) => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    async fn wait_for_welcome(&self, mut connection: Connection) -> io::Result<(u64, Connection)> {
         let expected = self.topology.borrow().cluster_id;
         connection.send(&Hello { cluster_id: expected }).await?;
         loop {

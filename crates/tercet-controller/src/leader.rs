@@ -31,7 +31,7 @@ const MAX_BATCH_LENGTH: usize = 4096;
 /// With fewer sessions a broadcast takes about a millisecond, and pacing would only delay handoffs.
 const LARGE_CLUSTER_SESSION_COUNT: usize = 200;
 /// A version costs the leader about a fifth of this for each session, even if it sends nothing.
-const VERSION_INTERVAL_PER_SESSION: Duration = Duration::from_micros(12);
+const VERSION_INTERVAL_PER_SESSION: Duration = Duration::from_micros(20);
 /// Rounds that events trigger are this many round durations apart, which bounds their CPU share.
 const PLAN_SPACING_FACTOR: u32 = 4;
 const MAX_LOGGED_DECISION_COUNT: usize = 32;

@@ -19,7 +19,7 @@ pub use crate::config::{BalanceCriterion, ControllerConfig};
 use crate::leader::Leader;
 use crate::raft::RaftNode;
 
-const MAX_SESSION_THREAD_COUNT: usize = 4;
+const MAX_SESSION_THREAD_COUNT: usize = 2;
 
 /// The state that the tasks of a controller share.
 struct Controller {

@@ -20,6 +20,8 @@ use crate::handshake::{VERSION_HEADER, read_version_header};
 use crate::{Connection, NetworkConfig, NodeConfig, Preamble, Service};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The kernel repeats a SYN after 1 s and then backs off, so this sends one about every second.
+const TCP_CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(1900);
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// Every node reconnects at once when the controller leader fails, and a dropped SYN costs 1 s.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -88,7 +90,13 @@ impl Network {
         let preamble =
             Preamble { service, zone: self.zone.to_string(), address: self.address.to_string() };
         let handshake = async {
-            let mut stream = TcpStream::connect(address).await?;
+            let socket_addresses = Vec::from_iter(lookup_host(address).await?);
+            let mut stream = loop {
+                let attempt = TcpStream::connect(&socket_addresses[..]);
+                if let Ok(result) = timeout(TCP_CONNECT_RETRY_INTERVAL, attempt).await {
+                    break result?;
+                }
+            };
             configure_socket(&stream)?;
             SockRef::from(&stream).set_tcp_user_timeout(Some(DELIVERY_TIMEOUT))?;
             if let Some(window_bytes) = window_bytes {

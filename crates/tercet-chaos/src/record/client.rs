@@ -19,6 +19,8 @@ use crate::history::{GroupId, Method, Outcome, Timestamp};
 use crate::model::Command;
 
 const SLOT_MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// For a distributed recorder's node that has none of its slots.
+const MAX_SKIPPED_REFRESH_COUNT: u32 = 10;
 const MAX_PIPELINE_LENGTH: u32 = 24;
 /// A distributed recorder has a low rate per node, at which long pipelines would be seconds apart.
 const MAX_DISTRIBUTED_PIPELINE_LENGTH: u32 = 6;
@@ -57,9 +59,14 @@ pub(super) fn send_load(
             next_refresh_time = start_time + SLOT_MAP_REFRESH_INTERVAL;
         }
         if recorder.is_distributed && is_idle && owned_slots.is_empty() {
-            std::thread::sleep(SLOT_MAP_REFRESH_INTERVAL);
             enqueue_owner_lookup(recorder, &mut session, rng);
             is_idle = session.exchange()?;
+            for _ in 0..MAX_SKIPPED_REFRESH_COUNT {
+                std::thread::sleep(SLOT_MAP_REFRESH_INTERVAL);
+                if session.was_redirect_target_since(start_time) {
+                    break;
+                }
+            }
             continue;
         }
         let mut groups = choose_slot(recorder, &owned_slots, rng);

@@ -6,12 +6,13 @@ mod session;
 mod wire;
 mod workload;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Mutex, RwLock};
 use std::time::{Duration, Instant, SystemTime};
 
+use rand::seq::IndexedRandom;
 use tercet_bench::generator::Endpoint;
 use tercet_resp::SLOT_COUNT;
 
@@ -65,6 +66,8 @@ pub struct Recorder {
     endpoint: Endpoint,
     /// The nodes under load. A distributed recorder adds those to which it is redirected.
     addresses: RwLock<Vec<String>>,
+    /// When a reply last named each node as an owner.
+    redirect_times: Mutex<HashMap<String, Instant>>,
     is_distributed: bool,
     /// Part of every key, so that recorders do not interfere with each other or with other data.
     run_id: u32,
@@ -157,6 +160,7 @@ impl Recorder {
         Ok(Self {
             endpoint: endpoint.clone(),
             addresses: RwLock::new(addresses.into_iter().collect()),
+            redirect_times: Mutex::default(),
             is_distributed: distributed.is_some(),
             run_id,
             start_time: Instant::now(),
@@ -173,6 +177,9 @@ impl Recorder {
     }
 
     fn add_node(&self, address: String) {
+        if self.redirect_times.lock().unwrap().insert(address.clone(), Instant::now()).is_some() {
+            return;
+        }
         let mut addresses = self.addresses.write().unwrap();
         if !addresses.contains(&address) {
             addresses.push(address);
@@ -182,11 +189,14 @@ impl Recorder {
     /// Keeps clients running for every node, until the load ends.
     fn run_clients(&self, clients_per_node: usize) {
         std::thread::scope(|scope| {
-            let mut node_indexes = 0..0;
+            let (mut node_indexes, initial_node_count) = (0..0, self.get_node_count());
             while !self.is_stopping.load(Relaxed) {
                 node_indexes.end = self.get_node_count();
                 for node_index in &mut node_indexes {
-                    for &kind in CLIENT_KINDS.iter().cycle().take(clients_per_node) {
+                    // Otherwise the load would multiply as slots are scattered.
+                    let client_count =
+                        if node_index < initial_node_count { clients_per_node } else { 1 };
+                    for &kind in CLIENT_KINDS.iter().cycle().take(client_count) {
                         scope.spawn(move || self.run_client(node_index, kind));
                     }
                 }
@@ -272,15 +282,13 @@ impl Recorder {
     ) -> anyhow::Result<()> {
         let mut session = Session::open(self, node_index, FINAL_READ_TIMEOUT)?;
         let owned_slots = session.read_owned_slots()?;
-        // The reply for a group of another node names that node, which may be unknown so far.
-        let first_group = unread_groups.first().copied().filter(|_| self.is_distributed);
-        let groups: Vec<_> = unread_groups
-            .iter()
-            .copied()
-            .filter(|&group| {
-                owned_slots.binary_search(&group.slot).is_ok() || Some(group) == first_group
-            })
-            .collect();
+        let (mut groups, mut other_groups): (Vec<GroupId>, Vec<_>) =
+            unread_groups.iter().partition(|group| owned_slots.binary_search(&group.slot).is_ok());
+        if self.is_distributed {
+            // The replies name the slots' owners, which may be unknown so far.
+            other_groups.dedup_by_key(|group| group.slot);
+            groups.extend(other_groups.sample(&mut rand::rng(), FINAL_READ_PIPELINE_LENGTH / 4));
+        }
         for pipeline in groups.chunks(FINAL_READ_PIPELINE_LENGTH) {
             pipeline.iter().for_each(|&group| {
                 session.enqueue(group, Method::Multi, Commands::from_slice(&SNAPSHOT))

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_bench::generator::parse_redirect;
 use tercet_resp::Value;
@@ -64,6 +64,10 @@ impl<'a> Session<'a> {
         slot_map.retain(|owner| owner.address == self.address);
         let slots = self.recorder.slots.iter().map(|groups| groups.slot);
         Ok(slots.filter(|slot| slot_map.iter().any(|owner| owner.slots.contains(slot))).collect())
+    }
+
+    pub fn was_redirect_target_since(&self, time: Instant) -> bool {
+        self.recorder.redirect_times.lock().unwrap().get(&self.address) >= Some(&time)
     }
 
     /// Avoids `CLUSTER SLOTS`, whose reply has 90 bytes for each node of the cluster.

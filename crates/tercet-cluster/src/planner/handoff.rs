@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tercet_log::{Epoch, NodeId, SLOT_COUNT, Slot, SlotRange, Time};
 
-use super::Round;
 use super::distribution::{Holder, Tolerance, balance_ranges};
 use super::liveness::Process;
 use super::takeover::scatter_over_compute_nodes;
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
+use super::{LARGE_CLUSTER_NODE_COUNT, Round};
 use crate::{ClientCommand, Command, ComputeNode, HandoffPhase, LeaderCommand, Preload, Topology};
 
 /// After this the target fences the old owner and waits for its lease, as in a takeover.
@@ -35,6 +35,9 @@ const BALANCE_INTERVAL: Duration = Duration::from_secs(5);
 const IMBALANCE_DELAY: Duration = Duration::from_secs(60);
 /// Nodes that join together are balanced together, which gives fewer ranges.
 const BALANCE_DEBOUNCE_DELAY: Duration = Duration::from_millis(500);
+/// While nodes of a large cluster keep failing and returning, balancing after each would scatter
+/// single slots, and with them connections.
+const LARGE_CLUSTER_DEBOUNCE_DELAY: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub struct HandoffPlanner {
@@ -113,9 +116,12 @@ impl HandoffPlanner {
             }
             self.active_nodes = active_nodes;
         }
+        let is_large = self.active_nodes.len() >= LARGE_CLUSTER_NODE_COUNT;
+        let delay = if is_large { LARGE_CLUSTER_DEBOUNCE_DELAY } else { BALANCE_DEBOUNCE_DELAY };
+        let has_settled = self.membership_change_time.is_some_and(|time| now >= time + delay);
         let is_due = tolerance == Tolerance::Strict
             || now >= self.last_balance_time + BALANCE_INTERVAL
-            || self.membership_change_time.is_some_and(|time| now >= time + BALANCE_DEBOUNCE_DELAY);
+            || has_settled;
         if !is_due {
             return false;
         }
@@ -133,7 +139,8 @@ impl HandoffPlanner {
             balance_ranges(&ranges, self.active_nodes.iter().copied(), weights, tolerance);
         self.last_balance_time = now;
         let is_requested =
-            self.membership_change_time.take().is_some() || tolerance == Tolerance::Strict;
+            self.membership_change_time.take_if(|_| has_settled || !is_large).is_some()
+                || tolerance == Tolerance::Strict;
         let imbalance_time = self.imbalance_time.take().unwrap_or(now);
         if !transfers.is_empty() && !is_requested && now < imbalance_time + IMBALANCE_DELAY {
             self.imbalance_time = Some(imbalance_time);

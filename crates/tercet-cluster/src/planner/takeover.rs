@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use tercet_log::{Epoch, NodeId, SLOT_COUNT, SlotRange, Time};
 
-use super::Round;
 use super::distribution::scatter_ranges;
 use super::liveness::{Process, ZoneSet};
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
+use super::{LARGE_CLUSTER_NODE_COUNT, Round};
 use crate::{ComputeNode, LeaderCommand, Placement, ReplicaSet, push_range};
 
 /// How long an owner is missing from the reports before it loses its slots. With
@@ -21,11 +21,9 @@ const ELECTION_CREDIT: Duration = Duration::from_millis(600);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slot's backoff is reset after this long without a takeover.
 const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(10);
-/// With fewer candidates, a node can afford connections to every storage node.
-const MIN_NODE_COUNT_FOR_LOCALITY: usize = 100;
-/// Nodes that are connected to a range's replicas get it unless this multiple of the mean load
-/// would be exceeded.
+/// Nodes that are connected to a range's replicas take it up to this multiple of the mean load.
 const MAX_LOCAL_LOAD_FACTOR: f64 = 1.5;
+const MAX_NEW_RECIPIENTS_PER_RANGE: usize = 2;
 
 /// Both timeouts are at most 4 s, which keeps a takeover within the 10 s of P5.
 #[derive(Clone, Copy, Default)]
@@ -264,7 +262,7 @@ pub fn scatter_over_compute_nodes(
             *load += weights.get_weight(*range);
         }
     }
-    if loads.len() < MIN_NODE_COUNT_FOR_LOCALITY {
+    if loads.len() < LARGE_CLUSTER_NODE_COUNT {
         return scatter_ranges(ranges, loads, weights);
     }
     scatter_by_replica_set(round, ranges, loads, weights)
@@ -288,21 +286,34 @@ fn scatter_by_replica_set(
             push_range(groups.entry(placement.replicas).or_default(), part, source);
         }
     }
-    let (mut assignments, mut remainder) = (Vec::new(), Vec::new());
+    // A node that is about to get its own slots back only appears to be lightly loaded.
+    for (range, placement) in round.topology.slots.ranges() {
+        if placement.preferred_node != placement.get_next_owner() {
+            loads
+                .entry(placement.preferred_node)
+                .and_modify(|load| *load += weights.get_weight(*range));
+        }
+    }
+    let mut other_nodes = Vec::from_iter(loads.keys().copied());
+    other_nodes.sort_by(|left, right| loads[left].total_cmp(&loads[right]));
+    let mut other_nodes = other_nodes.into_iter().cycle();
+    let mut assignments = Vec::new();
     for (replicas, group) in groups {
         let nodes = round.liveness.find_connected_nodes(replicas).into_iter();
-        let local_loads: BTreeMap<_, _> =
+        let mut local_loads: BTreeMap<_, _> =
             nodes.filter_map(|node| Some((node, *loads.get(&node)?))).collect();
-        if local_loads.is_empty() || compute_mean_load(&group, &local_loads) > max_load {
-            remainder.extend(group);
-            continue;
+        // Each further recipient adds lease renewals to the replicas, which may be overloaded.
+        for _ in 0..group.len() * MAX_NEW_RECIPIENTS_PER_RANGE {
+            if !local_loads.is_empty() && compute_mean_load(&group, &local_loads) <= max_load {
+                break;
+            }
+            local_loads.extend(other_nodes.next().map(|node| (node, loads[&node])));
         }
         for (range, node) in scatter_ranges(&group, local_loads, weights) {
             loads.entry(node).and_modify(|load| *load += weights.get_weight(range));
             assignments.push((range, node));
         }
     }
-    assignments.extend(scatter_ranges(&remainder, loads, weights));
     assignments
 }
 

@@ -150,6 +150,19 @@ fn spreads_memory_of_full_node_only_if_weighted_by_load() {
 }
 
 #[test]
+fn large_cluster_balances_once_membership_settles() {
+    let mut cluster = MockCluster::start(120, 30);
+    let (flapping_node, added_node) = (cluster.get_owner(0), cluster.add_compute_node("a"));
+    for is_draining in [true, false].repeat(5) {
+        cluster.set_draining(flapping_node, is_draining).unwrap();
+        cluster.run_for(2 * SECOND);
+    }
+    assert_eq!(cluster.count_slots(added_node), 0);
+    assert!(cluster.run_until_stable() < 5 * SECOND);
+    assert_balanced(&cluster, "a join during flapping", 0.2, 4.0);
+}
+
+#[test]
 fn recovers_from_failures_with_5000_nodes() {
     let mut cluster = MockCluster::start(3334, 1666);
     let run_phase = |cluster: &mut MockCluster, name: &str| {

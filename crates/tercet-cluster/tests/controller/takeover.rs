@@ -213,6 +213,18 @@ fn reports_isolation_only_when_it_cannot_restore_service() {
 }
 
 #[test]
+fn one_failed_replica_set_of_many_is_not_isolation() {
+    let mut cluster = MockCluster::start(60, 90);
+    for (slot, expected) in [(0, false), (8000, true)] {
+        for node in &cluster.get_placement(slot).replicas[..2] {
+            cluster.get_node_mut(*node).is_partitioned_from_leader = true;
+        }
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.planner.get_isolation_duration().is_some(), expected);
+    }
+}
+
+#[test]
 fn does_not_count_leader_pause_as_silence() {
     let mut cluster = MockCluster::start(3, 3);
     cluster.get_node_mut(cluster.get_owner(0)).state = ProcessState::Paused;

@@ -20,7 +20,7 @@ use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time}
 use tercet_net::{Network, Service, clock};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use self::appender::Appender;
 pub(crate) use self::batch_scheduler::{BatchScheduler, NextRound};
@@ -32,7 +32,6 @@ use crate::event_loops::{EventLoops, spawn_event_loop};
 
 /// This many event loops would contend for the writer's lock.
 const MIN_LOOP_COUNT_FOR_OWN_THREAD: usize = 4;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn read_time() -> Time {
@@ -222,8 +221,8 @@ impl Shared {
     async fn maintain_connection(&self, storage_node: NodeId, service: Service, address: &str) {
         loop {
             let next_attempt = Instant::now() + RECONNECT_INTERVAL;
-            let attempt = timeout(CONNECT_TIMEOUT, self.network.connect(address, service));
-            if let Ok(Ok(connection)) = attempt.await {
+            // Abandoning a slow handshake early would add to the load that makes it slow.
+            if let Ok(connection) = self.network.connect(address, service).await {
                 let hello = Hello {
                     compute_node: self.node_id,
                     incarnation: self.incarnation,

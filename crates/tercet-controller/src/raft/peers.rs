@@ -23,6 +23,9 @@ const NORMAL_SYNC_DURATION: Duration = Duration::from_millis(100);
 /// Few enough that leadership leaves a slow zone before that zone is evacuated: a handoff pauses
 /// its slots for two commits.
 const MAX_SLOW_SAMPLE_COUNT: u32 = 3;
+/// A leader's own broadcasts delay its round trips, and would delay those of its successor. So each
+/// this many sessions add a sample, and a millisecond to `MIN_SLOW_COMMIT_DELAY`.
+const SESSIONS_PER_TOLERANCE_STEP: usize = 250;
 /// Each new leader restarts the failure timers, so transfers must be rare.
 const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(10);
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -148,11 +151,12 @@ pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
             election_time = Instant::now();
         }
         let commit_delay = node.get_health().commit_delay;
-        let successor =
-            node.find_faster_peer(commit_delay).filter(|_| commit_delay > MIN_SLOW_COMMIT_DELAY);
+        let step_count = (node.history.receiver_count() / SESSIONS_PER_TOLERANCE_STEP) as u32;
+        let max_delay = MIN_SLOW_COMMIT_DELAY + Duration::from_millis(step_count.into());
+        let successor = node.find_faster_peer(commit_delay).filter(|_| commit_delay > max_delay);
         slow_sample_count = if successor.is_some() { slow_sample_count + 1 } else { 0 };
         if let Some(successor) = successor
-            && slow_sample_count >= MAX_SLOW_SAMPLE_COUNT
+            && slow_sample_count >= MAX_SLOW_SAMPLE_COUNT + step_count
             && election_time.elapsed() >= MIN_LEADERSHIP_DURATION
         {
             tracing::warn!(?commit_delay, successor, "commits are slow: transferring leadership");
