@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::sync::Once;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
@@ -20,6 +21,8 @@ const MAPPING_BYTES: usize = 256 << 20;
 const BATCH_LENGTH: usize = HUGE_PAGE_BYTES / PAGE_BYTES;
 /// The free pages that only serving threads take.
 const RESERVE_COUNT: usize = BATCH_LENGTH;
+const MIN_RELEASE_COUNT: usize = BATCH_LENGTH / 4;
+const RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 /// Holds exposed addresses of mappings that are never removed.
 struct Pool {
@@ -52,7 +55,11 @@ impl Pool {
 
     /// Releasing part of a huge page splits it, so some free pages stay resident.
     fn count_excess_pages(&self) -> usize {
-        self.ready_pages.len().saturating_sub(8 * BATCH_LENGTH + self.used_count / 64)
+        self.ready_pages.len().saturating_sub(RESERVE_COUNT + BATCH_LENGTH + self.used_count / 256)
+    }
+
+    fn needs_release(&self) -> bool {
+        self.count_excess_pages() >= MIN_RELEASE_COUNT
     }
 
     fn take_huge_page(&mut self) -> Range<usize> {
@@ -97,7 +104,7 @@ pub(crate) unsafe fn deallocate_page(page: NonNull<u8>) {
     let mut pool = POOL.lock();
     pool.ready_pages.push(page.addr().get());
     pool.used_count -= 1;
-    if pool.count_excess_pages() >= BATCH_LENGTH {
+    if pool.needs_release() {
         drop(pool);
         request_maintenance();
     }
@@ -162,8 +169,14 @@ fn maintain_pool() {
     loop {
         if pool.needs_refill() {
             add_ready_pages(&mut pool);
-        } else if pool.count_excess_pages() >= BATCH_LENGTH {
-            release_excess_pages(&mut pool);
+        } else if pool.needs_release() {
+            // Pages that a burst of writes has freed are often needed again.
+            let deadline = Instant::now() + RELEASE_DELAY;
+            while pool.needs_release() {
+                if MAINTENANCE_REQUESTED.wait_until(&mut pool, deadline).timed_out() {
+                    release_excess_pages(&mut pool);
+                }
+            }
         } else {
             MAINTENANCE_REQUESTED.wait(&mut pool);
         }
@@ -172,8 +185,6 @@ fn maintain_pool() {
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, Instant};
-
     use super::*;
 
     #[test]
@@ -192,7 +203,7 @@ mod tests {
             unsafe { deallocate_page(page.cast()) };
         }
         let deadline = Instant::now() + Duration::from_secs(30);
-        while POOL.lock().count_excess_pages() >= BATCH_LENGTH {
+        while POOL.lock().needs_release() {
             assert!(Instant::now() < deadline, "the excess pages were not released");
             std::thread::sleep(Duration::from_millis(1));
         }
