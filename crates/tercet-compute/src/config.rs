@@ -18,14 +18,6 @@ pub struct ComputeConfig {
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
 
-    /// An experiment without input backpressure, for benchmarks only (journal/performance-alternatives.md)
-    #[arg(long, hide = true)]
-    pub io_uring: bool,
-
-    /// An experiment that cannot park commands, for benchmarks only (journal/performance-alternatives.md)
-    #[arg(long, hide = true)]
-    pub partition_slots: bool,
-
     #[command(flatten)]
     pub ownership: OwnershipConfig,
 

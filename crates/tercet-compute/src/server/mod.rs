@@ -2,7 +2,6 @@
 
 mod connection;
 mod reactor;
-mod ring;
 mod transport;
 mod wake_queue;
 
@@ -185,25 +184,13 @@ fn spawn_reactor(
 ) -> io::Result<ReactorHandle> {
     let event_loop = &event_loops.handles()[index];
     let _runtime_guard = event_loop.enter();
-    let epoll = match node.config.io_uring {
-        true => rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC)?,
-        false => epoll::create(epoll::CreateFlags::CLOEXEC)?,
-    };
-    if node.config.partition_slots {
-        let count = event_loops.handles().len();
-        crate::session::partition::create_mailboxes(
-            (0..count).map(|index| WakeQueue::new(index, count).create_waker(u32::MAX)),
-        );
-    }
+    let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
     // SAFETY: an `OwnedFd` keeps its descriptor open, and the reactor never replaces it.
     let epoll = unsafe { AsyncFd::register_with_interest(epoll, Interest::READABLE) }?;
     let wake_queue = WakeQueue::new(index, event_loops.handles().len());
     // `--max-clients` bounds the channel.
     let (sender, receiver) = mpsc::unbounded_channel();
     event_loop.spawn(async move {
-        if node.config.io_uring {
-            ring::Ring::install(epoll.get_ref()).expect("--io-uring needs kernel support");
-        }
         tercet_data::register_serving_thread();
         let reactor = Reactor::new(Worker::get_current(node, index), wake_queue, epoll, receiver);
         tokio::task::spawn_local(reactor.run());

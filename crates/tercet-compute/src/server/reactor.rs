@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -24,7 +24,6 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::AcceptedClient;
 use super::connection::{Connection, TurnEnd};
-use super::ring::{Ring, with_ring};
 use super::wake_queue::WakeQueue;
 use crate::replication::{BatchScheduler, NextRound};
 use crate::session::Session;
@@ -134,9 +133,6 @@ impl Reactor {
         let coalescing_deadline =
             now + self.batch_scheduler.get_busy_interval() + COALESCING_TIMEOUT;
         self.batch_scheduler.start_round(self.is_sleeping);
-        let is_idle =
-            !crate::session::partition::execute_jobs(self.worker, self.wake_queue.thread_index)
-                && is_idle;
         self.serve_queue(Queue::Woken, coalescing_deadline);
         self.serve_queue(Queue::Ready, coalescing_deadline);
         let next_round = self.batch_scheduler.finish_round(is_idle);
@@ -153,17 +149,11 @@ impl Reactor {
             let Poll::Ready(Some(client)) = self.accepted_clients.poll_recv(context) else {
                 return false;
             };
-            let AcceptedClient { mut transport, endpoints, count_guard } = client;
+            let AcceptedClient { transport, endpoints, count_guard } = client;
             let index = self.entries.vacant_key();
             let interest = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
             let data = EventData::new_u64(index as u64);
-            let descriptor = transport.get_stream().as_raw_fd();
-            let result = match with_ring(|ring| ring.add_socket(descriptor, index)) {
-                Some(result) => result.map(|id| transport.set_ring_id(id)),
-                None => epoll::add(&self.epoll, transport.get_stream(), data, interest)
-                    .map_err(Into::into),
-            };
-            if let Err(error) = result {
+            if let Err(error) = epoll::add(&self.epoll, transport.get_stream(), data, interest) {
                 tracing::warn!(client = %endpoints.remote, %error, "cannot register a connection");
                 continue;
             }
@@ -188,23 +178,6 @@ impl Reactor {
             return true;
         }
         while let Poll::Ready(readiness) = self.epoll.poll_read_ready(context) {
-            let mut has_events = false;
-            let report = |index, events| {
-                has_events = true;
-                let entry: &mut Entry = &mut self.entries[index];
-                entry.events |= events;
-                if !std::mem::replace(&mut entry.is_queued[Queue::Ready as usize], true) {
-                    self.queues[Queue::Ready as usize].push_back(index);
-                }
-            };
-            if with_ring(|ring| ring.collect_events(report)).is_some() {
-                // One call runs a limited amount of deferred work.
-                if has_events {
-                    return true;
-                }
-                readiness.expect("the runtime is running").clear_ready();
-                continue;
-            }
             let no_wait = Some(&Timespec::default());
             let count = epoll::wait(&self.epoll, spare_capacity(&mut self.events), no_wait);
             let is_exhausted = count.is_ok_and(|count| count < MAX_EVENT_COUNT);
@@ -253,7 +226,6 @@ impl Reactor {
                 self.finish_turn(index, input_range, coalescing_deadline);
             }
             self.group.clear();
-            with_ring(Ring::submit);
             if time_slice.is_exhausted() {
                 break;
             }

@@ -8,8 +8,6 @@ use rustix::event::epoll::EventFlags;
 use rustix::net::{RecvFlags, SendFlags};
 use tokio_rustls::rustls::ServerConnection;
 
-use super::ring::with_ring;
-
 /// After these events, a short read does not mean that the next one would block.
 const CLOSE_EVENTS: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
 
@@ -17,7 +15,6 @@ const CLOSE_EVENTS: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(
 struct Socket {
     stream: TcpStream,
     readiness: EventFlags,
-    ring_id: Option<usize>,
 }
 
 impl Socket {
@@ -42,12 +39,7 @@ impl Socket {
 impl Read for Socket {
     #[inline]
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let ring_id = self.ring_id;
         let length = self.transfer_bytes(EventFlags::IN, |stream| {
-            if let Some(result) = ring_id.and_then(|id| with_ring(|ring| ring.receive(id, buffer)))
-            {
-                return result;
-            }
             Ok(rustix::net::recv(stream, &mut *buffer, RecvFlags::empty())?.0)
         })?;
         self.readiness.set(EventFlags::IN, length == buffer.len());
@@ -58,11 +50,7 @@ impl Read for Socket {
 impl Write for Socket {
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let ring_id = self.ring_id;
         self.transfer_bytes(EventFlags::OUT, |stream| {
-            if let Some(result) = ring_id.and_then(|id| with_ring(|ring| ring.send(id, bytes))) {
-                return result;
-            }
             Ok(rustix::net::send(stream, bytes, SendFlags::NOSIGNAL)?)
         })
     }
@@ -85,11 +73,7 @@ impl Transport {
     /// `stream` must be non-blocking, and `tls` must have completed its handshake.
     pub fn new(stream: TcpStream, tls: Option<ServerConnection>) -> Self {
         let readiness = EventFlags::IN | EventFlags::OUT;
-        Self { socket: Socket { stream, readiness, ring_id: None }, tls: tls.map(Box::new) }
-    }
-
-    pub fn set_ring_id(&mut self, id: usize) {
-        self.socket.ring_id = Some(id);
+        Self { socket: Socket { stream, readiness }, tls: tls.map(Box::new) }
     }
 
     pub fn get_stream(&self) -> &TcpStream {
@@ -150,13 +134,6 @@ impl Transport {
             tls.send_close_notify();
         }
         _ = self.flush();
-        if let Some(id) = self.socket.ring_id {
-            with_ring(|ring| {
-                ring.submit();
-                _ = self.socket.stream.shutdown(std::net::Shutdown::Both);
-                ring.remove_socket(id);
-            });
-        }
         _ = self.socket.stream.shutdown(std::net::Shutdown::Write);
     }
 }

@@ -38,7 +38,7 @@ fn wake_connection(data: *const ()) {
 
 #[derive(Clone, Copy)]
 pub(super) struct WakeQueue {
-    pub thread_index: usize,
+    thread_index: usize,
 }
 
 impl WakeQueue {

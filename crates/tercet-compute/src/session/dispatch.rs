@@ -110,7 +110,7 @@ impl Batch {
 
     /// Returns the command's slot.
     #[inline]
-    pub fn validate_command(
+    fn validate_command(
         &self,
         state: &mut SessionState,
         spec: &CommandSpec,
@@ -139,7 +139,7 @@ impl Batch {
 
     /// Whether neither MONITOR nor CLIENT PAUSE applies to the command.
     #[inline]
-    pub fn can_execute_inline(&self, state: &SessionState, is_write: bool) -> bool {
+    fn can_execute_inline(&self, state: &SessionState, is_write: bool) -> bool {
         !state.node.monitors.is_active()
             && !state.node.pause.is_active(self.now.monotonic, is_write)
     }

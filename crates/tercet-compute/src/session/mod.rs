@@ -10,7 +10,6 @@ mod blocking;
 mod dispatch;
 mod operation;
 mod parking;
-pub(crate) mod partition;
 mod replies;
 mod state;
 
@@ -52,7 +51,6 @@ pub(crate) struct Session {
     /// `None` while `operation` owns it.
     state: Option<Box<SessionState>>,
     operation: Option<Operation>,
-    job: Option<Arc<partition::Job>>,
     replies: ReplyQueue,
     sent_bytes: u64,
     parser: RequestParser,
@@ -80,7 +78,6 @@ impl Session {
             arrival: state.arrival,
             state: Some(state),
             operation: None,
-            job: None,
             replies: ReplyQueue::new(worker),
             sent_bytes: 0,
             input: Vec::new(),
@@ -104,7 +101,6 @@ impl Session {
     pub fn scan_input(&mut self, received: &[u8]) -> bool {
         let mut prefetcher = self.worker.prefetcher.borrow_mut();
         if !received.is_empty()
-            && !self.worker.node.config.partition_slots
             && self.input.is_empty()
             && self.state.as_ref().is_some_and(|state| state.is_authenticated)
         {
@@ -132,11 +128,6 @@ impl Session {
     pub fn advance(&mut self, received: &[u8]) {
         let now = (!received.is_empty()).then(|| self.record_arrival(received));
         self.replies.start_batch();
-        if let (Some(job), Some(state)) =
-            (self.job.take_if(|job| job.is_complete()), &mut self.state)
-        {
-            job.merge_replies(state, &mut self.replies);
-        }
         self.poll_operation();
         if self.input.is_empty() {
             let consumed_length = self.execute_batch(received, now);
@@ -184,23 +175,13 @@ impl Session {
             }
             let Some(state) = &mut self.state else { break BatchEnd::Interrupted };
             if self.client.is_close_requested()
-                || self.job.is_some()
                 || self.replies.is_full()
                 || batch.command_start - start >= TIME_SLICE
                 || (!state.is_authenticated && is_unauthenticated_output_full(&self.replies))
             {
                 break BatchEnd::Interrupted;
             }
-            if state.node.config.partition_slots {
-                let has_pending_commits = self.replies.has_pending_commits();
-                if let Some((job, length)) =
-                    partition::Job::forward(&batch, state, has_pending_commits, &input[offset..])
-                {
-                    (self.job, offset) = (Some(job), offset + length);
-                    self.parser = RequestParser::new(get_request_limits(state));
-                    continue;
-                }
-            } else if self.scanned_length == 0 && state.is_authenticated {
+            if self.scanned_length == 0 && state.is_authenticated {
                 batch.retained_slot = None;
                 let mut prefetcher = self.worker.prefetcher.borrow_mut();
                 self.scanned_length = prefetcher.scan_requests(&state.node.slots, &input[offset..]);
@@ -306,7 +287,6 @@ impl Session {
             BatchEnd::Interrupted => true,
         };
         has_command
-            && self.job.is_none()
             && !self.replies.is_full()
             && !self.client.is_close_requested()
             && self.state.as_ref().is_some_and(|state| {
@@ -316,7 +296,7 @@ impl Session {
 
     #[inline]
     pub fn get_output(&self) -> &[u8] {
-        if self.job.is_some() { &[] } else { self.replies.get_output() }
+        self.replies.get_output()
     }
 
     /// Records that one system call sent `length` bytes of the output.
@@ -367,7 +347,7 @@ impl Session {
         }
         let has_commands =
             self.batch_end != BatchEnd::InputExhausted && !self.client.is_close_requested();
-        !has_commands && self.job.is_none() && self.operation.is_none() && self.replies.is_empty()
+        !has_commands && self.operation.is_none() && self.replies.is_empty()
     }
 
     /// Operations are never cancelled, since a script may be half executed; they notice the closed
