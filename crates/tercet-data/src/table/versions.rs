@@ -319,8 +319,8 @@ impl Versions {
         let unsealed =
             self.pending.iter_mut().rev().take_while(|pending| pending.lsn == UNSEALED_LSN);
         unsealed.for_each(|pending| pending.lsn = lsn);
-        if self.min_pending_lsn == 0 && !self.pending.is_empty() {
-            self.min_pending_lsn = lsn;
+        if self.min_pending_lsn == 0 {
+            self.min_pending_lsn = self.pending.front().map_or(0, |pending| pending.lsn);
         }
     }
 
