@@ -1,10 +1,11 @@
 //! Measures the CPU time and latency of one durable direct write, with `pwrite` and with io_uring,
-//! from small and from huge pages. That is the lower bound for a group commit.
+//! from small and from huge pages. That is the lower bound for a group commit. Then measures the
+//! disk's write bandwidth.
 //!
 //! `cargo run --release -p tercet-bench --example wal_roofline` writes to `$TMPDIR`.
 
 use std::fs::File;
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, Write};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
@@ -16,10 +17,12 @@ use rustix::time::{ClockId, clock_gettime};
 
 const FILE_BYTES: usize = 8 << 20;
 const CASE_DURATION: Duration = Duration::from_millis(400);
+const BANDWIDTH_DURATION: Duration = Duration::from_secs(5);
+const WRITER_COUNT: usize = 3;
+const WRITES_PER_FILE: usize = 64;
 
 fn main() -> io::Result<()> {
-    let file = tempfile::tempfile()?;
-    fcntl_setfl(&file, OFlags::DIRECT)?;
+    let file = create_direct_file()?;
     let buffers =
         [("small", create_buffer(Advice::NoHugePage)?), ("huge", create_buffer(Advice::HugePage)?)];
     write_with_pwrite(&file, &buffers[0].1, 0)?;
@@ -34,7 +37,35 @@ fn main() -> io::Result<()> {
             println!("{label}, io_uring: {summary}");
         }
     }
+    let bandwidth = measure_bandwidth(&buffers[1].1[..1 << 20])?;
+    println!("{WRITER_COUNT} writers of new files: {:.0} MB/s", bandwidth / 1e6);
     Ok(())
+}
+
+/// Returns the bytes per second of threads that write, sync and remove files, as flushes do.
+fn measure_bandwidth(data: &[u8]) -> io::Result<f64> {
+    let start_time = Instant::now();
+    let write_files = || {
+        let mut byte_count = 0;
+        while start_time.elapsed() < BANDWIDTH_DURATION {
+            let mut file = create_direct_file()?;
+            (0..WRITES_PER_FILE).try_for_each(|_| file.write_all(data))?;
+            file.sync_data()?;
+            byte_count += WRITES_PER_FILE * data.len();
+        }
+        Ok(byte_count)
+    };
+    let byte_count: io::Result<usize> = std::thread::scope(|scope| {
+        let threads = [(); WRITER_COUNT].map(|()| scope.spawn(write_files));
+        threads.into_iter().map(|thread| thread.join().expect("a writer panicked")).sum()
+    });
+    Ok(byte_count? as f64 / start_time.elapsed().as_secs_f64())
+}
+
+fn create_direct_file() -> io::Result<File> {
+    let file = tempfile::tempfile()?;
+    fcntl_setfl(&file, OFlags::DIRECT)?;
+    Ok(file)
 }
 
 fn create_buffer(advice: Advice) -> io::Result<MmapMut> {

@@ -1,6 +1,9 @@
 //! Disk space and write amplification of Tercet's storage nodes during a run.
 
+use std::collections::HashMap;
+use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tercet_testkit::{Node, Role};
@@ -56,9 +59,44 @@ fn read_counters(nodes: &[Node], monitor: &ProcessMonitor) -> anyhow::Result<[f6
     ])
 }
 
-/// Skips a file that is removed during the listing.
+/// Includes removed files that are still open, and skips those that vanish during the listing.
 fn sum_allocated_bytes(nodes: &[Node]) -> u64 {
-    let storage_nodes = nodes.iter().filter(|node| node.role == Role::Storage);
-    let entries = storage_nodes.flat_map(|node| &node.data_dir).flat_map(walkdir::WalkDir::new);
-    entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.blocks() * 512)).sum()
+    let list_files = |directory: PathBuf| {
+        let entries = std::fs::read_dir(directory).into_iter().flatten();
+        entries.filter_map(|entry| entry.ok()?.path().metadata().ok()).filter(Metadata::is_file)
+    };
+    let mut block_counts = HashMap::new();
+    for node in nodes.iter().filter(|node| node.role == Role::Storage) {
+        let open_files = list_files(format!("/proc/{}/fd", node.pid).into());
+        let removed_files = open_files.filter(|file| file.nlink() == 0);
+        let files = node.data_dir.clone().into_iter().flat_map(list_files).chain(removed_files);
+        block_counts.extend(files.map(|file| ((file.dev(), file.ino()), file.blocks())));
+    }
+    512 * block_counts.values().sum::<u64>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removed_file_counts_until_it_is_closed() {
+        let directory = tempfile::tempdir().unwrap();
+        let nodes = [Node {
+            role: Role::Storage,
+            zone: String::new(),
+            pid: std::process::id(),
+            address: String::new(),
+            data_dir: Some(directory.path().into()),
+            argv: Vec::new(),
+        }];
+        let path = directory.path().join("run");
+        std::fs::write(&path, vec![1; 1 << 20]).unwrap();
+        let file = std::fs::File::open(&path).unwrap();
+        assert_eq!(sum_allocated_bytes(&nodes) >> 20, 1);
+        std::fs::remove_file(path).unwrap();
+        assert_eq!(sum_allocated_bytes(&nodes) >> 20, 1);
+        drop(file);
+        assert_eq!(sum_allocated_bytes(&nodes) >> 20, 0);
+    }
 }

@@ -99,5 +99,5 @@ pub(super) const MEMORY_CASES: &[Case] = &[
     ("string", WITH_MEMORY, "--keys 5000000 --setup 'SET key:<key> <value> EX 86400' --command 'GET key:<key> => <value>'"),
     ("hash", WITH_MEMORY, "--keys 1000000 --members 30 --value-size 16 --setup 'HSET key:<key> [ field:<index> <value> ]' --command 'HGET key:<key> field:<index> => <value>'"),
     ("zset", WITH_MEMORY, "--keys 1 --members 5000000 --setup 'ZADD board [ <integer> user<member> ]' --command 'ZSCORE board user<member> => *'"),
-    ("game-30GB", WITH_ASYNC, "--compute-nodes 6 --players 25000000"),
+    ("game-30GB", WITH_ASYNC, "--compute-nodes 6 --players 25000000 --warmup 15s"),
 ];
