@@ -19,8 +19,8 @@ time, each as one compute node with 2 event loops and 3 storage nodes: `tercet-b
 | 5,600 B replies | 9.58, 9.52 | 10.12, 9.42 |
 
 io_uring had registered files, multishot receives, deferred task work and one system call per batch. The time
-is in TCP, which on loopback includes the receiver's side, and not in entering the kernel. So the server has
-no io_uring driver; none was built. A network card may give another result.
+is in TCP, which on loopback includes the receiver's side, and not in entering the kernel. A driver was
+built later: see [performance-alternatives.md](performance-alternatives.md).
 
 ## Staging and the wake queue (kept)
 
@@ -54,7 +54,8 @@ A busy event loop slept until its poll interval ended, instead of being woken by
 The guess that the loop's own wake-ups explain the gap between 19 and 30 µs was wrong: removing most of them saved 7%, and
 tripled the read latency.
 
-## Not solved
+## Left open
 
 With 50 pipelining connections on one event loop, compute and storage appear to take turns: INCR left the loop
 35% idle at 8.5 ms per round trip. The task that sends a batch waits behind the other ready connections.
+[performance-reactor.md](performance-reactor.md) continues from here.

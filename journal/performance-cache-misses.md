@@ -37,8 +37,21 @@ for `baseline`. It needs the slot's lock, and holds it for longer than the other
 | **1,500** | 287, 228, 225 | 95, 125, 129 | 505, 696, 564 | 49, 35, 38 |
 | 200, one event loop | 215, 218, 227 | 104, 123, 106 | 541, 490, 448 | 46, 46, 49 |
 
-A second event loop adds little, since the slot's lock serializes the work. Partitioning slots by thread was
-not built.
+A second event loop adds little, since the slot's lock serializes the work.
+
+Later, ZINCRBY got three more prefetch steps, for the path to the new score (e9f2d1e). That alone gained almost
+nothing, because the two loops took the lock in turns, one command each, and every command fetched the tree's upper
+levels from the other core. A pipeline now keeps the lock between its consecutive commands, for at most 32 lookups,
+and a waiter spins for about 100 µs (49cf9dd). Thousand ZINCRBYs per second on 2M members, in three simultaneous
+runs on a busy machine:
+
+| Before | Prefetching the target leaf | Also keeping the lock |
+|---|---|---|
+| 177, 197, 134 | 179, 204, 147 | 223, 219, 179 |
+
+Two changes followed the profile and were not measured by themselves. A rank lookup requests 5 of a leaf's 22 cache
+lines (72fe4e9). A table keeps the oldest LSN and a 64-bit key filter of its undo records (efd3b2f); reading those
+records was 2% of the profile on 8 threads.
 
 ## Compression
 
