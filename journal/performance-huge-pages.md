@@ -29,3 +29,8 @@ each). A hash of 30 fields fell from 867.5 to 851.6 B, and a string stayed at 31
 
 A sorted-set member rose from 47.6 to 50.4 B. The coarser classes were the first suspect, but a simulation of the
 leaves attributes only 0.3 B to them. Keeping 4 instead of 16 MiB of free pages changed nothing.
+The process's mappings showed a quarter of the leaves outside the pool: sizes for which jemalloc has a smaller class
+bypassed the slabs, and the new classes had widened those ranges. The bypass now ends at 1 KiB.
+
+The old binary also measured 49.6 B in a second run, because RSS was read 2 s after the preload, while jemalloc
+still held its freed buffers. The memory suite now waits 12 s, for every system.

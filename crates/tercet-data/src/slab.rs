@@ -20,6 +20,8 @@ use crate::page_pool::{PAGE_BYTES, allocate_page, deallocate_page};
 const ALIGNMENT: usize = 16;
 const MIN_SLAB_BYTES: usize = 129;
 const MAX_SLAB_BYTES: usize = 2032;
+/// Larger blocks are mostly tree leaves. They change size, and would fragment both allocators.
+const MAX_BYPASS_BYTES: usize = 1024;
 const CLASS_COUNT: usize = MAX_SLAB_BYTES / ALIGNMENT + 1;
 const PAGE_HEADER_BYTES: usize = size_of::<PageHeader>().next_multiple_of(ALIGNMENT);
 /// Blocks move between a thread's cache and the shared pages in batches of this size.
@@ -33,7 +35,7 @@ struct SizeClass {
 }
 
 /// For each multiple of `ALIGNMENT`, the largest block size that has as many blocks per page.
-/// `block_bytes` is 0 where the global allocator has a smaller class.
+/// `block_bytes` is 0 where the global allocator has a smaller class, up to `MAX_BYPASS_BYTES`.
 static SIZE_CLASSES: [SizeClass; CLASS_COUNT] = {
     let mut classes = [SizeClass { block_bytes: 0 }; CLASS_COUNT];
     let mut index = MIN_SLAB_BYTES.div_ceil(ALIGNMENT);
@@ -41,7 +43,8 @@ static SIZE_CLASSES: [SizeClass; CLASS_COUNT] = {
         let block_count = (PAGE_BYTES - PAGE_HEADER_BYTES) / (index * ALIGNMENT);
         assert!(block_count < u128::BITS as usize);
         let block_bytes = (PAGE_BYTES - PAGE_HEADER_BYTES) / block_count / ALIGNMENT * ALIGNMENT;
-        if block_bytes <= memory::round_to_size_class(index * ALIGNMENT) {
+        let global_bytes = memory::round_to_size_class(index * ALIGNMENT);
+        if block_bytes <= global_bytes || global_bytes > MAX_BYPASS_BYTES {
             classes[index].block_bytes = block_bytes as u16;
         }
         index += 1;

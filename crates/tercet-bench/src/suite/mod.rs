@@ -88,7 +88,8 @@ impl SuiteConfig {
                     self.run_cases("--duration 30s", THROUGHPUT_CASES, &mut add_result)
                 }
                 Suite::Memory => self.run_cases(
-                    "--compute-nodes 1 --connections 8 --duration 1s",
+                    // Every system's jemalloc keeps the preload's freed buffers for 10 s.
+                    "--compute-nodes 1 --connections 8 --warmup 12s --duration 1s",
                     MEMORY_CASES,
                     &mut add_result,
                 ),
