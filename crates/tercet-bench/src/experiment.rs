@@ -162,11 +162,11 @@ impl Experiment {
         }
         let mut testbed = self.start_tercet()?;
         self.preload(system, &testbed)?;
-        if self.load.rate > 0 {
-            testbed.wait_for_idle_storage();
-        }
         if let Some(size) = self.ballast {
             write_ballast(&testbed, size)?;
+        }
+        if self.load.rate > 0 {
+            testbed.wait_for_idle_storage();
         }
         let tail =
             self.log_tail.map(|kind| WrittenTail::write(self, &testbed, kind)).transpose()?;
