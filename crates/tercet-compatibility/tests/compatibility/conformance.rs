@@ -19,7 +19,7 @@ const REDIS_PY_MODULES: [&str; 7] =
 const REDIS_PY_MARKERS: &str =
     "not onlynoncluster and not redismod and not ssl and not replica and not fixed_client";
 /// The timeout allows for single tests that make tens of thousands of sequential durable writes.
-const TCL_OPTIONS: &str = "--host 127.0.0.1 --cluster-mode --singledb --ignore-encoding --ignore-digest --durable --clients 1 --timeout 600";
+const TCL_OPTIONS: &str = "--host 127.0.0.1 --cluster-mode --singledb --ignore-encoding --ignore-digest --durable --no-latency --clients 1 --timeout 600";
 const TCL_TAGS: &str = "-needs:repl -needs:save -needs:config-maxmemory -needs:pfdebug";
 /// Redis 7.2 reworded its ACL errors, so the suite's expectations are updated.
 const TCL_REPLACEMENTS: [(&str, &str); 3] = [
@@ -137,8 +137,8 @@ fn check_tcl_unit(unit: &str) {
         if unit != "type/list-2" && std::env::var("CONFORMANCE_SLOW").is_err() {
             tags += " -slow";
         }
-        // These two need only DEBUG SLEEP.
-        if !matches!(unit, "info" | "slowlog") {
+        // These need only DEBUG SLEEP.
+        if !matches!(unit, "info" | "latency-monitor" | "slowlog") {
             tags += " -needs:debug";
         }
         // It listens on one of the 32 ports below --baseport.
