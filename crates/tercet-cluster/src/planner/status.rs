@@ -153,7 +153,13 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             id,
             address: node.address.clone(),
             zone: node.zone.clone(),
-            state: get_state(id, node.is_down, node.is_draining, false),
+            // A drained node is expected to stop.
+            state: get_state(
+                id,
+                node.is_down && (!node.is_draining || referenced_nodes.contains(&id)),
+                node.is_draining,
+                false,
+            ),
             slot_count: slot_counts.get(&id).copied().unwrap_or(0),
             stale_slot_count: report.stale_slot_count,
             lagging_slot_count: report.lagging_slot_count,

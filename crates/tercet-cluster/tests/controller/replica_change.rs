@@ -98,3 +98,14 @@ fn refuses_to_drain_last_storage_node_of_zone() {
         Err(ControllerError::LastStorageNode { node, zone: "c".to_owned() })
     );
 }
+
+#[test]
+fn stopped_storage_node_is_no_problem_once_drained() {
+    let mut cluster = MockCluster::start(3, 6);
+    let node = cluster.get_placement(0).replicas[2];
+    cluster.set_draining(node, true).unwrap();
+    cluster.run_until_stable();
+    cluster.get_node_mut(node).state = ProcessState::Killed;
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_status().problems, [""; 0]);
+}
