@@ -31,6 +31,7 @@ mod statistics;
 mod wal;
 mod write_queue;
 
+pub use background::FlushPart;
 pub use config::EngineConfig;
 pub use engine::Engine;
 pub use error::{EngineError, Result};
