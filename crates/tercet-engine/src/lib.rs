@@ -31,7 +31,6 @@ mod statistics;
 mod wal;
 mod write_queue;
 
-pub use background::FlushPart;
 pub use config::EngineConfig;
 pub use engine::Engine;
 pub use error::{EngineError, Result};

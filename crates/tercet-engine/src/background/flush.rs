@@ -1,6 +1,5 @@
 //! Moves committed records from the memtables to a run, and releases the WAL before them.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -20,39 +19,6 @@ use crate::write_queue::{GROUP_COUNT, GROUP_SIZE};
 /// A file is freed only when the checkpoint sweep has passed all of its slots. With several files
 /// per flush, the sweep frees space as it goes, and can be slower for the same peak.
 const FILES_PER_MEMTABLE: u64 = 4;
-
-/// A flush's work on one range of slots. Parts can be written concurrently.
-pub struct FlushPart<'a, F: FileSystem> {
-    engine: &'a Engine<F>,
-    group_indexes: Range<usize>,
-    runs: Vec<Arc<Run<F>>>,
-    /// `None` until the part is written.
-    stored_slots: Option<Vec<StoredSlot>>,
-}
-
-impl<F: FileSystem> FlushPart<'_, F> {
-    /// Writes the committed records to runs.
-    pub fn write_runs(&mut self, pace: &mut dyn FnMut(usize)) -> Result<()> {
-        let shared = &self.engine.shared;
-        let mut writer = RunWriter::create(shared)?;
-        let mut stored_slots = Vec::new();
-        for group_index in self.group_indexes.clone() {
-            self.engine.visit_group(group_index, |input| {
-                if writer.end_offset() > shared.config.memtable_bytes / FILES_PER_MEMTABLE {
-                    let full_writer = std::mem::replace(&mut writer, RunWriter::create(shared)?);
-                    self.runs.push(full_writer.finish(pace)?);
-                }
-                stored_slots.push(input.write_slot(&mut writer, pace)?);
-                Ok(())
-            })?;
-        }
-        if writer.section_count() > 0 {
-            self.runs.push(writer.finish(pace)?);
-        }
-        self.stored_slots = Some(stored_slots);
-        Ok(())
-    }
-}
 
 impl<F: FileSystem> Engine<F> {
     /// Cheap enough to call after each write.
@@ -82,16 +48,6 @@ impl<F: FileSystem> Engine<F> {
 
     /// Flushes all slots if a threshold is reached or a flush was requested.
     pub fn run_flush_step(&self, pace: &mut dyn FnMut(usize)) -> Result<bool> {
-        self.run_flush_step_in_parts(1, |parts| parts[0].write_runs(pace))
-    }
-
-    /// Like [`Self::run_flush_step`], in at most `max_part_count` parts. `write_parts` must write
-    /// each part once, or return an error.
-    pub fn run_flush_step_in_parts(
-        &self,
-        max_part_count: usize,
-        write_parts: impl FnOnce(&mut [FlushPart<F>]) -> Result<()>,
-    ) -> Result<bool> {
         let _guard = self.shared.flush_lock.lock();
         let is_requested = self.shared.is_flush_requested.swap(false, Ordering::Relaxed);
         let is_busy = self.exceeds_flush_thresholds(1);
@@ -106,9 +62,7 @@ impl<F: FileSystem> Engine<F> {
             self.shared.slots.queues.release_free_pages();
             return Ok(false);
         }
-        // Each part writes its own files, which would be small on an idle node.
-        self.flush(if is_busy { max_part_count } else { 1 }, write_parts)
-            .inspect_err(|_| self.request_flush())?;
+        self.flush(pace).inspect_err(|_| self.request_flush())?;
         Ok(true)
     }
 
@@ -122,21 +76,15 @@ impl<F: FileSystem> Engine<F> {
     }
 
     /// The caller holds `flush_lock`.
-    pub(super) fn flush(
-        &self,
-        max_part_count: usize,
-        write_parts: impl FnOnce(&mut [FlushPart<F>]) -> Result<()>,
-    ) -> Result<()> {
+    pub(super) fn flush(&self, pace: &mut dyn FnMut(usize)) -> Result<()> {
         let shared = &self.shared;
         // Appends continue, so a slot may be captured at a later position. Its `next_sequence`
         // then tells replay which entries to skip.
         let appended_bytes = shared.counters.appended_bytes.get();
         let replay_position = shared.applied_position.get();
-        let mut parts = self.create_parts(max_part_count);
-        let write_result = write_parts(&mut parts);
-        let runs: Vec<_> = parts.iter_mut().flat_map(|part| part.runs.drain(..)).collect();
-        let (stored_slots, state_file_id) = write_result
-            .and_then(|()| self.write_state_file(parts))
+        let mut runs = Vec::new();
+        let (stored_slots, state_file_id) = self
+            .write_files(&mut runs, pace)
             .inspect_err(|_| runs.iter().for_each(|run| shared.remove_obsolete_file(&run.name)))?;
         shared.flushed_position.set(shared.wal.durable_position.get());
 
@@ -153,27 +101,29 @@ impl<F: FileSystem> Engine<F> {
         catalog.commit(shared)
     }
 
-    /// Divides all groups into ranges with equal numbers of used groups.
-    fn create_parts(&self, max_part_count: usize) -> Vec<FlushPart<'_, F>> {
-        let is_used = |&index: &usize| !self.shared.slots.lock_group(index).slots.is_empty();
-        let used_indexes: Vec<_> = (0..GROUP_COUNT).filter(is_used).collect();
-        let part_length = used_indexes.len().div_ceil(max_part_count).max(1);
-        let ends = used_indexes.into_iter().step_by(part_length).skip(1).chain([GROUP_COUNT]);
-        let mut start = 0;
-        let create_part = |end| FlushPart {
-            engine: self,
-            group_indexes: std::mem::replace(&mut start, end)..end,
-            runs: Vec::new(),
-            stored_slots: None,
-        };
-        ends.map(create_part).collect()
-    }
-
-    /// Writes what is not in the parts' runs. Returns the file's contents and ID.
-    fn write_state_file(&self, parts: Vec<FlushPart<F>>) -> Result<(Vec<StoredSlot>, u64)> {
+    /// Writes the committed records to `runs`, and all else to a state file. Returns that file's
+    /// contents and ID.
+    fn write_files(
+        &self,
+        runs: &mut Vec<Arc<Run<F>>>,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<(Vec<StoredSlot>, u64)> {
         let shared = &self.shared;
-        let take_slots = |part: FlushPart<F>| part.stored_slots.expect("every part is written");
-        let stored_slots: Vec<_> = parts.into_iter().flat_map(take_slots).collect();
+        let mut writer = RunWriter::create(shared)?;
+        let mut stored_slots = Vec::new();
+        for group_index in 0..GROUP_COUNT {
+            self.visit_group(group_index, |input| {
+                if writer.end_offset() > shared.config.memtable_bytes / FILES_PER_MEMTABLE {
+                    let full_writer = std::mem::replace(&mut writer, RunWriter::create(shared)?);
+                    runs.push(full_writer.finish(pace)?);
+                }
+                stored_slots.push(input.write_slot(&mut writer, pace)?);
+                Ok(())
+            })?;
+        }
+        if writer.section_count() > 0 {
+            runs.push(writer.finish(pace)?);
+        }
         let state_file_id = shared.allocate_id();
         let name = FileKind::State.format_name(state_file_id);
         write_checked_file(&*shared.fs, &name, &serialize(&stored_slots))?;

@@ -11,7 +11,6 @@ mod flush_input;
 mod planner;
 mod scrub;
 
-pub use flush::FlushPart;
 pub use planner::Planner;
 
 use crate::engine::Engine;

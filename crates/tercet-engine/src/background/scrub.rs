@@ -57,7 +57,7 @@ impl<F: FileSystem> Engine<F> {
         }
         tracing::error!("scrub found a corrupt manifest, state file or WAL; rewriting from memory");
         let _guard = self.shared.flush_lock.lock();
-        self.flush(1, |parts| parts[0].write_runs(&mut |_| {}))
+        self.flush(&mut |_| {})
     }
 
     fn is_metadata_intact(&self) -> bool {

@@ -27,13 +27,12 @@ struct Simulation {
     /// The model if the write with an unknown outcome took effect.
     alternative_model: Option<Vec<ModelSlot>>,
     must_restart: bool,
-    flush_part_count: usize,
     is_flushing: bool,
     is_compacting: bool,
 }
 
 impl Simulation {
-    fn new(seed: u64, flush_part_count: usize) -> Self {
+    fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let disk = SimulatedDisk::new(seed);
         let checkpoint_min_tail_bytes = [0, 0, 20_000, u64::MAX][random.random_range(0..4)];
@@ -50,7 +49,6 @@ impl Simulation {
             model: SLOTS.map(|slot| ModelSlot::new(slot, hash_mask)).into(),
             alternative_model: None,
             must_restart: false,
-            flush_part_count,
             is_flushing: false,
             is_compacting: false,
         }
@@ -64,10 +62,7 @@ impl Simulation {
         let result = match self.random.random_range(0..100) {
             0..12 if !self.is_flushing => {
                 self.is_flushing = true;
-                let result = engine.run_flush_step_in_parts(self.flush_part_count, |parts| {
-                    let mut parts = parts.iter_mut().rev();
-                    parts.try_for_each(|part| part.write_runs(&mut |_| self.run_operation()))
-                });
+                let result = engine.run_flush_step(&mut |_| self.run_operation());
                 self.is_flushing = false;
                 result.map(drop)
             }
@@ -281,15 +276,6 @@ impl Simulation {
 
 #[test]
 fn matches_model_through_crashes_and_io_errors() {
-    run_simulations(1);
-}
-
-#[test]
-fn matches_model_when_flushing_in_parts() {
-    run_simulations(3);
-}
-
-fn run_simulations(flush_part_count: usize) {
     let seeds = std::env::var("TERCET_ENGINE_SEEDS").unwrap_or("0..200".into());
     let (first, end) = seeds.split_once("..").expect("TERCET_ENGINE_SEEDS is FIRST..END");
     let seeds = std::sync::Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap());
@@ -298,8 +284,7 @@ fn run_simulations(flush_part_count: usize) {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from).min(8) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    let result =
-                        std::panic::catch_unwind(|| Simulation::new(seed, flush_part_count).run());
+                    let result = std::panic::catch_unwind(|| Simulation::new(seed).run());
                     assert!(result.is_ok(), "seed {seed} failed");
                 }
             });

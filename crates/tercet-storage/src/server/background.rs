@@ -25,9 +25,6 @@ const SLOW_WAL_WRITE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(10);
 /// The background rate is at least this multiple of the append rate, so that compaction keeps up.
 const WRITE_AMPLIFICATION_BUDGET: f64 = 5.0;
-/// Appended bytes per second that one flush thread sustains with about half of its time.
-const FLUSH_RATE_PER_THREAD: f64 = 50e6;
-const MAX_FLUSH_THREADS: usize = 4;
 /// Above this append rate, background I/O is spread out, so that few WAL writes queue behind it.
 const MAX_IDLE_APPEND_RATE: f64 = 100e3;
 const BUSY_RATE_DIVISOR: u64 = 8;
@@ -91,7 +88,12 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
     server.background.wal_thread.get_or_init(|| wal_thread.clone());
 
     let flush_thread = spawn_task(server, "flush", IDLE_POLL_INTERVAL, move |server| {
-        let has_flushed = run_flush_step(server)?;
+        let engine = server.node.engine();
+        let has_flushed = engine.run_flush_step(&mut |byte_count| {
+            if !engine.is_flush_lagging() {
+                server.background.pace_io(byte_count);
+            }
+        })?;
         if has_flushed {
             wal_thread.unpark();
             compaction_thread.unpark();
@@ -136,44 +138,6 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
         Ok(false)
     })?;
     Ok(())
-}
-
-/// Adds threads only under a bulk load, when one would make appends wait.
-fn run_flush_step(server: &Server) -> Result<bool> {
-    let (engine, background) = (server.node.engine(), &server.background);
-    let count_needed_threads = || {
-        let needed_rate = background.needed_rate.load(Ordering::Relaxed);
-        let append_rate = needed_rate as f64 / WRITE_AMPLIFICATION_BUDGET;
-        match engine.is_flush_lagging() {
-            true => MAX_FLUSH_THREADS,
-            false => MAX_FLUSH_THREADS.min(1 + (append_rate / FLUSH_RATE_PER_THREAD) as usize),
-        }
-    };
-    let pace_io = |byte_count| {
-        if !engine.is_flush_lagging() {
-            background.pace_io(byte_count);
-        }
-    };
-    engine.run_flush_step_in_parts(MAX_FLUSH_THREADS, |parts| {
-        let parts = parking_lot::Mutex::new(parts.iter_mut());
-        let write_parts = |pace: &mut dyn FnMut(usize)| {
-            std::iter::from_fn(|| parts.lock().next()).try_for_each(|part| part.write_runs(pace))
-        };
-        thread::scope(|scope| {
-            let mut threads = Vec::new();
-            // The load can begin during a flush.
-            let first_result = write_parts(&mut |byte_count| {
-                while 1 + threads.len() < count_needed_threads() {
-                    threads.push(scope.spawn(|| write_parts(&mut &pace_io)));
-                }
-                pace_io(byte_count);
-            });
-            let results = threads.into_iter().map(|thread| thread.join().expect("a panic aborts"));
-            // A retryable error must not hide a failed sync.
-            let errors = results.chain([first_result]).filter_map(Result::err);
-            errors.max_by_key(|error| error.is_fatal()).map_or(Ok(()), Err)
-        })
-    })
 }
 
 /// Repeats `run_step`, and waits for an unpark or `idle_interval` whenever it returns false.
