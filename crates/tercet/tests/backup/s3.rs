@@ -16,7 +16,7 @@ fn start_s3_server(cluster: &mut Cluster) -> String {
     std::fs::create_dir(&directory).unwrap();
     std::fs::write(directory.join("s3.json"), S3_CONFIG).unwrap();
     let mut command = Command::new("weed");
-    command.current_dir(&directory).args([
+    command.current_dir(&directory).env("TMPDIR", &directory).args([
         "server",
         "-dir=.",
         "-ip=127.0.0.1",
