@@ -19,7 +19,7 @@ use crate::statistics::{Counters, EngineStatistics, SharedU64};
 use crate::wal::Wal;
 
 const MIN_BLOCKS_PER_TRANSFER: usize = 8;
-const MAX_BLOCKS_PER_TRANSFER: usize = 128;
+const MAX_BLOCKS_PER_TRANSFER: usize = 32;
 const TRANSFER_TO_BATCH_RATIO: usize = 8;
 
 /// A handle for reads and background steps, usable from any thread.

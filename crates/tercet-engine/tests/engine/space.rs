@@ -88,7 +88,7 @@ fn small_data_set_is_checkpointed_rarely_while_busy_and_fully_once_idle() {
 fn background_write_size_follows_the_wal_batch_size() {
     let config = EngineConfig { segment_bytes: 1 << 20, ..EngineConfig::default() };
     let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
-    for (records_per_batch, expected_bytes) in [(1, 128 << 10), (200, 2 << 20), (1, 128 << 10)] {
+    for (records_per_batch, expected_bytes) in [(1, 128 << 10), (200, 512 << 10), (1, 128 << 10)] {
         for batch_index in 0..6000 / records_per_batch {
             let indexes = batch_index * records_per_batch..(batch_index + 1) * records_per_batch;
             let generate_set =
