@@ -41,3 +41,11 @@ operations from their pacing callback.
 Seed 172 of the first 200 lost a slot's data. The WAL write of a snapshot installation failed with an unknown
 outcome, the staged snapshot was dropped, and a concurrent step removed its run before the process stopped.
 Recovery then found the `Reset`. The run now stays staged after a fatal error. Seeds 0 to 5,999 passed after the fix.
+
+## A copied directory was not durable
+
+Soak seed 35004 had a 20 s outage. A storage node had found a truncated WAL segment after a power loss, and was
+rebuilding when a second zone failed. We first suspected the new `fallocate` of segments, which does sync. The node's
+directory had been restored with `cp` 13 s earlier, and recovery synced only the last segment that it replayed.
+An operator who moves a directory to a new disk would risk the same, for run files too. Opening a directory now syncs
+every file. The scenario `power-loss-after-copy` does this to all three replicas.

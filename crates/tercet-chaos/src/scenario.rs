@@ -99,6 +99,8 @@ pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("fill-all-disks", MayBeUnavailable, "fill-disk:storage@0s+8s kill:compute-0@4s"),
     ("fail-disk", Available, "fail-disk:storage-0@0s+2s; kill:zone-b@0s"),
     ("power-loss", NoQuorum, "power-loss:all@0s+500ms; power-loss:storage@0s+500ms"),
+    // Stopped nodes' directories are replaced by copies that nobody has synced.
+    ("power-loss-after-copy", NoQuorum, "kill:storage@0s+2s snapshot:storage@200ms rollback:storage@1s+1s; power-loss:storage@0s+500ms"),
 ];
 
 impl Scenario {

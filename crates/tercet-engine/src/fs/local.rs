@@ -34,8 +34,9 @@ impl LocalFileSystem {
         })?;
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
-            allocate_holes(&entry).map_err(|error| {
-                let message = format!("cannot allocate {}: {error}", entry.path().display());
+            adopt_file(&entry).map_err(|error| {
+                let message =
+                    format!("cannot allocate and sync {}: {error}", entry.path().display());
                 io::Error::new(error.kind(), message)
             })?;
         }
@@ -67,15 +68,18 @@ impl LocalFileSystem {
     }
 }
 
-/// Copying a data directory can make its pre-written WAL segments sparse. On a full disk, a write
-/// to a hole would then fail, which stops the process.
-fn allocate_holes(entry: &fs::DirEntry) -> io::Result<()> {
+/// Copying a data directory leaves its files unsynced, and can make its pre-written WAL segments
+/// sparse. On a full disk, a write to a hole would fail, which stops the process.
+fn adopt_file(entry: &fs::DirEntry) -> io::Result<()> {
     let metadata = entry.metadata()?;
-    if metadata.is_file() && metadata.blocks() * 512 < metadata.len() {
+    if !metadata.is_file() {
+        return Ok(());
+    }
+    if metadata.blocks() * 512 < metadata.len() {
         let file = OpenOptions::new().write(true).open(entry.path())?;
         rustix::fs::fallocate(file, FallocateFlags::empty(), 0, metadata.len())?;
     }
-    Ok(())
+    fs::File::open(entry.path())?.sync_all()
 }
 
 impl FileSystem for LocalFileSystem {

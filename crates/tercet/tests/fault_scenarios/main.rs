@@ -84,6 +84,8 @@ define_scenario_tests! {
     fail_disk,
     #[ignore = "requires root"]
     power_loss,
+    #[ignore = "requires root"]
+    power_loss_after_copy,
 }
 
 /// P6. The checker rejects any acknowledged write; this also requires errors instead of silence.
