@@ -259,7 +259,9 @@ impl Ownership {
         let is_assigned = (assigned.node, assigned.incarnation) == (self.node, self.incarnation);
         let handoff_phase = placement.handoff.map(|handoff| handoff.phase);
         let advertised_epoch = placement.advertised_owner.map(|owner| owner.epoch);
-        let released_epoch = advertised_epoch.filter(|_| advertised_epoch == state.released_epoch);
+        let is_released = handoff_phase == Some(HandoffPhase::Released)
+            || advertised_epoch == state.released_epoch;
+        let released_epoch = advertised_epoch.filter(|_| is_released);
         if !is_assigned && state.phase == Phase::Released && placement.is_claimed() {
             state.phase = Phase::Idle;
             self.pending.discards.push(slot);
@@ -361,8 +363,7 @@ mod tests {
             let placement = Placement { handoff, ..make_placement(assigned, (OTHER, 1)) };
             let actions = apply_placement(&mut ownership, placement);
             assert_eq!((actions.preloads.len(), actions.claims.len()), expected, "{phase:?}");
-            // The controller also sets `Released` after a timeout, so the lease may be in use.
-            assert!(actions.claims.iter().all(|claim| claim.released_epoch.is_none()));
+            assert!(actions.claims.iter().all(|claim| claim.released_epoch == Some(Epoch(1))));
         }
     }
 

@@ -44,7 +44,7 @@ pub enum HandoffPhase {
     Preloading,
     /// The target is the assigned owner. The advertised owner must release its leases.
     Releasing,
-    /// The target can fence without failing a write or waiting for a lease.
+    /// The advertised owner itself has reported its release, so the target waits for no lease.
     Released,
 }
 

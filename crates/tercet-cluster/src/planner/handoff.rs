@@ -14,7 +14,7 @@ use super::takeover::scatter_over_compute_nodes;
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
 use super::{LARGE_CLUSTER_NODE_COUNT, Round};
-use crate::{ClientCommand, Command, ComputeNode, HandoffPhase, LeaderCommand, Preload, Topology};
+use crate::{ComputeNode, HandoffPhase, LeaderCommand, Preload, Topology};
 
 /// After this the target fences the old owner and waits for its lease, as in a takeover.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -97,9 +97,8 @@ impl HandoffPlanner {
             } else if handoff.phase == HandoffPhase::Releasing
                 && (age >= RELEASE_TIMEOUT || !topology.is_owner_up(source))
             {
-                round
-                    .commands
-                    .push(Command::Client(ClientCommand::Released(vec![(range, source.epoch)])));
+                // `Released` would tell the target that it need not wait for the lease.
+                round.push_command(LeaderCommand::Assign { range, epoch, node: handoff.target });
             }
         }
         self.phases.finish_round(now);

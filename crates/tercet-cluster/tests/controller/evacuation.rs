@@ -116,7 +116,13 @@ fn completes_handoff_when_owner_does_not_release() {
     cluster.set_draining(node, true).unwrap();
     cluster.run_for(500 * MILLISECOND);
     assert_eq!(cluster.get_placement(0).handoff.unwrap().phase, HandoffPhase::Releasing);
-    assert!(cluster.run_until(|cluster| cluster.count_slots(node) == 0) < SECOND);
+    let elapsed = cluster.run_until(|cluster| {
+        // A target that sees `Released` does not wait for the owner's lease.
+        let phase = cluster.get_placement(0).handoff.map(|handoff| handoff.phase);
+        assert_ne!(phase, Some(HandoffPhase::Released));
+        cluster.count_slots(node) == 0
+    });
+    assert!(elapsed < SECOND);
 }
 
 #[test]

@@ -16,7 +16,8 @@ use crate::slots::Slots;
 /// Slots are preloaded and handed off in batches of this size, which bounds each batch's pause.
 const BATCH_SLOT_COUNT: usize = 256;
 /// In an evacuation, slots that are not scanned by then are served before they are loaded.
-const EVACUATION_SCAN_TIMEOUT: Duration = Duration::from_secs(1);
+/// With the detection and the handoff itself, this makes just under 3 s.
+const EVACUATION_SCAN_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// What a claim takes over from its slot's preload.
 #[derive(Default)]
