@@ -55,7 +55,7 @@ a time.
 On separate machines with one zone 40 ms away, evacuation began after 3 s. It then caused 551 `TRYAGAIN` replies
 and 250 timeouts in 14 s at 20,000 ops/s, and write p99 was still 82 ms 7 s after the onset (12 to 14 ms when
 healthy). A third of the scans read from the slow zone, which is now read last. That and the longer wait were not
-measured again on separate machines. Untried: let the old owner redirect as soon as it has released.
+measured again on separate machines. `handoff-notices.md` and `handoff-evacuation.md` continue this.
 
 ## Against full replay
 
