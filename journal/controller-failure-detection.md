@@ -7,7 +7,8 @@ All times are single runs of development builds on a shared 32-core machine with
 A zone loss has 3 s for the election, reconnection, detection and the lease wait. A client that times out and
 then tries controllers in turn spends a timeout on each paused one, and drops a good session whenever the leader
 is merely slow. Instead, after 700 ms of silence a client connects to all controllers and keeps its old session.
-Followers hold the connection and answer when elected.
+Followers hold the connection and answer when elected. (These connections were later made permanent; see
+[controller-scale.md](controller-scale.md).)
 
 From the fault in the leader's zone until `tercet status` shows every slot served elsewhere, in two runs:
 1.17 s and 0.99 s after SIGKILL, 2.06 s and 2.04 s after SIGSTOP.

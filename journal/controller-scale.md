@@ -34,8 +34,44 @@ They were made together, so the gain of each is not known.
 
 No slot of a healthy node moved in either run. The second run is of a slightly later commit.
 
-## What remains
+## Traffic
 
-The zone loss produces 208 KB of deltas for each of 3,333 nodes. By calculation that is 690 MB, or 2.4 s on a link
-of 290 MB/s. Loopback hides it. Compressing deltas, sending storage nodes only their own ranges, or broadcasting
-from followers would each reduce it. TLS handshakes after an election are also not measured.
+The zone loss produced 208 KB of deltas for each of 3,333 nodes: 690 MB, which loopback hides.
+
+| Option | Verdict |
+|---|---|
+| A tree of relays | Not built: a zone loss removes a third of the relays just when they are needed |
+| Broadcast from followers | Not built: after a zone loss that gains a factor of two |
+| Storage nodes get only their ranges | Not built: they are a third of the nodes |
+| Deltas of changed fields, as small relative numbers, with zstd | Chosen: 11 KB for the same zone loss |
+
+Packets cost more than bytes on the test VMs, so in a cluster of 200 or more sessions only the nodes that must act on
+a version get it at once. The others get all versions of 200 to 400 ms in one write. With 3,105 real processes, an
+idle leader exchanged 18,000 packets/s and used 0.38 cores.
+
+An election used to start with a TLS handshake from every node to both followers. Clients now keep those
+connections open, and the winner answers on them. Silence is then no longer how a client finds a new leader, so
+large clusters get one heartbeat a second in place of 2.5.
+
+Together these took the mock test from 1.34 cores and 2.26 s for the zone's return to 0.97 cores and 0.97 s, but
+the first is a development build and the second a release build. With two session threads and 100 ms between
+versions, the return now takes 2.2 to 2.5 s at 0.96 to 1.07 cores, so that change gained nothing here. [scale-rehearsals.md](scale-rehearsals.md) has
+the runs on separate machines.
+
+## Takeover without new connections
+
+Bootstrap alternates the owners' zones, so every replica set has owners in all three. From 100 compute nodes, a
+failed node's slots go to nodes that already renew leases with its replicas, up to 1.5 times the mean load. A zone
+loss with 300 compute nodes then opens no connection for appends or leases. Smaller clusters keep the wider scatter,
+which loads large nodes faster.
+
+## Healing a partition of all zones
+
+Storage nodes can reach the new leader before an owner has reconnected to them, which would look like its failure.
+This was found by reading. The first fix made a storage node abstain for 2 s after it had been without a leader. That
+took `stall-disk-with-partitioned-leader` from 7.6 to 9.7 s. The wait now applies only if two replicas say so: 7.3 s.
+
+## Suspicion after an election
+
+On 100 machines a zone's slots were reassigned 2.4 s after the cut: 1.3 s for the election, and then a full second
+of suspicion. A new leader now credits 0.6 s if the owner's whole zone is silent. The next run took 1.75 s.

@@ -1,0 +1,87 @@
+# What broke at each size
+
+The machines are VMs whose traffic passes through a single-threaded tunnel: idle round trip 2.1 to 3.5 ms, 184 MB/s
+in one stream, and up to 25% steal. Every figure is from one run of a build without LTO.
+
+The fault sequence: kill 5% of the compute nodes, pause another 5% for 15 s, add 40 ms and 1% loss to one zone and
+remove them, cut off the leader's zone, separate all zones, heal. Servers have one core. A gap includes the time
+between probes, about 0.8 s (1.1 s in the last two rows).
+
+| Machines | Processes | Code | Checked operations | Longest gap | Healthy owners replaced | Leader cores, mean (worst second) | Slowest propagation |
+|---|---|---|---|---|---|---|---|
+| 12 | 21 | 8a048d5 | 0.13M | 5.3 s | 0 | 0.03 (0.22) | 0.32 s |
+| 100 | 288 | f7e5fe1 | 2.2M | 3.0 s | 0 | 0.07 (0.19) | 0.58 s |
+| 270 | 3,105 | 4e80e57 | 22M | **54 s** | **up to 14** | 0.77 (2.15) | 64 s |
+| 100 | 1,098 | 5efcbd9 | 5.8M | 8.5 s | 0 | 0.38 (0.71) | 2.6 s |
+
+The mean is that of the busiest phase. No history had a linearizability violation. In the second run the load
+started late, after the kill and the pause, and leader CPU and propagation were not evaluated after the heal. The last two put 12 processes on each
+core, four times the planned density, to get the leader's load of 1,000 machines from fewer.
+
+## 12 machines: the recorder
+
+The servers had recovered 2.4 s after the cut. The other 2.9 s were the recorder's: clients of the deposed owners
+used up each group's limit of unresolved writes, and the shared probe schedule. Probes now follow acknowledged
+writes, and retire a full group.
+
+The recorder for one machine could not be used at all. It connects to every node and reads `CLUSTER SLOTS` ten times
+a second on each connection, which is 190 KB with 2,000 nodes. Separate keys per recorder would need no clocks, but
+then no two machines ever observe one key. Assuming an offset of tens of milliseconds would hide most stale reads.
+Measured against one node's `TIME`, the uncertainty was 5 to 9 ms, drift included.
+
+## 270 machines: a metastable overload
+
+The kill, the pause and the slow zone had gaps of at most 3.1 s. Then a few slow machines reached 100% CPU, and
+stayed there for minutes after the last fault. 312 slots broke P5, and 3,419 key groups had no final read.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| One replica set without two reports made the leader consider itself isolated | 11 transfers, each restarting all timers and sessions | 5% of the slots must be affected |
+| The leader's own broadcasts looked like a slow zone | 6 transfers, five at 17 to 36 ms | The threshold and its duration grow with the sessions |
+| Eight slots of a slow node went to eight strangers, each of which then renewed leases with the same overloaded replicas | Those machines sent 3,300 packets/s, up from 1,300 | Only as many new recipients as the load requires; balancing waits for 2.5 s without a membership change |
+| A recovered node without slots looked lightly loaded | By reading | Its own slots count before they return |
+| Handshakes were abandoned after 1 or 2 s and started again | One storage node got no topology for 64 s; the timeout is the presumed cause | Only the SYN is repeated early; a handshake gets 5 s |
+| The recorder added three polling clients for every node that ever held one of its slots | 7.8M MOVED replies; its packet rate doubled | One client, which polls once a second while the node has none |
+
+These were changed together. At the same density on 100 machines there was then no leadership transfer and no
+violation. That does not prove the fix at 3,000 processes: the leader had a third of the load, and fewer machines
+include fewer slow ones. Up to 85 of 735 nodes were still evacuated as degraded without an injected delay, and the 8.5 s gap
+coincides with a claim that timed out twice. All other gaps were under 3.9 s, or began in that same second.
+
+Not changed: catch-up reads run at low priority, so on a saturated core a replica can lag for long.
+
+One option was dropped: no balancing for 60 s after a failure. It left nodes at 1.9 times the mean in the
+5,000-node test, whose limit is 1.2.
+
+## `game` on 19 machines
+
+With 6 compute and 3 storage nodes, 13 GB of data and 25,000 operations per second and node:
+
+| Case | Result |
+|---|---|
+| Saturation, per node, Zipf 0.7 | 46,000/s at depth 1, where the tunnel is the limit; 164,000/s at depth 16 |
+| Outage after a crash, a pause, a partition of the leader's zone | 1.8 s, 2.2 s, 3.6 s |
+| One zone's disks at 10 IOPS for 60 s | No failure; write p99 37 ms, as in the following healthy phase |
+| 40 ms and 1% loss | 13% of the requests timed out at 250 ms. The four other nodes then run at 80% of their tunnels' limit while they load the evacuated slots |
+| Doubling, with the new nodes on the same machines | Only MOVED, but 90% complete after 35 s. A handoff loads its data first, here at 150 MB/s in total |
+
+On one machine, doubling three nodes with 1.1 GB took 3.7 and 4.0 s, with only MOVED. Servers and generator shared
+eight cores, and p99 reached 1.1 s meanwhile. Scale-out time is therefore proportional to the data. Handing off
+before loading, as an evacuation does, would bound it at the price of fetches; that was not tried.
+
+In an earlier run the binary was on the throttled disk, and one storage node stopped reporting for 28 s. The VMs
+reclaim idle pages, so it was probably paging code in. With the binary and logs in memory this did not recur.
+
+## One machine
+
+| Compute + storage | Idle CPU, compute | Idle CPU, storage | Longest gap when the leader's zone is killed |
+|---|---|---|---|
+| 60 + 30, three runs | 0.67 to 0.97% | 0.40 to 0.63% | 1.6 to 2.5 s |
+| 450 + 30, on 8 cores | 0.96% | 1.9% | 3.9 s |
+
+Idle time is mostly wake-ups for lease renewals and timers; no function of Tercet has over 2% of the profile. A
+storage node's grows with its lease holders, 45 in the second row.
+
+With 450 nodes, Pub/Sub relays delivered 100 messages in order to every node, from each of three publishers, and no
+node had more than 109 open files. When 10,000 connections of one single-threaded node sent `CLUSTER SLOTS` at once,
+nothing failed, but its other requests stalled for 0.24 to 0.28 s. Three quarters of that profile is system calls.
