@@ -54,6 +54,48 @@ The full data set (6M keys, 1.6 GiB), with the data directories in memory and a 
 on one sorted set that had waited for its turn. Slots with a large key are now served first. That change
 has not been measured.
 
+## Second round
+
+These runs have 16 to 20 cores of the same machine, and a disk shared with other benchmarks. Valkey's own
+time varied from 2.7 to 4.8 s, so only large differences mean anything.
+
+**Wrong guess: the large sorted sets were the limit.** A file of 24,000 strings of 20 KB logs the same
+bytes (241 MB per node) and needs almost no decoding. It took as long as the game file, 3.4 s, of which
+one node spent 2.75 s in WAL writes. With the data directories in memory and a 64 MiB queue it took 0.97 s.
+A growing WAL wrote each segment twice, first as zeros.
+
+| Change | Own effect |
+|---|---|
+| New WAL segments are only allocated while frames average 128 KiB or more (e5d96dd) | Large strings, alternating: 5.75, 6.20, 3.56, 4.58 s before; 3.06, 3.80, 5.49, 3.81 s after. Up to three such segments are still used after the load ends |
+| Up to eight parts of a set, hash or sorted set are in flight, each with its own marker (67f2952) | Not measured alone. It replaces encoding ahead, which lists lose |
+| The end of a file import is signalled, not polled by a scan of all slots under the queue's lock | The scan was 5% of the importer's samples |
+| Writers share a connection pool | Fewer connections. 512 writers were no faster than 128: 3.62, 3.04, 4.09 s against 3.05, 4.69, 3.53 s |
+| The reader copies blocks, not fields (d2f529d) | 1,082 to 885 samples of its thread, one profile each. Page faults and copies remain |
+| ZADD prefetches the index bucket of a later member | Offload threads: 3,844 to 3,333 samples, one profile each |
+| RESTORE logs a string and its TTL as one effect, and builds a small sorted set in one step | 243.3 to 237.6 MB logged per node |
+
+Together, and with the same day's changes to the servers, in alternating runs:
+
+| Valkey | Before | After | After, data directories in memory |
+|---|---|---|---|
+| 4.81, 4.23, 3.26 s | 6.16, 5.91, 5.69 s | 3.05, 4.69, 3.53 s | 2.76, 2.18, 2.93 s |
+
+**Parallel flushes lost** (f151178, removed by f45a72c). A timeline of each thread showed the flush thread
+running throughout, and a gap of 0.7 s in which nothing else ran. The first version chose its thread count
+when a flush began, before the append rate had been sampled, so it used one. The second added threads during
+the flush. On a file of 823 MiB, one thread took 14.5, 9.4 and 12.9 s, and four took 12.3 and 11.8 s. WAL
+writes filled 83 to 92% of that time either way. It could still help a node that has a disk to itself.
+
+Not built:
+
+- A command that takes a batch of raw RDB entries. It would save the RESP framing and the MULTI queue, an
+  estimated 3 of 30 CPU-seconds, and no disk traffic.
+- One RESTORE, built in bulk, per large sorted set. A million members make a record of about 48 MB, more than
+  the 32 MiB by which a replica may lag, and reading, building and committing would no longer overlap.
+- Run files built by the importer and installed on the replicas. Only this removes the WAL's three copies
+  and two of the three sorts. It needs a second way for a slot to change outside its owner's log, and it
+  cannot serve a live source's commands.
+
 ## Mistakes that the tests found
 
 - Valkey 9.1 sends RDB version 11 to a replica that has not sent `REPLCONF version`, and aborts the

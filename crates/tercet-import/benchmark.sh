@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Compares `tercet import` with one Valkey that loads the same RDB file.
-# Usage: benchmark.sh game|strings|hashes|sorted-sets|large-strings [tercet-bench preload flags]
+# Usage: benchmark.sh game [PRELOAD_FLAGS] | strings | hashes | sorted-sets | large-strings
 # Needs tercet, tercet-bench, valkey-server, valkey-cli and jq on PATH. Data is written to $TMPDIR,
 # and ports start at $PORT.
 set -euo pipefail
