@@ -54,7 +54,9 @@ preload one batch at a time; the last row shows no gain from that, and it was no
 
 **The 514 ms.** Its log was not kept. It is the length of a lease, and one path still led there: the controller's
 `Released` could overtake the notice, and the target did not trust it, because the controller also wrote it after
-a timeout. A timeout now assigns a new epoch, and both sources cancel the barrier.
+a timeout. A timeout now assigns a new epoch, and both sources cancel the barrier. In 20 drains and returns
+afterwards (8 cores of an overloaded machine, 25,000 ops/s), the longest of 892 claims took 43 ms and no operation
+failed. Clients saw pauses under 50 ms in 17 drains, and of 95 to 158 ms in the last three.
 
 ## Other changes
 
