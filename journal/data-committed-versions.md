@@ -33,3 +33,22 @@ The cost is linear, so past 512 undo records of one key a read waits for the com
 in the middle of a large list, overwrites inside a large string and changes to a large stream have no
 undo record either. The last two would need handlers to read through a view type instead of a slice
 or a `&Stream`.
+
+## Against blocking reads
+
+The blocking variant is commit a81ecfd with `uses_committed_view` forced to false in `execution/mod.rs`, so that
+each read waits for the commit of the state that it saw. One compute node served `game` at 50,000 operations per
+second on 500 connections, with 1 ms between zones, pinned threads and storage on tmpfs. Read p50/p99 in ms, in
+three alternating runs of 5 s:
+
+| | Run 1 | Run 2 | Run 3 | Compute cores |
+|---|---|---|---|---|
+| Committed versions | 0.08/0.39 | 0.10/0.48 | 0.07/0.21 | 1.47 to 1.59 |
+| Blocking | 0.09/2.16 | 0.10/1.51 | 0.14/3.71 | 1.52 to 1.63 |
+| Committed versions with `--read-mode quorum` | 2.4/13 | 2.9/13 | 2.3/10 | 1.96 to 2.15 |
+
+Blocking turns read p99 into the commit latency, 1.4 ms at the median here and more on a disk, so it cannot meet the
+0.5 ms target. It saves no CPU time, although this variant still kept the undo records.
+
+A quorum read waits for the renewal in flight and then for its own, which is 1.5 round trips on average. Parking
+every read also saturates the two event loops at this rate.

@@ -59,8 +59,11 @@ pub(super) const LATENCY_CASES: &[Case] = &[
         --phase table-growth@115s --background '--start 115s --duration 55s --rate 10000 --pipeline 16 --command \"SET {growing}:<sequence> 1\"' \
         --phase reconnects@170s --background '--start 170s --duration 2s --rate 1000 --connections 10000 --command \"GET key:<key>\"' \
         --background '--start 173s --duration 2s --rate 1000 --connections 10000 --command \"GET key:<key>\"' \
-        --phase large-values@177s --background '--start 177s --duration 63s --rate 20 --keys 100 --value-size 1000000 --command \"SET large:<key> <random>\"' \
-        --phase none@240s"),
+        --phase large-values@177s --background '--start 177s --duration 33s --rate 20 --keys 100 --value-size 1000000 --command \"SET large:<key> <random>\"' \
+        --phase large-replies@210s --background '--start 210s --duration 20s --rate 20 --keys 20 --value-size 1000000 --setup \"SET reply:<key> <value>\" --command \"GET reply:<key> => <value>\"' \
+        --phase deep-pipelines@230s --background '--start 230s --duration 20s --rate 25000 --pipeline 500 --command \"GET {deep}:<key>\"' \
+        --phase long-scripts@250s --background '--start 250s --duration 20s --rate 5 --command \"EVALSHA \\\"for i = 1, 5e6 do end return 1\\\" 1 script:<key> => 1\"' \
+        --phase none@270s"),
     ("loopback", ALONE, "--duration 30s --zone-round-trip 0ms"),
     ("quorum-reads", ALONE, "--duration 30s --connections 3000 --env TERCET_READ_MODE=quorum"),
     ("hot-key", WITH_DURABLE, "--duration 15s --rate 0 --compute-nodes 1 --storage-nodes 3 --compute-threads 8 --command 'INCR counter'"),
