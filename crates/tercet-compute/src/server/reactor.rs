@@ -43,12 +43,15 @@ enum Phase {
     Closed,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Queue {
     /// Mostly connections whose replies a commit has released.
     Woken,
     /// Connections with a readiness event, or with more to do after a turn.
     Ready,
+    /// Connections that the client has closed. Each round serves one, because closing a socket takes
+    /// as long as a request, and thousands can end at once.
+    HungUp,
 }
 
 /// What scheduling needs, so that it causes no cache miss on the connection itself.
@@ -56,7 +59,7 @@ struct Entry {
     phase: Phase,
     events: EventFlags,
     /// Indexed by [`Queue`].
-    is_queued: [bool; 2],
+    is_queued: [bool; 3],
     coalescing_deadline: Option<Instant>,
 }
 
@@ -69,7 +72,7 @@ pub(super) struct Reactor {
     woken_indexes: Vec<u32>,
     entries: Slab<Entry>,
     /// Indexed by [`Queue`].
-    queues: [VecDeque<usize>; 2],
+    queues: [VecDeque<usize>; 3],
     /// The connections whose turn has started, with their ranges of `read_buffer`.
     group: Vec<(usize, Range<usize>)>,
     read_buffer: Box<[u8]>,
@@ -135,6 +138,7 @@ impl Reactor {
         self.batch_scheduler.start_round(self.is_sleeping);
         self.serve_queue(Queue::Woken, coalescing_deadline);
         self.serve_queue(Queue::Ready, coalescing_deadline);
+        self.serve_queue(Queue::HungUp, coalescing_deadline);
         let next_round = self.batch_scheduler.finish_round(is_idle);
         self.is_sleeping = !has_more_input
             && self.queues.iter().all(VecDeque::is_empty)
@@ -162,7 +166,7 @@ impl Reactor {
             self.entries.insert(Entry {
                 phase: Phase::Open(Box::new(Connection::new(transport, session, count_guard))),
                 events: EventFlags::empty(),
-                is_queued: [false; 2],
+                is_queued: [false; 3],
                 coalescing_deadline: None,
             });
             self.schedule(index, Queue::Ready);
@@ -188,7 +192,9 @@ impl Reactor {
                 let epoll::Event { flags, data, .. } = self.events[position];
                 if let Some(entry) = self.entries.get_mut(data.u64() as usize) {
                     entry.events |= flags;
-                    self.schedule(data.u64() as usize, Queue::Ready);
+                    let has_hung_up = flags.contains(EventFlags::RDHUP);
+                    let queue = if has_hung_up { Queue::HungUp } else { Queue::Ready };
+                    self.schedule(data.u64() as usize, queue);
                 }
             }
             self.events.clear();
@@ -226,7 +232,7 @@ impl Reactor {
                 self.finish_turn(index, input_range, coalescing_deadline);
             }
             self.group.clear();
-            if time_slice.is_exhausted() {
+            if queue == Queue::HungUp || time_slice.is_exhausted() {
                 break;
             }
         }
@@ -234,7 +240,8 @@ impl Reactor {
 
     fn start_turns(&mut self, queue: Queue) {
         let mut offset = 0;
-        for _ in 0..MAX_GROUP_LENGTH {
+        let max_length = if queue == Queue::HungUp { 1 } else { MAX_GROUP_LENGTH };
+        for _ in 0..max_length {
             let Some(index) = self.queues[queue as usize].pop_front() else { break };
             self.prefetch_connections(queue);
             // The index of a closed connection can remain in a queue.
