@@ -18,7 +18,6 @@ use crate::slot_table::SlotTable;
 use crate::statistics::{Counters, EngineStatistics, SharedU64};
 use crate::wal::Wal;
 
-pub(crate) const RUN_TO_RETAINED_WAL_RATIO: u64 = 8;
 const MIN_BLOCKS_PER_TRANSFER: usize = 8;
 const MAX_BLOCKS_PER_TRANSFER: usize = 32;
 const TRANSFER_TO_BATCH_RATIO: usize = 8;
@@ -79,7 +78,7 @@ impl<F: FileSystem> Shared<F> {
         if self.is_disk_full.load(Ordering::Relaxed) {
             return 0;
         }
-        (self.counters.run_bytes.get() / RUN_TO_RETAINED_WAL_RATIO)
+        (self.counters.run_bytes.get() / 8)
             .max(self.config.max_unflushed_wal_bytes)
             .max(self.min_retained_wal_bytes.get())
             .min(self.config.max_retained_wal_bytes)

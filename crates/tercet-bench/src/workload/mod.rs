@@ -197,13 +197,12 @@ impl WorkloadConfig {
         })
     }
 
-    /// Returns the size of the preloaded `game` data, or else of each `<key>` and one value for it.
+    /// Returns the size of the preloaded `game` data, or else of one value for each key.
     pub fn count_live_bytes(&self) -> u64 {
         if self.commands.is_empty() {
             return GameData::new(self).count_live_bytes();
         }
-        const KEY_DIGIT_COUNT: u64 = 12;
-        u64::from(self.keys.get()) * (KEY_DIGIT_COUNT + u64::from(self.value_size))
+        u64::from(self.keys.get()) * u64::from(self.value_size)
     }
 
     pub fn measure(&self, run: &Run) -> anyhow::Result<Report> {

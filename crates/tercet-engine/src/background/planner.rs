@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering;
 use tercet_log::Slot;
 
 use crate::config::EngineConfig;
-use crate::engine::RUN_TO_RETAINED_WAL_RATIO;
 use crate::fs::FileSystem;
 use crate::run::{CHECKPOINT_LEVEL, Run, Section};
 
@@ -58,9 +57,7 @@ impl SpaceUsage {
     ) -> Self {
         let mut runs = BTreeMap::new();
         let (mut section_bytes, mut garbage_bytes, mut tail_bytes) = (0, 0, [0; 256]);
-        let mut uncompressed_bytes = 0;
         for sections in slots {
-            uncompressed_bytes += sections[0].contents().uncompressed_bytes;
             runs.extend(sections.iter().map(|section| (section.run.id, &section.run)));
             section_bytes += sum_disk_bytes(sections);
             if can_checkpoint(sections, config) {
@@ -71,13 +68,10 @@ impl SpaceUsage {
             }
         }
         let dead_bytes: u64 = runs.values().map(|run| run.get_dead_bytes()).sum();
-        let live_bytes = section_bytes - garbage_bytes;
-        let min_bytes = config.memtable_bytes.saturating_mul(MIN_BUSY_BUDGET_MEMTABLE_COUNT);
-        let max_bytes = compute_max_run_bytes(live_bytes.max(uncompressed_bytes), config)
-            .saturating_sub(live_bytes);
-        let mut budget_bytes = (live_bytes.saturating_mul(config.max_space_overhead_percent) / 100)
-            .min(max_bytes.max(min_bytes));
+        let mut budget_bytes =
+            (section_bytes - garbage_bytes).saturating_mul(config.max_space_overhead_percent) / 100;
         if policy == SpacePolicy::Busy {
+            let min_bytes = config.memtable_bytes.saturating_mul(MIN_BUSY_BUDGET_MEMTABLE_COUNT);
             budget_bytes = budget_bytes.max(min_bytes);
         }
         Self {
@@ -204,17 +198,6 @@ fn collect_tasks<F: FileSystem>(
         tasks.extend(slot_tasks);
     }
     (tasks, None)
-}
-
-/// The size of the runs at which the directory reaches twice the size of the keys and values.
-fn compute_max_run_bytes(uncompressed_live_bytes: u64, config: &EngineConfig) -> u64 {
-    /// Effects have headers, so this is less than 200.
-    const MAX_DIRECTORY_PERCENT: u64 = 188;
-    /// Unflushed and spare WAL, the outputs of a flush and a step, and files not yet freed.
-    const FIXED_MEMTABLE_COUNT: u64 = 10;
-    let variable_bytes = (uncompressed_live_bytes.saturating_mul(MAX_DIRECTORY_PERCENT) / 100)
-        .saturating_sub(config.memtable_bytes.saturating_mul(FIXED_MEMTABLE_COUNT));
-    variable_bytes / (RUN_TO_RETAINED_WAL_RATIO + 1) * RUN_TO_RETAINED_WAL_RATIO
 }
 
 fn is_small<F: FileSystem>(run: &Run<F>, config: &EngineConfig) -> bool {
