@@ -54,6 +54,25 @@ is at the limit of a disk that three replicas share.
 At that limit compaction lags, and space exceeds its budget: appends pause for flushes but not for checkpoints. With 0.5 GB
 of live data, the WAL alone is up to 0.6 of the ratio. Pausing would hold the budget, but would turn an overload into timeouts.
 
+## Space on a cluster
+
+Half of the reference cluster, one run each, beside builds: `tercet-bench suite throughput --cases disk- -- --compute-nodes 3
+--storage-nodes 3`, with 1M players and boards of 2.5M for 55 s, or 5M keys at 150,000 SETs per second.
+
+| Case | Live GB | Logged MB/s | Disk/live, mean (peak) | Written per byte | RSS per node |
+|---|---|---|---|---|---|
+| `disk-game` | 1.00 | 23 | 1.39 (1.61) | 2.27 | 0.29 GB |
+| `disk-overwrite`, counting values only | 1.28 | 47 | 2.14 (2.37) | 3.19 | 0.26 GB |
+| The same with a tighter budget | 1.28 | 47 | 2.23 (2.42) | 3.03 | 0.29 GB |
+
+Incompressible overwrites miss the 2x target at this size: with their keys, the peak is 2.23. The simulated disk's 1.84 has
+background work that takes no time, and frees files at once.
+
+The tighter budget (commit d1c2142, removed in feebf53) subtracted the WAL and work in progress, which should have cut the
+allowed garbage from 0.7 to 0.4 GB. Neither space nor the number of checkpoint steps (82 and 86) changed much. So the one
+compaction thread was probably running all the time in both runs, and its speed, not the budget, set the garbage. It was
+not tried on an idle disk.
+
 ## Not built
 
 - Keeping large values in the WAL's segments would save the flush, 1 of the 3.4 bytes moved. Scans would become random

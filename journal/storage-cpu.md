@@ -86,8 +86,8 @@ LZ4 is 35% of a `game` checkpoint. On 24 MiB of its blocks, median of three runs
 | zstd, level 1 | 0.493 | 4.29 |
 | none | 1 | 0 |
 
-Acceleration 16 would save a fifth of a checkpoint's CPU time, and add 23% to the disk space and to what a takeover reads. No
-compression would break the 2x disk target. lz4_flex stays. On incompressible SETs, the existing backoff holds it to 1% of a flush.
+Acceleration 16 would save a fifth of a checkpoint's CPU time, and add 23% to the disk space and to what a takeover reads. By
+calculation, no compression would break the 2x disk target. lz4_flex stays. On incompressible SETs, the existing backoff holds it to 1% of a flush.
 
 ## What remains
 
