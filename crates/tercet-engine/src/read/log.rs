@@ -10,7 +10,7 @@ use super::ITEM_BYTES;
 use super::wal_index::decode_records;
 use crate::engine::Engine;
 use crate::error::Result;
-use crate::fs::FileSystem;
+use crate::fs::{FileSystem, PAGE_SIZE};
 use crate::wal::WalReader;
 
 /// The flushed records of one slot that remain to be found in the WAL.
@@ -109,7 +109,7 @@ impl<F: FileSystem> Engine<F> {
         let wal = &self.shared.wal;
         let end_position = self.shared.flushed_position.get();
         let mut reader = WalReader::new(wal, end_position);
-        reader.read_length = self.shared.config.scan_read_bytes;
+        reader.read_length = self.shared.config.scan_read_bytes.next_multiple_of(PAGE_SIZE);
         let starts = ranges.iter().map(|(&slot, range)| (slot, range.next_lsn)).collect();
         reader.position = self.shared.wal_index.find_start_position(wal, starts, &mut reader)?;
         while !output.is_cancelled

@@ -155,6 +155,21 @@ fn read_log_serves_flushed_records_while_the_wal_is_retained() {
 }
 
 #[test]
+fn read_log_accepts_unaligned_scan_read_bytes() {
+    let config = EngineConfig {
+        max_retained_wal_bytes: u64::MAX,
+        scan_read_bytes: 10_000,
+        ..EngineConfig::minimal()
+    };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    node.engine.set_min_retained_wal_bytes(u64::MAX);
+    node.commit(0, [encode_set("key", b"value")]).unwrap();
+    node.flush();
+    let (records, is_complete) = &collect_log(&node.engine, &[(0, 2)], true)[&0];
+    assert_eq!((records.len(), *is_complete), (1, true));
+}
+
+#[test]
 fn read_log_finds_starts_on_both_sides_of_every_flush() {
     let config = EngineConfig { max_retained_wal_bytes: u64::MAX, ..EngineConfig::minimal() };
     let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
