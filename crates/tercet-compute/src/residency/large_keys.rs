@@ -36,6 +36,20 @@ struct RangeJob {
     type_sender: Option<oneshot::Sender<ValueType>>,
 }
 
+/// Returns `None` if the key's type changed during the load. A retry of the first of `range_count`
+/// ranges can find members, although the first attempt's type ruled out reading the other ranges.
+fn merge_parts(mut parts: Vec<KeyBuilder>, range_count: u64) -> Option<LoadedKey> {
+    match &parts[..] {
+        [part] if range_count > 1 && part.value_type().is_some_and(has_members) => None,
+        [_] => parts.pop().map(KeyBuilder::finish),
+        _ => LoadedKey::from_member_ranges(parts),
+    }
+}
+
+fn has_members(value_type: ValueType) -> bool {
+    matches!(value_type, ValueType::Hash | ValueType::Set | ValueType::SortedSet)
+}
+
 impl ResidencyManager {
     /// Retries until it succeeds or the slot is lost. Dropping the future cancels the load.
     pub(super) async fn load_large_key(
@@ -69,20 +83,15 @@ impl ResidencyManager {
         // Any range of a string, list or stream is the whole value, so the type decides.
         let (type_sender, value_type) = oneshot::channel();
         spawn_range(ranges.next().expect("range_count is positive"), Some(type_sender));
-        let has_members =
-            matches!(value_type.await, Ok(ValueType::Hash | ValueType::Set | ValueType::SortedSet));
-        ranges.filter(|_| has_members).for_each(|range| spawn_range(range, None));
+        if value_type.await.is_ok_and(has_members) {
+            ranges.for_each(|range| spawn_range(range, None));
+        }
 
-        let (mut parts, lsns): (Vec<_>, Vec<_>) =
+        let (parts, lsns): (Vec<_>, Vec<_>) =
             tasks.join_all().await.into_iter().collect::<Result<_, _>>()?;
         let transfer_time = start.elapsed();
         let (sender, loaded) = oneshot::channel();
-        rayon::spawn(move || {
-            _ = sender.send(match parts.len() {
-                1 => parts.pop().map(KeyBuilder::finish),
-                _ => LoadedKey::from_member_ranges(parts),
-            });
-        });
+        rayon::spawn(move || _ = sender.send(merge_parts(parts, range_count)));
         let loaded = loaded.await.expect("a panic aborts");
         tracing::info!(slot, estimated_bytes, ?transfer_time, total_time = ?start.elapsed(), "loaded a large key");
         loaded.zip(lsns.into_iter().min()).ok_or(FetchError::Loading)
@@ -141,6 +150,25 @@ impl ResidencyManager {
                 Some(ReadItem::SnapshotEnd { lsn, .. }) => return Ok((builder, lsn)),
                 other => return Err(io::Error::other(format!("the replica answered {other:?}"))),
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet_data::{KeyHasher, SlotTable};
+
+    use super::*;
+
+    #[test]
+    fn set_is_rejected_unless_all_member_ranges_were_read() {
+        let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(1)), Vec::new());
+        table.begin(0, &mut effects).write_set(b"key").unwrap().insert(b"member");
+        for (range_count, expected) in [(1, Some(ValueType::Set)), (2, None)] {
+            let mut part = KeyBuilder::new(0..=u64::MAX / range_count);
+            part.push_effects(&effects).unwrap();
+            let loaded = merge_parts(vec![part], range_count);
+            assert_eq!(loaded.and_then(|key| key.value_type()), expected);
         }
     }
 }
