@@ -141,6 +141,17 @@ impl Ownership {
         }
     }
 
+    /// Handles a [`NoticeKind::Serving`] notice. Discarding `slots` invalidates client-side caches
+    /// and ends subscriptions, which must not wait for a controller while the target accepts writes.
+    pub fn handle_target_serving(&mut self, slots: SlotRange, epoch: Epoch) {
+        for (&slot, state) in self.slots.range_mut(slots.iter()) {
+            if state.phase == Phase::Released && state.epoch < epoch {
+                state.phase = Phase::Idle;
+                self.pending.discards.push(slot);
+            }
+        }
+    }
+
     /// Storage rejected `epoch`, or the node can no longer trust its copy of the slot.
     pub fn handle_fenced(&mut self, slot: Slot, epoch: Epoch) {
         if matches!(self.find_phase(slot, epoch), Phase::Claiming | Phase::Serving) {
@@ -348,6 +359,18 @@ mod tests {
         assert!(ownership.take_actions().discards.is_empty());
         let actions = apply_placement(&mut ownership, make_placement((OTHER, 3), (OTHER, 3)));
         assert_eq!(actions.discards, [0]);
+    }
+
+    #[test]
+    fn serving_notice_discards_released_slot_without_controller() {
+        let mut ownership = start_serving();
+        apply_placement(&mut ownership, make_placement((OTHER, 3), (LOCAL, 2)));
+        ownership.handle_drained(0, Epoch(2));
+        // A stale notice, the current one, and its duplicate.
+        for (epoch, expected) in [(1, &[][..]), (3, &[0]), (3, &[])] {
+            ownership.handle_target_serving(SLOT, Epoch(epoch));
+            assert_eq!(ownership.take_actions().discards, expected);
+        }
     }
 
     #[test]

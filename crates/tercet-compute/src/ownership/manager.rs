@@ -139,6 +139,7 @@ impl Manager {
                     NoticeKind::Released => self.ownership.handle_released(slots, epoch),
                     NoticeKind::Serving => {
                         slots.iter().for_each(|slot| self.served_epochs.record_epoch(slot, epoch));
+                        self.ownership.handle_target_serving(slots, epoch);
                     }
                 }
             }

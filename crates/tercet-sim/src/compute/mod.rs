@@ -241,7 +241,10 @@ impl ComputeProcess {
             Event::Notice(HandoffNotice { slots, epoch, kind: NoticeKind::Released }) => {
                 ownership.handle_released(slots, epoch);
             }
-            Event::Recovered { .. } | Event::Notice(_) => {}
+            Event::Notice(HandoffNotice { slots, epoch, kind: NoticeKind::Serving }) => {
+                ownership.handle_target_serving(slots, epoch);
+            }
+            Event::Recovered { .. } => {}
             Event::Disconnect(node) => self.close_append_connection(context, node),
         }
     }
