@@ -111,3 +111,59 @@ preload, which uses 0, is installed only if it has reached the adopted LSN.
 
 No fault test was weakened. 4cc8272 makes the end of a `fill-disk` fault survive a power loss, as the schedule
 specifies. 08a3e59 excludes a Tcl test that needs access times, which docs/commands.md lists as not recorded.
+
+## Repeat at e65af4c
+
+This covers the changes since e7b9fd2. It used release builds on a loaded 32-core machine, and no run was repeated.
+"Fixed" is 075da17 with the three fixes below.
+
+| Run | Product | Faults | Checked | Longest gap | Violations |
+|---|---|---|---|---|---|
+| `promises`, 16 tests | e65af4c | 60 | 247,277 reads, 66,899 writes, 146,612 application operations | | 0 |
+| The same | Fixed | 60 | 339,677 reads, 107,263 writes, 176,854 application operations | | 0 |
+| `tercet-chaos`: five named scenarios, and four schedules that overlap slow zones or SIGTERM with pauses, kills, partitions, resets and power loss | e65af4c | 45 | 1,294,149 operations | 4.25 s | 0 |
+| Two runs of drains and cancellations. Within 1 s of each, the source, another compute node, a storage node or all controllers are killed or paused | e65af4c | 70 | 2,329,385 operations, 240,000 bulk keys | 2.48 s | 0 |
+| The same, one run | Fixed | 30 | 1,095,160 operations, and its bulk keys | 2.32 s | 0 |
+| Power loss of all nodes during a bulk load | e65af4c | 14 | 177,019 operations, 92,200 bulk keys of 8 KB on average | Not checked | 0 |
+
+The last three rows used a temporary script around `tercet dev` and `tercet-chaos record`. Its four bulk writers each
+also grew a hash and a sorted set to several megabytes. All of that was compared before and after a restart of every
+compute node.
+
+A separate run of `promises`, outside this check, failed once: a read got `BUSY` because a script had waited over 5 s
+for a large key.
+
+As before, every finding of this check came from reading.
+
+| Finding | Evidence | State |
+|---|---|---|
+| Notices complete a handoff, but the old owner discarded the slot only on the controller's record. Until then it answered PING, sent no invalidations and kept its shard subscribers | With the controllers paused after `Releasing`, none of 47 overwritten keys was invalidated in 5 s. After the fix, 41 of 41 were | Fixed in 4f5b1a7 |
+| An evacuation reads only the first member range of a list or string. If that read failed and the key had become a hash, set or sorted set by the retry, one range was installed as the whole key | Not reproduced on a cluster; a unit test covers the guard | Fixed in c5d0430 |
+| A `--scan-read-size` such as 100KB made direct reads of the WAL unaligned, so `ReadLog` would answer `TooOld` | An engine test, not run before the fix | Fixed in f38d308 |
+| A leader now steps down only if it is cut off from the replicas of 5% of the slots. A smaller replica set that only the leader cannot reach gets no takeover of a silent owner | `one_failed_replica_set_of_many_is_not_isolation` shows that the leader stays | Open. It narrows P5, and is now an assumption in docs/guarantees.md |
+| docs/guarantees.md said that member commands work while a large key loads, and that every handoff waits for the controllers | The limit is eight commands at a time; only a handoff that is preloading must wait | Corrected in 935e21d |
+
+Wrong guesses: skipping the lease barrier is safe, because only the old owner reports a release and the adopted log
+must end in that epoch. The write queue's one sequence number per batch cannot make replay skip an entry. A retained
+slot lock is dropped before any other is taken. The importer never splits a stream, so it cannot reorder one.
+
+### Changes to fault tests
+
+None was weakened.
+
+| Change | As strict as before? |
+|---|---|
+| f7e5fe1, `has_rejoined` | Yes. It changes the product and adds a test. `partition-all-zones` is unchanged |
+| Distributed recorders and `merge` | A single recorder's load and checks are unchanged. Merging widens the intervals on shared keys by the clock uncertainty, as documented |
+| `find_gaps` replaces `find_longest_gap` | Yes, it has the same filter and limit |
+| The lease model's `IgnoreBarrier` | Yes. It adds behaviours, and a test requires a violation without its guard |
+| `new_leader_takes_over_lost_zone`, `completes_handoff_when_owner_does_not_release`, `power-loss-after-copy` | Stricter, or new |
+| The engine's randomized test uses the bulk scanner | Yes, with the same assertions |
+| The proxy relays 32 KiB per turn; zones that no disk fault names get no loop device | Yes. Delays, partitions and the faulted disks are the same |
+
+### Not checked
+
+The simulator, the models, import, backup, TLS, clock faults and clusters of more than four compute nodes were not
+run. The Pub/Sub relay, the controller's large-cluster paths, concurrent import, the page pool and defragmentation were
+only read; no sanitizer checked the `unsafe` code. The compaction planner, the run writer, ACL changes and the offload
+cost model were not read. The schedules with a slow zone do not verify that a fault fell inside an evacuation.
