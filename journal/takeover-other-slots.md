@@ -65,3 +65,9 @@ Shedding ends 4 s after the claim, and never applies to a planned move or to an 
 
 The backlog and the retries are load above the peak, and the client decides their rate. The generator lets them use
 25% of the connections. `--retry-percent 1` shows the server's own share of the delay.
+
+## BUSY for a script that only waited
+
+On a machine with twice as many runnable threads as cores, the low-priority loader took 4 to 8 s for a 9 MB key. A
+script that had waited for it was then past `busy-reply-threshold`, and a read got `BUSY`, which clients do not retry.
+The promise check caught it. Waits for fetches no longer count. The slow load under CPU starvation remains.

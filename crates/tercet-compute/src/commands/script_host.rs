@@ -128,11 +128,13 @@ impl<'a> Host<'a> {
         let registration = self.registration.get_or_insert_with(|| {
             let copy_arguments = |call: &[&[u8]]| call.iter().map(|bytes| bytes.to_vec()).collect();
             let (start, function_call) = (self.start, self.function_call.map(copy_arguments));
-            let (slot, is_killed) = Default::default();
-            let script = Arc::new(RunningScript { start, function_call, slot, is_killed });
+            let (slot, fetch_time, is_killed) = Default::default();
+            let script =
+                Arc::new(RunningScript { start, function_call, slot, fetch_time, is_killed });
             node.running_scripts.0.lock().push(script.clone());
             script
         });
+        registration.fetch_time.store(self.execution.fetch_time);
         registration.slot.store(self.execution.get_slot());
         block_on(self.yielder, &self.waker, self.time_slice.yield_if_exhausted());
 

@@ -37,7 +37,10 @@ pub(super) struct RunningScript {
     pub start: Instant,
     /// The FCALL command, if the script is a function.
     pub function_call: Option<Vec<Vec<u8>>>,
+    /// `None` while the script waits for a fetch.
     pub slot: AtomicCell<Option<Slot>>,
+    /// Does not count towards BUSY, which clients do not retry.
+    pub fetch_time: AtomicCell<Duration>,
     pub is_killed: AtomicBool,
 }
 
@@ -52,10 +55,17 @@ impl RunningScript {
 pub(crate) struct RunningScripts(pub(super) Mutex<Vec<Arc<RunningScript>>>);
 
 impl RunningScripts {
-    /// Fails if a script has held `slot` for longer than `threshold`.
+    /// Exempts the script that holds `slot` from [`Self::check_busy`] until its next time slice.
+    pub fn begin_fetch(&self, slot: Slot) {
+        for script in self.0.lock().iter().filter(|script| script.slot.load() == Some(slot)) {
+            script.slot.store(None);
+        }
+    }
+
+    /// Fails if a script has run on `slot` for longer than `threshold`.
     pub fn check_busy(&self, slot: Slot, threshold: Duration) -> CommandResult {
         match self.0.lock().iter().find(|script| script.slot.load() == Some(slot)) {
-            Some(script) if script.start.elapsed() > threshold => {
+            Some(script) if script.start.elapsed() > threshold + script.fetch_time.load() => {
                 let family = script.get_family();
                 Err(make_coded_error(format!(
                     "BUSY Slot {slot} is busy running a script. You can call {family} KILL."

@@ -105,6 +105,8 @@ pub(crate) struct Execution {
     missed_key: Option<Vec<u8>>,
     /// Set if the execution stopped before any write, and can start over once these are fetched.
     pub keys_for_restart: Option<Box<MissingKeys>>,
+    /// The total wait for fetches under the slot's lock.
+    pub fetch_time: std::time::Duration,
 }
 
 impl Execution {
@@ -135,6 +137,7 @@ impl Execution {
             invalidates_all_caches: false,
             missed_key: None,
             keys_for_restart: None,
+            fetch_time: std::time::Duration::ZERO,
         }
     }
 

@@ -101,9 +101,12 @@ impl Execution {
             self.keys_for_restart = Some(Box::new(missing_keys));
             return Err(CommandError::NotResident);
         }
+        node.running_scripts.begin_fetch(slot);
         for (key, members) in missing_keys.0 {
+            let start = std::time::Instant::now();
             let result =
                 node.ownership.residency.fetch_into(slot, &mut owned.table, &key, members).await;
+            self.fetch_time += start.elapsed();
             node.slots.finish_table_update(slot, &mut owned.table);
             result.map_err(|_| CommandError::NotResident)?;
         }
