@@ -66,3 +66,28 @@ wake the other blocked readers, whose retries would wake it again.
 It returned 0 for every key, which told a clean-up job that all keys were in use. A true value needs a timestamp in each
 entry, which has only a referenced bit, and would restart at every takeover because reads are not logged. It is now an
 error, as in Redis under an LFU policy. That costs one test of redis-py's suite, `test_object`.
+
+## Eleven more Tcl units
+
+`acl`, `acl-v2`, `auth`, `info` and `pubsubshard` refuse an external server, but their first block needs only a new one,
+so the test removes that tag from its copy. On Redis 7.2.11, 27 ACL tests then failed, 22 of them only because 7.2 reworded
+its errors. Excluding those would have dropped most key-permission checks, so three expected texts are replaced instead.
+
+| Unit | Found |
+|---|---|
+| `pause` | Paused clients were not counted as blocked. PFCOUNT, which can write, was not paused, and `no-writes` scripts were. |
+| `info` | An error caught by `redis.pcall` was not counted. EXEC without MULTI counted as rejected, not failed. The percentiles could not be configured. |
+| `acl`, `acl-v2` | No first-argument rules (`+select\|0`). A denial while queueing had the wrong context. MIGRATE declared no keys. |
+| `other` | A monitor saw its own RESET. |
+| `auth`, `info-command`, `latency-monitor`, `pubsubshard`, `quit`, `type/list-2` | Nothing. |
+
+Four earlier exclusions were not Redis internals, and now pass: duplicate, immutable and multiple CONFIG parameters, and
+MIGRATE's flags. Ten still expect the whole server to reply BUSY during a long script. Copying that would let one script fail a node's
+health checks and stop its other slots. The tests tagged `slow` found nothing, so only those of `type/list-2` run by default.
+
+`avg_ttl` is exact, from a sum of deadlines in each slot's table. Sampling, as Redis does, finds nothing when few of a
+slot's keys expire, because there is no separate table of expiring keys.
+
+The argument lists of COMMAND DOCS are one line of syntax per command, derived from the replies of Redis 7.2 and Valkey 9.1.
+A test compares the parsed trees with Redis's. It caught one wrong guess: key arguments do not map to key
+specifications one to one in SORT and LCS.
