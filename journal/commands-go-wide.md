@@ -62,3 +62,9 @@ cause is not settled.
 
 400 connections in BLPOP, fed by 50 that RPUSH, with data on tmpfs: 11.0, 12.9 and 12.9 thousand per second, against 12.6, 8.7 and
 7.6 for durable Valkey, alternately. The suite has only BLMOVE that finds an element.
+
+## Not timed
+
+27 more steps were added to the `handler_costs` example (1ade1f5), among them LINSERT, LREM, SPOP, ZPOPMIN, XAUTOCLAIM, XDEL and
+LCS. It then printed nothing within two minutes, twice. A profile of its first 25 s had no function above 4%, and the slow step
+was not found, so the steps were removed.
