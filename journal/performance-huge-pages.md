@@ -33,4 +33,5 @@ The process's mappings showed a quarter of the leaves outside the pool: sizes fo
 bypassed the slabs, and the new classes had widened those ranges. The bypass now ends at 1 KiB.
 
 The old binary also measured 49.6 B in a second run, because RSS was read 2 s after the preload, while jemalloc
-still held its freed buffers. The memory suite now waits 12 s, for every system.
+still held its freed buffers. The memory suite now waits 12 s, for every system. With both changes a member
+takes 45.0 B; they were not measured separately. The wait did not change Valkey's figure (80.1 and 80.3 B).

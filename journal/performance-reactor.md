@@ -69,3 +69,10 @@ tmpfs, four alternating runs) compute CPU time fell from 36.2-37.2 to 27.8-32.3 
 - **Sending to the third replica late.** Not built. A saturated loop sends only 250 batches a second, so little is
   left to save there. Below saturation, a commit would wait for the slower of two replicas instead of the second
   of three.
+
+## Total against `baseline`
+
+At b2d9bc4, with the storage node's changes, as medians of three runs: 1.15 and 1.34 times the operations per
+CPU-second for `game` at depths 1 and 16, and 1.48 and 1.64 times for SET. Throughput is 2.1 times on 8 threads, 1.23
+times for ZINCRBY and 1.36 times for ZREVRANK. The 8-thread case gave 2,024k operations per second in those 4 s runs,
+against 2,349k in the 2 s runs above. It is not known whether the length or the later commits explain that.
