@@ -110,6 +110,8 @@ fn corrupt_files(directory: &Path, prefix: &str, offset: u64) {
     for file in list_files(directory, prefix)
         .iter()
         .flat_map(|path| fs::File::options().write(true).open(path))
+        // In a short run, the offset is in or past the metadata, whose damage recovery detects.
+        .filter(|file| file.metadata().unwrap().len() > 2 * offset)
     {
         file.write_all_at(b"corrupt", offset).unwrap();
         file.sync_all().unwrap();
