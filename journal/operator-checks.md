@@ -27,5 +27,10 @@ no capabilities, under `game` load, with Prometheus scraping it.
 
 ## Two cores
 
-The release build of the tests ran under `taskset` on two cores, in 21 minutes. One test failed, on
-`COMMAND DOCS` metadata and not on timing. The ignored tests and the development profile were not run that way.
+The tests ran under `taskset` on two cores: the release build in 21 minutes, and later the development
+build of b2d9bc4. The ignored tests and the doctests did not. Two tests failed for reasons unrelated to timing:
+`COMMAND DOCS` metadata, and a bound on Pub/Sub connections.
+
+`scrubber_repairs_corrupt_block` failed once, through a bug in the test. It wrote at offset 100,000 of every
+run, which extended a shorter one. Recovery rightly rejected that file and rebuilt the node, so the scrubber
+found nothing. The test now damages only runs in which that offset is in a data block.
