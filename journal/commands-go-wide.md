@@ -63,8 +63,13 @@ cause is not settled.
 400 connections in BLPOP, fed by 50 that RPUSH, with data on tmpfs: 11.0, 12.9 and 12.9 thousand per second, against 12.6, 8.7 and
 7.6 for durable Valkey, alternately. The suite has only BLMOVE that finds an element.
 
-## Not timed
+## Outside the suite
 
 27 more steps were added to the `handler_costs` example (1ade1f5), among them LINSERT, LREM, SPOP, ZPOPMIN, XAUTOCLAIM, XDEL and
 LCS. It then printed nothing within two minutes, twice. A profile of its first 25 s had no function above 4%, and the slow step
 was not found, so the steps were removed.
+
+The same steps were then sent to a running node and to Valkey, on one core, and compared by `INFO commandstats` (one or two
+runs). None is slow enough to explain the two minutes. LINSERT, LREM, XDEL, XAUTOCLAIM, XTRIM, ZDIFF and HKEYS were faster than
+Valkey's, and LCS and ZINTERSTORE within 25%. **GETRANGE of about 100 KB took 217 and 251 µs, against 38 and 46**, in pipelines of
+500. That is not profiled; the growth of the output buffer is the suspect.
