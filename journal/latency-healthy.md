@@ -2,7 +2,7 @@
 
 **Problem.** With 1 ms between zones, the reference cluster at peak load had read 0.13/11/39 ms and write
 2.99/19/49 ms (p50/p99/p99.9), against p99 targets of 0.5 and 3 ms. This had been attributed to hypervisor steal
-without a trace. That guess was wrong: runs with 0.1% steal were as bad. There were four other causes.
+without a trace. That was incomplete: runs with 0.1% steal were as bad. There were four other causes.
 
 **Method.** *Small* runs have one compute node with two event loops at 55,000 operations per second, which is the
 load of the reference cluster's busier nodes. They had 9 to 12 cores of a machine whose other cores and disk were
@@ -111,3 +111,26 @@ Read p99 followed write p99 less about 12 ms in every bad second, while the comp
 gets 10,000 writes per second on 167 connections of depth 1, so a stall of 17 ms occupies all of them. The server
 does not delay those reads; the generator cannot send them. A client with a connection pool would see the same,
 so the benchmark still counts it.
+
+## 5. Disconnects
+
+When 1,700 clients of one node disconnected together, requests queued behind the closing of their sockets. Hung-up
+connections now have a queue of their own, which gets one turn per round. Read p99 in the seconds with the
+disconnects, over three alternating small runs on tmpfs: 4.8 to 31 ms before, and 0.42 to 2.9 ms after.
+
+## Result
+
+Five minutes at commit 935e21d gave read 0.11/2.4/79 and write 2.21/7.8/88 ms, so the targets are still missed.
+With the other causes reduced, steal does explain much of the rest: the median p99 was 0.28 and 2.75 ms in the 61
+seconds without it, and 3.3 and 8.6 ms in the 25 with over 0.75 cores. In four seconds without steal in which compaction read 30 to
+109 MB/s, write p99 was 2.6 to 3.1 ms, and in three that discarded 33 to 64 MB/s it was 2.6 to 2.8 ms.
+
+About ten seconds had a p99 of 40 to 120 ms, and those set p99.9. They were not traced. Some fell into a period
+in which a compiler used the same disk, and one had no steal. The disk's own tail over five minutes was not measured.
+
+The first attempt at this run was void: a compiler was confined to the core of a pinned generator thread, and an eighth
+of the operations timed out. A pinned thread cannot move away, so `--pin-threads` needs cores that nothing else uses.
+Its generator lag of 86 ms at p99 showed the problem.
+
+The slow-zone run showed that the reference cluster has no room for an evacuation. Four nodes then serve 75,000
+operations per second each, and at 28 µs that is all of their two event loops.
