@@ -85,3 +85,34 @@ storage node's grows with its lease holders, 45 in the second row.
 With 450 nodes, Pub/Sub relays delivered 100 messages in order to every node, from each of three publishers, and no
 node had more than 109 open files. When 10,000 connections of one single-threaded node sent `CLUSTER SLOTS` at once,
 nothing failed, but its other requests stalled for 0.24 to 0.28 s. Three quarters of that profile is system calls.
+
+## The customer's size: 154 machines, commit 935e21d
+
+The figures are in docs/performance.md. Two things broke, and neither is fixed.
+
+**An unpaced preload.** At about 2.5M writes a second, replicas were dropped for lagging, commits timed out, and
+every generator's preload failed. The generator does not resend after UNKNOWNOUTCOME, so the next run counted 16,547
+wrong answers; those inspected were missing keys. They were not matched to failed commands one by one. On a fresh
+cluster, a preload paced to 2M a second had no failure, and a billion operations then had no wrong answer.
+
+**The cluster did not recover from a slow zone.** The delay lasted 32 s. Two minutes after its end 10% of the requests
+still timed out, and thousands of slots were loading or in handoff; stalled disks had been added by then. The
+controller counted at least 99% of the slots as served in each sample read. The likely loop, not confirmed by an experiment:
+
+1. Even when healthy, single nodes were evacuated as degraded, because a busy tunnel lengthens lease round trips.
+   controller-failure-detection.md assumed that this signal does not rise with load.
+2. The evacuation gave the other 40 nodes half as much load again, in slots that were not resident. Fetches add packets.
+3. Loading slows down when commits are slow, so those slots stayed non-resident. One load took 264 s.
+4. Overloaded nodes were then evacuated in turn, which discarded what they had loaded.
+
+To try next: no evacuation of a node that is itself busy, or while many slots are loading; a floor under the load
+rate; and takeover by replica set below 100 nodes too. Outages include queueing inside the generators, which have
+16 connections to each node; that share was not separated.
+
+Saturation was measured right after the faults, to save machine time. That was a mistake: it gave no usable point.
+
+On 19 machines, one slot of an evacuated zone stayed in handoff for about 20 s, which kept the cluster's write p99 at 50 ms.
+Presumably it held a 5M-member leaderboard, which is loaded before the handoff.
+
+The first Pub/Sub groups were blocks of 64 node IDs. The last block could be small, and its members then relayed
+for every publisher. Groups are now residues of the ID; the 450-node figures above are from before that change.
