@@ -128,3 +128,17 @@ The growth equals the limit, which at the default of 70% of RAM is an OOM kill. 
 was rejected on paper: it would evict nearly every value before a page became empty. The evictor now moves entries from
 sparse pages to the page that is being filled, once free blocks have grown by 10% of the limit. The nodes of large
 collections are not moved.
+
+## On the reference cluster
+
+With all changes together (f635c2a), at peak load, as the median (worst) of five: 14M keys were resident after 4.20 s
+(4.40), and 30M members after 3.35 s (3.56). Nodes with 1, 8 and 33 GB served again after 0.52, 0.59 and 0.63 s.
+
+4.2 s is 1.6 to 3 times the roofline. The claimant received about 480 MB/s, which is below the pacer's floor, so the
+single 128 KiB read per replica is the likely limit. That is unconfirmed: on the busy machine 6M keys took 4.8, 3.0 and
+1.7 s with 128 KiB and 6.9 and 2.2 s with 256 KiB, and a run with 512 KiB on the reference cluster did not finish.
+
+Loading still harms other slots. Their read p99 over 4 s was 11 ms after a plain crash, 67 ms with 1 GB more and 211 ms
+with 8 GB. Those runs were not profiled. Five claimants run 40 loader threads on the cores of the event loops, and the
+higher floor lets them take 3 GB/s together, so this may be the price of that floor. Untried: a high floor only for large
+slots and keys, with the old one for small slots, which are served on demand anyway.
