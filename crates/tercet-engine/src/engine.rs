@@ -52,7 +52,6 @@ pub(crate) struct Shared<F: FileSystem> {
     pub wal_index: WalIndex,
     pub is_flush_requested: AtomicBool,
     pub is_disk_full: AtomicBool,
-    pub is_log_read_urgent: AtomicBool,
     /// The last flush was caused by a threshold and not by a request.
     pub is_busy: AtomicBool,
     /// A slot was marked as corrupt at some time.
@@ -131,11 +130,6 @@ impl<F: FileSystem> Engine<F> {
     /// Extends WAL retention, for example while a peer is down, up to `max_retained_wal_bytes`.
     pub fn set_min_retained_wal_bytes(&self, byte_count: u64) {
         self.shared.min_retained_wal_bytes.set(byte_count);
-    }
-
-    /// Makes `read_log` read whole WAL segments, which is faster but delays WAL writes.
-    pub fn set_log_read_urgent(&self, is_urgent: bool) {
-        self.shared.is_log_read_urgent.store(is_urgent, Ordering::Relaxed);
     }
 
     /// The slots in which a read, compaction or scrub found an unreadable block. Their log state

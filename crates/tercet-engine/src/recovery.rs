@@ -53,7 +53,6 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         wal_index: Default::default(),
         is_flush_requested: false.into(),
         is_disk_full: false.into(),
-        is_log_read_urgent: false.into(),
         is_busy: false.into(),
         has_found_corruption: false.into(),
         needs_planning: true.into(),

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::atomic::Ordering::Relaxed;
 
 use tercet_log::message::{ReadError, ReadItem};
 use tercet_log::{EpochHistory, Lsn, RecordBatch, RecordHeader, Slot};
@@ -110,17 +109,12 @@ impl<F: FileSystem> Engine<F> {
         let wal = &self.shared.wal;
         let end_position = self.shared.flushed_position.get();
         let mut reader = WalReader::new(wal, end_position);
-        let get_read_length = || match self.shared.is_log_read_urgent.load(Relaxed) {
-            true => wal.segment_bytes as usize,
-            false => self.shared.config.scan_read_bytes.next_multiple_of(PAGE_SIZE),
-        };
-        reader.read_length = get_read_length();
+        reader.read_length = self.shared.config.scan_read_bytes.next_multiple_of(PAGE_SIZE);
         let starts = ranges.iter().map(|(&slot, range)| (slot, range.next_lsn)).collect();
         reader.position = self.shared.wal_index.find_start_position(wal, starts, &mut reader)?;
         while !output.is_cancelled
             && let Some(batch) = reader.read_batch(end_position)?
         {
-            reader.read_length = get_read_length();
             for record in decode_records(batch) {
                 let header = record.header();
                 if let Some(range) =

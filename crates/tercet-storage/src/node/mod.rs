@@ -161,8 +161,6 @@ impl<F: FileSystem> StorageNode<F> {
             .flat_map(|hosting| &hosting.peers)
             .any(|peer| down_nodes.contains(peer));
         self.has_down_peer.store(has_down_peer, Ordering::Relaxed);
-        // Commits then wait for the other peer to catch up.
-        self.engine.set_log_read_urgent(has_down_peer);
         self.lock_replica().handle_topology(&hostings, down_nodes, now);
     }
 
