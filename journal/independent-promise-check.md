@@ -167,3 +167,9 @@ The simulator, the models, import, backup, TLS, clock faults and clusters of mor
 run. The Pub/Sub relay, the controller's large-cluster paths, concurrent import, the page pool and defragmentation were
 only read; no sanitizer checked the `unsafe` code. The compaction planner, the run writer, ACL changes and the offload
 cost model were not read. The schedules with a slow zone do not verify that a fault fell inside an evacuation.
+
+### After the last fixes
+
+41dec37 stopped counting a script's wait for a key towards `BUSY`. All 16 `promises` tests then passed at 168dd8a.
+238807b makes `scrubber_repairs_corrupt_block` skip runs that are too short to have a data block at the damaged offset.
+A reviewer who did not write it found it as strict: the test still requires a repair and the same data afterwards.

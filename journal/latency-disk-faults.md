@@ -41,6 +41,10 @@ caused the miss**. Even an urgent copy is a serial chain of small steps:
 - The receiver waits for one WAL batch per 256 KiB response: about 900 synchronous writes, on a loop device.
 - Both ends run at low priority, and the benchmark's proxy moves 32 KiB per turn.
 
-Next steps, in order: read whole segments while the source has a down peer (`has_down_peer`); let an urgent copy
+The first of these was tried in 4e4b8e3, which read whole segments while the source had a down peer. Writes resumed
+after about 12.5 s with it (8% steal, no LTO) and 9 s without it (6% steal), one run each with 500,000 players. That
+shows no gain, so it was removed.
+
+Next steps, in order: profile the copy; let an urgent copy
 queue several MiB per batch; then, since the time still grows with the stall, let a replica rejoin after a hole of
 committed records.
