@@ -9,7 +9,7 @@ use crate::push_range;
 
 /// How many nodes share the slots of one failed node. More would load them faster, but each adds
 /// a range to CLUSTER SLOTS and connections to the recipient.
-const MAX_RECIPIENTS_PER_SOURCE: usize = 8;
+pub const MAX_RECIPIENTS_PER_SOURCE: usize = 8;
 /// A transfer of the whole difference between two nodes would only exchange their loads.
 const MAX_TRANSFER_FRACTION: f64 = 0.75;
 /// A slot is hot if it outweighs this many average slots, and this many of it exceed a mean load.
@@ -23,7 +23,7 @@ pub enum Tolerance {
 
 impl Tolerance {
     /// The accepted deviation of a node's load, as a fraction of the mean.
-    fn get_fraction(self) -> f64 {
+    pub fn get_fraction(self) -> f64 {
         match self {
             Self::Automatic => 0.2,
             Self::Strict => 0.02,

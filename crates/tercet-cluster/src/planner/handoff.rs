@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tercet_log::{Epoch, NodeId, SLOT_COUNT, Slot, SlotRange, Time};
 
+use super::Round;
 use super::distribution::{Holder, Tolerance, balance_ranges};
 use super::liveness::Process;
 use super::takeover::scatter_over_compute_nodes;
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
-use super::{LARGE_CLUSTER_NODE_COUNT, Round};
 use crate::{ComputeNode, HandoffPhase, LeaderCommand, Preload, Topology};
 
 /// After this the target fences the old owner and waits for its lease, as in a takeover.
@@ -33,11 +33,11 @@ const RECOVERY_PERIOD: Duration = Duration::from_secs(60);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// How long load must be imbalanced before slots move, so that a burst moves none.
 const IMBALANCE_DELAY: Duration = Duration::from_secs(60);
-/// Nodes that join together are balanced together, which gives fewer ranges.
-const BALANCE_DEBOUNCE_DELAY: Duration = Duration::from_millis(500);
-/// While nodes of a large cluster keep failing and returning, balancing after each would scatter
-/// single slots, and with them connections.
-const LARGE_CLUSTER_DEBOUNCE_DELAY: Duration = Duration::from_millis(2500);
+/// Replaces `BALANCE_INTERVAL` after nodes have joined or left.
+const MEMBERSHIP_BALANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// While nodes keep joining or failing, balancing after each would scatter small ranges, and with
+/// them connections.
+const BALANCE_DEBOUNCE_DELAY: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub struct HandoffPlanner {
@@ -115,13 +115,11 @@ impl HandoffPlanner {
             }
             self.active_nodes = active_nodes;
         }
-        let is_large = self.active_nodes.len() >= LARGE_CLUSTER_NODE_COUNT;
-        let delay = if is_large { LARGE_CLUSTER_DEBOUNCE_DELAY } else { BALANCE_DEBOUNCE_DELAY };
-        let has_settled = self.membership_change_time.is_some_and(|time| now >= time + delay);
-        let is_due = tolerance == Tolerance::Strict
-            || now >= self.last_balance_time + BALANCE_INTERVAL
-            || has_settled;
-        if !is_due {
+        let change_time = self.membership_change_time;
+        let interval = change_time.map_or(BALANCE_INTERVAL, |_| MEMBERSHIP_BALANCE_INTERVAL);
+        let is_requested = tolerance == Tolerance::Strict
+            || change_time.is_some_and(|time| now >= time + BALANCE_DEBOUNCE_DELAY);
+        if !is_requested && now < self.last_balance_time + interval {
             return false;
         }
         let ranges = topology.slots.project(|placement| {
@@ -137,9 +135,7 @@ impl HandoffPlanner {
         let transfers =
             balance_ranges(&ranges, self.active_nodes.iter().copied(), weights, tolerance);
         self.last_balance_time = now;
-        let is_requested =
-            self.membership_change_time.take_if(|_| has_settled || !is_large).is_some()
-                || tolerance == Tolerance::Strict;
+        self.membership_change_time.take_if(|_| is_requested || transfers.is_empty());
         let imbalance_time = self.imbalance_time.take().unwrap_or(now);
         if !transfers.is_empty() && !is_requested && now < imbalance_time + IMBALANCE_DELAY {
             self.imbalance_time = Some(imbalance_time);

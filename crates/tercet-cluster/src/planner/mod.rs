@@ -33,9 +33,6 @@ use crate::{Command, ComputeReport, LeaderCommand, StorageReport, Topology};
 
 /// The longest time between calls of [`Planner::plan_commands`].
 pub const PLAN_INTERVAL: Duration = Duration::from_millis(100);
-/// From this many compute nodes, placement prefers few connections to an even load. With fewer, a
-/// node can afford connections to every storage node.
-const LARGE_CLUSTER_NODE_COUNT: usize = 100;
 /// A longer gap between calls means that the leader itself was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(750);
 

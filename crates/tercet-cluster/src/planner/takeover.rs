@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use tercet_log::{Epoch, NodeId, SLOT_COUNT, SlotRange, Time};
 
-use super::distribution::scatter_ranges;
+use super::Round;
+use super::distribution::{MAX_RECIPIENTS_PER_SOURCE, Tolerance, scatter_ranges};
 use super::liveness::{Process, ZoneSet};
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
-use super::{LARGE_CLUSTER_NODE_COUNT, Round};
 use crate::{ComputeNode, LeaderCommand, Placement, ReplicaSet, push_range};
 
 /// How long an owner is missing from the reports before it loses its slots. With
@@ -21,9 +21,9 @@ const ELECTION_CREDIT: Duration = Duration::from_millis(600);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slot's backoff is reset after this long without a takeover.
 const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(10);
-/// Nodes that are connected to a range's replicas take it up to this multiple of the mean load.
-const MAX_LOCAL_LOAD_FACTOR: f64 = 1.5;
-const MAX_NEW_RECIPIENTS_PER_RANGE: usize = 2;
+/// The nodes that are connected to a range's replicas may exceed the mean load by this many average
+/// slots. A further recipient would get fewer, which does not justify its connections.
+const MAX_EXCESS_SLOT_COUNT: f64 = 32.0;
 
 /// Both timeouts are at most 4 s, which keeps a takeover within the 10 s of P5.
 #[derive(Clone, Copy, Default)]
@@ -262,9 +262,6 @@ pub fn scatter_over_compute_nodes(
             *load += weights.get_weight(*range);
         }
     }
-    if loads.len() < LARGE_CLUSTER_NODE_COUNT {
-        return scatter_ranges(ranges, loads, weights);
-    }
     scatter_by_replica_set(round, ranges, loads, weights)
 }
 
@@ -279,7 +276,11 @@ fn scatter_by_replica_set(
         let added_load: f64 = ranges.iter().map(|&(range, _)| weights.get_weight(range)).sum();
         (added_load + loads.values().sum::<f64>()) / loads.len() as f64
     };
-    let max_load = compute_mean_load(ranges, &loads) * MAX_LOCAL_LOAD_FACTOR;
+    let mean_load = compute_mean_load(ranges, &loads);
+    let mean_slot_weight = weights.get_weight(SlotRange::ALL) / SLOT_COUNT as f64;
+    // Beyond the tolerance, balancing would move the slots again.
+    let max_deviation = mean_load * Tolerance::Automatic.get_fraction();
+    let max_load = mean_load + max_deviation.min(MAX_EXCESS_SLOT_COUNT * mean_slot_weight);
     let mut groups = BTreeMap::<ReplicaSet, Vec<_>>::new();
     for &(range, source) in ranges {
         for (part, placement) in round.topology.slots.iter_range(range) {
@@ -294,20 +295,28 @@ fn scatter_by_replica_set(
                 .and_modify(|load| *load += weights.get_weight(*range));
         }
     }
+    let get_local_loads = |replicas, loads: &BTreeMap<NodeId, f64>| -> BTreeMap<_, _> {
+        let nodes = round.liveness.find_connected_nodes(replicas).into_iter();
+        nodes.filter_map(|node| Some((node, *loads.get(&node)?))).collect()
+    };
+    let mut expected_loads = loads.clone();
+    for (&replicas, group) in &groups {
+        let local_loads = get_local_loads(replicas, &expected_loads);
+        let local_mean = compute_mean_load(group, &local_loads);
+        expected_loads.extend(local_loads.iter().map(|(&node, load)| (node, load.max(local_mean))));
+    }
     let mut other_nodes = Vec::from_iter(loads.keys().copied());
-    other_nodes.sort_by(|left, right| loads[left].total_cmp(&loads[right]));
+    other_nodes.sort_by(|left, right| expected_loads[left].total_cmp(&expected_loads[right]));
     let mut other_nodes = other_nodes.into_iter().cycle();
     let mut assignments = Vec::new();
     for (replicas, group) in groups {
-        let nodes = round.liveness.find_connected_nodes(replicas).into_iter();
-        let mut local_loads: BTreeMap<_, _> =
-            nodes.filter_map(|node| Some((node, *loads.get(&node)?))).collect();
+        let mut local_loads = get_local_loads(replicas, &loads);
+        let max_count =
+            loads.len().min(local_loads.len() + group.len() * MAX_RECIPIENTS_PER_SOURCE);
         // Each further recipient adds lease renewals to the replicas, which may be overloaded.
-        for _ in 0..group.len() * MAX_NEW_RECIPIENTS_PER_RANGE {
-            if !local_loads.is_empty() && compute_mean_load(&group, &local_loads) <= max_load {
-                break;
-            }
-            local_loads.extend(other_nodes.next().map(|node| (node, loads[&node])));
+        while local_loads.len() < max_count && compute_mean_load(&group, &local_loads) > max_load {
+            let node = other_nodes.next().expect("`loads` is not empty");
+            local_loads.entry(node).or_insert(loads[&node].max(expected_loads[&node]));
         }
         for (range, node) in scatter_ranges(&group, local_loads, weights) {
             loads.entry(node).and_modify(|load| *load += weights.get_weight(range));

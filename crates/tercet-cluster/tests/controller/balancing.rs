@@ -150,8 +150,8 @@ fn spreads_memory_of_full_node_only_if_weighted_by_load() {
 }
 
 #[test]
-fn large_cluster_balances_once_membership_settles() {
-    let mut cluster = MockCluster::start(120, 30);
+fn balances_once_membership_settles() {
+    let mut cluster = MockCluster::start(12, 6);
     let (flapping_node, added_node) = (cluster.get_owner(0), cluster.add_compute_node("a"));
     for is_draining in [true, false].repeat(5) {
         cluster.set_draining(flapping_node, is_draining).unwrap();

@@ -99,8 +99,12 @@ fn new_leader_waits_full_timeout_for_single_owner() {
 }
 
 #[test]
-fn zone_loss_in_large_cluster_needs_no_new_connection() {
-    let mut cluster = MockCluster::start(300, 150);
+fn zone_loss_needs_no_new_connection() {
+    [6, 18, 60, 300].into_iter().for_each(check_zone_loss_keeps_connections);
+}
+
+fn check_zone_loss_keeps_connections(node_count: usize) {
+    let mut cluster = MockCluster::start(node_count, node_count / 2);
     let original = cluster.get_topology();
     cluster.delta_byte_count = 0;
     cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
@@ -109,7 +113,7 @@ fn zone_loss_in_large_cluster_needs_no_new_connection() {
     let topology = cluster.get_topology();
     for (&id, _) in topology.compute_nodes.iter().filter(|(_, node)| node.zone != "a") {
         assert_eq!(topology.get_lease_grantors(id), original.get_lease_grantors(id));
-        assert!(cluster.count_slots(id).abs_diff(SLOT_COUNT / 200) <= 2);
+        assert!(cluster.count_slots(id).abs_diff(SLOT_COUNT / (node_count / 3 * 2)) <= 2);
     }
     assert!(cluster.delta_byte_count < 2000, "{} bytes", cluster.delta_byte_count);
 }
