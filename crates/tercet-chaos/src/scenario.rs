@@ -71,6 +71,7 @@ pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("restart-during-storage-partition", Available, "partition:storage-2/compute@0s kill:zone-a@2s+500ms"),
     ("leader-without-storage", Available, "partition:leader/storage@0s kill:compute-0@0s"),
     ("leader-without-compute", Available, "partition:leader/compute@0s kill:compute-0@0s"),
+    ("leader-without-reports", Available, "one-way:storage,compute/leader@0s+12s kill:compute-0@0s"),
     ("partition-all-zones", NoQuorum, "partition:zone-a@0s partition:zone-b@0s+6s"),
     ("one-way-compute", Available, "one-way:compute-0@0s; one-way:others/compute-1@0s"),
     ("one-way-zone", Available, "one-way:leader-zone@0s; one-way:others/leader-zone@0s"),

@@ -2,6 +2,7 @@
 //!
 //! A client sends [`Hello`] to every controller. Each keeps the connection open and sends
 //! `Welcome` if and when it is the leader, so a client learns of an election without polling.
+//! A client that finds no leader asks the followers to relay its session.
 //! Enum variants are encoded by index: add new ones at the end.
 
 use std::io;
@@ -74,6 +75,8 @@ pub enum ClientMessage {
         incarnation: Incarnation,
         report: Option<Arc<ComputeReport>>,
     },
+    /// Before `Welcome`: whether a follower should forward the session to the leader.
+    SetRelayRequested(bool),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,9 +102,10 @@ pub enum Response {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ServerMessage {
-    /// The sender is the leader of `term`.
+    /// The sender is the leader of `term`, or a follower that relays to it.
     Welcome {
         term: u64,
+        is_relayed: bool,
     },
     /// From a follower: the current members, which the client's configuration may lack.
     Members(Vec<String>),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_cluster::Topology;
-use tercet_cluster::message::{Hello, ServerMessage};
+use tercet_cluster::message::{ClientMessage, Hello, ServerMessage};
 use tercet_net::{Connection, Network, Service};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -21,13 +21,24 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(300);
 const STANDBY_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the wait on a connection that a partition has left in retransmission backoff.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a client is without a leader before it asks the followers to relay. An election that
+/// follows the leader's failure has normally ended by then.
+const RELAY_DELAY: Duration = Duration::from_millis(500);
 const WRONG_CLUSTER_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Limits the rate of reconnection to a leader that refuses the session, or that is deposed.
 const MIN_SESSION_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A client prefers the session with the greater value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+pub struct SessionRank {
+    term: u64,
+    is_direct: bool,
+}
+
 pub struct Leader {
+    /// Of the leader, or of the follower that relays to it.
     pub address: String,
-    pub term: u64,
+    pub rank: SessionRank,
     pub connection: Connection,
     /// Dropping it starts the next connection to `address`.
     pub guard: oneshot::Sender<()>,
@@ -92,11 +103,17 @@ impl Discovery {
         self.has_leader.send_if_modified(update) != has_leader
     }
 
-    /// Waits until a controller is the leader of `min_term` or a later term. Cancellation-safe.
-    pub async fn find_leader(&mut self, min_term: u64) -> Leader {
+    /// Waits for a session that outranks `current`, or for any of the same term while the client has
+    /// no leader. Cancellation-safe.
+    pub async fn find_leader(&mut self, current: SessionRank) -> Leader {
         loop {
             match self.events.recv().await.expect("`probe` holds a sender") {
-                Event::Leader(leader) if leader.term >= min_term => return leader,
+                Event::Leader(leader)
+                    if leader.rank > current
+                        || (leader.rank.term == current.term && !*self.has_leader.borrow()) =>
+                {
+                    return leader;
+                }
                 Event::Leader(_) => {}
                 Event::Members(addresses) => self.add_addresses(&addresses),
             }
@@ -117,10 +134,10 @@ impl Probe {
         let mut delay = MIN_RETRY_DELAY;
         loop {
             match self.request_session(&address).await {
-                Ok((term, connection)) => {
+                Ok((rank, connection)) => {
                     let earliest_retry_time = Instant::now() + MIN_SESSION_INTERVAL;
                     let (guard, session_end) = oneshot::channel();
-                    let leader = Leader { address: address.clone(), term, connection, guard };
+                    let leader = Leader { address: address.clone(), rank, connection, guard };
                     _ = self.event_sender.send(Event::Leader(leader));
                     _ = session_end.await;
                     sleep_until(earliest_retry_time).await;
@@ -142,21 +159,37 @@ impl Probe {
         }
     }
 
-    async fn request_session(&self, address: &str) -> io::Result<(u64, Connection)> {
+    async fn request_session(&self, address: &str) -> io::Result<(SessionRank, Connection)> {
         let connection = self.network.connect(address, Service::Controller).await?;
         tokio::select! {
             biased;
             result = self.wait_for_welcome(connection) => result,
-            () = wait_for_attempt_timeout(self.has_leader.clone()) => Err(io::ErrorKind::TimedOut.into()),
+            () = wait_for_leader_absence(self.has_leader.clone(), ATTEMPT_TIMEOUT) => {
+                Err(io::ErrorKind::TimedOut.into())
+            }
         }
     }
 
-    async fn wait_for_welcome(&self, mut connection: Connection) -> io::Result<(u64, Connection)> {
+    async fn wait_for_welcome(
+        &self,
+        mut connection: Connection,
+    ) -> io::Result<(SessionRank, Connection)> {
         let expected = self.topology.borrow().cluster_id;
         connection.send(&Hello { cluster_id: expected }).await?;
+        let mut is_relay_requested = false;
         loop {
-            match connection.receive().await? {
-                ServerMessage::Welcome { term } => return Ok((term, connection)),
+            let message = tokio::select! {
+                message = connection.receive() => message?,
+                () = self.wait_for_relay_change(is_relay_requested) => {
+                    is_relay_requested = !is_relay_requested;
+                    connection.send(&ClientMessage::SetRelayRequested(is_relay_requested)).await?;
+                    continue;
+                }
+            };
+            match message {
+                ServerMessage::Welcome { term, is_relayed } => {
+                    return Ok((SessionRank { term, is_direct: !is_relayed }, connection));
+                }
                 ServerMessage::Members(members) => {
                     _ = self.event_sender.send(Event::Members(members))
                 }
@@ -168,13 +201,22 @@ impl Probe {
             }
         }
     }
+
+    async fn wait_for_relay_change(&self, is_relay_requested: bool) {
+        let mut has_leader = self.has_leader.clone();
+        if is_relay_requested {
+            _ = has_leader.wait_for(|&value| value).await;
+        } else {
+            wait_for_leader_absence(has_leader, RELAY_DELAY).await;
+        }
+    }
 }
 
-/// Returns once the client has had no leader for `ATTEMPT_TIMEOUT`.
-async fn wait_for_attempt_timeout(mut has_leader: watch::Receiver<bool>) {
+/// Returns once the client has had no leader for `duration`.
+async fn wait_for_leader_absence(mut has_leader: watch::Receiver<bool>, duration: Duration) {
     loop {
         _ = has_leader.wait_for(|value| !value).await;
-        if timeout(ATTEMPT_TIMEOUT, has_leader.changed()).await.is_err() {
+        if timeout(duration, has_leader.changed()).await.is_err() {
             return;
         }
     }

@@ -18,7 +18,7 @@ use tercet_net::{Connection, Network, Sender};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::discovery::{Discovery, Leader};
+use crate::discovery::{Discovery, Leader, SessionRank};
 
 /// After this much silence the client suspects its idle connections to the followers too. It keeps
 /// its session meanwhile: reconnecting would only add to the load of a slow leader.
@@ -94,9 +94,9 @@ impl SessionDriver {
 
     pub async fn run(mut self) {
         let mut next_leader = self.wait_for_leader().await;
-        while let Some(Leader { address, term, connection, guard }) = next_leader {
-            tracing::debug!(address, term, "connected to the controller leader");
-            let result = self.run_session(connection, term).await;
+        while let Some(Leader { address, rank, connection, guard }) = next_leader {
+            tracing::debug!(address, ?rank, "connected to the controller leader");
+            let result = self.run_session(connection, rank).await;
             drop(guard);
             next_leader = match result {
                 Ok(SessionEnd::LeaderFound(leader)) => Some(leader),
@@ -124,7 +124,7 @@ impl SessionDriver {
         self.discovery.set_has_leader(false);
         loop {
             tokio::select! {
-                leader = self.discovery.find_leader(0) => return Some(leader),
+                leader = self.discovery.find_leader(SessionRank::default()) => return Some(leader),
                 Ok(()) = self.report.changed() => self.report_time = Instant::now(),
                 request = self.requests.recv() => {
                     self.remove_cancelled_requests();
@@ -134,7 +134,11 @@ impl SessionDriver {
         }
     }
 
-    async fn run_session(&mut self, connection: Connection, term: u64) -> io::Result<SessionEnd> {
+    async fn run_session(
+        &mut self,
+        connection: Connection,
+        rank: SessionRank,
+    ) -> io::Result<SessionEnd> {
         let Connection { mut sender, mut receiver } = connection;
         let mut silence_deadline = self.record_leader_contact();
         let Topology { cluster_id, version: topology_version, .. } = **self.topology.borrow();
@@ -179,7 +183,7 @@ impl SessionDriver {
                     }
                     silence_deadline = Instant::now() + (SESSION_TIMEOUT - LEADER_SILENCE_TIMEOUT);
                 }
-                leader = self.discovery.find_leader(term + 1) => {
+                leader = self.discovery.find_leader(rank) => {
                     return Ok(SessionEnd::LeaderFound(leader));
                 }
             }

@@ -23,7 +23,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Controller;
-use crate::raft::{CommandBatch, Connectivity, QUORUM_TIMEOUT, Raft, RaftNode, compute_member_id};
+use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, compute_member_id};
 
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROPOSAL_QUEUE_CAPACITY: usize = 16_384;
@@ -78,7 +78,6 @@ pub async fn run_leader_terms(controller: &Controller, raft: &Raft) -> anyhow::R
             result = lead_cluster(controller, raft, term) => result,
             result = monitor_quorum(raft, term) => result,
         };
-        *controller.node.connectivity.lock() = Connectivity::Unknown;
         if controller.leader.send_replace(None).is_some() {
             tracing::warn!(term, %error, "no longer the leader");
         }
@@ -217,9 +216,6 @@ impl Leader {
     fn plan_commands(&self) -> Vec<Command> {
         let topology = self.node.history.borrow().topology.clone();
         let mut commands = self.planner.lock().plan_commands(read_time(), &topology);
-        let isolation_duration = self.planner.lock().get_isolation_duration();
-        *self.node.connectivity.lock() =
-            isolation_duration.map_or(Connectivity::Sufficient, Connectivity::Isolated);
         let addresses = self.node.get_members();
         if addresses != topology.controller_addresses {
             commands.push(Command::Leader(LeaderCommand::SetControllerAddresses(addresses)));

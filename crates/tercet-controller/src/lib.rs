@@ -7,6 +7,7 @@ mod config;
 mod leader;
 mod monitoring;
 mod raft;
+mod relay;
 mod session;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 pub use crate::config::{BalanceCriterion, ControllerConfig};
 use crate::leader::Leader;
 use crate::raft::RaftNode;
+use crate::relay::RelayFactory;
 
 const MAX_SESSION_THREAD_COUNT: usize = 2;
 
@@ -25,6 +27,7 @@ const MAX_SESSION_THREAD_COUNT: usize = 2;
 struct Controller {
     config: ControllerConfig,
     node: Arc<RaftNode>,
+    relays: RelayFactory,
     /// Serves clients, so that thousands of them cannot delay Raft on the main thread.
     session_runtime: Handle,
     /// Set while this controller is the leader and has a quorum.
@@ -54,8 +57,8 @@ async fn run_controller(config: ControllerConfig, session_runtime: Handle) -> an
         session_runtime.spawn(async move { listener_network.bind(&address).await }).await??;
     listener.set_runtime(Service::Raft, Handle::current());
     let node = Arc::new(RaftNode::open(&config.node, &config.data_dir, network.clone())?);
-    let controller =
-        Arc::new(Controller { config, node, session_runtime, leader: watch::Sender::new(None) });
+    let (relays, leader) = (RelayFactory::new(network.clone()), watch::Sender::new(None));
+    let controller = Arc::new(Controller { config, node, relays, session_runtime, leader });
     monitoring::spawn_server(&controller, network).await?;
     controller.session_runtime.spawn(accept_connections(
         controller.clone(),

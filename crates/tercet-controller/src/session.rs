@@ -26,6 +26,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 const MIN_ANSWER_INTERVAL: Duration = Duration::from_millis(850);
 /// In a large cluster, a node gets the changes on which it need not act after this delay, together.
 const DELTA_DELAY: Duration = Duration::from_millis(400);
+/// A node whose reports stop gets no messages. If only that direction has failed, the silence makes
+/// the node request a relay.
+const REPORT_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub async fn serve_client(
     controller: &Controller,
@@ -36,9 +39,21 @@ pub async fn serve_client(
     if leadership.borrow().is_none() {
         connection.send(&ServerMessage::Members(controller.node.get_members())).await?;
     }
-    let leader = tokio::select! {
-        leader = leadership.wait_for(Option::is_some) => leader?.clone().expect("checked by wait_for"),
-        _ = connection.receive::<ClientMessage>() => return Ok(()),
+    let mut is_relay_requested = false;
+    let leader = loop {
+        if let Some(leader) = leadership.borrow_and_update().clone() {
+            break leader;
+        }
+        tokio::select! {
+            result = leadership.changed() => result?,
+            message = connection.receive() => match message? {
+                ClientMessage::SetRelayRequested(value) => is_relay_requested = value,
+                _ => bail!("expected SetRelayRequested before Welcome"),
+            },
+            relay = controller.relays.open_relay(&controller.node, hello), if is_relay_requested => {
+                return Ok(relay.serve_client(&controller.node, connection).await?);
+            }
+        }
     };
     let cluster_id = controller.node.history.borrow().topology.cluster_id;
     if ![cluster_id, ClusterId::default()].contains(&hello.cluster_id) {
@@ -72,11 +87,16 @@ struct Session {
 impl Session {
     async fn run(&mut self) -> anyhow::Result<()> {
         let leader = self.leader.clone();
-        self.connection.send(&ServerMessage::Welcome { term: leader.term }).await?;
-        let ClientMessage::Subscribe { cluster_id, topology_version } =
-            self.connection.receive().await?
-        else {
-            bail!("the first message is not Subscribe");
+        let welcome = ServerMessage::Welcome { term: leader.term, is_relayed: false };
+        self.connection.send(&welcome).await?;
+        let (cluster_id, topology_version) = loop {
+            match self.connection.receive().await? {
+                ClientMessage::Subscribe { cluster_id, topology_version } => {
+                    break (cluster_id, topology_version);
+                }
+                ClientMessage::SetRelayRequested(_) => {}
+                _ => bail!("the first message is not Subscribe"),
+            }
         };
         let expected = self.history.borrow().topology.cluster_id;
         ensure!(
@@ -87,13 +107,15 @@ impl Session {
         self.history.mark_changed();
 
         let mut requests = FuturesUnordered::new();
-        let mut send_time = Instant::now();
+        let (mut send_time, mut receive_time) = (Instant::now(), Instant::now());
         let mut heartbeat = pin!(sleep(HEARTBEAT_INTERVAL));
         // The jitter spreads the sessions' writes over time.
         let delta_delay = DELTA_DELAY.mul_f64(rand::random_range(0.5..1.0));
         loop {
+            let is_silent = self.node.is_some() && receive_time.elapsed() > REPORT_SILENCE_TIMEOUT;
             let message = tokio::select! {
                 message = self.connection.receive(), if requests.len() < MAX_PENDING_REQUEST_COUNT => {
+                    receive_time = Instant::now();
                     match message? {
                         ClientMessage::Request { request_id, request } => {
                             let response = leader.handle_request(request);
@@ -109,7 +131,7 @@ impl Session {
                 Some((request_id, response)) = requests.next() => {
                     Some(ServerMessage::Response { request_id, response: response? })
                 }
-                _ = self.history.changed() => {
+                _ = self.history.changed(), if !is_silent => {
                     if self.can_delay_topology() {
                         let deadline = Instant::now() + delta_delay;
                         if deadline < heartbeat.deadline() {
@@ -119,7 +141,7 @@ impl Session {
                     }
                     None
                 }
-                () = &mut heartbeat => Some(ServerMessage::Heartbeat),
+                () = &mut heartbeat, if !is_silent => Some(ServerMessage::Heartbeat),
             };
             self.enqueue_topology()?;
             if let Some(message) = message {

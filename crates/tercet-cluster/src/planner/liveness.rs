@@ -4,16 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_log::{Incarnation, NodeId, QUORUM_SIZE, SLOT_COUNT, Time};
+use tercet_log::{Incarnation, NodeId, QUORUM_SIZE, Time};
 
 use crate::{ComputeReport, Placement, ReplicaSet, StorageReport, Topology};
 
 /// Three report intervals each.
 const STORAGE_REPORT_TIMEOUT: Duration = Duration::from_millis(750);
 const COMPUTE_REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
-
-/// In a large cluster some replica set often lacks two nodes, which says nothing about the leader.
-const MIN_ISOLATED_SLOT_COUNT: usize = SLOT_COUNT / 20;
 
 pub type Process = (NodeId, Incarnation);
 
@@ -224,24 +221,6 @@ impl<'a> Liveness<'a> {
     pub fn is_target_blocked(&self, node: NodeId, placement: &Placement) -> bool {
         let (health, zones) = (self.get_compute_health(node), self.find_writable_zones(placement));
         health.is_available() && zones.is_quorum() && !health.can_commit(zones)
-    }
-
-    /// Whether many slots are not known to be served, and this leader cannot reassign them because it
-    /// lacks the reports of a quorum of writable replicas, or of every compute node.
-    pub fn is_leader_isolated(&self, topology: &Topology) -> bool {
-        let has_candidate = self.compute.values().any(ComputeHealth::is_available);
-        let ranges = topology.slots.ranges().iter().filter(|(_, placement)| {
-            if has_candidate {
-                !self.has_replica_quorum(placement, StorageReport::is_disk_usable)
-                    && placement
-                        .replicas
-                        .iter()
-                        .any(|&node| self.get_storage_report(node).is_none())
-            } else {
-                !placement.is_claimed() || !self.is_owner_renewing(placement)
-            }
-        });
-        ranges.map(|(range, _)| range.slot_count()).sum::<usize>() >= MIN_ISOLATED_SLOT_COUNT
     }
 
     /// Whether the assigned owner renews its leases with a quorum of the replicas.

@@ -67,7 +67,6 @@ impl Default for PlannerConfig {
 pub struct Planner {
     config: PlannerConfig,
     last_plan_time: Time,
-    isolation_start_time: Option<Time>,
     tolerance: Tolerance,
     reports: Reports,
     load: LoadTracker,
@@ -99,7 +98,6 @@ impl Planner {
         Self {
             config,
             last_plan_time: now,
-            isolation_start_time: None,
             tolerance: Tolerance::Automatic,
             reports: Reports::default(),
             load: LoadTracker::default(),
@@ -149,25 +147,14 @@ impl Planner {
         self.tolerance = Tolerance::Strict;
     }
 
-    /// For how long this leader has lacked the reports that it needs to restore service, as of the
-    /// last round. Another controller may have them, if the cause is a partition.
-    pub fn get_isolation_duration(&self) -> Option<Duration> {
-        self.isolation_start_time.map(|time| self.last_plan_time.duration_since(time))
-    }
-
     pub fn plan_commands(&mut self, now: Time, topology: &Topology) -> Vec<Command> {
         if now.duration_since(self.last_plan_time) > PAUSE_THRESHOLD {
             self.membership.reset_failure_timers();
             self.takeovers.reset_failure_timers();
-            self.isolation_start_time = None;
         }
         self.last_plan_time = now;
         self.reports.remove_expired(now);
         let liveness = &Liveness::new(&self.reports, topology);
-        self.isolation_start_time = self
-            .isolation_start_time
-            .or(Some(now))
-            .filter(|_| liveness.is_leader_isolated(topology));
         let tolerance = std::mem::replace(&mut self.tolerance, Tolerance::Automatic);
         let config = &self.config;
         let mut round = Round { now, config, topology, liveness, tolerance, commands: Vec::new() };

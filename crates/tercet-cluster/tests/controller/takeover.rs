@@ -198,37 +198,6 @@ fn lets_owner_reconnect_only_while_two_replicas_have_rejoined() {
 }
 
 #[test]
-fn reports_isolation_only_when_it_cannot_restore_service() {
-    let mut cluster = MockCluster::start(2, 3);
-    let [first, second, _] = cluster.get_placement(0).replicas;
-    let (owner, other_owner) = (cluster.get_owner(0), cluster.get_owner(16_000));
-    for (node, state, is_partitioned, expected) in [
-        (first, ProcessState::Running, true, false),
-        (second, ProcessState::Running, true, true),
-        (second, ProcessState::Running, false, false),
-        (other_owner, ProcessState::Running, true, false),
-        (owner, ProcessState::Killed, false, true),
-    ] {
-        let node = cluster.get_node_mut(node);
-        (node.state, node.is_partitioned_from_leader) = (state, is_partitioned);
-        cluster.run_for(2 * SECOND);
-        assert_eq!(cluster.planner.get_isolation_duration().is_some(), expected);
-    }
-}
-
-#[test]
-fn one_failed_replica_set_of_many_is_not_isolation() {
-    let mut cluster = MockCluster::start(60, 90);
-    for (slot, expected) in [(0, false), (8000, true)] {
-        for node in &cluster.get_placement(slot).replicas[..2] {
-            cluster.get_node_mut(*node).is_partitioned_from_leader = true;
-        }
-        cluster.run_for(2 * SECOND);
-        assert_eq!(cluster.planner.get_isolation_duration().is_some(), expected);
-    }
-}
-
-#[test]
 fn does_not_count_leader_pause_as_silence() {
     let mut cluster = MockCluster::start(3, 3);
     cluster.get_node_mut(cluster.get_owner(0)).state = ProcessState::Paused;

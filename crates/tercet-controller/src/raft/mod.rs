@@ -26,7 +26,6 @@ use tercet_net::{Connection, Network, NodeConfig};
 use tokio::sync::watch;
 
 use self::log_store::LogStore;
-pub use self::peers::Connectivity;
 use self::peers::{PeerHealth, PeerSample};
 use self::rpc::{ConnectionPool, PeerClientFactory, PeerRequest};
 use self::state_machine::StateMachine;
@@ -71,7 +70,6 @@ pub struct RaftNode {
     pool: ConnectionPool,
     store: LogStore,
     pub history: watch::Sender<TopologyHistory>,
-    pub connectivity: Mutex<Connectivity>,
     /// Set after admission.
     member: OnceLock<Member>,
     peers: Mutex<BTreeMap<String, PeerSample>>,
@@ -94,7 +92,6 @@ impl RaftNode {
             pool: ConnectionPool::new(network),
             store,
             history: watch::Sender::default(),
-            connectivity: Mutex::new(Connectivity::Unknown),
             member: OnceLock::new(),
             peers: Mutex::default(),
         })
@@ -209,6 +206,17 @@ impl RaftNode {
             "this controller is copying the log"
         );
         Ok(())
+    }
+
+    /// The address of the leader, if it is another controller that is in contact with this one.
+    pub fn find_remote_leader(&self) -> Option<String> {
+        let receiver = self.member.get()?.raft.metrics();
+        let id = {
+            let metrics = receiver.borrow_watched();
+            let is_in_contact = metrics.last_leader_contact?.elapsed() < QUORUM_TIMEOUT;
+            metrics.current_leader.filter(|_| is_in_contact)?
+        };
+        self.get_peer_addresses().into_iter().find(|address| compute_member_id(address) == id)
     }
 
     pub fn get_raft(&self) -> anyhow::Result<&Raft> {

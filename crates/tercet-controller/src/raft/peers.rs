@@ -1,4 +1,4 @@
-//! Measures the other controllers, and transfers leadership away from a slow or isolated leader.
+//! Measures the other controllers, and transfers leadership away from a slow leader.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,22 +28,9 @@ const MAX_SLOW_SAMPLE_COUNT: u32 = 3;
 const SESSIONS_PER_TOLERANCE_STEP: usize = 250;
 /// Each new leader restarts the failure timers, so transfers must be rare.
 const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(10);
-const ISOLATION_TIMEOUT: Duration = Duration::from_secs(2);
-/// If the nodes are really down, every leader is isolated, and the rotation must slow down.
-const ISOLATION_BACKOFF_FACTOR: u32 = 4;
-
-/// Whether a controller receives the reports that a leader needs.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Connectivity {
-    /// Nodes report only to the leader.
-    Unknown,
-    Sufficient,
-    Isolated(Duration),
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PeerHealth {
-    connectivity: Connectivity,
     zone: String,
     is_admitted: bool,
     /// An estimate of the commit latency that the controller would have as the leader.
@@ -67,7 +54,6 @@ impl RaftNode {
         let peers = self.peers.lock();
         let round_trips = peers.values().filter(|peer| peer.is_up()).map(|peer| peer.round_trip);
         PeerHealth {
-            connectivity: *self.connectivity.lock(),
             zone: self.zone.clone(),
             is_admitted: self.member.get().is_some(),
             commit_delay: round_trips.min().unwrap_or_default()
@@ -101,24 +87,6 @@ impl RaftNode {
         self.get_members().into_iter().map(get_status).collect()
     }
 
-    /// Returns a successor once this leader has been isolated for `timeout`, and updates `timeout`.
-    fn check_isolation(&self, timeout: &mut Duration) -> Option<String> {
-        let peers = self.peers.lock();
-        let peers = peers.iter().filter(|(_, peer)| peer.is_up());
-        let connectivity = *self.connectivity.lock();
-        let mut connectivities =
-            peers.clone().map(|(_, peer)| peer.health.connectivity).chain([connectivity]);
-        if connectivities.any(|connectivity| connectivity == Connectivity::Sufficient) {
-            *timeout = ISOLATION_TIMEOUT;
-        }
-        if !matches!(connectivity, Connectivity::Isolated(duration) if duration >= *timeout) {
-            return None;
-        }
-        *timeout = timeout.saturating_mul(ISOLATION_BACKOFF_FACTOR);
-        // The next address in cyclic order, so that every controller is tried.
-        peers.map(|(address, _)| address).min_by_key(|&address| *address < self.address).cloned()
-    }
-
     /// A voter whose commit delay is much lower than `commit_delay`.
     fn find_faster_peer(&self, commit_delay: Duration) -> Option<String> {
         let peers = self.peers.lock();
@@ -133,7 +101,6 @@ impl RaftNode {
 pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
     let mut samplers = BTreeMap::new();
     let mut slow_sample_count = 0;
-    let mut isolation_timeout = ISOLATION_TIMEOUT;
     let mut election_time = Instant::now();
     loop {
         let addresses = node.get_peer_addresses();
@@ -162,9 +129,6 @@ pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
             tracing::warn!(?commit_delay, successor, "commits are slow: transferring leadership");
             slow_sample_count = 0;
             // This fails only if Raft has stopped, which ends the process.
-            _ = raft.trigger().transfer_leader(compute_member_id(&successor)).await;
-        } else if let Some(successor) = node.check_isolation(&mut isolation_timeout) {
-            tracing::warn!(successor, "too few nodes are reachable: transferring leadership");
             _ = raft.trigger().transfer_leader(compute_member_id(&successor)).await;
         }
     }

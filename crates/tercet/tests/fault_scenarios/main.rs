@@ -47,6 +47,7 @@ define_scenario_tests! {
     restart_during_storage_partition,
     leader_without_storage,
     leader_without_compute,
+    leader_without_reports,
     partition_all_zones,
     one_way_compute,
     one_way_zone,
