@@ -24,8 +24,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// In a large cluster, a heartbeat answers the first report after this much silence, so that it
 /// shares a packet with the report's TCP acknowledgement.
 const MIN_ANSWER_INTERVAL: Duration = Duration::from_millis(850);
-/// In a large cluster, a node gets the changes on which it need not act after this delay, together.
-const DELTA_DELAY: Duration = Duration::from_millis(400);
+/// In a large cluster, the changes on which a node need not act answer its reports too, at most this
+/// often. A new version then wakes only the sessions that it affects.
+const MIN_DELTA_INTERVAL: Duration = Duration::from_millis(400);
 /// A node whose reports stop gets no messages. If only that direction has failed, the silence makes
 /// the node request a relay.
 const REPORT_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -61,8 +62,9 @@ pub async fn serve_client(
     }
 
     let history = controller.node.history.subscribe();
+    let (sent_version, urgent_changes, compute_process) = Default::default();
     let mut session =
-        Session { connection, leader, history, sent_version: 0, node: None, compute_process: None };
+        Session { connection, leader, history, sent_version, urgent_changes, compute_process };
     let result = tokio::select! {
         result = session.run() => result,
         _ = leadership.changed() => Ok(()),
@@ -79,8 +81,8 @@ struct Session {
     leader: Arc<Leader>,
     history: watch::Receiver<TopologyHistory>,
     sent_version: u64,
-    /// Known from the first report.
-    node: Option<NodeId>,
+    /// Set by the first report, which identifies the node.
+    urgent_changes: Option<watch::Receiver<()>>,
     compute_process: Option<(NodeId, Incarnation)>,
 }
 
@@ -109,10 +111,16 @@ impl Session {
         let mut requests = FuturesUnordered::new();
         let (mut send_time, mut receive_time) = (Instant::now(), Instant::now());
         let mut heartbeat = pin!(sleep(HEARTBEAT_INTERVAL));
-        // The jitter spreads the sessions' writes over time.
-        let delta_delay = DELTA_DELAY.mul_f64(rand::random_range(0.5..1.0));
+        let mut next_delta_time = Instant::now();
         loop {
-            let is_silent = self.node.is_some() && receive_time.elapsed() > REPORT_SILENCE_TIMEOUT;
+            let is_silent =
+                self.urgent_changes.is_some() && receive_time.elapsed() > REPORT_SILENCE_TIMEOUT;
+            let topology_change = async {
+                match &mut self.urgent_changes {
+                    Some(changes) if leader.is_cluster_large() => changes.changed().await,
+                    _ => self.history.changed().await,
+                }
+            };
             let message = tokio::select! {
                 message = self.connection.receive(), if requests.len() < MAX_PENDING_REQUEST_COUNT => {
                     receive_time = Instant::now();
@@ -120,27 +128,23 @@ impl Session {
                         ClientMessage::Request { request_id, request } => {
                             let response = leader.handle_request(request);
                             requests.push(async move { (request_id, response.await) });
+                            continue;
                         }
                         report => self.handle_report(report)?,
                     }
-                    if send_time.elapsed() < MIN_ANSWER_INTERVAL {
+                    if receive_time >= next_delta_time && self.history.has_changed()? {
+                        next_delta_time = receive_time + MIN_DELTA_INTERVAL;
+                        None
+                    } else if receive_time >= send_time + MIN_ANSWER_INTERVAL {
+                        Some(ServerMessage::Heartbeat)
+                    } else {
                         continue;
                     }
-                    Some(ServerMessage::Heartbeat)
                 }
                 Some((request_id, response)) = requests.next() => {
                     Some(ServerMessage::Response { request_id, response: response? })
                 }
-                _ = self.history.changed(), if !is_silent => {
-                    if self.can_delay_topology() {
-                        let deadline = Instant::now() + delta_delay;
-                        if deadline < heartbeat.deadline() {
-                            heartbeat.as_mut().reset(deadline);
-                        }
-                        continue;
-                    }
-                    None
-                }
+                _ = topology_change, if !is_silent => None,
                 () = &mut heartbeat, if !is_silent => Some(ServerMessage::Heartbeat),
             };
             self.enqueue_topology()?;
@@ -156,28 +160,23 @@ impl Session {
         }
     }
 
-    fn can_delay_topology(&self) -> bool {
-        self.leader.is_cluster_large()
-            && self.node.is_some_and(|node| {
-                self.history.borrow().get_required_version(node) <= self.sent_version
-            })
-    }
-
     fn handle_report(&mut self, message: ClientMessage) -> anyhow::Result<()> {
-        let mut planner = self.leader.planner.lock();
-        match message {
+        let planner = &self.leader.planner;
+        let node = match message {
             ClientMessage::StorageReport { node, report } => {
-                self.node = Some(node);
-                if planner.handle_storage_report(read_time(), node, report) {
+                if planner.lock().handle_storage_report(read_time(), node, report) {
                     self.leader.plan_request.notify_one();
                 }
+                node
             }
             ClientMessage::ComputeReport { node, incarnation, report } => {
-                (self.node, self.compute_process) = (Some(node), Some((node, incarnation)));
-                planner.handle_compute_report(read_time(), node, incarnation, report);
+                self.compute_process = Some((node, incarnation));
+                planner.lock().handle_compute_report(read_time(), node, incarnation, report);
+                node
             }
             _ => bail!("expected a request or a report"),
-        }
+        };
+        self.urgent_changes.get_or_insert_with(|| self.history.borrow().watch_urgent_changes(node));
         Ok(())
     }
 

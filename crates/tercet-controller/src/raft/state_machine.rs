@@ -9,6 +9,7 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use parking_lot::Mutex;
 use tercet_cluster::message::Payload;
 use tercet_cluster::{ClusterState, Topology};
 use tercet_log::NodeId;
@@ -26,10 +27,7 @@ pub struct TopologyHistory {
     encoded_topology: OnceLock<Payload>,
     /// Each encoded delta with its base version.
     deltas: VecDeque<(u64, Payload)>,
-    /// For each node, the last version that changed one of its slots.
-    slot_versions: BTreeMap<NodeId, u64>,
-    /// The last version that changed users, settings or functions.
-    metadata_version: u64,
+    urgent_changes: Mutex<BTreeMap<NodeId, watch::Sender<()>>>,
 }
 
 impl TopologyHistory {
@@ -43,9 +41,9 @@ impl TopologyHistory {
         self.encoded_topology.get_or_init(|| Payload::encode(&self.topology)).clone()
     }
 
-    /// The last version on which `node` must act.
-    pub fn get_required_version(&self, node: NodeId) -> u64 {
-        self.slot_versions.get(&node).copied().unwrap_or(0).max(self.metadata_version)
+    /// Signals the versions that change a slot of `node`, or users, settings or functions.
+    pub fn watch_urgent_changes(&self, node: NodeId) -> watch::Receiver<()> {
+        self.urgent_changes.lock().entry(node).or_default().subscribe()
     }
 
     /// Returns whether `topology` is a new version.
@@ -58,11 +56,12 @@ impl TopologyHistory {
         }
         let delta = topology.compute_delta(&self.topology);
         self.deltas.push_back((self.topology.version, Payload::encode(&delta)));
-        let nodes = topology.find_affected_nodes(&self.topology).into_iter();
-        self.slot_versions.extend(nodes.map(|node| (node, topology.version)));
+        let senders = self.urgent_changes.get_mut();
         if topology.metadata != self.topology.metadata {
-            self.metadata_version = topology.version;
+            senders.retain(|_, sender| sender.send(()).is_ok());
         }
+        let nodes = topology.find_affected_nodes(&self.topology);
+        nodes.iter().filter_map(|node| senders.get(node)).for_each(|sender| _ = sender.send(()));
         self.encoded_topology.take();
         self.topology = topology.clone();
         true
