@@ -75,6 +75,11 @@ impl Placement {
         self.advertised_owner == Some(self.assigned_owner)
     }
 
+    /// Whether a new epoch is due to a handoff or a replica change, and so must cause no error.
+    pub fn is_change_planned(&self) -> bool {
+        self.handoff.is_some() || self.replica_change.is_some()
+    }
+
     /// The replicas that the assigned owner counts for promises, commits and leases.
     pub fn iter_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
         let excluded = self.replica_change.filter(|change| change.is_switching);

@@ -195,8 +195,11 @@ pub struct LeaseGrant {
     pub wall_clock_ms: u64,
 }
 
+/// The size from which a storage node sends the items that it has gathered as one response.
+pub const READ_RESPONSE_BYTES: usize = 128 << 10;
+
 /// A request on a read connection. `Fetch` requests may be pipelined and are answered in any
-/// order. Streams are paced by TCP flow control, so each uses a connection by itself.
+/// order. Flow control applies to a whole connection, so each stream uses one by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRequest {
     pub request_id: u64,
@@ -231,6 +234,16 @@ pub enum ReadOperation {
     PrepareFetches { slots: Vec<Slot> },
     /// Like `Scan`, but with only the `LargeKey` items of the keys that exceed `min_key_bytes`.
     ListLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
+    /// Allows `count` more responses on this connection, and has none itself. Until the first
+    /// grant, only TCP limits them.
+    GrantResponses { count: u16 },
+}
+
+impl ReadOperation {
+    /// Whether this is a fetch whose whole result may be buffered.
+    pub fn is_bounded_fetch(&self) -> bool {
+        matches!(self, Self::Fetch { max_key_bytes: Some(_), .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

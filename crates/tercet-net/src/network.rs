@@ -76,17 +76,6 @@ impl Network {
 
     /// Fails after 5 s. Callers that must fail over sooner add their own timeout.
     pub async fn connect(&self, address: &str, service: Service) -> io::Result<Connection> {
-        self.connect_with_window(address, service, None).await
-    }
-
-    /// Like [`Self::connect`]. `window_bytes` fixes `SO_RCVBUF`, which Linux doubles, and so bounds
-    /// the bytes that the peer can queue on the network.
-    pub async fn connect_with_window(
-        &self,
-        address: &str,
-        service: Service,
-        window_bytes: Option<usize>,
-    ) -> io::Result<Connection> {
         let preamble =
             Preamble { service, zone: self.zone.to_string(), address: self.address.to_string() };
         let handshake = async {
@@ -99,9 +88,6 @@ impl Network {
             };
             configure_socket(&stream)?;
             SockRef::from(&stream).set_tcp_user_timeout(Some(DELIVERY_TIMEOUT))?;
-            if let Some(window_bytes) = window_bytes {
-                SockRef::from(&stream).set_recv_buffer_size(window_bytes)?;
-            }
             stream.write_all(&preamble.encode()).await?;
             read_version_header(&mut stream).await?;
             match (stream.read_u8().await? != 0, &self.credentials) {

@@ -68,8 +68,7 @@ impl ResidencyManager {
         let (topology, now) = (self.reader.controller.get_topology(), std::time::Instant::now());
         let mut shedder = self.shedder.lock();
         for &slot in slots {
-            // A planned move must cause no error.
-            if topology.slots.get(slot).is_some_and(|placement| placement.handoff.is_none()) {
+            if topology.slots.get(slot).is_some_and(|placement| !placement.is_change_planned()) {
                 shedder.record_takeover(slot, now);
             }
         }

@@ -70,9 +70,10 @@ impl ResidencyManager {
         source: &KeySource,
     ) -> Result<(LoadedKey, Lsn), FetchError> {
         let _permit = self.large_key_permits.acquire().await;
+        let _urgency = self.reader.window.begin_urgent_load();
         let start = Instant::now();
         let range_count =
-            (estimated_bytes / MIN_BYTES_PER_RANGE).clamp(1, self.thread_count as u64);
+            (estimated_bytes / MIN_BYTES_PER_RANGE).clamp(1, self.stream_count as u64);
         let mut ranges = HashRange::ALL.split(range_count).enumerate();
         let mut tasks = JoinSet::new();
         let mut spawn_range = |(range_index, member_range), type_sender| {

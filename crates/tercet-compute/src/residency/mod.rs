@@ -17,6 +17,8 @@ mod preload;
 mod reader;
 mod scans;
 mod shedding;
+mod window;
+mod window_size;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,6 +44,7 @@ use self::metrics::Metrics;
 use self::pacer::Pacer;
 pub(crate) use self::preload::{PreloadTokens, ScannedBatch, Snapshot, Snapshots};
 use self::reader::StorageReader;
+use self::window::LoadWindow;
 use crate::ComputeConfig;
 use crate::replication::SlotLog;
 use crate::slots::Slots;
@@ -50,6 +53,8 @@ use crate::slots::Slots;
 const LARGE_KEY_BYTES: u64 = 1 << 20;
 const MAX_CONCURRENT_LARGE_KEYS: usize = 8;
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+/// Two per replica, so that the link stays busy while a stream connects or waits for the disk.
+const MIN_STREAM_COUNT: usize = 6;
 
 /// One table of a slot. A slot that is lost and claimed again has another generation.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,7 +74,8 @@ pub struct ResidencyManager {
     /// Has its own thread, so that fetches do not queue behind bulk loading.
     pub(crate) fetch_runtime: Handle,
     pub(crate) loader_runtime: Handle,
-    thread_count: usize,
+    /// The limit on concurrent scans, and on the ranges of one large key.
+    stream_count: usize,
     scan_permits: Semaphore,
     large_key_permits: Semaphore,
     background_large_key: tokio::sync::Mutex<()>,
@@ -111,9 +117,11 @@ impl ResidencyManager {
             zone,
             received_bytes,
             pacer,
+            window: Arc::new(LoadWindow::new()),
             slow_nodes: Arc::default(),
         };
         let fetch_runtime = spawn_runtime("fetcher".to_owned())?;
+        let stream_count = thread_count.max(MIN_STREAM_COUNT);
         let manager = Arc::new(Self {
             slots,
             fetch_client: FetchClient::new(reader.clone(), fetch_runtime.clone()),
@@ -124,8 +132,8 @@ impl ResidencyManager {
             shedder: Mutex::default(),
             fetch_runtime,
             loader_runtime: Box::leak(Box::new(loader_runtime)).handle().clone(),
-            thread_count,
-            scan_permits: Semaphore::new(thread_count),
+            stream_count,
+            scan_permits: Semaphore::new(stream_count),
             large_key_permits: Semaphore::new(MAX_CONCURRENT_LARGE_KEYS),
             background_large_key: tokio::sync::Mutex::default(),
             memory: MemoryBudget::new(config.ownership.max_memory.map(|size| size.as_u64()))?,
@@ -142,7 +150,10 @@ impl ResidencyManager {
         round_trips: &[(NodeId, Duration)],
     ) {
         self.reader.update_round_trips(round_trips);
-        self.reader.pacer.lock().adapt_rate(commit_latency);
+        let mut round_trips = Vec::from_iter(round_trips.iter().map(|entry| entry.1));
+        round_trips.sort_unstable();
+        let median_round_trip = round_trips.get(round_trips.len() / 2).copied();
+        self.reader.window.adapt_size(commit_latency, median_round_trip);
     }
 
     pub(crate) fn count_loading_slots(&self) -> u32 {

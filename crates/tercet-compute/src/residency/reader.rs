@@ -1,5 +1,6 @@
 //! Streams `Scan`, `Fetch` and `ReadLog` results from storage nodes.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,13 +15,12 @@ use tercet_net::{Connection, Network, Service};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::pacer::Pacer;
+use super::window::{LoadWindow, WindowShare};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit on the wait for a response, until every replica has been tried. It then grows,
 /// because folding a long list can precede its first byte.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
-/// On a saturated link, appends and lease renewals wait behind the windows of all scans.
-const SCAN_WINDOW_BYTES: usize = 128 << 10;
 
 /// A replica whose round trip exceeds the fastest one's by this much is read last.
 const SLOW_REPLICA_MARGIN: Duration = Duration::from_millis(15);
@@ -40,6 +40,7 @@ pub(super) struct StorageReader {
     pub zone: String,
     pub received_bytes: Counter,
     pub pacer: Arc<Mutex<Pacer>>,
+    pub window: Arc<LoadWindow>,
     pub slow_nodes: Arc<Mutex<Vec<NodeId>>>,
 }
 
@@ -66,18 +67,27 @@ impl StorageReader {
         replicas
     }
 
+    /// A node that is not in `round_trips` is assumed to be like the fastest one of its zone.
     pub fn update_round_trips(&self, round_trips: &[(NodeId, Duration)]) {
-        let fastest = round_trips.iter().map(|entry| entry.1).min().unwrap_or_default();
-        let slow = round_trips.iter().filter(|entry| entry.1 > fastest + SLOW_REPLICA_MARGIN);
-        *self.slow_nodes.lock() = slow.map(|entry| entry.0).collect();
+        let nodes = &self.controller.get_topology().storage_nodes;
+        let mut by_zone = BTreeMap::new();
+        for &(id, round_trip) in round_trips {
+            if let Some(node) = nodes.get(&id) {
+                let fastest = by_zone.entry(&node.zone).or_insert(round_trip);
+                *fastest = round_trip.min(*fastest);
+            }
+        }
+        let by_node = BTreeMap::from_iter(round_trips.iter().copied());
+        let limit = by_zone.values().min().copied().unwrap_or_default() + SLOW_REPLICA_MARGIN;
+        let slow_nodes = (nodes.iter())
+            .filter(|(id, node)| by_node.get(id).or(by_zone.get(&node.zone)) > Some(&limit));
+        *self.slow_nodes.lock() = slow_nodes.map(|(&id, _)| id).collect();
     }
 
     pub async fn connect(&self, node: NodeId, service: Service) -> io::Result<Connection> {
         let node = self.controller.get_topology().storage_nodes.get(&node).cloned();
         let node = node.ok_or_else(|| io::Error::other("the storage node was removed"))?;
-        let window_bytes = (service == Service::Read).then_some(SCAN_WINDOW_BYTES);
-        let connection = self.network.connect_with_window(&node.address, service, window_bytes);
-        timeout(CONNECT_TIMEOUT, connection).await?
+        timeout(CONNECT_TIMEOUT, self.network.connect(&node.address, service)).await?
     }
 
     /// Sends `operation` to a replica of `slot`. Parallel streams pass different values of
@@ -97,21 +107,32 @@ impl StorageReader {
         // Clients wait for the last `ReadLog` of a handoff.
         let is_urgent = matches!(operation, ReadOperation::ReadLog { .. });
         let service = if is_urgent { Service::UrgentRead } else { Service::Read };
-        let mut connection = self.connect(storage_node, service).await?;
-        connection.send(&ReadRequest { request_id: 0, storage_node, operation }).await?;
-        Ok(ReadStream {
-            connection,
+        let mut stream = ReadStream {
+            connection: self.connect(storage_node, service).await?,
+            storage_node,
+            window_share: (!is_urgent).then(|| self.window.add_stream()),
+            has_response: false,
             idle_timeout: IDLE_TIMEOUT * (1 + attempt / REPLICA_COUNT as u32),
             received_bytes: self.received_bytes.clone(),
             pacer: self.pacer.clone(),
             items: Vec::new().into_iter(),
             is_complete: false,
-        })
+        };
+        if !is_urgent {
+            // The first response can take seconds, so it needs no permit.
+            stream.enqueue_request(ReadOperation::GrantResponses { count: 1 })?;
+        }
+        stream.enqueue_request(operation)?;
+        stream.connection.sender.flush().await?;
+        Ok(stream)
     }
 }
 
 pub(super) struct ReadStream {
     connection: Connection,
+    storage_node: NodeId,
+    window_share: Option<WindowShare>,
+    has_response: bool,
     idle_timeout: Duration,
     received_bytes: Counter,
     pacer: Arc<Mutex<Pacer>>,
@@ -120,13 +141,31 @@ pub(super) struct ReadStream {
 }
 
 impl ReadStream {
+    fn enqueue_request(&mut self, operation: ReadOperation) -> io::Result<()> {
+        let request = ReadRequest { request_id: 0, storage_node: self.storage_node, operation };
+        self.connection.sender.enqueue(&request)
+    }
+
+    async fn grant_responses(&mut self) -> io::Result<()> {
+        let Some(window_share) = &mut self.window_share else { return Ok(()) };
+        let count = window_share.renew_permits().await as u16;
+        if count > 0 {
+            self.enqueue_request(ReadOperation::GrantResponses { count })?;
+        }
+        self.connection.sender.flush().await
+    }
+
     pub async fn next_item(&mut self) -> io::Result<Option<ReadItem>> {
         while self.items.len() == 0 && !self.is_complete {
+            if std::mem::replace(&mut self.has_response, true) {
+                self.grant_responses().await?;
+            }
             // A stream that always has data would otherwise keep its thread from short requests.
             tokio::task::yield_now().await;
             let response: ReadResponse =
                 timeout(self.idle_timeout, self.connection.receive()).await??;
             (self.items, self.is_complete) = (response.items.into_iter(), response.is_last);
+            self.window_share.take_if(|_| self.is_complete);
         }
         let item = self.items.next();
         if let Some(ReadItem::Effects { effects, .. }) = &item {

@@ -23,6 +23,8 @@ const SLOTS_PER_SCAN: usize = 64;
 const SPLIT_THRESHOLD_BYTES: u64 = 8 << 20;
 const BYTES_PER_RANGE: u64 = 32 << 20;
 const MAX_RANGES_PER_SLOT: u64 = 1024;
+/// A slot of this size could take over 5 s at the load window's usual minimum rate.
+const URGENT_SLOT_BYTES: u64 = 256 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -36,6 +38,7 @@ struct Scan {
     tables: Vec<TableId>,
     hash_range: HashRange,
     attempt: u32,
+    is_urgent: bool,
 }
 
 enum ScanEnd {
@@ -59,7 +62,12 @@ impl ResidencyManager {
         let (start, slot_count) = (Instant::now(), tables.len());
         self.metrics.loading_slots.inc_by(slot_count as i64);
         let create_job = |tables: &[TableId]| {
-            Job::Scan(Scan { tables: tables.to_vec(), hash_range: HashRange::ALL, attempt: 0 })
+            Job::Scan(Scan {
+                tables: tables.to_vec(),
+                hash_range: HashRange::ALL,
+                attempt: 0,
+                is_urgent: false,
+            })
         };
         let mut jobs: Vec<_> = tables.chunks(SLOTS_PER_SCAN).map(create_job).collect();
         let mut tasks = JoinSet::new();
@@ -96,11 +104,12 @@ impl ResidencyManager {
 
     /// Returns the work that remains.
     async fn run_scan(self: Arc<Self>, scan: Scan, replica_offset: usize) -> Vec<Job> {
-        let Scan { mut tables, hash_range, attempt } = scan;
+        let Scan { mut tables, hash_range, attempt, is_urgent } = scan;
         if attempt > 0 {
             sleep(RETRY_DELAY * attempt.min(50)).await;
         }
         let _permit = self.scan_permits.acquire().await;
+        let _urgency = is_urgent.then(|| self.reader.window.begin_urgent_load());
         let mut targets = Vec::new();
         tables.retain(|&table| {
             let target = self.get_read_target(table.slot).filter(|_| self.is_current(table));
@@ -113,7 +122,7 @@ impl ResidencyManager {
         let Ok(mut stream) =
             self.reader.open_stream(first.slot, operation, replica_offset, attempt).await
         else {
-            return vec![Job::Scan(Scan { tables, hash_range, attempt: attempt + 1 })];
+            return vec![Job::Scan(Scan { tables, hash_range, attempt: attempt + 1, is_urgent })];
         };
         let mut jobs = Vec::new();
         for (index, &table) in tables.iter().enumerate() {
@@ -133,6 +142,7 @@ impl ResidencyManager {
                         tables: tables[index + 1..].to_vec(),
                         hash_range,
                         attempt,
+                        is_urgent,
                     }));
                     break;
                 }
@@ -211,8 +221,10 @@ impl ResidencyManager {
             } else {
                 1
             };
-            let create_job =
-                |hash_range| Job::Scan(Scan { tables: vec![table], hash_range, attempt });
+            let is_urgent = is_large && remaining_bytes > URGENT_SLOT_BYTES;
+            let create_job = |hash_range| {
+                Job::Scan(Scan { tables: vec![table], hash_range, attempt, is_urgent })
+            };
             jobs.extend(HashRange { first, last }.split(range_count).map(create_job));
         }
         jobs

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use tercet_cluster::Placement;
 use tercet_commands::{CommandError, CommandResult};
 use tercet_log::{Slot, Time};
 
@@ -189,10 +190,7 @@ impl SessionState {
 
 /// Most clients pass TRYAGAIN to the application, so a slow planned change delays commands instead.
 fn is_change_planned(node: &Node, slot: Slot) -> bool {
-    let topology = node.controller.get_topology();
-    let placement = topology.slots.get(slot);
-    placement
-        .is_some_and(|placement| placement.handoff.is_some() || placement.replica_change.is_some())
+    node.controller.get_topology().slots.get(slot).is_some_and(Placement::is_change_planned)
 }
 
 pub(crate) fn make_disk_full_error(slot: Slot) -> CommandError {

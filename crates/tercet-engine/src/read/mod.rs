@@ -8,5 +8,5 @@ mod wal_index;
 pub use scan::{ScanRequest, Scanner};
 pub use wal_index::WalIndex;
 
-/// The size at which an `Effects` or `Records` item is emitted.
+/// The size at which a `Records` item is emitted.
 const ITEM_BYTES: usize = 256 << 10;

@@ -5,10 +5,9 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use tercet_data::effect::{Effect, EffectClass};
-use tercet_log::message::ReadItem;
+use tercet_log::message::{READ_RESPONSE_BYTES, ReadItem};
 use tercet_log::{EpochHistory, HashRange, Lsn, Slot};
 
-use super::ITEM_BYTES;
 use crate::engine::Engine;
 use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
@@ -333,9 +332,9 @@ impl MergeOutput for ItemOutput<'_> {
 
     #[inline]
     fn drain(&mut self) -> Result<ControlFlow<()>> {
-        if self.effects.len() >= ITEM_BYTES && self.key_offset.is_none() {
+        if self.effects.len() >= READ_RESPONSE_BYTES && self.key_offset.is_none() {
             self.emit_effects();
-            self.effects.reserve(ITEM_BYTES + ITEM_BYTES / 8);
+            self.effects.reserve(READ_RESPONSE_BYTES + READ_RESPONSE_BYTES / 8);
         }
         Ok(self.flow)
     }

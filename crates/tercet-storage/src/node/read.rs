@@ -4,16 +4,15 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use tercet_engine::fs::FileSystem;
-use tercet_engine::{EngineError, ScanRequest, Selection};
+use tercet_engine::{EngineError, ScanRequest, Scanner, Selection};
 use tercet_log::message::{
-    ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget, RejectionReason,
+    READ_RESPONSE_BYTES, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
+    RejectionReason,
 };
 use tercet_log::{Lsn, Slot};
 
 use super::StorageNode;
 
-/// Items are gathered up to this size, so that thousands of small slots need few messages.
-const RESPONSE_BYTES: usize = 128 << 10;
 const ITEM_OVERHEAD_BYTES: usize = 32;
 
 /// Selects keys by their size in bytes.
@@ -37,7 +36,7 @@ impl ResponseWriter<'_> {
     fn add_item(&mut self, item: ReadItem) -> ControlFlow<()> {
         self.item_bytes += measure_item(&item);
         self.items.push(item);
-        if self.item_bytes >= RESPONSE_BYTES {
+        if self.item_bytes >= READ_RESPONSE_BYTES {
             self.send_response(false);
         }
         if self.is_cancelled { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -85,26 +84,24 @@ impl<F: FileSystem> StorageNode<F> {
             true => Ok(()),
             false => Err(RejectionReason::Unavailable.into()),
         };
+        let mut scan_slots = |targets: &[ReadTarget], selection, filter| {
+            let scanner = match request.operation.is_bounded_fetch() {
+                true => self.engine.create_scanner(),
+                false => self.engine.create_bulk_scanner(),
+            };
+            self.scan_slots(scanner, node_check, targets, selection, filter, &mut writer);
+        };
         match request.operation {
             ReadOperation::Fetch { target, ref key, member_range, max_key_bytes } => {
                 let selection =
                     Selection::Key { key_hash: self.hasher.hash_key(key), key, member_range };
-                self.scan_slots(
-                    node_check,
-                    &[target],
-                    selection,
-                    SizeFilter::AtMost(max_key_bytes),
-                    &mut writer,
-                );
+                scan_slots(&[target], selection, SizeFilter::AtMost(max_key_bytes));
             }
             ReadOperation::Scan { ref targets, hash_range, max_key_bytes } => {
-                let selection = Selection::Range(hash_range);
-                self.scan_slots(
-                    node_check,
+                scan_slots(
                     targets,
-                    selection,
+                    Selection::Range(hash_range),
                     SizeFilter::AtMost(max_key_bytes),
-                    &mut writer,
                 );
             }
             ReadOperation::PrepareFetches { ref slots } => {
@@ -113,28 +110,25 @@ impl<F: FileSystem> StorageNode<F> {
                 _ = self.engine.prepare_fetches(&slots).map_err(convert_error);
             }
             ReadOperation::ListLargeKeys { ref targets, min_key_bytes } => {
-                let filter = SizeFilter::NamesAbove(min_key_bytes);
-                self.scan_slots(node_check, targets, Selection::ALL, filter, &mut writer);
+                scan_slots(targets, Selection::ALL, SizeFilter::NamesAbove(min_key_bytes));
             }
             ReadOperation::ReadLog { ref starts, committed_only } => {
                 self.read_logs(node_check, starts, committed_only, &mut writer);
             }
+            ReadOperation::GrantResponses { .. } => return,
         }
         writer.send_response(true);
     }
 
     fn scan_slots(
         &self,
+        mut scanner: Scanner<F>,
         node_check: Result<(), ReadError>,
         targets: &[ReadTarget],
         selection: Selection<'_>,
         filter: SizeFilter,
         writer: &mut ResponseWriter<'_>,
     ) {
-        let mut scanner = match (selection, filter) {
-            (Selection::Key { .. }, SizeFilter::AtMost(Some(_))) => self.engine.create_scanner(),
-            _ => self.engine.create_bulk_scanner(),
-        };
         for target @ &ReadTarget { slot, min_lsn, .. } in targets {
             let admission = node_check.and_then(|()| self.lock_replica().admit_read(target));
             let result = admission.and_then(|commit_lsn| {

@@ -3,7 +3,7 @@
 
 use std::io;
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tercet_log::message::{ReadOperation, ReadRequest, ReadResponse};
@@ -22,6 +22,9 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) type Responses = Vec<ReadResponse>;
 
+/// The responses that the reader has granted. It is unset for a reader that sends no grants.
+type Credits = OnceLock<Semaphore>;
+
 pub(super) async fn serve_connection(
     server: &Arc<Server>,
     service: Service,
@@ -31,9 +34,10 @@ pub(super) async fn serve_connection(
         Service::UrgentRead => MAX_QUEUED_URGENT_RESPONSES,
         _ => MAX_QUEUED_RESPONSES,
     });
+    let credits = Credits::new();
     tokio::select! {
-        result = receive_requests(server, connection.receiver, response_sender) => Ok(result?),
-        result = send_responses(connection.sender, responses) => Ok(result?),
+        result = receive_requests(server, connection.receiver, response_sender, &credits) => Ok(result?),
+        result = send_responses(connection.sender, responses, &credits) => Ok(result?),
     }
 }
 
@@ -41,12 +45,17 @@ async fn receive_requests(
     server: &Arc<Server>,
     mut receiver: Receiver,
     responses: mpsc::Sender<Responses>,
+    credits: &Credits,
 ) -> io::Result<()> {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
     loop {
         let request: ReadRequest = receiver.receive().await?;
         server.metrics.count_read(&request.operation);
-        if let ReadOperation::Fetch { max_key_bytes: Some(_), .. } = request.operation {
+        if let ReadOperation::GrantResponses { count } = request.operation {
+            credits.get_or_init(|| Semaphore::new(0)).add_permits(count.into());
+            continue;
+        }
+        if request.operation.is_bounded_fetch() {
             let permit = responses.clone().reserve_owned().await.map_err(io::Error::other)?;
             _ = server.fetch_jobs.send(FetchJob { request, permit });
             continue;
@@ -68,11 +77,18 @@ async fn receive_requests(
 async fn send_responses(
     mut sender: Sender,
     mut responses: mpsc::Receiver<Responses>,
+    credits: &Credits,
 ) -> io::Result<()> {
     let mut batch = Vec::new();
     let max_count = responses.max_capacity();
     while responses.recv_many(&mut batch, max_count).await > 0 {
         for response in batch.drain(..).flatten() {
+            if let Some(credits) = credits.get() {
+                if credits.available_permits() == 0 {
+                    timeout(SEND_TIMEOUT, sender.flush()).await??;
+                }
+                timeout(SEND_TIMEOUT, credits.acquire()).await?.map_err(io::Error::other)?.forget();
+            }
             sender.enqueue(&response)?;
         }
         timeout(SEND_TIMEOUT, sender.flush()).await??;
