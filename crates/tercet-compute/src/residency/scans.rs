@@ -23,8 +23,6 @@ const SLOTS_PER_SCAN: usize = 64;
 const SPLIT_THRESHOLD_BYTES: u64 = 8 << 20;
 const BYTES_PER_RANGE: u64 = 32 << 20;
 const MAX_RANGES_PER_SLOT: u64 = 1024;
-/// A slot of this size could take over 5 s at the load window's usual minimum rate.
-const URGENT_SLOT_BYTES: u64 = 256 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -38,7 +36,6 @@ struct Scan {
     tables: Vec<TableId>,
     hash_range: HashRange,
     attempt: u32,
-    is_urgent: bool,
 }
 
 enum ScanEnd {
@@ -61,13 +58,9 @@ impl ResidencyManager {
     async fn load_tables(self: Arc<Self>, tables: Vec<TableId>) {
         let (start, slot_count) = (Instant::now(), tables.len());
         self.metrics.loading_slots.inc_by(slot_count as i64);
+        let _urgency = self.reader.window.begin_urgent_load();
         let create_job = |tables: &[TableId]| {
-            Job::Scan(Scan {
-                tables: tables.to_vec(),
-                hash_range: HashRange::ALL,
-                attempt: 0,
-                is_urgent: false,
-            })
+            Job::Scan(Scan { tables: tables.to_vec(), hash_range: HashRange::ALL, attempt: 0 })
         };
         let mut jobs: Vec<_> = tables.chunks(SLOTS_PER_SCAN).map(create_job).collect();
         let mut tasks = JoinSet::new();
@@ -104,12 +97,11 @@ impl ResidencyManager {
 
     /// Returns the work that remains.
     async fn run_scan(self: Arc<Self>, scan: Scan, replica_offset: usize) -> Vec<Job> {
-        let Scan { mut tables, hash_range, attempt, is_urgent } = scan;
+        let Scan { mut tables, hash_range, attempt } = scan;
         if attempt > 0 {
             sleep(RETRY_DELAY * attempt.min(50)).await;
         }
         let _permit = self.scan_permits.acquire().await;
-        let _urgency = is_urgent.then(|| self.reader.window.begin_urgent_load());
         let mut targets = Vec::new();
         tables.retain(|&table| {
             let target = self.get_read_target(table.slot).filter(|_| self.is_current(table));
@@ -122,7 +114,7 @@ impl ResidencyManager {
         let Ok(mut stream) =
             self.reader.open_stream(first.slot, operation, replica_offset, attempt).await
         else {
-            return vec![Job::Scan(Scan { tables, hash_range, attempt: attempt + 1, is_urgent })];
+            return vec![Job::Scan(Scan { tables, hash_range, attempt: attempt + 1 })];
         };
         let mut jobs = Vec::new();
         for (index, &table) in tables.iter().enumerate() {
@@ -142,7 +134,6 @@ impl ResidencyManager {
                         tables: tables[index + 1..].to_vec(),
                         hash_range,
                         attempt,
-                        is_urgent,
                     }));
                     break;
                 }
@@ -221,10 +212,8 @@ impl ResidencyManager {
             } else {
                 1
             };
-            let is_urgent = is_large && remaining_bytes > URGENT_SLOT_BYTES;
-            let create_job = |hash_range| {
-                Job::Scan(Scan { tables: vec![table], hash_range, attempt, is_urgent })
-            };
+            let create_job =
+                |hash_range| Job::Scan(Scan { tables: vec![table], hash_range, attempt });
             jobs.extend(HashRange { first, last }.split(range_count).map(create_job));
         }
         jobs

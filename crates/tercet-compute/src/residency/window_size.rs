@@ -36,7 +36,7 @@ const URGENT_FLOOR: Floor = Floor { bytes_per_second: 700e6, max_size: 32.0 };
 pub(super) struct Sample {
     pub responses_per_second: f64,
     pub is_loading: bool,
-    /// A large key or a very large slot is loading.
+    /// A served slot or a large key is loading.
     pub is_urgent: bool,
     pub commit_latency: Option<Duration>,
     pub round_trip: Option<Duration>,
