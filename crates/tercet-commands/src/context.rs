@@ -15,6 +15,8 @@ pub struct Context<'a, 't> {
     pub events: Option<&'a mut EventSink>,
     /// Set when retrying a blocked command, which stays blocked if a key now has another type.
     pub is_retry: bool,
+    /// The setting of CLIENT NO-TOUCH.
+    pub is_no_touch: bool,
     pub(crate) block_request: Option<Box<BlockRequest>>,
 }
 
@@ -47,7 +49,14 @@ pub struct BlockRequest {
 impl<'a, 't> Context<'a, 't> {
     #[inline]
     pub fn new(transaction: &'a mut Transaction<'t>, reply: ReplyWriter<'a>) -> Self {
-        Self { transaction, reply, events: None, is_retry: false, block_request: None }
+        Self {
+            transaction,
+            reply,
+            events: None,
+            is_retry: false,
+            is_no_touch: false,
+            block_request: None,
+        }
     }
 
     #[inline]
@@ -93,6 +102,7 @@ impl CommandSpec {
             return self.execute_without_slot(&mut context.reply, arguments);
         };
         let reply_offset = context.reply.get_offset();
+        context.transaction.record_accesses(self.touches_keys && !context.is_no_touch);
         if let Some(sink) = &mut context.events {
             context.transaction.enable_events();
             if self.flags.contains(CommandFlags::READONLY) {

@@ -40,6 +40,8 @@ pub struct CommandSpec {
     /// Whether argument 1 is the only key, which lets routing skip `key_specs`.
     pub(crate) has_single_key: bool,
     pub(crate) residency: Residency,
+    /// Whether the command counts as a use of its keys.
+    pub(crate) touches_keys: bool,
     /// Command tips, separated by spaces.
     pub(crate) tips: &'static str,
     /// How the command differs from Redis 7.2; empty if it does not.
@@ -84,6 +86,7 @@ impl CommandSpec {
             key_specs: Vec::new(),
             has_single_key: false,
             residency: Residency::WholeKey,
+            touches_keys: true,
             tips: "",
             difference: "",
             is_refused: false,
@@ -106,6 +109,10 @@ impl CommandSpec {
 
     pub(crate) fn with_residency(self, residency: Residency) -> Self {
         Self { residency, ..self }
+    }
+
+    pub(crate) fn without_touch(self) -> Self {
+        Self { touches_keys: false, ..self }
     }
 
     pub(crate) fn with_tips(self, tips: &'static str) -> Self {

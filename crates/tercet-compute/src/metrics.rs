@@ -67,6 +67,7 @@ fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
     let clients = node.clients.collect_all();
     let blocked = clients.iter().filter(|client| client.block_state.load() == BlockState::Blocked);
     let is_clock_held = node.metadata.get_current().settings.max_clock_ms != u64::MAX;
+    let max_memory_bytes = node.ownership.max_memory_bytes();
     for (name, help, value) in [
         ("import_clock_held", "Whether import-clock-ms is set", is_clock_held.into()),
         ("connected_clients", "Open client connections", clients.len() as u64),
@@ -75,6 +76,7 @@ fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
         ("keys", "Keys in this node's slots", key_count),
         ("expiring_keys", "Keys with a deadline", expiring_key_count),
         ("dataset_bytes", "Memory used by keys and values", dataset_bytes),
+        ("max_memory_bytes", "The limit on keys and values in memory", max_memory_bytes),
         ("process_resident_bytes", "Resident memory of the process", usage.resident_bytes),
     ] {
         encode_metric(encoder, name, help, ConstGauge::new(value as i64))?;

@@ -71,6 +71,8 @@ impl Node {
         slots: Arc<Slots>,
     ) -> anyhow::Result<&'static Self> {
         let metadata = MetadataCache::new(network.default_password(), &controller.get_topology())?;
+        let max_memory_bytes = metadata.get_current().settings.max_memory_bytes;
+        ownership.residency.memory.set_cluster_limit(max_memory_bytes, &slots);
         Ok(Box::leak(Box::new(Self {
             // The event loops, the maintenance thread and the offload threads.
             statistics: Statistics::new(config.thread_count() * 2 + 1),

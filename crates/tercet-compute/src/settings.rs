@@ -52,13 +52,14 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["latency-tracking"], "yes", BOOLEAN),
     define(&["latency-tracking-info-percentiles"], "50 99 99.9", Percentiles),
     define(&["busy-reply-threshold", "lua-time-limit"], "5000", Integer(0)),
+    define(&["busy-reply-scope"], "slot", Choice(&["slot", "node"])),
     define(&["script-time-limit"], "60000", Integer(0)),
     define(&["tracking-table-max-keys"], "1000000", Integer(0)),
     define(&["timeout"], "0", Integer(0)),
     define(&["import-clock-ms"], "0", Integer(0)),
     define(&["acllog-max-len"], "128", Integer(0)),
+    define(&["maxmemory"], "0", Size),
 
-    define(&["maxmemory"], "", Flag("--max-memory", |node| node.ownership.max_memory_bytes().to_string())),
     define(&["maxclients"], "", Flag("--max-clients", |node| node.config.max_clients.to_string())),
     define(&["client-query-buffer-limit"], "", Flag("--max-request-buffer", |node| node.config.max_request_buffer.as_u64().to_string())),
     define(&["io-threads"], "", Flag("--threads", |node| node.config.thread_count().to_string())),
@@ -117,6 +118,9 @@ impl Parameter {
     pub fn get_value(&self, node: &Node, settings: &Settings) -> String {
         match self.kind {
             Flag(_, get_value) => get_value(node),
+            _ if self.names == ["maxmemory"] && !settings.overrides.contains_key("maxmemory") => {
+                node.ownership.max_memory_bytes().to_string()
+            }
             _ => self.get_stored_value(&settings.overrides).to_owned(),
         }
     }
@@ -182,12 +186,16 @@ pub(crate) struct Settings {
     /// Those that INFO reports.
     pub latency_percentiles: Vec<f64>,
     pub busy_reply_threshold: Duration,
+    /// Whether a long script causes BUSY for all commands, as in Redis. That serves supervisors
+    /// which detect it with PING, but fails the other slots (`journal/commands-compatibility.md`).
+    pub is_busy_node_wide: bool,
     pub script_time_limit: Duration,
     pub idle_timeout: Duration,
     /// Commands and expiry see no later Unix time, so that a lagging import can still renew keys.
     pub max_clock_ms: u64,
     pub tracking_max_key_count: usize,
     pub acl_log_max_length: usize,
+    pub max_memory_bytes: u64,
 }
 
 impl Settings {
@@ -210,11 +218,13 @@ impl Settings {
                 .filter(|_| get_text("latency-tracking") == "yes")
                 .unwrap_or_default(),
             busy_reply_threshold: get_limit("busy-reply-threshold"),
+            is_busy_node_wide: get_text("busy-reply-scope") == "node",
             script_time_limit: get_limit("script-time-limit"),
             idle_timeout: get_limit("timeout").saturating_mul(1000),
             max_clock_ms: get_text("import-clock-ms").parse().map_or(u64::MAX, NonZeroU64::get),
             tracking_max_key_count: get_count("tracking-table-max-keys"),
             acl_log_max_length: get_count("acllog-max-len"),
+            max_memory_bytes: get_text("maxmemory").parse().map_or(u64::MAX, NonZeroU64::get),
             overrides,
         }
     }

@@ -1,5 +1,6 @@
 //! A key, its deadline and its value in one allocation.
 
+use crate::access_time::AccessTime;
 use crate::hash_index::Item;
 use crate::memory::Buffer;
 use crate::thin_bytes::ThinBytes;
@@ -16,9 +17,10 @@ const IS_EVICTED: u8 = 0x20;
 const IS_PARTIAL: u8 = 0x40;
 /// The reference bit of CLOCK eviction.
 const IS_REFERENCED: u8 = 0x80;
+const DEADLINE_OFFSET: usize = 1 + size_of::<AccessTime>();
 const DEADLINE_BYTES: usize = size_of::<u64>();
 
-/// Layout: `flags: u8 | deadline: u64 (optional) | length-prefixed key | payload`.
+/// Layout: `flags: u8 | access time | deadline: u64 (optional) | length-prefixed key | payload`.
 pub(crate) struct Entry(ThinBytes);
 
 pub(crate) enum Payload<'a> {
@@ -35,12 +37,12 @@ impl Entry {
         deadline_ms: Option<u64>,
         payload: &[u8],
     ) -> Self {
-        let mut header = [0; 1 + DEADLINE_BYTES + varint::MAX_ENCODED_LEN];
+        let mut header = [0; DEADLINE_OFFSET + DEADLINE_BYTES + varint::MAX_ENCODED_LEN];
         header[0] = value_type as u8;
-        let mut length = 1;
+        let mut length = DEADLINE_OFFSET;
         if let Some(deadline_ms) = deadline_ms {
             header[0] |= HAS_DEADLINE;
-            header[1..=DEADLINE_BYTES].copy_from_slice(&deadline_ms.to_le_bytes());
+            header[length..][..DEADLINE_BYTES].copy_from_slice(&deadline_ms.to_le_bytes());
             length += DEADLINE_BYTES;
         }
         length += varint::write(&mut header[length..], key.len());
@@ -62,7 +64,7 @@ impl Entry {
 
     #[inline]
     fn key_offset(&self) -> usize {
-        1 + if self.has_flag(HAS_DEADLINE) { DEADLINE_BYTES } else { 0 }
+        DEADLINE_OFFSET + if self.has_flag(HAS_DEADLINE) { DEADLINE_BYTES } else { 0 }
     }
 
     #[inline(always)]
@@ -88,7 +90,8 @@ impl Entry {
 
     #[inline]
     pub fn deadline_ms(&self) -> Option<u64> {
-        let bytes = self.0[1..].first_chunk().filter(|_| self.has_flag(HAS_DEADLINE))?;
+        let bytes =
+            self.0[DEADLINE_OFFSET..].first_chunk().filter(|_| self.has_flag(HAS_DEADLINE))?;
         Some(u64::from_le_bytes(*bytes))
     }
 
@@ -96,11 +99,31 @@ impl Entry {
         let encoded = deadline_ms.map(u64::to_le_bytes);
         let encoded = encoded.as_slice().as_flattened();
         if self.has_flag(HAS_DEADLINE) == deadline_ms.is_some() {
-            self.0[1..][..encoded.len()].copy_from_slice(encoded);
+            self.0[DEADLINE_OFFSET..][..encoded.len()].copy_from_slice(encoded);
         } else {
-            let parts = [&[self.0[0] ^ HAS_DEADLINE], encoded, &self.0[self.key_offset()..]];
+            let parts = [&self.0[..DEADLINE_OFFSET], encoded, &self.0[self.key_offset()..]];
             self.0.assign(ThinBytes::from_parts(&parts, 0));
+            self.0[0] ^= HAS_DEADLINE;
         }
+    }
+
+    #[inline]
+    pub fn access_time(&self) -> AccessTime {
+        AccessTime(*self.0[1..].first_chunk().expect("entry contains its access time"))
+    }
+
+    /// Writes at most once per second, like [`Self::set_flag`] only on a change.
+    #[inline]
+    pub fn set_access_time(&mut self, time: AccessTime) {
+        if self.access_time() != time {
+            self.0[1..DEADLINE_OFFSET].copy_from_slice(&time.0);
+        }
+    }
+
+    #[inline]
+    pub fn record_access(&mut self, now_ms: u64) {
+        self.set_referenced(true);
+        self.set_access_time(AccessTime::new(now_ms, 0));
     }
 
     #[inline(always)]

@@ -4,6 +4,7 @@
 //! which mutates in place and appends the [`effect`]s that reproduce the change. This crate does
 //! no I/O and reads no clock.
 
+mod access_time;
 pub mod effect;
 mod entry;
 mod hash_index;

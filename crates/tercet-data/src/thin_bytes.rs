@@ -8,13 +8,18 @@ use crate::hash_index::Item;
 use crate::memory::Buffer;
 use crate::slab;
 
-const HEADER_BYTES: usize = size_of::<u32>();
+const HEADER_BYTES: usize = size_of::<u16>();
+/// From this length on, the header is saturated and a prefix holds the length.
+const MIN_LONG_LENGTH: usize = u16::MAX as usize;
+/// Keeps the header 16-aligned.
+const PREFIX_BYTES: usize = 16;
 const TAG_SHIFT: u32 = 48;
 const SIZE_HINT_MASK: usize = 15;
 const SIZE_HINT_UNIT: usize = 128;
 const ADDRESS_MASK: usize = (1 << TAG_SHIFT) - 1 - SIZE_HINT_MASK;
 
-/// Owns an allocation that holds a `u32` header with the length, and that many initialized bytes.
+/// Owns an allocation that holds a `u16` header with the length, and that many initialized bytes.
+/// The pointer addresses the header, which in a long string follows a prefix.
 ///
 /// The pointer's 16 high bits are the hash index tag. Its 4 low bits are the approximate size,
 /// so that all cache lines can be requested before the first one arrives.
@@ -27,12 +32,25 @@ unsafe impl Sync for ThinBytes {}
 
 #[inline]
 fn get_allocation_size(length: usize) -> usize {
-    slab::get_block_size(HEADER_BYTES + length)
+    get_prefix_size(length) + HEADER_BYTES + length
 }
 
 #[inline]
-fn encode_header(length: usize) -> u32 {
-    length.try_into().expect("length fits in 32 bits")
+fn get_prefix_size(length: usize) -> usize {
+    if length < MIN_LONG_LENGTH { 0 } else { PREFIX_BYTES }
+}
+
+/// # Safety
+/// `header` must be `get_prefix_size(length)` bytes into a block that the caller owns.
+#[inline]
+unsafe fn write_length(header: *mut u8, length: usize) {
+    // SAFETY: the block is 16-aligned, and starts with the prefix if `length` needs one.
+    unsafe {
+        header.cast::<u16>().write(length.min(MIN_LONG_LENGTH) as u16);
+        if length >= MIN_LONG_LENGTH {
+            header.sub(PREFIX_BYTES).cast::<usize>().write(length);
+        }
+    }
 }
 
 impl ThinBytes {
@@ -41,12 +59,13 @@ impl ThinBytes {
     pub fn from_parts(parts: &[&[u8]], min_length: usize) -> Self {
         let copied_length: usize = parts.iter().map(|part| part.len()).sum();
         let length = copied_length.max(min_length);
-        let address = slab::allocate(HEADER_BYTES + length);
-        let header = encode_header(length);
+        let block = slab::allocate(get_allocation_size(length));
+        // SAFETY: the allocation size includes the prefix.
+        let address = unsafe { block.add(get_prefix_size(length)) };
         assert_eq!(address.addr().get() & !ADDRESS_MASK, 0, "address overlaps the tag bits");
-        // SAFETY: the new allocation is 8-aligned and holds the header and `length` bytes.
+        // SAFETY: the new allocation holds the prefix, the header and `length` bytes.
         unsafe {
-            address.cast::<u32>().write(header);
+            write_length(address.as_ptr(), length);
             let mut target = address.as_ptr().add(HEADER_BYTES);
             for part in parts {
                 target.copy_from_nonoverlapping(part.as_ptr(), part.len());
@@ -65,13 +84,18 @@ impl ThinBytes {
 
     #[inline]
     fn read_length(&self) -> usize {
-        // SAFETY: the allocation is aligned and starts with an initialized `u32`.
-        unsafe { self.address().cast::<u32>().read() as usize }
+        // SAFETY: `write_length` initialized the header, and the prefix if the header is saturated.
+        unsafe {
+            match self.address().cast::<u16>().read().into() {
+                MIN_LONG_LENGTH => self.address().sub(PREFIX_BYTES).cast::<usize>().read(),
+                length => length,
+            }
+        }
     }
 
     #[inline]
     pub fn allocated_bytes(&self) -> usize {
-        get_allocation_size(self.len())
+        slab::get_block_size(get_allocation_size(self.len()))
     }
 
     /// Replaces the contents and keeps the tag.
@@ -80,7 +104,7 @@ impl ThinBytes {
         *self = contents;
     }
 
-    /// Moves the contents out of a sparse slab page.
+    /// Moves the contents out of a sparse slab page. A long string is never in one.
     pub fn relocate(&mut self) {
         let block = NonNull::new(self.address()).expect("the address is not null");
         // SAFETY: `self` owns the block, which has this size, and replaces it if it has moved.
@@ -92,15 +116,16 @@ impl ThinBytes {
     /// Truncates, or extends with zeros.
     pub fn resize(&mut self, length: usize) {
         let old_length = self.len();
-        if get_allocation_size(length) != self.allocated_bytes() {
+        if slab::get_block_size(get_allocation_size(length)) != self.allocated_bytes()
+            || get_prefix_size(length) != get_prefix_size(old_length)
+        {
             return self.assign(Self::from_parts(&[&self[..old_length.min(length)]], length));
         }
-        let header = encode_header(length);
-        // SAFETY: the allocation size is the same for both lengths, so it holds `length` bytes.
+        // SAFETY: both lengths have the same block and prefix sizes, so `length` bytes fit.
         unsafe {
             let end = self.address().add(HEADER_BYTES + old_length);
             end.write_bytes(0, length.saturating_sub(old_length));
-            self.address().cast::<u32>().write(header);
+            write_length(self.address(), length);
         }
     }
 
@@ -171,10 +196,10 @@ impl Drop for ThinBytes {
     #[inline]
     fn drop(&mut self) {
         let length = self.read_length();
-        // SAFETY: `from_parts` allocated this block, and `resize` preserves the block size.
+        // SAFETY: `from_parts` allocated this block, and `resize` preserves its size and prefix.
         unsafe {
-            let address = NonNull::new_unchecked(self.address());
-            slab::deallocate(address, HEADER_BYTES + length);
+            let block = NonNull::new_unchecked(self.address().sub(get_prefix_size(length)));
+            slab::deallocate(block, get_allocation_size(length));
         }
     }
 }
@@ -203,6 +228,20 @@ impl Item for ThinBytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn contents_survive_resizing_across_the_long_length() {
+        let (mut expected, mut actual) = (Vec::new(), ThinBytes::default());
+        let lengths = MIN_LONG_LENGTH - 20..MIN_LONG_LENGTH + 20;
+        for length in lengths.clone().chain([1 << 20, 1_000_000]).chain(lengths.rev()) {
+            expected.resize(length, 0);
+            actual.resize(length);
+            actual.relocate();
+            assert!(*actual.clone() == *expected, "length {length}");
+            expected.fill(length as u8);
+            actual.fill(length as u8);
+        }
+    }
 
     #[test]
     fn contents_and_tags_survive_resizing_on_other_threads() {

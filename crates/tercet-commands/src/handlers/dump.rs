@@ -14,8 +14,8 @@ pub(crate) fn execute_dump(context: &mut Context, arguments: &[&[u8]]) -> Comman
     Ok(())
 }
 
-/// Returns whether `REPLACE` is set, and the format of the `ttl` argument.
-fn parse_restore_options(mut options: Options) -> CommandResult<(bool, TimeFormat)> {
+/// Returns whether `REPLACE` is set, the format of the `ttl` argument, and `IDLETIME`.
+fn parse_restore_options(mut options: Options) -> CommandResult<(bool, TimeFormat, Option<i64>)> {
     let (mut overwrites, mut format) = (false, TimeFormat::Milliseconds);
     let (mut idle_time, mut frequency) = (None, None);
     while let Some(keyword) = options.take_keyword() {
@@ -34,12 +34,12 @@ fn parse_restore_options(mut options: Options) -> CommandResult<(bool, TimeForma
             _ => {}
         }
     }
-    Ok((overwrites, format))
+    Ok((overwrites, format, idle_time))
 }
 
 pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (key, ttl, now_ms) = (arguments[1], arguments[2], context.get_now_ms());
-    let (overwrites, format) = parse_restore_options(Options::new(&arguments[4..]))?;
+    let (overwrites, format, idle_time) = parse_restore_options(Options::new(&arguments[4..]))?;
     if !overwrites && context.transaction.contains_key(key)? {
         return Err(CommandError::Coded("BUSYKEY Target key name already exists.".into()));
     }
@@ -68,6 +68,9 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
             value.store(context.transaction, key)?;
             context.transaction.set_deadline(key, deadline_ms)?;
         }
+    }
+    if let Some(idle_seconds) = idle_time {
+        context.transaction.set_idle_seconds(key, idle_seconds as u64);
     }
     context.emit_event(EventClasses::GENERIC, "restore", key);
     Ok(())

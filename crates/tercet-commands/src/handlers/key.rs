@@ -26,6 +26,12 @@ pub(crate) fn execute_exists(context: &mut Context, arguments: &[&[u8]]) -> Comm
     Ok(())
 }
 
+pub(crate) fn execute_touch(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    // CLIENT NO-TOUCH does not apply.
+    context.transaction.record_accesses(true);
+    execute_exists(context, arguments)
+}
+
 pub(crate) fn execute_type(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let metadata = context.transaction.get_metadata(arguments[1])?;
     context.reply.write_simple(metadata.map_or("none", |metadata| metadata.value_type.name()));
@@ -123,14 +129,18 @@ pub(crate) fn write_object_property(
 }
 
 pub(crate) fn execute_object_freq(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let message = "An LFU maxmemory policy is not selected, access frequency not tracked.";
+    let message = "An LFU maxmemory policy is not selected, access frequency not tracked. Please \
+        note that when switching between policies at runtime LRU and LFU data will take some time \
+        to adjust.";
     write_object_property(context, arguments, Err(message.into()))
 }
 
 pub(crate) fn execute_object_idletime(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let message =
-        "Access times are not tracked. To remove idle keys, renew a TTL with GETEX or EXPIRE.";
-    write_object_property(context, arguments, Err(message.into()))
+    match context.transaction.get_idle_seconds(arguments[2])? {
+        Some(idle_seconds) => context.reply.write_integer(idle_seconds as i64),
+        None => context.reply.write_null(),
+    }
+    Ok(())
 }
 
 pub(crate) fn execute_memory_usage(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {

@@ -24,8 +24,6 @@ const FIELD_DEADLINES: &str =
     "Not in Redis 7.2. Behaves as in Valkey 9, with deadlines below 2^53 milliseconds.";
 const SAMPLE_LIMIT: &str =
     "A negative count is limited to 16,777,216 members and a reply of 512 MiB.";
-const NO_ACCESS_STATISTICS: &str =
-    "Access times and frequencies are not recorded, so `OBJECT` returns an error for them.";
 const SORT_ORDER: &str =
     "`ALPHA` compares bytes in any locale. A set with `BY nosort` is in `ALPHA` order.";
 
@@ -62,6 +60,7 @@ pub(super) fn define_groups() -> Vec<Group> {
 
 pub(super) fn define_memory_usage() -> CommandSpec {
     define_data("memory|usage", -3, "readonly", key::execute_memory_usage)
+        .without_touch()
         .with_keys(Index(2), "RO")
         .with_difference("Reports the size of Tercet's own encoding. `SAMPLES` has no effect.")
 }
@@ -77,27 +76,27 @@ fn define_key_commands() -> Vec<CommandSpec> {
         define_data("dump", 2, "readonly @keyspace", dump::execute_dump)
             .with_key("RO access").with_tips("nondeterministic_output")
             .with_difference("Uncompressed RDB version 11, or 12 for a hash with field deadlines."),
-        define_data("exists", -2, "readonly fast @keyspace", key::execute_exists)
+        define_data("exists", -2, "readonly fast @keyspace", key::execute_exists).without_touch()
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RO")
             .with_tips("request_policy:multi_shard response_policy:agg_sum").with_residency(Metadata),
         define_data("expire", -3, "write fast @keyspace", bind!(expiry::execute_expire, Seconds))
             .with_key("RW update").with_residency(Metadata),
         define_data("expireat", -3, "write fast @keyspace", bind!(expiry::execute_expire, UnixSeconds))
             .with_key("RW update").with_residency(Metadata),
-        define_data("expiretime", 2, "readonly fast @keyspace", bind!(expiry::execute_ttl, UnixSeconds))
+        define_data("expiretime", 2, "readonly fast @keyspace", bind!(expiry::execute_ttl, UnixSeconds)).without_touch()
             .with_key("RO access").with_residency(Metadata),
         define_container("object").with_subcommands(vec![
-            define_data("object|encoding", 3, "readonly @keyspace", key::execute_object_encoding)
+            define_data("object|encoding", 3, "readonly @keyspace", key::execute_object_encoding).without_touch()
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output")
                 .with_difference("Names the Redis encoding nearest to the one in use."),
-            define_data("object|freq", 3, "readonly @keyspace", key::execute_object_freq)
+            define_data("object|freq", 3, "readonly @keyspace", key::execute_object_freq).without_touch()
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata)
-                .with_difference(NO_ACCESS_STATISTICS),
+                .with_difference("An error, as in Redis with `maxmemory-policy noeviction`, which is the only policy."),
             define_help("object|help", "loading stale @keyspace"),
-            define_data("object|idletime", 3, "readonly @keyspace", key::execute_object_idletime)
+            define_data("object|idletime", 3, "readonly @keyspace", key::execute_object_idletime).without_touch()
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata)
-                .with_difference(NO_ACCESS_STATISTICS),
-            define_data("object|refcount", 3, "readonly @keyspace", bind!(key::write_object_property, Ok(1)))
+                .with_difference("Reads are not logged, so idle times restart at 0 when a slot changes owner or is reloaded."),
+            define_data("object|refcount", 3, "readonly @keyspace", bind!(key::write_object_property, Ok(1))).without_touch()
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata),
         ]),
         define_data("persist", 2, "write fast @keyspace", expiry::execute_persist)
@@ -106,9 +105,9 @@ fn define_key_commands() -> Vec<CommandSpec> {
             .with_key("RW update").with_residency(Metadata),
         define_data("pexpireat", -3, "write fast @keyspace", bind!(expiry::execute_expire, UnixMilliseconds))
             .with_key("RW update").with_residency(Metadata),
-        define_data("pexpiretime", 2, "readonly fast @keyspace", bind!(expiry::execute_ttl, UnixMilliseconds))
+        define_data("pexpiretime", 2, "readonly fast @keyspace", bind!(expiry::execute_ttl, UnixMilliseconds)).without_touch()
             .with_key("RO access").with_residency(Metadata),
-        define_data("pttl", 2, "readonly fast @keyspace", bind!(expiry::execute_ttl, Milliseconds))
+        define_data("pttl", 2, "readonly fast @keyspace", bind!(expiry::execute_ttl, Milliseconds)).without_touch()
             .with_key("RO access").with_tips("nondeterministic_output").with_residency(Metadata),
         define_data("rename", 3, "write @keyspace", key::execute_rename)
             .with_key("RW access delete").with_keys(Index(2), "OW update"),
@@ -116,19 +115,18 @@ fn define_key_commands() -> Vec<CommandSpec> {
             .with_key("RW access delete").with_keys(Index(2), "OW insert"),
         define_data("restore", -4, "write denyoom @keyspace @dangerous", dump::execute_restore)
             .with_key("OW update")
-            .with_difference("Also accepts Redis 8 and Valkey 9 payloads. `IDLETIME` and `FREQ` have no effect."),
+            .with_difference("Also accepts Redis 8 and Valkey 9 payloads."),
         define_data("sort", -2, "write denyoom @set @sortedset @list @dangerous", bind!(sort::execute_sort, true))
             .with_key("RO access").with_keys(SortPatterns, "RO access").with_keys(SortDestination, "OW update")
             .with_difference(SORT_ORDER),
         define_data("sort_ro", -2, "readonly @set @sortedset @list @dangerous", bind!(sort::execute_sort, false))
             .with_key("RO access").with_keys(SortPatterns, "RO access").with_difference(SORT_ORDER),
-        define_data("touch", -2, "readonly fast @keyspace", key::execute_exists)
+        define_data("touch", -2, "readonly fast @keyspace", key::execute_touch)
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RO")
-            .with_tips("request_policy:multi_shard response_policy:agg_sum").with_residency(Metadata)
-            .with_difference(NO_ACCESS_STATISTICS),
-        define_data("ttl", 2, "readonly fast @keyspace", bind!(expiry::execute_ttl, Seconds))
+            .with_tips("request_policy:multi_shard response_policy:agg_sum").with_residency(Metadata),
+        define_data("ttl", 2, "readonly fast @keyspace", bind!(expiry::execute_ttl, Seconds)).without_touch()
             .with_key("RO access").with_tips("nondeterministic_output").with_residency(Metadata),
-        define_data("type", 2, "readonly fast @keyspace", key::execute_type).with_key("RO").with_residency(Metadata),
+        define_data("type", 2, "readonly fast @keyspace", key::execute_type).without_touch().with_key("RO").with_residency(Metadata),
         define_data("unlink", -2, "write fast @keyspace", key::execute_del)
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RM delete")
             .with_tips("request_policy:multi_shard response_policy:agg_sum").with_residency(Metadata),

@@ -153,7 +153,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_server("client|kill", -3, "admin noscript loading stale @connection", ClientKill),
                 define_server("client|list", -2, "admin noscript loading stale @connection", ClientList).with_tips("nondeterministic_output").with_difference("The fields qbuf-free, argv-mem, rbs, rbp, obl and oll are 0, because those buffers do not exist."),
                 define_server("client|no-evict", 3, "admin noscript loading stale @connection", ClientNoEvict).with_difference("Accepted without effect."),
-                define_server("client|no-touch", 3, "noscript loading stale @connection", ClientNoTouch).with_difference("Accepted without effect."),
+                define_server("client|no-touch", 3, "noscript loading stale @connection", ClientNoTouch),
                 define_server("client|pause", -3, "admin noscript loading stale @connection", ClientPause).with_difference("A read still deletes a key whose deadline has passed."),
                 define_server("client|reply", 3, "noscript loading stale @connection", ClientReply),
                 define_server("client|setinfo", 4, "noscript loading stale @connection", ClientSetInfo).with_tips("request_policy:all_nodes response_policy:all_succeeded"),

@@ -58,11 +58,39 @@ fn formats_event_settings_canonically() {
 }
 
 #[test]
-fn object_idletime_is_refused_for_an_existing_key() {
+fn idle_time_counts_from_the_last_command_that_used_the_value() {
     let mut slot = crate::TestSlot::new();
+    // The 24-bit clock wraps during the test.
+    slot.now_ms = ((1 << 24) - 12) * 1000;
     slot.assert_reply("OBJECT IDLETIME key", "null");
-    slot.assert_reply("SET key value", "+OK");
-    assert!(format!("{:?}", slot.get_reply("OBJECT IDLETIME key")).contains("not tracked"));
+    for (command, expected_seconds) in [
+        ("SET key value", "5"),
+        ("EXISTS key", "10"),
+        ("TYPE key", "15"),
+        ("PTTL key", "20"),
+        ("MEMORY USAGE key", "25"),
+        ("OBJECT ENCODING key", "30"),
+        ("TOUCH key", "5"),
+        ("GET key", "5"),
+        ("EXPIRE key 100", "5"),
+        ("SET key other", "5"),
+    ] {
+        slot.get_reply(command);
+        slot.now_ms += 5000;
+        slot.assert_reply("OBJECT IDLETIME key", expected_seconds);
+    }
+    slot.now_ms -= 6000;
+    slot.assert_reply("OBJECT IDLETIME key", "0");
+}
+
+#[test]
+fn loaded_key_is_idle_since_its_table_was_loaded() {
+    let [mut source, mut target] = [(); 2].map(|()| crate::TestSlot::new());
+    source.assert_reply("SET key value", "+OK");
+    target.table.apply_effects(&source.effects).unwrap();
+    target.table.set_load_time(50_000);
+    target.now_ms = 57_000;
+    target.assert_reply("OBJECT IDLETIME key", "7");
 }
 
 #[test]

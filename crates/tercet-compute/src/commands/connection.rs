@@ -118,6 +118,7 @@ impl ServerContext<'_> {
         self.session.set_protocol(Protocol::Resp2);
         self.session.reset_user();
         self.session.reply_mode = ReplyMode::On;
+        self.session.is_no_touch = false;
         let mut details = self.session.client.details.lock();
         details.name.clear();
         details.flags.clear();

@@ -63,7 +63,10 @@ impl ServerContext<'_> {
             ClientList => self.execute_client_list(operands).await?,
             ClientKill => self.execute_client_kill(operands)?,
             ClientNoEvict => self.set_client_flag('e', parse_switch(operands[0])?),
-            ClientNoTouch => self.set_client_flag('T', parse_switch(operands[0])?),
+            ClientNoTouch => {
+                self.session.is_no_touch = parse_switch(operands[0])?;
+                self.set_client_flag('T', self.session.is_no_touch);
+            }
             ClientPause => self.execute_client_pause(arguments)?,
             ClientUnpause => self.execute_client_unpause(),
             ClientReply => self.execute_client_reply(operands[0])?,

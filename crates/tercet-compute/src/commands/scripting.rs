@@ -37,9 +37,8 @@ pub(super) struct RunningScript {
     pub start: Instant,
     /// The FCALL command, if the script is a function.
     pub function_call: Option<Vec<Vec<u8>>>,
-    /// `None` while the script waits for a fetch.
     pub slot: AtomicCell<Option<Slot>>,
-    /// Does not count towards BUSY, which clients do not retry.
+    /// Does not count towards BUSY, which clients do not retry. `Duration::MAX` during a fetch.
     pub fetch_time: AtomicCell<Duration>,
     pub is_killed: AtomicBool,
 }
@@ -58,21 +57,23 @@ impl RunningScripts {
     /// Exempts the script that holds `slot` from [`Self::check_busy`] until its next time slice.
     pub fn begin_fetch(&self, slot: Slot) {
         for script in self.0.lock().iter().filter(|script| script.slot.load() == Some(slot)) {
-            script.slot.store(None);
+            script.fetch_time.store(Duration::MAX);
         }
     }
 
-    /// Fails if a script has run on `slot` for longer than `threshold`.
-    pub fn check_busy(&self, slot: Slot, threshold: Duration) -> CommandResult {
-        match self.0.lock().iter().find(|script| script.slot.load() == Some(slot)) {
-            Some(script) if script.start.elapsed() > threshold + script.fetch_time.load() => {
-                let family = script.get_family();
-                Err(make_coded_error(format!(
-                    "BUSY Slot {slot} is busy running a script. You can call {family} KILL."
-                )))
-            }
-            _ => Ok(()),
-        }
+    /// Fails if a script has run for longer than `threshold`: on `slot`, or else anywhere.
+    pub fn check_busy(&self, slot: Option<Slot>, threshold: Duration) -> CommandResult {
+        let is_busy = |script: &&Arc<RunningScript>| {
+            (slot.is_none() || script.slot.load() == slot)
+                && script.start.elapsed().saturating_sub(script.fetch_time.load()) > threshold
+        };
+        let scripts = self.0.lock();
+        let Some(script) = scripts.iter().find(is_busy) else { return Ok(()) };
+        let subject = slot.map_or("Redis".to_owned(), |slot| format!("Slot {slot}"));
+        let family = script.get_family();
+        Err(make_coded_error(format!(
+            "BUSY {subject} is busy running a script. You can call {family} KILL."
+        )))
     }
 }
 
@@ -173,8 +174,12 @@ impl ServerContext<'_> {
     /// Kills the script or function that has been running longest.
     pub(super) fn execute_script_kill(&mut self, is_function: bool) -> CommandResult {
         let scripts = self.node.running_scripts.0.lock();
-        let script = (scripts.iter().find(|script| script.function_call.is_some() == is_function))
-            .ok_or_else(|| make_coded_error("NOTBUSY No scripts in execution right now."))?;
+        let script = scripts.iter().find(|script| script.function_call.is_some() == is_function);
+        let Some(script) = script else {
+            drop(scripts);
+            self.session.check_node_busy()?;
+            return Err(make_coded_error("NOTBUSY No scripts in execution right now."));
+        };
         script.is_killed.store(true, Relaxed);
         self.reply.write_ok();
         Ok(())

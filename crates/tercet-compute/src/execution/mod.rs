@@ -96,6 +96,8 @@ pub(crate) struct Execution {
     messages: Vec<Message>,
     /// Set for a single read-only command. Cleared if one of its keys has no committed version.
     pub uses_committed_view: bool,
+    /// The setting of CLIENT NO-TOUCH.
+    pub is_no_touch: bool,
     is_serving_waiters: bool,
     is_rolled_back: bool,
     pub rolled_back_slot: Option<Slot>,
@@ -131,6 +133,7 @@ impl Execution {
             events: has_events.then(|| EventSink { setting: event_classes, events: Vec::new() }),
             messages: Vec::new(),
             uses_committed_view: false,
+            is_no_touch: false,
             is_serving_waiters: false,
             is_rolled_back: false,
             rolled_back_slot: None,
@@ -197,7 +200,7 @@ impl Execution {
             && spec.get_keys(arguments).all(|key| table.can_read_committed(key, self.now_ms));
         let (uses_committed_view, is_retry) = (self.uses_committed_view, self.is_serving_waiters);
         self.flags |= spec.flags;
-        let statistics = self.worker.statistics;
+        let (statistics, is_no_touch) = (self.worker.statistics, self.is_no_touch);
         let outcome;
         (outcome, self.missed_key) = self.access_table(|transaction, events, _| {
             transaction.allow_partial_keys(uses_partial_key);
@@ -207,7 +210,7 @@ impl Execution {
             let mut context =
                 Context::new(transaction, ReplyWriter::new(reply.buffer, reply.protocol));
             context.events = events;
-            context.is_retry = is_retry;
+            (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);
             if !spec.is_write() {
                 statistics.add(Total::KeyspaceHits, transaction.hit_count());
@@ -256,6 +259,8 @@ impl Execution {
     ) -> R {
         let owned = &mut **self.locked_slot.as_mut().expect("a slot is attached");
         let mut transaction = owned.table.begin(self.now_ms, &mut self.effects);
+        // Only commands count as uses of a key.
+        transaction.record_accesses(false);
         if self.events.is_some() {
             transaction.enable_events();
         }

@@ -42,10 +42,12 @@ impl Execution {
     /// which may belong to another thread.
     fn take_transfer(&mut self) -> impl FnOnce(&mut Self) + Send + use<> {
         let slot_state = (self.locked_slot.take(), self.now_ms, self.uses_committed_view);
+        let client_state = (self.writer, self.is_no_touch);
         let changes = (take(&mut self.effects), self.flags, self.missed_key.take());
         let notifications = (self.events.take(), take(&mut self.messages));
         move |target| {
             (target.locked_slot, target.now_ms, target.uses_committed_view) = slot_state;
+            (target.writer, target.is_no_touch) = client_state;
             (target.effects, target.flags, target.missed_key) = changes;
             (target.events, target.messages) = notifications;
         }

@@ -77,7 +77,7 @@ pub struct Ownership {
 
 impl Ownership {
     pub fn max_memory_bytes(&self) -> u64 {
-        self.residency.memory.limit_bytes
+        self.residency.memory.limit_bytes()
     }
 
     /// Whether commands that add data are refused. Called for each write.

@@ -34,10 +34,8 @@ impl Reporter {
         let commit_duration = Histogram::new(exponential_buckets(0.000_187_5, 2.0, 15));
         let help = "Time from append to commit, for a sample of the records";
         registry.register("commit_duration_seconds", help, commit_duration.clone());
-        let (served_slots, max_memory) = <(Gauge, Gauge)>::default();
-        max_memory.set(self.residency.memory.limit_bytes as i64);
+        let served_slots = Gauge::default();
         registry.register("served_slots", "Slots that this node serves", served_slots.clone());
-        registry.register("max_memory_bytes", "The limit on keys and values in memory", max_memory);
         tokio::spawn(self.run(commit_duration, served_slots));
     }
 
@@ -72,7 +70,7 @@ impl Reporter {
             self.controller.send_compute_report(ComputeReport {
                 thread_count: self.thread_count,
                 used_memory_bytes: self.residency.memory.used_bytes(),
-                max_memory_bytes: self.residency.memory.limit_bytes,
+                max_memory_bytes: self.residency.memory.limit_bytes(),
                 partly_resident_slot_count: self.residency.count_loading_slots(),
                 slots,
                 zone_round_trips: self.collect_zone_round_trips(),

@@ -25,7 +25,9 @@ const MAX_GROWTH_BYTES_PER_MS: u64 = 4 << 20;
 const MAX_KEYS_PER_VISIT: usize = 256;
 
 pub(crate) struct MemoryBudget {
-    pub limit_bytes: u64,
+    /// From `--max-memory` or the machine's size.
+    max_limit_bytes: u64,
+    limit_bytes: AtomicU64,
     table_bytes: AtomicU64,
     reserved_bytes: Arc<AtomicU64>,
 }
@@ -37,7 +39,24 @@ impl MemoryBudget {
             Some(limit_bytes) => limit_bytes,
             None => read_available_memory()? / 100 * DEFAULT_LIMIT_PERCENT,
         };
-        Ok(Self { limit_bytes, table_bytes: AtomicU64::new(0), reserved_bytes: Arc::default() })
+        Ok(Self {
+            max_limit_bytes: limit_bytes,
+            limit_bytes: limit_bytes.into(),
+            table_bytes: AtomicU64::new(0),
+            reserved_bytes: Arc::default(),
+        })
+    }
+
+    pub fn limit_bytes(&self) -> u64 {
+        self.limit_bytes.load(Relaxed)
+    }
+
+    /// Applies the `maxmemory` parameter, which can only lower the node's own limit.
+    pub fn set_cluster_limit(&self, limit_bytes: u64, slots: &Slots) {
+        let limit_bytes = limit_bytes.min(self.max_limit_bytes);
+        if self.limit_bytes.swap(limit_bytes, Relaxed) > limit_bytes {
+            self.sample_usage(slots);
+        }
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -53,7 +72,7 @@ impl MemoryBudget {
     }
 
     fn get_share(&self, percent: u64) -> u64 {
-        (self.limit_bytes / 100).saturating_mul(percent)
+        (self.limit_bytes() / 100).saturating_mul(percent)
     }
 
     /// The allocator's figures would not do: eviction frees blocks for reuse, but rarely a page.
@@ -105,7 +124,7 @@ impl ResidencyManager {
         let mut defragmenter = Defragmenter::default();
         loop {
             let used_bytes = self.memory.sample_usage(&self.slots);
-            if used_bytes > self.memory.limit_bytes {
+            if used_bytes > self.memory.limit_bytes() {
                 // Reloading a large key makes its commands fail, so those are evicted last.
                 let max_value_bytes =
                     if empty_round_count < 32 { LARGE_KEY_BYTES as usize } else { usize::MAX };
@@ -115,7 +134,7 @@ impl ResidencyManager {
                 empty_round_count =
                     if evicted_bytes < excess_bytes / 256 { empty_round_count + 1 } else { 0 };
             }
-            if defragmenter.run_step(&self.slots, used_bytes, self.memory.limit_bytes) {
+            if defragmenter.run_step(&self.slots, used_bytes, self.memory.limit_bytes()) {
                 continue;
             }
             let headroom_ms =

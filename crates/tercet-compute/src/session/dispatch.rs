@@ -134,6 +134,9 @@ impl Batch {
         if state.protocol == Protocol::Resp2 && state.client.is_subscribed() {
             check_subscriber_command(spec)?;
         }
+        if !spec.flags.contains(CommandFlags::ALLOW_BUSY) {
+            state.check_node_busy()?;
+        }
         Ok(slot)
     }
 

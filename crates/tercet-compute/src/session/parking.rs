@@ -127,7 +127,7 @@ impl SessionState {
                 Obstacle::Locked if holds_other_slot => (Some(PARK_TIMEOUT), RETRY_INTERVAL),
                 Obstacle::Locked => {
                     let threshold = self.metadata.settings.busy_reply_threshold;
-                    let result = node.running_scripts.check_busy(slot, threshold);
+                    let result = node.running_scripts.check_busy(Some(slot), threshold);
                     result.map_err(|error| self.refuse_slot(slot, error))?;
                     (None, TIMEOUT_CHECK_INTERVAL)
                 }

@@ -39,6 +39,8 @@ pub(crate) struct SessionState {
     pub is_authenticated: bool,
     pub protocol: Protocol,
     pub reply_mode: ReplyMode,
+    /// The setting of CLIENT NO-TOUCH.
+    pub is_no_touch: bool,
     /// `Some` between MULTI and EXEC.
     pub transaction: Option<QueuedTransaction>,
     pub watches: Option<Watches>,
@@ -68,6 +70,7 @@ impl SessionState {
             is_authenticated: false,
             protocol: Protocol::Resp2,
             reply_mode: ReplyMode::On,
+            is_no_touch: false,
             transaction: None,
             watches: None,
             tracking: None,
@@ -116,6 +119,7 @@ impl SessionState {
         let settings = &self.metadata.settings;
         let mut execution = Execution::new(self.worker, Some(self.client.id), settings, now);
         execution.uses_committed_view = may_read_committed;
+        execution.is_no_touch = self.is_no_touch;
         execution
     }
 
@@ -150,6 +154,15 @@ impl SessionState {
             return Err(CommandError::Coded(message.into()));
         }
         Ok(())
+    }
+
+    #[inline]
+    pub fn check_node_busy(&self) -> CommandResult {
+        let settings = &self.metadata.settings;
+        if !settings.is_busy_node_wide {
+            return Ok(());
+        }
+        self.node.running_scripts.check_busy(None, settings.busy_reply_threshold)
     }
 
     /// Remembers the keys of a read-only command, if the client may cache its reply.

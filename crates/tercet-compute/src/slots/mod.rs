@@ -19,7 +19,7 @@ use self::lock::{TaskLock, TaskLockGuard};
 pub(crate) use self::observers::{Observers, WatchFlag};
 pub(crate) use self::prefetch::Prefetcher;
 use crate::pubsub::Subscriptions;
-use crate::replication::{SlotLog, read_time};
+use crate::replication::{SlotLog, read_clocks, read_time};
 use crate::statistics::SlotStatistics;
 use crate::tracking::Tracking;
 
@@ -106,6 +106,7 @@ impl Slots {
         match (table, &mut state.owned) {
             (Some(mut table), _) => {
                 table.enable_versions();
+                table.set_load_time(read_clocks().wall_clock_ms);
                 if let Some(replaced) = self.remove_table(slot, &mut state) {
                     self.drop_in_background(replaced);
                 }

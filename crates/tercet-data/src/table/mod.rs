@@ -8,6 +8,7 @@ pub(crate) mod versions;
 pub use loading::{KeyBuilder, LoadedKey, LoadedSegment, SegmentBuilder};
 pub use residency::{FetchTicket, Residency};
 
+use crate::access_time::AccessTime;
 use crate::effect::apply::{decode_replacement, update_entry};
 use crate::effect::{Effect, EffectClass, EffectError, decode_effects};
 use crate::entry::Entry;
@@ -86,6 +87,8 @@ pub struct SlotTable {
     expiry: ExpirySchedule,
     fetches: Fetches,
     eviction_cursor: u64,
+    /// The access time of the keys that have not been used here.
+    pub(crate) load_time: AccessTime,
 }
 
 impl SlotTable {
@@ -103,6 +106,7 @@ impl SlotTable {
             unloaded: None,
             fetches: Fetches::default(),
             eviction_cursor: 0,
+            load_time: AccessTime::new(0, 0),
             garbage: Garbage::default(),
         }
     }
@@ -110,6 +114,11 @@ impl SlotTable {
     #[inline]
     pub fn hasher(&self) -> KeyHasher {
         self.hasher
+    }
+
+    /// Sets the time from which the keys that storage supplies count as idle.
+    pub fn set_load_time(&mut self, now_ms: u64) {
+        self.load_time = AccessTime::new(now_ms, 0);
     }
 
     /// Includes evicted keys. A lower bound until [`Self::is_loaded`].
@@ -314,7 +323,12 @@ impl SlotTable {
         let new_footprint = measure(&entry);
         self.evicted_key_count += count_evicted(&entry);
         let old_entry = match (position, entry) {
-            (Some(position), Some(entry)) => Some(self.entries.replace(position, entry)),
+            (Some(position), Some(mut entry)) => {
+                if entry.access_time() == AccessTime::UNKNOWN {
+                    entry.set_access_time(self.entries[position].access_time());
+                }
+                Some(self.entries.replace(position, entry))
+            }
             (Some(position), None) => Some(self.entries.remove(position)),
             (None, Some(entry)) => {
                 self.entries.insert(key_hash, entry, |entry, _| self.hasher.hash_key(entry.key()));

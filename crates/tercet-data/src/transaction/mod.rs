@@ -6,6 +6,7 @@ mod writers;
 
 pub use writers::{HashWriter, ListWriter, SetWriter, SortedSetWriter};
 
+use crate::access_time::AccessTime;
 use crate::effect::EffectEncoder;
 use crate::entry::Entry;
 use crate::hash_index::Position;
@@ -81,6 +82,7 @@ struct WriteContext<'a> {
     table: &'a mut SlotTable,
     effects: &'a mut Vec<u8>,
     events: &'a mut Events,
+    now_ms: u64,
 }
 
 impl WriteContext<'_> {
@@ -102,7 +104,9 @@ impl WriteContext<'_> {
         if let Some(entry) = &mut entry {
             encoder.put_entry(entry);
             entry.set_referenced(true);
+            // An existing key's access time is carried over.
             if position.is_none() {
+                entry.record_access(self.now_ms);
                 self.record_event(KeyEvent::Created, key);
             }
         } else {
@@ -134,6 +138,7 @@ pub struct Transaction<'a> {
     missed_key: Option<Vec<u8>>,
     uses_committed_view: bool,
     allows_partial_keys: bool,
+    records_accesses: bool,
 }
 
 macro_rules! define_typed_getters {
@@ -163,6 +168,7 @@ impl<'a> Transaction<'a> {
             missed_key: None,
             uses_committed_view: false,
             allows_partial_keys: false,
+            records_accesses: true,
         }
     }
 
@@ -201,6 +207,12 @@ impl<'a> Transaction<'a> {
         self.allows_partial_keys = is_allowed;
     }
 
+    /// Sets whether using a key resets its idle time and delays its eviction, as it does by default.
+    #[inline]
+    pub fn record_accesses(&mut self, is_enabled: bool) {
+        self.records_accesses = is_enabled;
+    }
+
     pub fn enable_events(&mut self) {
         self.events.get_or_insert_default();
     }
@@ -231,7 +243,12 @@ impl<'a> Transaction<'a> {
 
     #[inline]
     fn borrow_context(&mut self) -> WriteContext<'_> {
-        WriteContext { table: self.table, effects: self.effects, events: &mut self.events }
+        WriteContext {
+            table: self.table,
+            effects: self.effects,
+            events: &mut self.events,
+            now_ms: self.now_ms,
+        }
     }
 
     #[inline]
@@ -245,7 +262,9 @@ impl<'a> Transaction<'a> {
     fn find_live_key<'k>(&mut self, key: &'k [u8]) -> Lookup<'k> {
         let lookup = self.find_key(key);
         let Some(position) = lookup.position else { return lookup };
-        self.table.entries[position].set_referenced(true);
+        if self.records_accesses {
+            self.table.entries[position].record_access(self.now_ms);
+        }
         let entry = &self.table.entries[position];
         if has_passed(entry.deadline_ms(), self.now_ms) {
             self.expire_key(lookup);
@@ -360,6 +379,24 @@ impl<'a> Transaction<'a> {
             deadline_ms: version.deadline_ms(),
             memory_bytes: size_of::<Entry>() + version.entry.memory_bytes(),
         }))
+    }
+
+    pub fn get_idle_seconds(&mut self, key: &[u8]) -> Result<Option<u64>> {
+        let lookup = self.find_key_to_read(key)?;
+        let time = self.select_version(lookup).map(|version| {
+            match self.get_entry(lookup).unwrap_or(version.entry).access_time() {
+                AccessTime::UNKNOWN => self.table.load_time,
+                time => time,
+            }
+        });
+        Ok(time.map(|time| time.get_idle_seconds(self.now_ms)))
+    }
+
+    pub fn set_idle_seconds(&mut self, key: &[u8], idle_seconds: u64) {
+        if let Some(position) = self.find_key(key).position {
+            let time = AccessTime::new(self.now_ms, idle_seconds);
+            self.table.entries[position].set_access_time(time);
+        }
     }
 
     /// The name that `OBJECT ENCODING` reports.
