@@ -63,15 +63,20 @@ pub(crate) fn execute_scard(context: &mut Context, arguments: &[&[u8]]) -> Comma
 
 pub(crate) fn execute_sismember(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let set = context.transaction.get_set(arguments[1])?;
-    for member in &arguments[2..] {
-        context.reply.write_count(set.is_some_and(|set| set.contains(member)).into());
-    }
+    context.reply.write_count(set.is_some_and(|set| set.contains(arguments[2])).into());
     Ok(())
 }
 
 pub(crate) fn execute_smismember(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     context.reply.write_array_header(arguments.len() - 2);
-    execute_sismember(context, arguments)
+    let set = context.transaction.get_set(arguments[1])?;
+    let contains = set.map(|set| set.prepare_lookups(arguments.len() - 2));
+    for member in &arguments[2..] {
+        context
+            .reply
+            .write_count(contains.as_ref().is_some_and(|contains| contains(member)).into());
+    }
+    Ok(())
 }
 
 pub(crate) fn execute_smembers(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
@@ -174,10 +179,11 @@ fn iterate_other_members<'a>(
     largest: SetView<'a>,
 ) -> impl Iterator<Item = &'a [u8]> {
     sets.swap_remove(largest_index);
-    let mut seen_members =
-        HashSet::with_capacity(find_largest_set(&sets).map_or(0, |(_, set)| set.len()));
+    let second_length = find_largest_set(&sets).map_or(0, |(_, set)| set.len());
+    let mut seen_members = HashSet::with_capacity(second_length);
+    let is_in_largest = largest.prepare_lookups(second_length);
     let members = sets.into_iter().flatten().flat_map(|set| set.iter());
-    members.filter(move |&member| !largest.contains(member) && seen_members.insert(member))
+    members.filter(move |&member| !is_in_largest(member) && seen_members.insert(member))
 }
 
 fn combine_sets<'a>(sets: Vec<Option<SetView<'a>>>, operation: SetOperation) -> Vec<&'a [u8]> {

@@ -51,8 +51,51 @@ fn find_by(packed: &[u8], predicate: impl Fn(&[u8]) -> bool) -> Option<(Range<us
 
 #[inline]
 pub(super) fn find<'a>(packed: &'a [u8], field: &[u8]) -> Option<(Range<usize>, &'a [u8])> {
-    // Fields often share a prefix. Comparing the last byte avoids most `memcmp` calls.
-    find_by(packed, |candidate| candidate.last() == field.last() && candidate == field)
+    find_by(packed, |candidate| is_same_field(candidate, field))
+}
+
+/// Fields often share a prefix. Comparing the last byte avoids most `memcmp` calls.
+#[inline]
+fn is_same_field(left: &[u8], right: &[u8]) -> bool {
+    left.last() == right.last() && left == right
+}
+
+/// A temporary hash table of a packed map's fields, so that many lookups take linear time.
+pub(super) struct FieldIndex<'a> {
+    packed: &'a [u8],
+    /// The offsets of the pairs, with linear probing. 0 is an empty bucket.
+    offsets: [u32; 2 * MAX_PACKED_COUNT],
+}
+
+impl<'a> FieldIndex<'a> {
+    pub fn new(packed: &'a [u8]) -> Self {
+        let mut index = Self { packed, offsets: [0; _] };
+        let (mut pairs, mut offset) = (Pairs::new(packed), 1);
+        while let Some((field, _)) = pairs.next() {
+            index.offsets[index.find_bucket(field, |_| false)] = offset as u32;
+            offset = packed.len() - pairs.rest.len();
+        }
+        index
+    }
+
+    /// The first bucket in the probe sequence of `field` that is empty or satisfies `is_match`.
+    #[inline]
+    fn find_bucket(&self, field: &[u8], is_match: impl Fn(usize) -> bool) -> usize {
+        let mut bucket = xxhash_rust::xxh3::xxh3_64(field) as usize % self.offsets.len();
+        while self.offsets[bucket] != 0 && !is_match(self.offsets[bucket] as usize) {
+            bucket = (bucket + 1) % self.offsets.len();
+        }
+        bucket
+    }
+
+    #[inline]
+    pub fn contains(&self, field: &[u8]) -> bool {
+        let is_match = |offset| {
+            varint::read_bytes(&mut &self.packed[offset..])
+                .is_some_and(|other| is_same_field(other, field))
+        };
+        self.offsets[self.find_bucket(field, is_match)] != 0
+    }
 }
 
 /// The offset that keeps a set of integers in numeric order, in which Redis returns it.

@@ -205,11 +205,28 @@ impl<'a> SetView<'a> {
         self.0.get(member).is_some()
     }
 
+    /// Returns [`Self::contains`] as a function that is fast for about `lookup_count` calls.
+    pub fn prepare_lookups(self, lookup_count: usize) -> impl Fn(&[u8]) -> bool + use<'a> {
+        const MIN_INDEXED_COUNT: usize = 8;
+        let index = match self.0.encoding {
+            Encoding::Packed(bytes) if lookup_count.min(self.len()) >= MIN_INDEXED_COUNT => {
+                Some(packed::FieldIndex::new(bytes))
+            }
+            _ => None,
+        };
+        move |member| {
+            index.as_ref().map_or_else(|| self.contains(member), |index| index.contains(member))
+        }
+    }
+
     /// Keeps the `candidates` whose membership equals `is_member`.
     pub fn filter_candidates(&self, candidates: &mut Vec<&[u8]>, is_member: bool) {
         match (self.0.encoding, self.0.undo_log) {
             (Encoding::Large(map), []) => map.filter_fields(candidates, is_member),
-            _ => candidates.retain(|candidate| self.contains(candidate) == is_member),
+            _ => {
+                let contains = self.prepare_lookups(candidates.len());
+                candidates.retain(|candidate| contains(candidate) == is_member);
+            }
         }
     }
 
