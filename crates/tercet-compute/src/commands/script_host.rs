@@ -136,6 +136,7 @@ impl<'a> Host<'a> {
         });
         registration.fetch_time.store(self.execution.fetch_time);
         registration.slot.store(self.execution.get_slot());
+        self.execution.prepare_suspension();
         block_on(self.yielder, &self.waker, self.time_slice.yield_if_exhausted());
 
         if registration.is_killed.load(Relaxed) {

@@ -229,7 +229,10 @@ impl ServerContext<'_> {
             if self.execution.is_record_too_large() {
                 break;
             }
-            time_slice.yield_if_exhausted().await;
+            if time_slice.is_exhausted() {
+                self.execution.prepare_suspension();
+                time_slice.yield_if_exhausted().await;
+            }
         }
         self.origin = Origin::Client;
     }

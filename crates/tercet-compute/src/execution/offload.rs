@@ -3,13 +3,22 @@
 
 use std::mem::take;
 
-use tercet_commands::{CommandSpec, Outcome};
+use tercet_commands::{CommandResult, CommandSpec, Outcome};
 use tercet_resp::ReplyWriter;
 
-use super::{Execution, OwnedCommand};
+use super::{CommitDependency, Execution, OwnedCommand};
+use crate::slots::LockedSlot;
 use crate::worker::Worker;
 
+/// Copying and checksumming a record of this size takes about half a millisecond.
+const MIN_OFFLOADED_RECORD_BYTES: usize = 1 << 20;
+
 impl Execution {
+    /// Call before yielding the thread.
+    pub fn prepare_suspension(&self) {
+        self.locked_slot.as_ref().map(LockedSlot::prepare_suspension);
+    }
+
     /// [`Self::execute_command`] on the worker's offload thread. The slot stays locked.
     pub async fn offload_command(
         &mut self,
@@ -17,28 +26,48 @@ impl Execution {
         arguments: &[&[u8]],
         reply: &mut ReplyWriter<'_>,
     ) -> Outcome {
-        let Some((runtime, thread_index)) = self.worker.get_offload_thread() else {
-            return self.execute_command(spec, arguments, reply);
-        };
-        let (node, command) = (self.worker.node, OwnedCommand::new(spec, None, arguments));
-        let (transfer, now) = (self.take_transfer(), self.now);
+        let command = OwnedCommand::new(spec, None, arguments);
         let (mut buffer, protocol) = (take(reply.buffer), reply.protocol);
+        let execute = move |execution: &mut Self| {
+            let reply = &mut ReplyWriter::new(&mut buffer, protocol);
+            (execution.execute_command(spec, &command.get_arguments(), reply), buffer)
+        };
+        let outcome;
+        (outcome, *reply.buffer) = self.run_offloaded(execute).await;
+        outcome
+    }
+
+    /// [`Self::finish`], on the offload thread if the record is large.
+    pub async fn finish_without_stalling(&mut self) -> CommandResult<Option<CommitDependency>> {
+        if self.effects.len() < MIN_OFFLOADED_RECORD_BYTES {
+            return self.finish();
+        }
+        Box::pin(self.run_offloaded(Self::finish)).await
+    }
+
+    async fn run_offloaded<R: Send + 'static>(
+        &mut self,
+        action: impl FnOnce(&mut Self) -> R + Send + 'static,
+    ) -> R {
+        let Some((runtime, thread_index)) = self.worker.get_offload_thread() else {
+            return action(self);
+        };
+        self.prepare_suspension();
+        let (node, transfer, now) = (self.worker.node, self.take_transfer(), self.now);
         let task = runtime.spawn(async move {
             let worker = Worker::get_current(node, thread_index);
             let mut execution =
                 Execution::new(worker, None, &node.metadata.get_current().settings, now);
             transfer(&mut execution);
-            let reply = &mut ReplyWriter::new(&mut buffer, protocol);
-            let outcome = execution.execute_command(spec, &command.get_arguments(), reply);
-            (execution.take_transfer(), buffer, outcome)
+            let result = action(&mut execution);
+            (execution.take_transfer(), result)
         });
-        let (transfer, buffer, outcome) = task.await.expect("a panic ends the process");
+        let (transfer, result) = task.await.expect("a panic ends the process");
         transfer(self);
-        *reply.buffer = buffer;
-        outcome
+        result
     }
 
-    /// Takes the state that [`Self::execute_command`] uses. The result moves it into an execution,
+    /// Takes the state that the offloaded methods use. The result moves it into an execution,
     /// which may belong to another thread.
     fn take_transfer(&mut self) -> impl FnOnce(&mut Self) + Send + use<> {
         let slot_state = (self.locked_slot.take(), self.now_ms, self.uses_committed_view);

@@ -76,7 +76,7 @@ async fn run_command(
         } else if matches!(spec.handler, Handler::Server(Exec)) {
             context.execute_exec(spec, &arguments).await?;
             record_rollback(state, &execution, reply);
-            return execution.finish();
+            return execution.finish_without_stalling().await;
         }
         let block_request = context.execute_command(spec, &arguments).await;
         drop(arguments);
@@ -93,7 +93,7 @@ async fn run_command(
         let Some((request, duration)) = block_request else {
             // A shard channel needs the slot's lease, but none of its data.
             let uses_data = !spec.flags.contains(CommandFlags::PUBSUB);
-            return Ok(execution.finish()?.filter(|_| uses_data));
+            return Ok(execution.finish_without_stalling().await?.filter(|_| uses_data));
         };
 
         let blocked =

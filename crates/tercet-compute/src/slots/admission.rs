@@ -78,6 +78,11 @@ impl DerefMut for LockedSlot {
 }
 
 impl LockedSlot {
+    /// Call before yielding the thread with the lock held. Spinning would only delay the holder.
+    pub fn prepare_suspension(&self) {
+        self.state.disable_spinning();
+    }
+
     /// [`Slots::try_admit`] for a slot that is still locked after an earlier command.
     #[inline]
     pub fn readmit(

@@ -64,7 +64,7 @@ impl<T> TaskLock<T> {
                     return Some(guard);
                 }
             } else if state & HAS_WAITERS != 0 {
-                // Another task has already exhausted its spins on this holder.
+                // The holder is suspended, or another task has exhausted its spins on it.
                 break;
             }
             std::hint::spin_loop();
@@ -99,6 +99,13 @@ pub(crate) struct TaskLockGuard<'a, T> {
     lock: &'a TaskLock<T>,
     /// Makes the guard `Sync` only if `T` is.
     exclusive_borrow: std::marker::PhantomData<&'a mut T>,
+}
+
+impl<T> TaskLockGuard<'_, T> {
+    /// Makes others wait without spinning until the unlock.
+    pub(crate) fn disable_spinning(&self) {
+        self.lock.state.fetch_or(HAS_WAITERS, Ordering::Relaxed);
+    }
 }
 
 impl<T> Deref for TaskLockGuard<'_, T> {
