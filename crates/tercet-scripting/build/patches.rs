@@ -72,6 +72,10 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
     ("ltablib.c", "static int sort_comp (lua_State *L, int a, int b) {", "$0 lua_pollinterrupt(L, 0);"),
     ("ltablib.c", "if (lua_type(L, -1) == LUA_TNUMBER) {", "lua_pollinterrupt(L, 0); $0"),
 
+    // Converting a large reply interns every element, and the collector frees them all again.
+    ("lstring.c", "if (ts->tsv.len == l &&", "if (ts->tsv.hash == h && ts->tsv.len == l &&"),
+    ("lgc.c", "g->strt.size/4", "g->strt.size/16"),
+
     // Strings under 32 bytes keep their hash, so `pairs` and `cjson.encode` order them as in Redis.
     ("lstring.c", "for (l1=l; l1>=step; l1-=step)  /* compute hash */\n    h = h ^ ((h<<5)+(h>>2)+cast(unsigned char, str[l1-1]));",
         "if (step > 1) { h = tercet_hash_string(str, l); tercet_charge(L, l); } else $0"),
