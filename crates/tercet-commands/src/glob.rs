@@ -24,6 +24,11 @@ pub fn matches_glob(pattern: &[u8], text: &[u8]) -> bool {
     pattern.iter().all(|&byte| byte == b'*')
 }
 
+/// Returns the part of `pattern` before its first special character.
+pub fn get_literal_prefix(pattern: &[u8]) -> &[u8] {
+    pattern.split(|byte| b"*?[\\".contains(byte)).next().unwrap_or_default()
+}
+
 /// Returns the rest of `pattern` if its first token matches `byte`.
 fn match_token(pattern: &[u8], byte: u8) -> Option<&[u8]> {
     let (is_match, rest) = match pattern {

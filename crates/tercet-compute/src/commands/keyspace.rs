@@ -4,7 +4,7 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use tercet_commands::{CommandError, CommandResult, ScanOptions, matches_glob};
+use tercet_commands::{CommandError, CommandResult, ScanOptions, get_literal_prefix, matches_glob};
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_resp::{Protocol, ReplyWriter, get_hash_tag, hash_slot};
 
@@ -57,7 +57,7 @@ impl KeyArray {
 
 /// The slots that can hold keys that match `pattern`.
 fn find_pattern_slots(pattern: &[u8]) -> SlotRange {
-    let prefix = pattern.split(|byte| b"*?[\\".contains(byte)).next().unwrap_or_default();
+    let prefix = get_literal_prefix(pattern);
     if prefix.len() == pattern.len() || get_hash_tag(prefix).len() < prefix.len() {
         SlotRange::new(hash_slot(prefix), hash_slot(prefix))
     } else {

@@ -1,20 +1,23 @@
 //! Pub/Sub: this node's subscriptions, and the bus that carries PUBLISH to the other nodes.
 
 mod bus;
+mod patterns;
 mod routes;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ahash::HashMap;
 use parking_lot::RwLock;
+use smallvec::SmallVec;
 use tercet_commands::matches_glob;
 use tercet_log::Slot;
 use tercet_resp::{ReplyWriter, hash_slot};
 
 pub(crate) use self::bus::Bus;
-use crate::clients::{Client, ClientId};
+use self::patterns::PatternIndex;
+use crate::clients::Client;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ChannelKind {
@@ -45,51 +48,80 @@ impl ChannelKind {
         let [global, pattern, shard] = &*client.subscriptions.lock();
         if self == Self::Shard { shard.len() } else { global.len() + pattern.len() }
     }
-
-    /// Shard channels are grouped by slot, so that losing a slot touches no others.
-    fn get_group(self, channel: &[u8]) -> (Self, Slot) {
-        (self, if self == Self::Shard { hash_slot(channel) } else { 0 })
-    }
 }
 
-type Subscribers = BTreeMap<ClientId, Arc<Client>>;
-type Channels = HashMap<Vec<u8>, Subscribers>;
+/// Most names and subscriber lists are inline, so a lookup has two cache misses instead of four.
+type Name = SmallVec<[u8; 32]>;
+/// Sorted by client ID.
+type Subscribers = SmallVec<[Arc<Client>; 1]>;
+
+#[derive(Default)]
+struct Registry {
+    /// Indexed by [`ChannelKind`].
+    channels: [HashMap<Name, Subscribers>; 3],
+    /// Losing a slot touches no other slot's channels.
+    shard_channels: BTreeSet<(Slot, Name)>,
+    patterns: PatternIndex,
+}
+
+impl Registry {
+    fn get_subscribers(&self, kind: ChannelKind, channel: &[u8]) -> &[Arc<Client>] {
+        self.channels[kind as usize].get(channel).map_or(&[], |subscribers| subscribers)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Subscriptions {
     /// Messages are delivered under the read lock, so none follows an unsubscription.
-    groups: RwLock<BTreeMap<(ChannelKind, Slot), Channels>>,
+    registry: RwLock<Registry>,
 }
 
 impl Subscriptions {
     pub fn subscribe(&self, kind: ChannelKind, channel: &[u8], client: &Arc<Client>) {
-        let mut groups = self.groups.write();
-        if client.subscriptions.lock()[kind as usize].insert(channel.to_vec()) {
-            client.subscription_count.fetch_add(1, Relaxed);
-            let channels = groups.entry(kind.get_group(channel)).or_default();
-            channels.entry(channel.to_vec()).or_default().insert(client.id, client.clone());
+        let registry = &mut *self.registry.write();
+        if !client.subscriptions.lock()[kind as usize].insert(channel.to_vec()) {
+            return;
+        }
+        client.subscription_count.fetch_add(1, Relaxed);
+        let subscribers = registry.channels[kind as usize].entry(channel.into()).or_default();
+        subscribers.insert(find_index(subscribers, client), client.clone());
+        match (kind, subscribers.len()) {
+            (ChannelKind::Pattern, 1) => registry.patterns.insert(channel),
+            (ChannelKind::Shard, 1) => {
+                registry.shard_channels.insert((hash_slot(channel), channel.into()));
+            }
+            _ => {}
         }
     }
 
     pub fn unsubscribe(&self, kind: ChannelKind, channel: &[u8], client: &Client) {
-        let mut groups = self.groups.write();
+        let registry = &mut *self.registry.write();
         if !remove_from_client(client, kind, channel) {
             return;
         }
-        let channels = groups.get_mut(&kind.get_group(channel)).expect("the client is subscribed");
+        let channels = &mut registry.channels[kind as usize];
         let subscribers = channels.get_mut(channel).expect("the client is subscribed");
-        subscribers.remove(&client.id);
-        if subscribers.is_empty() {
-            channels.remove(channel);
+        subscribers.remove(find_index(subscribers, client));
+        if !subscribers.is_empty() {
+            return;
+        }
+        channels.remove(channel);
+        match kind {
+            ChannelKind::Global => {}
+            ChannelKind::Pattern => registry.patterns.remove(channel),
+            ChannelKind::Shard => {
+                registry.shard_channels.remove(&(hash_slot(channel), channel.into()));
+            }
         }
     }
 
     /// Unsubscribes the clients of the slot's shard channels and tells them.
     pub fn remove_slot(&self, slot: Slot) {
         let kind = ChannelKind::Shard;
-        let mut groups = self.groups.write();
-        for (channel, subscribers) in groups.remove(&(kind, slot)).into_iter().flatten() {
-            for client in subscribers.values() {
+        let registry = &mut *self.registry.write();
+        let range = (slot, Name::new())..(slot + 1, Name::new());
+        for (_, channel) in registry.shard_channels.extract_if(range, |_| true) {
+            for client in registry.channels[kind as usize].remove(&channel).iter().flatten() {
                 remove_from_client(client, kind, &channel);
                 let count = kind.count_subscriptions(client);
                 client.push_message(|push| {
@@ -101,51 +133,48 @@ impl Subscriptions {
 
     /// Delivers to this node's channel and pattern subscribers, and returns their number.
     pub fn deliver(&self, channel: &[u8], payload: &[u8]) -> usize {
-        let groups = self.groups.read();
-        let subscribers = groups.get(&(ChannelKind::Global, 0)).and_then(|all| all.get(channel));
-        let mut receiver_count =
-            subscribers.map_or(0, |all| push_to_all(all, &[b"message", channel, payload]));
-        for (pattern, subscribers) in groups.get(&(ChannelKind::Pattern, 0)).into_iter().flatten() {
-            if matches_glob(pattern, channel) {
-                receiver_count +=
-                    push_to_all(subscribers, &[b"pmessage", pattern, channel, payload]);
-            }
+        let registry = self.registry.read();
+        let subscribers = registry.get_subscribers(ChannelKind::Global, channel);
+        let mut receiver_count = push_to_all(subscribers, &[b"message", channel, payload]);
+        for pattern in registry.patterns.find_matches(channel) {
+            let subscribers = registry.get_subscribers(ChannelKind::Pattern, pattern);
+            receiver_count += push_to_all(subscribers, &[b"pmessage", pattern, channel, payload]);
         }
         receiver_count
     }
 
     pub fn deliver_to_shard(&self, channel: &[u8], payload: &[u8]) -> usize {
-        let groups = self.groups.read();
-        let channels = groups.get(&ChannelKind::Shard.get_group(channel));
-        let subscribers = channels.and_then(|channels| channels.get(channel));
-        subscribers.map_or(0, |all| push_to_all(all, &[b"smessage", channel, payload]))
+        let registry = self.registry.read();
+        let subscribers = registry.get_subscribers(ChannelKind::Shard, channel);
+        push_to_all(subscribers, &[b"smessage", channel, payload])
     }
 
     pub fn count_subscribers(&self, kind: ChannelKind, channel: &[u8]) -> usize {
-        let groups = self.groups.read();
-        let channels = groups.get(&kind.get_group(channel));
-        channels.and_then(|channels| channels.get(channel)).map_or(0, Subscribers::len)
+        self.registry.read().get_subscribers(kind, channel).len()
     }
 
     /// What [`Self::deliver`] would return.
     pub fn count_receivers(&self, channel: &[u8]) -> usize {
-        let direct_count = self.count_subscribers(ChannelKind::Global, channel);
-        let groups = self.groups.read();
-        let patterns = groups.get(&(ChannelKind::Pattern, 0)).into_iter().flatten();
-        let matches = patterns.filter(|(pattern, _)| matches_glob(pattern, channel));
-        direct_count + matches.map(|(_, subscribers)| subscribers.len()).sum::<usize>()
+        let registry = self.registry.read();
+        let count_subscribers = |kind, name| registry.get_subscribers(kind, name).len();
+        let patterns = registry.patterns.find_matches(channel);
+        count_subscribers(ChannelKind::Global, channel)
+            + patterns.map(|name| count_subscribers(ChannelKind::Pattern, name)).sum::<usize>()
     }
 
     pub fn count_channels(&self, kind: ChannelKind) -> usize {
-        self.groups.read().range((kind, 0)..=(kind, Slot::MAX)).map(|group| group.1.len()).sum()
+        self.registry.read().channels[kind as usize].len()
     }
 
-    pub fn find_channels(&self, kind: ChannelKind, pattern: Option<&[u8]>) -> Vec<Vec<u8>> {
-        let groups = self.groups.read();
-        let channels = groups.range((kind, 0)..=(kind, Slot::MAX)).flat_map(|group| group.1.keys());
-        let is_match = |channel: &&Vec<u8>| pattern.is_none_or(|glob| matches_glob(glob, channel));
-        channels.filter(is_match).cloned().collect()
+    pub fn find_channels(&self, kind: ChannelKind, pattern: Option<&[u8]>) -> Vec<Name> {
+        let is_match = |channel: &&Name| pattern.is_none_or(|glob| matches_glob(glob, channel));
+        self.registry.read().channels[kind as usize].keys().filter(is_match).cloned().collect()
     }
+}
+
+/// The index that `client` has or would have.
+fn find_index(subscribers: &Subscribers, client: &Client) -> usize {
+    subscribers.partition_point(|other| other.id < client.id)
 }
 
 fn remove_from_client(client: &Client, kind: ChannelKind, channel: &[u8]) -> bool {
@@ -154,8 +183,8 @@ fn remove_from_client(client: &Client, kind: ChannelKind, channel: &[u8]) -> boo
     was_subscribed
 }
 
-fn push_to_all(subscribers: &Subscribers, elements: &[&[u8]]) -> usize {
-    for client in subscribers.values() {
+fn push_to_all(subscribers: &[Arc<Client>], elements: &[&[u8]]) -> usize {
+    for client in subscribers {
         client.push_message(|push| {
             push.write_push_header(elements.len());
             elements.iter().for_each(|element| push.write_bulk(element));
