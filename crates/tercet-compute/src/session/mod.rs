@@ -176,6 +176,7 @@ impl Session {
             let Some(state) = &mut self.state else { break BatchEnd::Interrupted };
             if self.client.is_close_requested()
                 || self.replies.is_full()
+                || self.replies.is_batch_full()
                 || batch.command_start - start >= TIME_SLICE
                 || (!state.is_authenticated && is_unauthenticated_output_full(&self.replies))
             {

@@ -13,7 +13,11 @@ use crate::worker::Worker;
 
 /// Ready replies of at least this size do not wait for the rest of their batch.
 const MAX_COALESCED_BYTES: usize = 32 << 10;
+/// A batch ends at this size, so that its replies are sent while they are in the cache.
+const MAX_BATCH_BYTES: usize = 128 << 10;
 const MIN_COMPACTION_BYTES: usize = 16 << 10;
+/// Up to this many sent bytes stay in the buffer, to save moving the rest of a large reply.
+const MAX_RETAINED_SENT_BYTES: usize = 2 << 20;
 /// Bounds the share of the node's uncommitted records that one connection has.
 const MAX_PENDING_COUNT: usize = 4096;
 const RETAINED_PENDING_CAPACITY: usize = 16;
@@ -52,6 +56,11 @@ impl ReplyQueue {
     #[inline]
     pub fn start_batch(&mut self) {
         self.batch_offset = self.buffer.len();
+    }
+
+    #[inline]
+    pub fn is_batch_full(&self) -> bool {
+        self.buffer.len() - self.batch_offset >= MAX_BATCH_BYTES
     }
 
     #[inline]
@@ -180,9 +189,15 @@ impl ReplyQueue {
             (self.sent_length, self.batch_offset) = (0, 0);
             self.worker.recycle_buffer(std::mem::take(&mut self.buffer));
             self.pending.shrink_to(RETAINED_PENDING_CAPACITY);
-        } else if self.sent_length >= MIN_COMPACTION_BYTES.max(self.get_unsent_length()) {
+        } else if self.sent_length >= self.get_compaction_threshold() {
             self.remove_sent_bytes();
         }
+    }
+
+    #[inline]
+    fn get_compaction_threshold(&self) -> usize {
+        let unsent_length = self.get_unsent_length();
+        (16 * unsent_length).clamp(MIN_COMPACTION_BYTES, MAX_RETAINED_SENT_BYTES).max(unsent_length)
     }
 
     fn remove_sent_bytes(&mut self) {
