@@ -13,7 +13,7 @@ use tercet_resp::Protocol;
 use super::SessionState;
 use super::replies::ReplyQueue;
 use crate::commands::{Origin, make_abort_error, queue_command};
-use crate::execution::OwnedCommand;
+use crate::execution::{Audience, OwnedCommand};
 use crate::replication::ClockReading;
 use crate::slots::{Access, LockedSlot};
 
@@ -103,6 +103,11 @@ impl Batch {
             {
                 return Ok(Dispatch::CommitsPending);
             }
+            (Handler::Server(Publish | Spublish), _)
+                if self.try_publish(state, replies, spec, slot, arguments) =>
+            {
+                return Ok(Dispatch::Completed);
+            }
             _ => {}
         }
         Ok(Dispatch::Operation(OwnedCommand::new(spec, slot, arguments)))
@@ -152,6 +157,32 @@ impl Batch {
     fn end_command(&mut self) -> Duration {
         let end = Instant::now();
         end - std::mem::replace(&mut self.command_start, end)
+    }
+
+    /// Returns false, with no reply written, if the command must wait.
+    fn try_publish(
+        &mut self,
+        state: &mut SessionState,
+        replies: &mut ReplyQueue,
+        spec: &CommandSpec,
+        slot: Option<Slot>,
+        arguments: &[&[u8]],
+    ) -> bool {
+        let (node, waker) = (state.node, &state.client.waker);
+        self.retained_slot = None;
+        let admission =
+            slot.map(|slot| node.slots.try_admit(slot, Access::Read, self.arrival, waker));
+        if matches!(admission, Some(Err(_))) || !self.can_execute_inline(state, true) {
+            return false;
+        }
+        let audience = if slot.is_some() { Audience::Shard } else { Audience::Cluster };
+        let offset = replies.get_offset();
+        let mut reply = replies.get_writer(state.protocol);
+        reply.write_count(audience.publish(node, arguments[1], arguments[2]));
+        let (encoded, duration) = (&reply.buffer[offset..], self.end_command());
+        state.record_call(slot, (spec, arguments), encoded, duration, Origin::Client);
+        replies.finish_reply(offset, None, state.finish_command());
+        true
     }
 
     /// The hot path. Returns false, with no reply written, if the command must wait.
