@@ -19,6 +19,10 @@ use crate::worker::TimeSlice;
 const CURSOR_SHIFT: u32 = 12;
 /// The most keys examined under one acquisition of a slot's lock.
 const SCAN_BATCH_SIZE: usize = 512;
+/// Locking a slot costs about as much as examining this many keys.
+const VISIT_COST: usize = 8;
+/// In slots. A shorter traversal prefetches nothing.
+const PREFETCH_DISTANCE: Slot = 12;
 const COPY_BATCH_BYTES: usize = 256 << 10;
 /// How long a command waits for the names of a newly claimed slot's keys.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,6 +42,20 @@ struct Traversal {
     time_slice: TimeSlice,
     /// From the start of `time_slice`.
     now: ClockReading,
+    /// The work since the clock was last read, in keys.
+    untimed_cost: usize,
+}
+
+impl Traversal {
+    /// Accounts for a step on a slot with `key_count` keys. Returns whether to yield after it.
+    fn charge_step(&mut self, key_count: usize) -> bool {
+        self.untimed_cost += VISIT_COST + key_count;
+        if self.untimed_cost < SCAN_BATCH_SIZE {
+            return false;
+        }
+        self.untimed_cost = 0;
+        self.time_slice.is_exhausted()
+    }
 }
 
 /// Keys that are encoded as bulk strings.
@@ -49,7 +67,9 @@ struct KeyArray {
 
 impl KeyArray {
     fn push(&mut self, key: &[u8]) {
-        self.encoded.reserve(512);
+        if self.length == 0 {
+            self.encoded.reserve(1024);
+        }
         ReplyWriter::new(&mut self.encoded, Protocol::Resp2).write_bulk(key);
         self.length += 1;
     }
@@ -86,6 +106,7 @@ impl ServerContext<'_> {
             dependencies: Vec::new(),
             time_slice: TimeSlice::start(),
             now,
+            untimed_cost: 0,
         };
         let mut result = Ok(());
         // The enclosing transaction or script may have added keys that it has not logged yet.
@@ -128,7 +149,14 @@ impl ServerContext<'_> {
         slots: SlotRange,
         step: impl FnMut(Slot, &mut Execution) -> CommandResult<Visit>,
     ) -> CommandResult {
-        self.visit_slots(self.node.slots.empty_slots.iter_others(slots), Access::Read, step).await
+        let node = self.node;
+        let slots = node.slots.empty_slots.iter_others(slots).enumerate().map(|(index, slot)| {
+            if index >= PREFETCH_DISTANCE.into() {
+                node.slots.prefetch_slot((slot + PREFETCH_DISTANCE) % SLOT_COUNT as Slot);
+            }
+            slot
+        });
+        self.visit_slots(slots, Access::Read, step).await
     }
 
     async fn visit_slot(
@@ -136,32 +164,44 @@ impl ServerContext<'_> {
         slot: Slot,
         access: Access,
         step: &mut impl FnMut(Slot, &mut Execution) -> CommandResult<Visit>,
-        Traversal { execution, dependencies, time_slice, now }: &mut Traversal,
+        traversal: &mut Traversal,
     ) -> CommandResult<ControlFlow<()>> {
         let locked_slot = self.execution.get_slot();
         let load_deadline = self.session.arrival.monotonic + LOAD_TIMEOUT;
         loop {
             let is_exhausted;
             let visit = if locked_slot == Some(slot) {
-                is_exhausted = time_slice.is_exhausted();
+                is_exhausted = traversal.charge_step(SCAN_BATCH_SIZE);
                 step(slot, self.execution)
             } else {
-                let locked = self.session.acquire_slot(slot, access, locked_slot.is_some()).await?;
+                let locked = match (access == Access::Read)
+                    .then(|| self.session.try_acquire_for_read(slot))
+                    .flatten()
+                {
+                    Some(locked) => locked,
+                    None => {
+                        let acquisition =
+                            self.session.acquire_slot(slot, access, locked_slot.is_some());
+                        let locked = Box::pin(acquisition).await?;
+                        (traversal.now, traversal.untimed_cost) = (read_clocks(), SCAN_BATCH_SIZE);
+                        locked
+                    }
+                };
                 let (table, log) = (&locked.table, &locked.log);
                 if table.is_loaded() && table.key_count() == 0 && log.last_lsn() <= log.commit_lsn()
                 {
                     self.node.slots.empty_slots.insert(slot);
                 }
-                is_exhausted = time_slice.is_exhausted();
-                let now = if is_exhausted { read_clocks() } else { *now };
-                execution.attach_slot(locked, now);
+                is_exhausted = traversal.charge_step(table.key_count());
+                let Traversal { execution, dependencies, now, .. } = traversal;
+                execution.attach_slot(locked, *now);
                 let visit = step(slot, execution);
                 dependencies.extend(execution.finish()?);
                 visit
             };
             if is_exhausted {
-                time_slice.yield_if_exhausted().await;
-                *now = read_clocks();
+                traversal.time_slice.yield_if_exhausted().await;
+                traversal.now = read_clocks();
             }
             match visit {
                 Ok(Visit::RepeatSlot) => {}
@@ -170,7 +210,8 @@ impl ServerContext<'_> {
                 Err(CommandError::NotResident)
                     if locked_slot.is_none() && read_time() < load_deadline =>
                 {
-                    tokio::time::sleep(LOAD_CHECK_INTERVAL).await;
+                    Box::pin(tokio::time::sleep(LOAD_CHECK_INTERVAL)).await;
+                    traversal.now = read_clocks();
                 }
                 Err(error) => return Err(error),
             }
@@ -287,11 +328,7 @@ impl ServerContext<'_> {
     }
 
     pub(super) async fn execute_randomkey(&mut self) -> CommandResult {
-        // An odd stride visits every slot once, and does not favour those after a run of empty ones.
-        let (start, stride) = (rand::random::<Slot>(), rand::random::<Slot>() | 1);
-        let slots = (SlotRange::ALL.iter())
-            .map(|index| index.wrapping_mul(stride).wrapping_add(start) % SLOT_COUNT as Slot)
-            .filter(|&slot| !self.node.slots.empty_slots.contains(slot));
+        let slots = self.node.slots.empty_slots.iter_others_from_random(rand::random());
         let mut key = None;
         let step = |_, execution: &mut Execution| {
             key = execution.with_transaction(|transaction| {

@@ -16,6 +16,7 @@ use crate::metadata::Metadata;
 use crate::node::{MemoryState, Node};
 use crate::pubsub::ChannelKind;
 use crate::replication::{ClockReading, read_clocks};
+use crate::slots::{Access, LockedSlot};
 use crate::statistics::Total;
 use crate::tracking::{Tracker, TrackingMode};
 use crate::worker::Worker;
@@ -163,6 +164,13 @@ impl SessionState {
             return Ok(());
         }
         self.node.running_scripts.check_busy(None, settings.busy_reply_threshold)
+    }
+
+    /// The case of [`Self::acquire_slot`] that needs no wait and no error.
+    #[inline]
+    pub fn try_acquire_for_read(&self, slot: Slot) -> Option<LockedSlot> {
+        self.parking.check_refusal(slot).ok()?;
+        self.node.slots.try_admit(slot, Access::Read, self.arrival, &self.client.waker).ok()
     }
 
     /// Remembers the keys of a read-only command, if the client may cache its reply.

@@ -42,6 +42,30 @@ impl EmptySlots {
         }
     }
 
+    /// Iterates over all slots that are not in the set, starting at a uniformly selected one.
+    pub fn iter_others_from_random(&self, random: u32) -> impl Iterator<Item = Slot> {
+        let mut first = (random % SLOT_COUNT as u32) as Slot;
+        if self.contains(first) {
+            first = self.select_other(random / SLOT_COUNT as u32).unwrap_or(0);
+        }
+        let earlier_slots = self.iter_others(SlotRange::ALL).take_while(move |&slot| slot < first);
+        self.iter_others(SlotRange { first, ..SlotRange::ALL }).chain(earlier_slots)
+    }
+
+    fn select_other(&self, random: u32) -> Option<Slot> {
+        let words = (0..).zip(&self.0).map(|(index, word)| (index, !word.load(Acquire)));
+        let words = words.filter(|&(_, others)| others != 0);
+        let mut rank = random.checked_rem(words.clone().map(|word| word.1.count_ones()).sum())?;
+        for (index, others) in words {
+            if rank < others.count_ones() {
+                let range = SlotRange { first: index * WORD_BITS, ..SlotRange::ALL };
+                return self.iter_others(range).nth(rank as usize);
+            }
+            rank -= others.count_ones();
+        }
+        None
+    }
+
     /// Iterates over the slots of `range` that are not in the set.
     pub fn iter_others(&self, mut range: SlotRange) -> impl Iterator<Item = Slot> {
         std::iter::from_fn(move || {
@@ -74,6 +98,9 @@ mod tests {
             let removed =
                 Vec::from_iter(SlotRange::ALL.iter().filter(|_| random.random_bool(share)));
             removed.iter().for_each(|&slot| slots.remove(slot));
+            let mut rotated = Vec::from_iter(slots.iter_others_from_random(random.random()));
+            rotated.sort_unstable();
+            assert_eq!(rotated, removed, "share {share}");
             for range in [SlotRange::ALL, SlotRange::new(63, 9000), SlotRange::new(64, 64)] {
                 let expected = removed.iter().copied().filter(|&slot| range.contains(slot));
                 assert!(slots.iter_others(range).eq(expected), "share {share}, range {range:?}");

@@ -155,6 +155,13 @@ impl Prefetcher {
     }
 }
 
+impl Slots {
+    #[inline]
+    pub(crate) fn prefetch_slot(&self, slot: Slot) {
+        prefetch_cell(self.get_cell(slot), false);
+    }
+}
+
 #[inline]
 fn prefetch_cell(cell: &SlotCell, is_write: bool) {
     prefetch_for_write(&cell.statistics);
