@@ -16,6 +16,12 @@ pub(super) const FUNCTION_LIBRARY: &str = "#!lua name=benchmark
         callback = function(keys) return redis.call('GET', keys[1]) end}
     redis.register_function('set', function(keys, arguments)
         return redis.call('SET', keys[1], arguments[1]) end)
+    local document = {}
+    for index = 1, 30 do
+        document['item' .. index] = {id = index, name = 'name ' .. index, price = index * 1.25}
+    end
+    redis.register_function{function_name = 'convert', flags = {'no-writes'}, callback = function()
+        return cmsgpack.pack(cjson.decode(cjson.encode(document))) end}
     redis.register_function('restore', function(keys)
         return redis.call('RESTORE', keys[2], 0, redis.call('DUMP', keys[1]), 'REPLACE') end)";
 
@@ -35,7 +41,14 @@ pub(super) const FAMILIES: &[Family] = &[
         sizes: ELEMENT_SIZES,
         setup: &["SET KEY <value>"],
         reads: &["GET KEY", "MGET KEY KEY:absent", "GETRANGE KEY 2 9"],
-        writes: &["SET KEY <random>", "INCR KEY:counter", "SETRANGE KEY 4 <member>"],
+        writes: &["SET KEY <random>", "INCR KEY:counter", "SETRANGE KEY 4 <member>", "BITOP NOT KEY:result KEY", "APPEND KEY <member>"],
+    },
+    Family {
+        name: "long-string",
+        sizes: [("small", "--keys 50 --value-size 100000"), ("large", "--keys 50 --value-size 1000000 --pipeline 1")],
+        setup: &["SET KEY <value>"],
+        reads: &["GET KEY", "GETRANGE KEY 10 -10"],
+        writes: &["SETRANGE KEY 1<index>00 <member>"],
     },
     Family {
         name: "key",
@@ -84,7 +97,7 @@ pub(super) const FAMILIES: &[Family] = &[
         sizes: ELEMENT_SIZES,
         setup: &["XADD KEY * member <member> value <random>"],
         reads: &["XRANGE KEY - + COUNT 10", "XREAD COUNT 10 STREAMS KEY 0"],
-        writes: &["XADD KEY MAXLEN 10000 * member <member> value <random>"],
+        writes: &["XADD KEY MAXLEN 10000 * member <member> value <random>", "XTRIM KEY MAXLEN ~ 1000 & XADD KEY * value <random>"],
     },
     Family {
         name: "consumer-group",
@@ -93,6 +106,7 @@ pub(super) const FAMILIES: &[Family] = &[
         reads: &["XPENDING KEY group - + 10"],
         writes: &[
             "XCLAIM KEY group second 0 1-<index>",
+            "XAUTOCLAIM KEY group second 0 1-<index> COUNT 10",
             "XACK KEY group 1-<index> & XCLAIM KEY group first 0 1-<index> FORCE JUSTID",
             "XREADGROUP GROUP group first COUNT 10 STREAMS KEY > & XADD KEY * value <random>",
         ],
@@ -141,6 +155,29 @@ pub(super) const FAMILIES: &[Family] = &[
         writes: &[],
     },
     Family {
+        name: "fan-out",
+        sizes: [SMALL, ("large", "--value-size 1024 --pipeline 1")],
+        setup: &[],
+        reads: &["PUBLISH {shared} <random>"],
+        writes: &[],
+    },
+    Family {
+        name: "pattern",
+        sizes: [("small", "--keys 8 --value-size 16"), ("large", "--keys 1000 --value-size 16")],
+        setup: &[],
+        reads: &["PUBLISH KEY:event <random>"],
+        writes: &[],
+    },
+    Family { name: "notification", sizes: ELEMENT_SIZES, setup: &[], reads: &[], writes: &["SET KEY <random>"] },
+    Family { name: "tracking", sizes: ELEMENT_SIZES, setup: &[], reads: &[], writes: &["SET KEY <random>"] },
+    Family {
+        name: "integer-set",
+        sizes: [("small", "--keys 1000 --members 120"), ("large", "--keys 200 --members 500")],
+        setup: &["SADD KEY [ <index> ]", "SADD KEY:other [ 1<index> ]"],
+        reads: &["SINTER KEY KEY:other", "SUNION KEY KEY:other"],
+        writes: &["SDIFFSTORE KEY:result KEY KEY:other"],
+    },
+    Family {
         name: "set-algebra",
         sizes: WHOLE_VALUE_SIZES,
         setup: &["SADD KEY [ m<index> ]", "SADD KEY:other [ m<index>0 ]"],
@@ -160,6 +197,13 @@ pub(super) const FAMILIES: &[Family] = &[
         setup: &["RPUSH KEY [ <integer> ]"],
         reads: &["SORT_RO KEY LIMIT 0 10", "LPOS KEY absent"],
         writes: &["SORT KEY ALPHA STORE KEY:sorted"],
+    },
+    Family {
+        name: "list-search",
+        sizes: WHOLE_VALUE_SIZES,
+        setup: &["RPUSH KEY [ <member> ]"],
+        reads: &["LRANGE KEY 0 -1"],
+        writes: &["LINSERT KEY BEFORE <member> new ; LREM KEY 1 new"],
     },
     Family {
         name: "whole-key",

@@ -2,14 +2,14 @@
 //! persistence, and a write with the durable peers.
 
 mod families;
+mod listeners;
 mod ratios;
-
-use std::num::NonZeroU32;
 
 use anyhow::ensure;
 use tercet_testkit::DEFAULT_TIMEOUT;
 
 use self::families::{FAMILIES, FUNCTION_LIBRARY, Family};
+use self::listeners::{Listener, start_listeners};
 pub(super) use self::ratios::format_ratios;
 use super::SuiteConfig;
 use crate::experiment::Experiment;
@@ -98,6 +98,7 @@ pub(super) fn run_cases(
     for (family, size) in FAMILIES.iter().flat_map(|family| family.sizes.map(|size| (family, size)))
     {
         let mut measurements = list_measurements(config, family, size)?;
+        let mut listeners = SYSTEMS.map(|_| Vec::new());
         for group in measurements.chunk_by(|left, right| left.system_index == right.system_index) {
             let Measurement { system_index, experiment, .. } = &group[0];
             let system = SYSTEMS[*system_index];
@@ -107,9 +108,9 @@ pub(super) fn run_cases(
             };
             reset_cluster(system, &**testbed)?;
             experiment.preload(system, &**testbed)?;
-            if family.name == "pubsub" {
-                start_subscriber(&**testbed, experiment.workload.keys)?;
-            }
+            let address = &testbed.get_endpoint().addresses[0];
+            listeners[*system_index] =
+                start_listeners(address, family.name, experiment.workload.keys.get())?;
         }
         for round in 0..3 {
             let mut reports = Vec::new();
@@ -119,6 +120,8 @@ pub(super) fn run_cases(
                 let testbed = testbeds[*system_index].as_deref_mut().expect("it was started");
                 let result = experiment.measure(system, testbed).and_then(|report| {
                     ensure!(report.summary.failure_count == 0, "{}", report.format_details());
+                    let has_listeners = listeners[*system_index].iter().all(Listener::is_connected);
+                    ensure!(has_listeners, "the server closed a subscriber's connection");
                     reports.push(Report { label: label.clone(), ..report.clone() });
                     Ok(vec![report])
                 });
@@ -136,15 +139,17 @@ pub(super) fn run_cases(
     Ok(())
 }
 
-/// Removes the previous family's data and subscriber, and loads the function library.
+/// Removes the previous family's data and settings, and loads the function library.
 fn reset_cluster(system: System, testbed: &dyn Testbed) -> anyhow::Result<()> {
     let endpoint = testbed.get_endpoint();
     let commands: [&[&str]; 3] = [
         &["FLUSHALL", "SYNC"],
-        &["CLIENT", "KILL", "TYPE", "pubsub"],
+        &["CONFIG", "SET", "notify-keyspace-events", ""],
         &["FUNCTION", "LOAD", "REPLACE", FUNCTION_LIBRARY],
     ];
-    for command in commands {
+    // Valkey accepts messages of 1 KB faster than it sends them, and would close the subscriber.
+    let peer_command: &[_] = &["CONFIG", "SET", "client-output-buffer-limit", "pubsub 0 0 0"];
+    for command in commands.into_iter().chain((system != Tercet).then_some(peer_command)) {
         let reply = endpoint.query_any(|connection| connection.try_call(command))?;
         ensure!(reply.as_error().is_none(), "{} failed: {reply:?}", command[0]);
     }
@@ -155,17 +160,4 @@ fn reset_cluster(system: System, testbed: &dyn Testbed) -> anyhow::Result<()> {
         }
     }
     Ok(())
-}
-
-/// Subscribes to the global and the shard channel of each key, until the connection is closed.
-fn start_subscriber(testbed: &dyn Testbed, key_count: NonZeroU32) -> anyhow::Result<()> {
-    let mut stream = std::net::TcpStream::connect(&testbed.get_endpoint().addresses[0])?;
-    let mut requests = Vec::new();
-    for channel in (0..key_count.get()).map(|key| format!("{{{key:012}}}")) {
-        tercet_resp::encode_request(&mut requests, &["SUBSCRIBE", &channel]);
-        tercet_resp::encode_request(&mut requests, &["SSUBSCRIBE", &channel]);
-    }
-    let mut reader = std::io::BufReader::with_capacity(1 << 20, stream.try_clone()?);
-    std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
-    Ok(std::io::Write::write_all(&mut stream, &requests)?)
 }
