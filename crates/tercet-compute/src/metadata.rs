@@ -123,10 +123,7 @@ impl Node {
         let next = Arc::new(next);
         *self.metadata.current.write() = next.clone();
         self.metadata.generation.store(next.generation, Release);
-        self.ownership
-            .residency
-            .memory
-            .set_cluster_limit(next.settings.max_memory_bytes, &self.slots);
+        self.apply_memory_limit(next.settings.max_memory_bytes);
         if !Arc::ptr_eq(&previous.users, &next.users) {
             for client in self.clients.collect_all() {
                 if !next.users.permits_connection(&client) {

@@ -71,9 +71,7 @@ impl Node {
         slots: Arc<Slots>,
     ) -> anyhow::Result<&'static Self> {
         let metadata = MetadataCache::new(network.default_password(), &controller.get_topology())?;
-        let max_memory_bytes = metadata.get_current().settings.max_memory_bytes;
-        ownership.residency.memory.set_cluster_limit(max_memory_bytes, &slots);
-        Ok(Box::leak(Box::new(Self {
+        let node: &Self = Box::leak(Box::new(Self {
             // The event loops, the maintenance thread and the offload threads.
             statistics: Statistics::new(config.thread_count() * 2 + 1),
             config,
@@ -95,7 +93,16 @@ impl Node {
             slow_log: SlowLog::default(),
             latency_monitor: LatencyMonitor::default(),
             acl_log: AclLog::default(),
-        })))
+        }));
+        node.apply_memory_limit(node.metadata.get_current().settings.max_memory_bytes);
+        Ok(node)
+    }
+
+    /// As in Redis, a limit far below the usage refuses writes at once, without [`EVICTION_TIMEOUT`].
+    pub fn apply_memory_limit(&self, limit_bytes: u64) {
+        if self.ownership.residency.memory.set_cluster_limit(limit_bytes, &self.slots) {
+            self.memory_exhaustion_ns.store(1, Relaxed);
+        }
     }
 
     #[inline]

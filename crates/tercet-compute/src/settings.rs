@@ -94,6 +94,7 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["stream-node-max-entries"], "100", Integer(0)),
     define(&["stream-node-max-bytes"], "4096", Size),
     define(&["hll-sparse-max-bytes"], "3000", Size),
+    define(&["repl-backlog-size"], "1048576", Size),
     define(&["hz"], "10", Integer(0)),
     define(&["activerehashing"], "yes", BOOLEAN),
     define(&["maxmemory-samples"], "5", Integer(1)),

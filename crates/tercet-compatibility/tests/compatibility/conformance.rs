@@ -20,7 +20,7 @@ const REDIS_PY_MARKERS: &str =
     "not onlynoncluster and not redismod and not ssl and not replica and not fixed_client";
 /// The timeout allows for single tests that make tens of thousands of sequential durable writes.
 const TCL_OPTIONS: &str = "--host 127.0.0.1 --cluster-mode --singledb --ignore-encoding --ignore-digest --durable --no-latency --clients 1 --timeout 600";
-const TCL_TAGS: &str = "-needs:repl -needs:save -needs:config-maxmemory -needs:pfdebug";
+const TCL_TAGS: &str = "-needs:repl -needs:save -needs:pfdebug";
 /// Redis 7.2 reworded its ACL errors, so the suite's expectations are updated.
 const TCL_REPLACEMENTS: [(&str, &str); 3] = [
     ("*NOPERM*keys*", "*NOPERM*key*"),
@@ -50,7 +50,12 @@ fn with_server(run_suite: impl FnOnce(u16)) {
     LOOPBACK.call_once(enable_private_loopback);
     match std::env::var("CONFORMANCE_SERVER") {
         Ok(program) => run_suite(ReferenceServer::start_in_cluster_mode(&program, &[]).port()),
-        Err(_) => run_suite(Cluster::builder().compute_nodes(1).threads(1).start().port()),
+        Err(_) => {
+            let cluster = Cluster::builder().compute_nodes(1).threads(1).start();
+            // Ten tests expect a long script to make the whole server reply BUSY.
+            cluster.connect().call_until_success(["CONFIG", "SET", "busy-reply-scope", "node"]);
+            run_suite(cluster.port());
+        }
     }
 }
 

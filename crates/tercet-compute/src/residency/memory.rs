@@ -51,12 +51,15 @@ impl MemoryBudget {
         self.limit_bytes.load(Relaxed)
     }
 
-    /// Applies the `maxmemory` parameter, which can only lower the node's own limit.
-    pub fn set_cluster_limit(&self, limit_bytes: u64, slots: &Slots) {
+    /// Applies the `maxmemory` parameter, which can only lower the node's own limit. Returns
+    /// whether that has exhausted the budget.
+    pub fn set_cluster_limit(&self, limit_bytes: u64, slots: &Slots) -> bool {
         let limit_bytes = limit_bytes.min(self.max_limit_bytes);
-        if self.limit_bytes.swap(limit_bytes, Relaxed) > limit_bytes {
-            self.sample_usage(slots);
+        if self.limit_bytes.swap(limit_bytes, Relaxed) <= limit_bytes {
+            return false;
         }
+        self.sample_usage(slots);
+        self.is_exhausted()
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -68,7 +71,7 @@ impl MemoryBudget {
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.used_bytes() > self.get_share(REFUSAL_LIMIT_PERCENT)
+        self.used_bytes() >= self.get_share(REFUSAL_LIMIT_PERCENT)
     }
 
     fn get_share(&self, percent: u64) -> u64 {

@@ -87,3 +87,21 @@ fn waiter_is_redirected_when_its_slot_moves() {
     drain_owner(&cluster, "q");
     waiter.assert_received("-MOVED 11958 ...");
 }
+
+#[test]
+fn record_that_is_logged_on_the_offload_thread_serves_waiters_and_publishes_events() {
+    let cluster = start_single_node();
+    let [mut writer, mut waiter, mut subscriber] =
+        [(); 3].map(|()| Client::connect_to_first(&cluster));
+    subscriber.assert_replies(
+        "CONFIG SET notify-keyspace-events Kl\nSUBSCRIBE __keyspace@0__:q",
+        "+OK | ['subscribe'...",
+    );
+    waiter.send("BLPOP q 0");
+    writer.wait_for_blocked_clients(1);
+    writer.assert_replies("EVAL 'redis.call(\"SET\", \"{q}large\", string.rep(\"x\", 2e6)) return redis.call(\"RPUSH\", \"q\", \"a\")' 1 q", "1");
+    waiter.assert_received("['q', 'a']");
+    subscriber.assert_received(
+        "['message', '__keyspace@0__:q', 'rpush'] | ['message', '__keyspace@0__:q', 'lpop']",
+    );
+}

@@ -118,7 +118,7 @@ fn invalid_config_set_changes_nothing() {
     let cluster = start_single_node();
     let mut client = Client::connect_to_first(&cluster);
     for (setting, expected) in
-        [("hz x", "integer"), ("maxmemory 1", "--max-memory"), ("unknown 1", "'unknown'")]
+        [("hz x", "integer"), ("maxclients 1", "--max-clients"), ("unknown 1", "'unknown'")]
     {
         let reply = client.call(&format!("CONFIG SET slowlog-max-len 5 {setting}"));
         assert!(reply.as_error().unwrap().contains(expected), "{reply:?}");

@@ -1,6 +1,6 @@
 //! Commands on keys that are not in memory.
 
-use tercet_testkit::{Cluster, Role};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::keyspace::scan_keys;
 use crate::support::{Client, start_single_node};
@@ -63,4 +63,24 @@ fn scripts_update_members_of_a_large_key_while_it_loads() {
     }
     assert_eq!(client.call_until_success(["ZREVRANK", "board", "member1"]).as_integer(), Some(1));
     assert_eq!(client.call(["GET", "{board}count"]).as_integer(), Some(1));
+}
+
+#[test]
+fn lowered_maxmemory_evicts_values_and_keeps_their_idle_times() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies("SETRANGE k 9999 x", "10000");
+    let payload = client.call("DUMP k");
+    let payload = payload.as_bytes().unwrap();
+    client.0.call([b"RESTORE", &b"k"[..], b"0", payload, b"REPLACE", b"IDLETIME", b"7000"]);
+    client.assert_replies("CONFIG SET maxmemory 1\nSET other 1", "+OK | -OOM...");
+    wait_until("the value is evicted", DEFAULT_TIMEOUT, || {
+        client.read_info_counter("used_memory_dataset") < 5000
+    });
+    client.assert_replies("CONFIG SET maxmemory 0\nSET other 1", "+OK | +OK");
+    client.assert_replies("CLIENT NO-TOUCH ON\nSTRLEN k\nOBJECT IDLETIME k", "+OK | 10000 | 70...");
+    client.assert_replies(
+        "MULTI\nTOUCH k\nOBJECT IDLETIME k\nEXEC",
+        "+OK | +QUEUED | +QUEUED | [1, 0]",
+    );
 }
