@@ -30,6 +30,8 @@ use super::{ClaimEvent, SlotLog, read_clocks, read_time};
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
 /// Bounds the time that an event loop spends on one link before it leaves the rest to its task.
 const MAX_DIRECT_MESSAGE_COUNT: usize = 4;
+/// The same for the task. A fast replica never fills the socket with a large record's fragments.
+const MAX_TURN_MESSAGE_COUNT: usize = 2;
 const MAX_LATENCY_SAMPLES: usize = 1024;
 
 type Wakers = SmallVec<[Waker; 16]>;
@@ -258,8 +260,13 @@ impl Appender {
         waker_sender: oneshot::Sender<Waker>,
     ) -> io::Result<()> {
         _ = waker_sender.send(poll_fn(|context| Poll::Ready(context.waker().clone())).await);
-        poll_fn(|context| self.poll_send(node, &mut sender.lock(), context.waker(), usize::MAX))
-            .await
+        let poll_send = |context: &mut Context| {
+            self.poll_send(node, &mut sender.lock(), context.waker(), MAX_TURN_MESSAGE_COUNT)
+        };
+        loop {
+            poll_fn(poll_send).await?;
+            tokio::task::yield_now().await;
+        }
     }
 
     /// Pending once the link has no message, or its socket is full and will wake `task`.
