@@ -73,6 +73,10 @@ pub struct ComputeReport {
     pub zone_round_trips: Vec<(String, Duration)>,
     /// The minimum of a [`crate::RoundTripWindow`].
     pub min_quorum_round_trip: Duration,
+    /// See [`crate::RoundTripWindow::get_cross_zone_delay`].
+    pub cross_zone_delay: Duration,
+    /// Requests have been queued on every event loop throughout the last half second.
+    pub is_saturated: bool,
     /// The mean time from append to commit since the last report, if there were writes.
     pub commit_latency: Option<Duration>,
     /// The wall clock is over a second away from that of a storage quorum, which expiry then uses.

@@ -34,8 +34,11 @@ pub struct ReplicaChange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Preload {
     AllKeys,
-    /// The owner is degraded, so only keys that are too large to fetch on demand must be loaded.
-    LargeKeys,
+    /// The owner is slow. Slots move as they are loaded, once the owner is marked as degraded. After
+    /// a time limit, only the keys that are too large to fetch on demand must be loaded.
+    Evacuation,
+    /// The target is needed for its capacity, so the same applies after a shorter time limit.
+    Bounded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,9 +1,23 @@
 //! The threads that serve clients.
 
+use std::cell::Cell;
 use std::io;
 
 use tercet_net::threads::spawn_configured_runtime;
 use tokio::runtime::Handle;
+
+thread_local! {
+    static HAS_BACKLOG: Cell<bool> = const { Cell::new(false) };
+    /// `HAS_BACKLOG` has been true since the last probe.
+    static IS_SATURATED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Records whether the calling event loop's round has left requests waiting.
+#[inline]
+pub(crate) fn record_backlog(has_backlog: bool) {
+    HAS_BACKLOG.set(has_backlog);
+    IS_SATURATED.set(IS_SATURATED.get() && has_backlog);
+}
 
 /// One single-threaded runtime per thread. A task on one may call `spawn_local`.
 pub struct EventLoops {
@@ -21,12 +35,16 @@ impl EventLoops {
         &self.handles
     }
 
-    /// Completes once every loop has run a task that was queued after this call.
-    pub async fn probe(&self) {
-        let tasks: Vec<_> = self.handles.iter().map(|handle| handle.spawn(async {})).collect();
+    /// Completes once every loop has run a task that was queued after this call. Returns whether
+    /// all of them have had a backlog ever since the previous call.
+    pub async fn probe(&self) -> bool {
+        let take_flag = || async { IS_SATURATED.replace(HAS_BACKLOG.get()) };
+        let tasks: Vec<_> = self.handles.iter().map(|handle| handle.spawn(take_flag())).collect();
+        let mut is_saturated = true;
         for task in tasks {
-            task.await.expect("event loops run until the process exits");
+            is_saturated &= task.await.expect("event loops run until the process exits");
         }
+        is_saturated
     }
 }
 

@@ -1,83 +1,171 @@
-//! Detects compute nodes that are much farther from a storage quorum than the others.
+//! Decides which compute nodes are evacuated because they are slow, and when they recover.
+//!
+//! An evacuation raises the load of the other nodes, and load lengthens round trips too. Each rule
+//! here keeps that feedback from spreading (journal/handoff-evacuation.md).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tercet_log::{NodeId, Time};
 
 use super::Round;
+use super::latency_survey::{LatencySurvey, NodeSample, is_majority};
 use super::timers::ConditionTimers;
 use crate::LeaderCommand;
 
-/// A node is slow at this multiple of the fastest zone's quorum round trip.
-const SLOWDOWN_FACTOR: u32 = 4;
 /// A node reports a slowdown only once it has lasted 0.8 s. If all zones are slow, the other nodes'
 /// reports arrive within this delay. It is short, because a new leader restarts it.
 const DETECTION_DELAY: Duration = Duration::from_millis(250);
+/// Applies instead to a single node if its slowdown may be a spike or caused by its load.
+const EXTENDED_DETECTION_DELAY: Duration = Duration::from_secs(10);
+/// For this long after a slowdown that ended by itself, the next one is expected to do so too.
+const SPIKE_RETENTION: Duration = Duration::from_secs(60);
+/// The longest that slots are preloaded for a zone that does not become degraded.
+const MAX_SUSPICION_DURATION: Duration = Duration::from_secs(2);
 /// How long a degraded node must be fast before it recovers. It doubles with each recurrence.
 const RECOVERY_DELAY: Duration = Duration::from_secs(10);
-const MAX_RECOVERY_DELAY_EXPONENT: u32 = 5;
+/// How long the targets are overloaded before an evacuation is reverted.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(3);
+/// How long a node then keeps its slots, however slow it is. It doubles with each recurrence.
+const EXEMPTION_DURATION: Duration = Duration::from_secs(60);
+const MAX_BACKOFF_FACTOR: u32 = 32;
 const HISTORY_RETENTION: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy)]
+struct History {
+    backoff_factor: u32,
+    /// The node is not evacuated again before this time.
+    exemption_end_time: Time,
+}
 
 #[derive(Default)]
 pub struct DegradationDetector {
     slow_nodes: ConditionTimers<NodeId>,
     fast_nodes: ConditionTimers<NodeId>,
-    /// How often each node has become degraded again, and when it last did.
-    recurrences: BTreeMap<NodeId, (u32, Time)>,
+    /// Degraded nodes whose targets are overloaded.
+    overloading_nodes: ConditionTimers<NodeId>,
+    histories: BTreeMap<NodeId, History>,
+    last_spike_time: Option<Time>,
+    suspicion_start_times: BTreeMap<String, Time>,
+    evacuating_nodes: BTreeSet<NodeId>,
 }
 
 impl DegradationDetector {
+    /// Whether `node` is degraded and still slow, or its zone is about to become degraded.
+    pub fn is_evacuating(&self, node: NodeId) -> bool {
+        self.evacuating_nodes.contains(&node)
+    }
+
+    /// Whether the evacuation of `node` was recently reverted, because it overloaded the targets.
+    pub fn is_exempt(&self, node: NodeId, now: Time) -> bool {
+        self.histories.get(&node).is_some_and(|history| now < history.exemption_end_time)
+    }
+
     pub fn plan_commands(&mut self, round: &mut Round) {
-        let Round { now, topology, liveness, config, .. } = *round;
-        let mut round_trips_by_zone: BTreeMap<&str, Vec<Duration>> = BTreeMap::new();
-        for (node, report) in liveness.iter_compute_reports() {
-            if let Some(round_trip) = report.get_quorum_round_trip() {
-                let zone = &topology.compute_nodes[&node].zone;
-                round_trips_by_zone.entry(zone).or_default().push(round_trip);
+        let (survey, now) = (LatencySurvey::new(round), round.now);
+        let nodes = &round.topology.compute_nodes;
+        self.evacuating_nodes.retain(|id| nodes.get(id).is_some_and(|node| node.is_degraded));
+
+        let mut new_nodes = Vec::new();
+        for (&zone, samples) in &survey.zones {
+            self.plan_recoveries(round, &survey, samples);
+            let selected_nodes = self.select_slow_nodes(now, &survey, zone, samples);
+            // Each selection assumes that it is the only one.
+            if selected_nodes.len() > new_nodes.len() {
+                new_nodes = selected_nodes;
             }
         }
-        let medians = round_trips_by_zone.values_mut().map(|round_trips| {
-            let index = (round_trips.len() - 1) / 2;
-            *round_trips.select_nth_unstable(index).1
-        });
-        // The threshold is relative, so nothing moves when all zones are slow.
-        let threshold = medians
-            .min()
-            .unwrap_or_default()
-            .saturating_mul(SLOWDOWN_FACTOR)
-            .max(config.degraded_round_trip);
-        // The other nodes are sized to absorb one zone.
-        let max_degraded_count = round_trips_by_zone.values().map(Vec::len).max().unwrap_or(1);
-        let mut degraded_count = topology
-            .compute_nodes
-            .values()
-            .filter(|node| node.is_degraded && !node.is_down)
-            .count();
-
-        for (node, report) in liveness.iter_compute_reports() {
-            if topology.compute_nodes[&node].is_degraded {
-                let recurrence_count = self.recurrences.get(&node).map_or(0, |&(count, _)| count);
-                let delay =
-                    RECOVERY_DELAY * (1 << recurrence_count.min(MAX_RECOVERY_DELAY_EXPONENT));
-                let is_fast = report.get_quorum_round_trip() <= Some(threshold / 4 * 3);
-                if is_fast && self.fast_nodes.observe_key(node, now) >= delay {
-                    round.push_command(LeaderCommand::SetDegraded { node, is_degraded: false });
-                }
-            } else if report.min_quorum_round_trip > threshold
-                && liveness.get_compute_health(node).is_renewing()
-                && self.slow_nodes.observe_key(node, now) >= DETECTION_DELAY
-                && degraded_count < max_degraded_count
-            {
-                degraded_count += 1;
-                let recurrence_count =
-                    self.recurrences.get(&node).map_or(0, |(count, _)| count + 1);
-                self.recurrences.insert(node, (recurrence_count, now));
-                round.push_command(LeaderCommand::SetDegraded { node, is_degraded: true });
-            }
+        for node in new_nodes {
+            let backoff_factor = (self.histories.get(&node))
+                .map_or(1, |history| (2 * history.backoff_factor).min(MAX_BACKOFF_FACTOR));
+            self.histories.insert(node, History { backoff_factor, exemption_end_time: now });
+            self.evacuating_nodes.insert(node);
+            round.push_command(LeaderCommand::SetDegraded { node, is_degraded: true });
         }
         self.slow_nodes.finish_round(now);
         self.fast_nodes.finish_round(now);
-        self.recurrences.retain(|_, (_, time)| now < *time + HISTORY_RETENTION);
+        self.overloading_nodes.finish_round(now);
+        self.histories.retain(|_, history| now < history.exemption_end_time + HISTORY_RETENTION);
+        self.suspicion_start_times.retain(|_, time| now < *time + SPIKE_RETENTION);
+        self.last_spike_time.take_if(|time| now >= *time + SPIKE_RETENTION);
+    }
+
+    fn plan_recoveries(&mut self, round: &mut Round, survey: &LatencySurvey, zone: &[NodeSample]) {
+        let now = round.now;
+        let are_targets_overloaded = survey.are_targets_overloaded(zone);
+        for sample in zone.iter().filter(|sample| sample.node.is_degraded) {
+            let (node, round_trip) = (sample.id, sample.report.min_quorum_round_trip);
+            if round_trip > survey.threshold {
+                self.evacuating_nodes.insert(node);
+            } else if round_trip <= survey.threshold / 2 {
+                self.evacuating_nodes.remove(&node);
+            }
+            let history = (self.histories.entry(node))
+                .or_insert(History { backoff_factor: 1, exemption_end_time: now });
+            let is_reverted = are_targets_overloaded
+                && self.overloading_nodes.observe_key(node, now) >= OVERLOAD_DELAY;
+            if is_reverted {
+                history.exemption_end_time = now + EXEMPTION_DURATION * history.backoff_factor;
+            }
+            let has_recovered = round_trip <= survey.threshold / 4 * 3
+                && self.fast_nodes.observe_key(node, now)
+                    >= RECOVERY_DELAY * history.backoff_factor;
+            if is_reverted || has_recovered {
+                round.push_command(LeaderCommand::SetDegraded { node, is_degraded: false });
+            }
+        }
+    }
+
+    /// Returns the nodes of `zone` that become degraded: all of them, one, or none.
+    fn select_slow_nodes(
+        &mut self,
+        now: Time,
+        survey: &LatencySurvey,
+        zone: &str,
+        samples: &[NodeSample],
+    ) -> Vec<NodeId> {
+        let is_candidate = |sample: &&NodeSample| {
+            sample.is_renewing && !sample.node.is_degraded && !self.is_exempt(sample.id, now)
+        };
+        let candidates = Vec::from_iter(samples.iter().filter(is_candidate));
+        let mut slowdowns = Vec::new();
+        for &sample in &candidates {
+            if survey.is_slow(sample) {
+                slowdowns.push((sample, self.slow_nodes.observe_key(sample.id, now)));
+            } else if self.slow_nodes.contains_key(&sample.id) {
+                self.last_spike_time = Some(now);
+            }
+        }
+        slowdowns.retain(|&(_, duration)| duration >= DETECTION_DELAY);
+
+        let slow_path_count =
+            slowdowns.iter().filter(|(sample, _)| survey.has_slow_path(sample)).count();
+        let evacuating_count =
+            samples.iter().filter(|sample| self.is_evacuating(sample.id)).count();
+        let suspected_count =
+            candidates.iter().filter(|sample| survey.has_cross_zone_delay(sample)).count();
+        let is_zone_selected = |count| {
+            count > 0 && is_majority(count + evacuating_count, samples) && survey.can_absorb(zone)
+        };
+        if is_zone_selected(slow_path_count) {
+            return candidates.iter().map(|sample| sample.id).collect();
+        }
+        if is_zone_selected(suspected_count) {
+            let start_time = *self.suspicion_start_times.entry(zone.to_owned()).or_insert(now);
+            if now < start_time + MAX_SUSPICION_DURATION {
+                self.evacuating_nodes.extend(candidates.iter().map(|sample| sample.id));
+            }
+            return Vec::new();
+        }
+        if slowdowns.is_empty() || !survey.can_absorb_node() {
+            return Vec::new();
+        }
+        let selected = slowdowns.into_iter().find(|&(sample, duration)| {
+            let is_clear = self.last_spike_time.is_none() && !survey.is_busiest(sample);
+            !survey.is_busy(sample)
+                && (is_clear || duration >= EXTENDED_DETECTION_DELAY)
+                && !survey.has_slow_slots(sample)
+        });
+        Vec::from_iter(selected.map(|(sample, _)| sample.id))
     }
 }

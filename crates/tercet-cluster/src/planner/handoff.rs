@@ -9,6 +9,7 @@ use std::time::Duration;
 use tercet_log::{Epoch, NodeId, SLOT_COUNT, Slot, SlotRange, Time};
 
 use super::Round;
+use super::degradation::DegradationDetector;
 use super::distribution::{Holder, Tolerance, balance_ranges};
 use super::liveness::Process;
 use super::takeover::scatter_over_compute_nodes;
@@ -20,6 +21,9 @@ use crate::{ComputeNode, HandoffPhase, LeaderCommand, Preload, Topology};
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const TARGET_DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an evacuation continues after its cause has ended. A new leader needs this time to
+/// receive the reports that show the cause.
+const EVACUATION_CANCEL_DELAY: Duration = Duration::from_secs(1);
 /// Clients reconnect to a restarted node after a backoff, and would wait for that if slots returned
 /// to it at once.
 const RETURN_DELAY: Duration = Duration::from_millis(500);
@@ -44,10 +48,13 @@ pub struct HandoffPlanner {
     /// By assigned epoch, which changes when preloading ends, and target.
     phases: ConditionTimers<(Epoch, NodeId)>,
     disconnected_targets: ConditionTimers<NodeId>,
+    recovered_sources: ConditionTimers<NodeId>,
     available_processes: ConditionTimers<Process>,
     /// Nodes that have slots to get back and no step in progress.
     idle_targets: ConditionTimers<NodeId>,
     last_degraded_times: BTreeMap<NodeId, Time>,
+    /// Nodes that have joined and are still receiving their first share of the slots.
+    joining_nodes: BTreeSet<NodeId>,
     active_nodes: Vec<NodeId>,
     /// When `active_nodes` last changed, unless they have been balanced since.
     membership_change_time: Option<Time>,
@@ -61,15 +68,20 @@ impl HandoffPlanner {
         self.membership_change_time.is_some() || self.active_nodes != find_active_nodes(topology)
     }
 
-    pub fn plan_commands(&mut self, round: &mut Round, weights: &SlotWeights) {
-        self.supervise_handoffs(round);
-        evacuate_nodes(round, weights);
+    pub fn plan_commands(
+        &mut self,
+        round: &mut Round,
+        weights: &SlotWeights,
+        degradation: &DegradationDetector,
+    ) {
+        self.supervise_handoffs(round, degradation);
+        evacuate_nodes(round, weights, degradation);
         if !self.balance_nodes(round, weights) {
-            self.return_slots(round);
+            self.return_slots(round, degradation);
         }
     }
 
-    fn supervise_handoffs(&mut self, round: &mut Round) {
+    fn supervise_handoffs(&mut self, round: &mut Round, degradation: &DegradationDetector) {
         let Round { now, topology, liveness, .. } = *round;
         for &(range, ref placement) in topology.slots.ranges() {
             let (Some(handoff), Some(source)) = (placement.handoff, placement.advertised_owner)
@@ -79,6 +91,14 @@ impl HandoffPlanner {
             let epoch = placement.assigned_owner.epoch;
             let age = self.phases.observe_key((epoch, handoff.target), now);
             if handoff.phase == HandoffPhase::Preloading {
+                let is_evacuating = degradation.is_evacuating(source.node);
+                let is_preload_outdated = if handoff.preload == Preload::Evacuation {
+                    !is_evacuating
+                        && self.recovered_sources.observe_key(source.node, now)
+                            >= EVACUATION_CANCEL_DELAY
+                } else {
+                    is_evacuating && topology.compute_nodes[&source.node].is_degraded
+                };
                 let source = &topology.compute_nodes[&source.node];
                 let target = &topology.compute_nodes[&handoff.target];
                 let is_suitable =
@@ -89,7 +109,7 @@ impl HandoffPlanner {
                 if !is_suitable
                     || is_disconnected
                     || liveness.is_target_blocked(handoff.target, placement)
-                    || handoff.preload != select_preload(source)
+                    || is_preload_outdated
                     || age >= PRELOAD_TIMEOUT
                 {
                     round.push_command(LeaderCommand::CancelHandoff { range, epoch });
@@ -103,6 +123,7 @@ impl HandoffPlanner {
         }
         self.phases.finish_round(now);
         self.disconnected_targets.finish_round(now);
+        self.recovered_sources.finish_round(now);
     }
 
     /// Returns whether any preferred node changes.
@@ -141,13 +162,19 @@ impl HandoffPlanner {
             self.imbalance_time = Some(imbalance_time);
             return false;
         }
+        let holders = BTreeSet::from_iter(ranges.iter().map(|(_, holder)| holder.node));
+        let recipients = transfers.iter().map(|&(_, node)| node);
+        self.joining_nodes.extend(recipients.filter(|node| !holders.contains(node)));
+        if self.joining_nodes.is_empty() && tolerance != Tolerance::Strict && is_recovering(round) {
+            return false;
+        }
         for &(range, node) in &transfers {
             round.push_command(LeaderCommand::SetPreferredNode { range, node });
         }
         !transfers.is_empty()
     }
 
-    fn return_slots(&mut self, round: &mut Round) {
+    fn return_slots(&mut self, round: &mut Round, degradation: &DegradationDetector) {
         let Round { now, topology, liveness, .. } = *round;
         let degraded_nodes = topology.compute_nodes.iter().filter(|(_, node)| node.is_degraded);
         self.last_degraded_times.extend(degraded_nodes.map(|(&node, _)| (node, now)));
@@ -158,6 +185,7 @@ impl HandoffPlanner {
             if liveness.get_compute_health(id).is_available()
                 && self.available_processes.observe_key((id, node.incarnation), now) >= RETURN_DELAY
                 && node.is_active()
+                && !degradation.is_evacuating(id)
             {
                 available_targets.insert(id);
             }
@@ -165,6 +193,11 @@ impl HandoffPlanner {
         self.available_processes.finish_round(now);
 
         let ranges = topology.slots.ranges();
+        let incomplete_nodes: BTreeSet<_> = (ranges.iter().map(|(_, placement)| placement))
+            .filter(|placement| placement.assigned_owner.node != placement.preferred_node)
+            .map(|placement| placement.preferred_node)
+            .collect();
+        self.joining_nodes.retain(|node| incomplete_nodes.contains(node));
         let busy_targets: BTreeSet<_> =
             ranges.iter().filter_map(|(_, placement)| Some(placement.handoff?.target)).collect();
         let step_slot_count = (SLOT_COUNT / (self.active_nodes.len().max(1) * RETURN_STEP_COUNT)
@@ -176,11 +209,15 @@ impl HandoffPlanner {
             let is_returnable = owner != target
                 && placement.is_claimed()
                 && placement.handoff.is_none()
+                && !degradation.is_evacuating(owner)
                 && !busy_targets.contains(&target)
                 && available_targets.contains(&target)
                 && !liveness.is_target_blocked(target, placement);
+            let is_urgent =
+                self.joining_nodes.contains(&target) || degradation.is_exempt(target, now);
             if !is_returnable
-                || (self.last_degraded_times.contains_key(&target)
+                || (!is_urgent
+                    && self.last_degraded_times.contains_key(&target)
                     && self.idle_targets.observe_key(target, now) < RECOVERY_STEP_INTERVAL)
             {
                 continue;
@@ -189,15 +226,20 @@ impl HandoffPlanner {
             let slot_count = range.slot_count().min(*quota);
             if slot_count > 0 {
                 *quota -= slot_count;
-                start_handoff(
-                    round,
-                    SlotRange::new(range.first, range.first + slot_count as Slot - 1),
-                    target,
-                );
+                let range = SlotRange::new(range.first, range.first + slot_count as Slot - 1);
+                let preload = if is_urgent { Preload::Bounded } else { Preload::AllKeys };
+                start_handoff(round, range, target, |_| preload);
             }
         }
         self.idle_targets.finish_round(now);
     }
+}
+
+/// Whether nodes have temporary load, to which balancing would add its preloads.
+fn is_recovering(round: &Round) -> bool {
+    round.liveness.iter_compute_reports().any(|(id, report)| {
+        round.topology.compute_nodes[&id].is_degraded || report.partly_resident_slot_count > 0
+    })
 }
 
 fn find_active_nodes(topology: &Topology) -> Vec<NodeId> {
@@ -209,20 +251,19 @@ fn accepts_drained_slots(node: &ComputeNode) -> bool {
     !node.is_down && !node.is_draining
 }
 
-fn select_preload(source: &ComputeNode) -> Preload {
-    if source.is_degraded { Preload::LargeKeys } else { Preload::AllKeys }
-}
-
-/// Hands off all slots of draining and degraded nodes at once.
-fn evacuate_nodes(round: &mut Round, weights: &SlotWeights) {
+/// Hands off all slots of draining and slow nodes at once.
+fn evacuate_nodes(round: &mut Round, weights: &SlotWeights, degradation: &DegradationDetector) {
     let nodes = &round.topology.compute_nodes;
-    if nodes.values().all(|node| node.is_down || node.is_active()) {
+    let is_leaving = |id, node: &ComputeNode| {
+        !node.is_down && (node.is_draining || degradation.is_evacuating(id))
+    };
+    if !nodes.iter().any(|(&id, node)| is_leaving(id, node)) {
         return;
     }
     let mut ranges = round.topology.slots.project(|placement| {
         let owner = placement.assigned_owner.node;
-        let is_leaving = !nodes[&owner].is_down && !nodes[&owner].is_active();
-        (is_leaving && placement.is_claimed() && placement.handoff.is_none()).then_some(owner)
+        (is_leaving(owner, &nodes[&owner]) && placement.is_claimed() && placement.handoff.is_none())
+            .then_some(owner)
     });
     let mut assignments =
         scatter_over_compute_nodes(round, &ranges, weights, ComputeNode::is_active);
@@ -230,15 +271,23 @@ fn evacuate_nodes(round: &mut Round, weights: &SlotWeights) {
         ranges.retain(|(_, owner)| nodes[owner].is_draining);
         assignments = scatter_over_compute_nodes(round, &ranges, weights, accepts_drained_slots);
     }
+    let select_preload = |owner| {
+        if degradation.is_evacuating(owner) { Preload::Evacuation } else { Preload::AllKeys }
+    };
     for (range, target) in assignments {
-        start_handoff(round, range, target);
+        start_handoff(round, range, target, select_preload);
     }
 }
 
-fn start_handoff(round: &mut Round, range: SlotRange, target: NodeId) {
+fn start_handoff(
+    round: &mut Round,
+    range: SlotRange,
+    target: NodeId,
+    select_preload: impl Fn(NodeId) -> Preload,
+) {
     for (range, placement) in round.topology.slots.iter_range(range) {
         let owner = placement.assigned_owner;
-        let preload = select_preload(&round.topology.compute_nodes[&owner.node]);
+        let preload = select_preload(owner.node);
         round.push_command(LeaderCommand::StartHandoff {
             range,
             epoch: owner.epoch,

@@ -8,6 +8,7 @@ mod degradation;
 mod diagnosis;
 mod distribution;
 mod handoff;
+mod latency_survey;
 mod liveness;
 mod membership;
 mod replicas;
@@ -171,7 +172,7 @@ impl Planner {
         }
         self.degradation.plan_commands(&mut round);
         self.takeovers.plan_commands(&mut round, self.load.weights());
-        self.handoffs.plan_commands(&mut round, self.load.weights());
+        self.handoffs.plan_commands(&mut round, self.load.weights(), &self.degradation);
         self.replicas.plan_commands(&mut round, &self.takeovers);
         round.commands
     }

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tercet_cluster::status::NodeState;
@@ -9,13 +11,24 @@ fn set_round_trip(cluster: &mut MockCluster, zone: &str, milliseconds: u32) {
     cluster.iter_zone_mut(zone).for_each(|node| node.round_trip = milliseconds * MILLISECOND);
 }
 
+/// Unlike `assert_no_slot_moves`, this allows a preload that is cancelled.
+fn assert_no_owner_changes(cluster: &mut MockCluster, duration: Duration) {
+    let (expected, end_time) =
+        (cluster.get_topology().get_advertised_ranges(), cluster.now + duration);
+    cluster.run_until(|cluster| {
+        assert_eq!(cluster.get_topology().get_advertised_ranges(), expected);
+        assert!(cluster.get_topology().compute_nodes.values().all(|node| !node.is_degraded));
+        cluster.now >= end_time
+    });
+}
+
 #[test]
 fn evacuates_slow_zone_and_returns_slots_gradually() {
     let mut cluster = MockCluster::start(6, 6);
     let original_ranges = cluster.get_topology().get_advertised_ranges();
     set_round_trip(&mut cluster, "a", 40);
     let detection_time = cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some());
-    assert_eq!(cluster.get_placement(0).handoff.unwrap().preload, Preload::LargeKeys);
+    assert_eq!(cluster.get_placement(0).handoff.unwrap().preload, Preload::Evacuation);
     assert!(
         detection_time + cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0)
             < 2 * SECOND
@@ -61,22 +74,26 @@ fn doubles_recovery_delay_after_each_recurrence() {
 fn moves_nothing_for_short_spike_or_when_all_zones_are_slow() {
     let mut cluster = MockCluster::start(6, 6);
     set_round_trip(&mut cluster, "a", 200);
-    cluster.assert_no_slot_moves(SECOND);
+    assert_no_owner_changes(&mut cluster, SECOND);
     for (zone, milliseconds) in ZONES.into_iter().zip([80, 40, 50]) {
         set_round_trip(&mut cluster, zone, milliseconds);
     }
+    assert_no_owner_changes(&mut cluster, 2 * SECOND);
     cluster.assert_no_slot_moves(60 * SECOND);
 }
 
 #[test]
 fn moves_nothing_from_zone_with_jitter_and_stalls() {
     let (mut cluster, mut rng) = (MockCluster::start(6, 6), SmallRng::seed_from_u64(1));
+    let initial_version = cluster.get_topology().version;
     for _ in 0..500 {
         for (round_trips_ms, duration_ms) in [(3..=10, 100..=300), (20..=400, 100..=900)] {
             set_round_trip(&mut cluster, "a", rng.random_range(round_trips_ms));
-            cluster.assert_no_slot_moves(rng.random_range(duration_ms) * MILLISECOND);
+            assert_no_owner_changes(&mut cluster, rng.random_range(duration_ms) * MILLISECOND);
         }
     }
+    // A preload that is started and cancelled takes three versions, at most once a minute.
+    assert!(cluster.get_topology().version <= initial_version + 3 * 7);
 }
 
 #[test]
@@ -84,8 +101,38 @@ fn change_of_leader_does_not_restart_detection() {
     let mut cluster = MockCluster::start(6, 6);
     set_round_trip(&mut cluster, "a", 40);
     cluster.run_for(SECOND);
+    let expected = cluster.get_placement(0);
+    assert!(expected.handoff.is_some(), "the preload starts before the detection ends");
     cluster.replace_leader();
-    assert!(cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some()) <= SECOND / 2);
+    assert!(cluster.run_until(|cluster| cluster.get_placement(0) != expected) <= SECOND / 2);
+    assert_eq!(cluster.get_owner(0), expected.get_next_owner());
+}
+
+#[test]
+fn cancels_pending_handoffs_when_zone_recovers() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.iter_zone_mut("b").for_each(|node| node.is_stalled = true);
+    set_round_trip(&mut cluster, "a", 40);
+    cluster.run_for(5 * SECOND);
+    let expected = cluster.get_status().slot_counts.in_handoff;
+    set_round_trip(&mut cluster, "a", 1);
+    assert!(
+        cluster.run_until(|cluster| cluster.get_status().slot_counts.in_handoff == 0) < 2 * SECOND
+    );
+    assert!(expected > 0 && cluster.count_zone_slots("a") == expected);
+}
+
+#[test]
+fn keeps_slow_zone_when_only_one_other_has_compute_nodes() {
+    let mut cluster = MockCluster::start(6, 6);
+    for (&id, node) in &cluster.get_topology().compute_nodes {
+        if node.zone == "b" {
+            cluster.get_node_mut(id).state = ProcessState::Killed;
+        }
+    }
+    cluster.run_for(10 * SECOND);
+    set_round_trip(&mut cluster, "a", 40);
+    cluster.assert_no_slot_moves(30 * SECOND);
 }
 
 #[test]

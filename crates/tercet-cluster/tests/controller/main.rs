@@ -3,6 +3,7 @@
 mod balancing;
 mod evacuation;
 mod mock_cluster;
+mod overload;
 mod replica_change;
 mod state_machine;
 mod takeover;

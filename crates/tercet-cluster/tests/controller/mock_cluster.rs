@@ -34,7 +34,12 @@ pub struct MockNode {
     pub is_disk_stalled: bool,
     /// Storage zones that a compute node cannot reach.
     pub unreachable_zones: Vec<&'static str>,
+    /// To storage in other zones.
     pub round_trip: Duration,
+    /// Added to the round trips to all zones.
+    pub link_delay: Duration,
+    pub is_saturated: bool,
+    pub loading_slot_count: u32,
     round_trip_window: RoundTripWindow,
     last_renewal_time: Time,
 }
@@ -243,7 +248,11 @@ impl MockCluster {
         let mut commands = Vec::new();
         for &(range, placement) in self.state.topology().slots.ranges() {
             let (actor, command) = match placement.handoff {
-                Some(Handoff { target, phase: HandoffPhase::Preloading, .. }) => {
+                Some(Handoff { target, phase: HandoffPhase::Preloading, preload }) => {
+                    let owner = &self.subscriber.compute_nodes[&placement.assigned_owner.node];
+                    if preload == Preload::Evacuation && !owner.is_degraded {
+                        continue;
+                    }
                     let incarnation = self.nodes[&target].incarnation;
                     (
                         target,
@@ -287,7 +296,12 @@ impl MockCluster {
                 ProcessState::Paused => {}
             }
             if node.state == ProcessState::Running && !node.is_partitioned_from_leader {
-                let sample = ZONES.map(|zone| (zone.to_owned(), node.round_trip));
+                let sample = ZONES.map(|zone| {
+                    (
+                        zone.to_owned(),
+                        node.link_delay + node.round_trip * u32::from(zone != node.zone),
+                    )
+                });
                 node.round_trip_window.add_sample(&sample);
                 let report = ComputeReport {
                     thread_count: 1,
@@ -295,6 +309,9 @@ impl MockCluster {
                     slots: loads.remove(&id).unwrap_or_default(),
                     zone_round_trips: sample.into(),
                     min_quorum_round_trip: node.round_trip_window.get_minimum(),
+                    cross_zone_delay: node.round_trip_window.get_cross_zone_delay(),
+                    is_saturated: node.is_saturated,
+                    partly_resident_slot_count: node.loading_slot_count,
                     ..Default::default()
                 };
                 self.planner.handle_compute_report(

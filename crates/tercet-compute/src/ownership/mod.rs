@@ -9,6 +9,8 @@ mod shutdown;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -103,7 +105,8 @@ pub async fn start(
     let identity = (node_id, incarnation);
     let (replicator, claim_events) =
         Replicator::start(network.clone(), identity, config, &event_loops)?;
-    tokio::spawn(watch_event_loops(event_loops, replicator.clone()));
+    let is_saturated = Arc::new(AtomicBool::new(false));
+    tokio::spawn(watch_event_loops(event_loops, replicator.clone(), is_saturated.clone()));
 
     let residency =
         ResidencyManager::start(config, network, controller.clone(), slots.clone(), registry)?;
@@ -125,6 +128,7 @@ pub async fn start(
     Reporter {
         node_id,
         thread_count,
+        is_saturated,
         controller,
         slots,
         replicator: replicator.clone(),
@@ -134,9 +138,15 @@ pub async fn start(
     Ok(Arc::new(ownership))
 }
 
-async fn watch_event_loops(event_loops: Arc<EventLoops>, replicator: Arc<Replicator>) {
+async fn watch_event_loops(
+    event_loops: Arc<EventLoops>,
+    replicator: Arc<Replicator>,
+    is_saturated: Arc<AtomicBool>,
+) {
     loop {
-        let is_advancing = timeout(EVENT_LOOP_TIMEOUT, event_loops.probe()).await.is_ok();
+        let result = timeout(EVENT_LOOP_TIMEOUT, event_loops.probe()).await;
+        is_saturated.store(result != Ok(false), Relaxed);
+        let is_advancing = result.is_ok();
         if !is_advancing {
             tracing::error!("an event loop is blocked, so lease renewals are suspended");
         }

@@ -5,19 +5,26 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_cluster::Preload;
+use tercet_cluster::{Preload, Topology};
+use tercet_controller_client::ControllerClient;
 use tercet_log::{Slot, SlotRange};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::residency::{PreloadTokens, ResidencyManager, ScannedBatch, Snapshot, Snapshots};
 use crate::slots::Slots;
 
 /// Slots are preloaded and handed off in batches of this size, which bounds each batch's pause.
 const BATCH_SLOT_COUNT: usize = 256;
-/// In an evacuation, slots that are not scanned by then are served before they are loaded.
-/// With the detection and the handoff itself, this makes just under 3 s.
-const EVACUATION_SCAN_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After each such period, a further share of a batch moves even if it is not loaded, and is served
+/// on demand. The controller starts four bounded preloads in turn, which makes 20 s for a scale-out.
+const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The targets of an evacuation have slots of their own, which many fetches at once would delay.
+const EVACUATION_STEP_COUNT: usize = 8;
+/// A handoff from a slow node holds requests for two of its round trips, and they then arrive at
+/// once. Small handoffs that overlap spread this burst.
+const EVACUATION_CHUNK_SLOT_COUNT: usize = 64;
+const EVACUATION_INTERVAL_PER_SLOT: Duration = Duration::from_micros(400);
 
 /// What a claim takes over from its slot's preload.
 #[derive(Default)]
@@ -41,55 +48,108 @@ struct ReadyBatch {
 }
 
 /// The preload of one batch.
+#[derive(Clone)]
 struct BatchTask {
     residency: Arc<ResidencyManager>,
+    controller: ControllerClient,
     sender: mpsc::UnboundedSender<ReadyBatch>,
+    handoff_lock: Arc<Mutex<()>>,
+    preload: Preload,
     start_time: Instant,
 }
 
 impl BatchTask {
-    async fn run_planned(self, tokens: PreloadTokens, handoff_lock: Arc<Mutex<()>>) {
-        let mut batch = ScannedBatch::default();
-        self.residency.preload_slots(&tokens, &mut batch).await;
-        self.send_batch(tokens, batch, Some(handoff_lock.lock_owned().await)).await;
-    }
-
-    /// Only slots with large keys wait beyond the timeout, because they would answer TRYAGAIN.
-    async fn run_evacuation(self, mut tokens: PreloadTokens) {
+    async fn run(self, mut tokens: PreloadTokens) {
+        if self.preload == Preload::AllKeys {
+            return self.scan_slots(&mut tokens, None).await;
+        }
+        // Slots with large keys have no timeout, because they would answer TRYAGAIN.
         let large_keys = self.residency.list_large_keys(&tokens).await;
         let large_tokens = tokens.extract_if(.., |slot, _| large_keys.contains_key(slot)).collect();
         let preload_large_slots = async {
             let batch = self.residency.preload_large_keys(&large_tokens, &large_keys).await;
-            self.send_batch(large_tokens, batch, None).await;
+            self.clone().send_batch(large_tokens, batch).await;
         };
-        let preload_other_slots = async {
-            let mut batch = ScannedBatch::default();
-            let deadline = self.start_time + EVACUATION_SCAN_TIMEOUT;
-            _ = timeout_at(deadline, self.residency.preload_slots(&tokens, &mut batch)).await;
-            self.send_batch(tokens, batch, None).await;
-        };
-        tokio::join!(preload_large_slots, preload_other_slots);
+        tokio::join!(preload_large_slots, self.scan_slots_in_steps(tokens));
     }
 
-    async fn send_batch(
-        &self,
-        tokens: PreloadTokens,
-        batch: ScannedBatch,
-        handoff_guard: Option<OwnedMutexGuard<()>>,
-    ) {
+    async fn scan_slots_in_steps(&self, mut tokens: PreloadTokens) {
+        let step_count =
+            if self.preload == Preload::Evacuation { EVACUATION_STEP_COUNT } else { 1 };
+        let slot_count = tokens.len();
+        for step in 1..=step_count {
+            self.scan_slots(&mut tokens, Some(self.start_time + STEP_TIMEOUT * step as u32)).await;
+            let overdue_count =
+                tokens.len().saturating_sub(slot_count * (step_count - step) / step_count);
+            let overdue_tokens = (0..overdue_count).filter_map(|_| tokens.pop_first()).collect();
+            tokio::spawn(self.clone().send_batch(overdue_tokens, ScannedBatch::default()));
+        }
+    }
+
+    /// Removes slots from `tokens` and hands them off as they are loaded, until `deadline`.
+    async fn scan_slots(&self, tokens: &mut PreloadTokens, deadline: Option<Instant>) {
+        while !tokens.is_empty() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
+            let mut batch = ScannedBatch::default();
+            let scan = self.residency.preload_slots(tokens, &mut batch);
+            match deadline {
+                Some(deadline) => _ = timeout_at(deadline, scan).await,
+                None => scan.await,
+            }
+            tokens.retain(|_, token| token.strong_count() > 0);
+            let loaded_tokens =
+                tokens.extract_if(.., |&slot, _| batch.contains_slot(slot)).collect();
+            tokio::spawn(self.clone().send_batch(loaded_tokens, batch));
+        }
+    }
+
+    /// An evacuation's preload starts at the first suspicion. The controller then either marks the
+    /// owner as degraded or cancels the handoff.
+    async fn wait_for_confirmation(&self, tokens: &PreloadTokens) {
+        let is_decided = |topology: &Arc<Topology>| {
+            tokens.keys().filter_map(|&slot| topology.slots.get(slot)).all(|placement| {
+                placement.handoff.is_none_or(|handoff| handoff.preload != Preload::Evacuation)
+                    || topology.compute_nodes[&placement.assigned_owner.node].is_degraded
+            })
+        };
+        _ = self.controller.watch_topology().wait_for(is_decided).await;
+    }
+
+    async fn send_batch(self, mut tokens: PreloadTokens, batch: ScannedBatch) {
         let Some(&first_slot) = tokens.keys().next() else { return };
-        let snapshots = self.residency.update_snapshots(batch).await;
+        let scan_time = self.start_time.elapsed();
+        self.wait_for_confirmation(&tokens).await;
+        let handoff_guard = self.handoff_lock.lock_owned().await;
+        let mut snapshots = self.residency.update_snapshots(batch).await;
         let (slot_count, snapshot_count) = (tokens.len(), snapshots.len());
         let preload_time = self.start_time.elapsed();
-        tracing::info!(first_slot, slot_count, snapshot_count, ?preload_time, "preloaded slots");
-        let handoff_guard = handoff_guard.map(Arc::new);
-        _ = self.sender.send(ReadyBatch { tokens, snapshots, handoff_guard });
+        tracing::info!(
+            first_slot,
+            slot_count,
+            snapshot_count,
+            ?scan_time,
+            ?preload_time,
+            "preloaded slots"
+        );
+        if self.preload != Preload::Evacuation {
+            let handoff_guard = Some(Arc::new(handoff_guard));
+            _ = self.sender.send(ReadyBatch { tokens, snapshots, handoff_guard });
+            return;
+        }
+        while !tokens.is_empty() {
+            let tokens: PreloadTokens =
+                (0..EVACUATION_CHUNK_SLOT_COUNT).filter_map(|_| tokens.pop_first()).collect();
+            let snapshots = tokens.keys().filter_map(|slot| snapshots.remove_entry(slot)).collect();
+            let delay = EVACUATION_INTERVAL_PER_SLOT * tokens.len() as u32;
+            _ = self.sender.send(ReadyBatch { tokens, snapshots, handoff_guard: None });
+            sleep(delay).await;
+        }
     }
 }
 
 pub(super) struct Preloads {
     residency: Arc<ResidencyManager>,
     slots: Arc<Slots>,
+    controller: ControllerClient,
     pending: BTreeMap<Slot, Box<PendingPreload>>,
     sender: mpsc::UnboundedSender<ReadyBatch>,
     ready_batches: mpsc::UnboundedReceiver<ReadyBatch>,
@@ -98,10 +158,14 @@ pub(super) struct Preloads {
 }
 
 impl Preloads {
-    pub fn new(residency: Arc<ResidencyManager>, slots: Arc<Slots>) -> Self {
+    pub fn new(
+        residency: Arc<ResidencyManager>,
+        slots: Arc<Slots>,
+        controller: ControllerClient,
+    ) -> Self {
         let (pending, handoff_lock) = Default::default();
         let (sender, ready_batches) = mpsc::unbounded_channel();
-        Self { residency, slots, pending, sender, ready_batches, handoff_lock }
+        Self { residency, slots, controller, pending, sender, ready_batches, handoff_lock }
     }
 
     /// The slots of `range` share their replicas.
@@ -112,15 +176,15 @@ impl Preloads {
                 self.cancel_preload(slot);
                 tokens.insert(slot, Arc::downgrade(&self.pending.entry(slot).or_default().token));
             }
-            let (residency, sender) = (self.residency.clone(), self.sender.clone());
-            let task = BatchTask { residency, sender, start_time: Instant::now() };
-            let runtime = &self.residency.loader_runtime;
-            match preload {
-                Preload::AllKeys => {
-                    runtime.spawn(task.run_planned(tokens, self.handoff_lock.clone()))
-                }
-                Preload::LargeKeys => runtime.spawn(task.run_evacuation(tokens)),
+            let task = BatchTask {
+                residency: self.residency.clone(),
+                controller: self.controller.clone(),
+                sender: self.sender.clone(),
+                handoff_lock: self.handoff_lock.clone(),
+                preload,
+                start_time: Instant::now(),
             };
+            self.residency.loader_runtime.spawn(task.run(tokens));
         }
     }
 

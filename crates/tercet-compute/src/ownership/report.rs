@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::gauge::Gauge;
@@ -23,6 +25,7 @@ const SAMPLES_PER_REPORT: u128 =
 pub(super) struct Reporter {
     pub node_id: NodeId,
     pub thread_count: u32,
+    pub is_saturated: Arc<AtomicBool>,
     pub controller: ControllerClient,
     pub slots: Arc<Slots>,
     pub replicator: Arc<Replicator>,
@@ -75,6 +78,8 @@ impl Reporter {
                 slots,
                 zone_round_trips: self.collect_zone_round_trips(),
                 min_quorum_round_trip: round_trips.get_minimum(),
+                cross_zone_delay: round_trips.get_cross_zone_delay(),
+                is_saturated: self.is_saturated.load(Relaxed),
                 commit_latency: latencies
                     .iter()
                     .sum::<Duration>()

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use tercet_data::{LoadedSegment, SegmentBuilder, SlotTable};
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Slot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::large_keys::KeySource;
 use super::log_follower::{LogBuffer, ReplayPosition};
@@ -19,6 +19,9 @@ use super::reader::ReadStream;
 use super::{LARGE_KEY_BYTES, ResidencyManager};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// A batch ends with the first slot that is complete after this long. Slots then move as they are
+/// loaded, and a cancellation discards little.
+const BATCH_SCAN_DURATION: Duration = Duration::from_secs(1);
 
 /// A slot's committed state at `position`.
 pub(crate) struct Snapshot {
@@ -43,6 +46,12 @@ pub(crate) struct ScannedBatch {
     pub(super) log_buffer: Option<LogBuffer>,
 }
 
+impl ScannedBatch {
+    pub fn contains_slot(&self, slot: Slot) -> bool {
+        self.snapshots.contains_key(&slot)
+    }
+}
+
 /// Waits before a repeated `attempt`, and returns the slots that are neither cancelled nor done.
 async fn select_targets(
     tokens: &PreloadTokens,
@@ -63,8 +72,8 @@ async fn select_targets(
 }
 
 impl ResidencyManager {
-    /// Retries until every slot that is not cancelled is in `batch`. If the future is dropped,
-    /// `batch` keeps the complete slots.
+    /// Adds the first slots of `tokens` to `batch`: at least one, unless all are cancelled. If the
+    /// future is dropped, `batch` keeps the complete slots.
     pub(crate) async fn preload_slots(
         self: &Arc<Self>,
         tokens: &PreloadTokens,
@@ -72,14 +81,18 @@ impl ResidencyManager {
     ) {
         let _permit = self.scan_permits.acquire().await;
         batch.log_buffer = Some(LogBuffer::start(self, tokens.keys().copied()).await);
+        let end_time = Instant::now() + BATCH_SCAN_DURATION;
         let snapshots = &mut batch.snapshots;
         for attempt in 0.. {
             let scanned_slots = BTreeSet::from_iter(snapshots.keys().copied());
             let Some(targets) = select_targets(tokens, attempt, &scanned_slots).await else {
                 break;
             };
-            if let Err(error) = self.scan_snapshots(targets, attempt, snapshots).await {
+            if let Err(error) = self.scan_snapshots(targets, attempt, end_time, snapshots).await {
                 tracing::debug!(%error, "cannot preload slots");
+            }
+            if !snapshots.is_empty() && Instant::now() >= end_time {
+                break;
             }
         }
     }
@@ -145,6 +158,7 @@ impl ResidencyManager {
         &self,
         targets: Vec<ReadTarget>,
         attempt: u32,
+        end_time: Instant,
         snapshots: &mut Snapshots,
     ) -> io::Result<()> {
         let (first_slot, slot_count) = (targets[0].slot, targets.len());
@@ -160,6 +174,9 @@ impl ResidencyManager {
                 reservation.resize(table.memory_bytes() as u64);
                 let position = ReplayPosition::from_lsn(lsn);
                 snapshots.insert(slot, Snapshot { table, position, _reservation: reservation });
+                if Instant::now() >= end_time {
+                    break;
+                }
             }
         }
         Ok(())

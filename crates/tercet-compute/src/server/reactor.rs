@@ -25,6 +25,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use super::AcceptedClient;
 use super::connection::{Connection, TurnEnd};
 use super::wake_queue::WakeQueue;
+use crate::event_loops::record_backlog;
 use crate::replication::{BatchScheduler, NextRound};
 use crate::session::Session;
 use crate::worker::{TimeSlice, Worker};
@@ -139,6 +140,7 @@ impl Reactor {
         self.serve_queue(Queue::Woken, coalescing_deadline);
         self.serve_queue(Queue::Ready, coalescing_deadline);
         self.serve_queue(Queue::HungUp, coalescing_deadline);
+        record_backlog(has_more_input || !self.queues[Queue::Ready as usize].is_empty());
         let next_round = self.batch_scheduler.finish_round(is_idle);
         self.is_sleeping = !has_more_input
             && self.queues.iter().all(VecDeque::is_empty)

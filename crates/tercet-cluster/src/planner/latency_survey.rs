@@ -1,0 +1,186 @@
+//! Compares the compute nodes' current reports, to tell a slow network path from overload.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tercet_log::NodeId;
+
+use super::Round;
+use super::liveness::Liveness;
+use crate::{ComputeNode, ComputeReport, Topology};
+
+/// A node is slow at this multiple of the fastest zone's quorum round trip.
+const SLOWDOWN_FACTOR: u32 = 4;
+/// A lower request rate does not explain a slowdown.
+const MIN_BUSY_OPERATION_RATE: u64 = 10_000;
+/// If more than one in this many nodes is slow, the cause is not in single nodes.
+const NODES_PER_SLOW_NODE: usize = 20;
+
+pub struct NodeSample<'a> {
+    pub id: NodeId,
+    pub node: &'a ComputeNode,
+    pub report: &'a ComputeReport,
+    pub is_renewing: bool,
+    last_round_trip: Duration,
+    operation_rate: u64,
+}
+
+pub struct LatencySurvey<'a> {
+    pub zones: BTreeMap<&'a str, Vec<NodeSample<'a>>>,
+    /// The quorum round trip above which a node is slow. It is relative, so nothing moves when all
+    /// zones are slow.
+    pub threshold: Duration,
+    min_threshold: Duration,
+    topology: &'a Topology,
+    liveness: &'a Liveness<'a>,
+    /// Of the active nodes that are not slow.
+    median_operation_rate: u64,
+    max_operation_rate: u64,
+}
+
+impl<'a> LatencySurvey<'a> {
+    pub fn new(round: &Round<'a>) -> Self {
+        let Round { topology, liveness, config, .. } = *round;
+        let mut zones = BTreeMap::<&str, Vec<_>>::new();
+        for (id, report) in liveness.iter_compute_reports() {
+            let Some(last_round_trip) = report.get_quorum_round_trip() else { continue };
+            let node = &*topology.compute_nodes[&id];
+            let rates = report.slots.iter().map(|load| u64::from(load.operations_per_second));
+            zones.entry(&node.zone).or_default().push(NodeSample {
+                id,
+                node,
+                report,
+                is_renewing: liveness.get_compute_health(id).is_renewing(),
+                last_round_trip,
+                operation_rate: rates.sum(),
+            });
+        }
+        let medians = zones.values().filter_map(|samples| {
+            let samples = samples.iter().filter(|sample| !sample.node.is_degraded);
+            find_median(samples.map(|sample| sample.last_round_trip))
+        });
+        let min_threshold = config.degraded_round_trip;
+        let threshold =
+            medians.min().unwrap_or_default().saturating_mul(SLOWDOWN_FACTOR).max(min_threshold);
+        let rates = (zones.values().flatten())
+            .filter(|sample| sample.node.is_active())
+            .filter(|sample| sample.report.min_quorum_round_trip <= threshold)
+            .map(|sample| sample.operation_rate);
+        Self {
+            median_operation_rate: find_median(rates.clone()).unwrap_or(0),
+            max_operation_rate: rates.max().unwrap_or(0),
+            zones,
+            threshold,
+            min_threshold,
+            topology,
+            liveness,
+        }
+    }
+
+    fn iter_samples(&self) -> impl Iterator<Item = &NodeSample<'a>> + Clone {
+        self.zones.values().flatten()
+    }
+
+    pub fn is_slow(&self, sample: &NodeSample) -> bool {
+        sample.report.min_quorum_round_trip > self.threshold
+    }
+
+    pub fn has_cross_zone_delay(&self, sample: &NodeSample) -> bool {
+        sample.report.cross_zone_delay > self.threshold
+    }
+
+    /// Whether the node's own traffic may be what slows it. That would follow its slots.
+    pub fn is_busy(&self, sample: &NodeSample) -> bool {
+        let limit = MIN_BUSY_OPERATION_RATE.max(self.median_operation_rate * 3 / 2);
+        sample.operation_rate > limit || sample.report.partly_resident_slot_count > 0
+    }
+
+    /// Whether no other node shows that this request rate is possible without a slowdown.
+    pub fn is_busiest(&self, sample: &NodeSample) -> bool {
+        sample.operation_rate > MIN_BUSY_OPERATION_RATE.max(self.max_operation_rate)
+    }
+
+    /// Whether something other than its own load explains why the node is slow.
+    pub fn has_slow_path(&self, sample: &NodeSample) -> bool {
+        self.has_cross_zone_delay(sample) || !self.is_busy(sample)
+    }
+
+    /// Whether the cause is likely to be in the node's slots or their replicas: it has them from a
+    /// degraded node that is fast without them, or most other users of the replicas are slow too.
+    pub fn has_slow_slots(&self, sample: &NodeSample) -> bool {
+        let slow_nodes: BTreeSet<_> = (self.iter_samples())
+            .filter(|other| other.report.min_quorum_round_trip > self.threshold / 2)
+            .map(|other| other.id)
+            .collect();
+        let placements = self.topology.slots.ranges().iter().map(|(_, placement)| placement);
+        placements.filter(|placement| placement.assigned_owner.node == sample.id).any(|placement| {
+            let source = placement.preferred_node;
+            let mut peers = self.liveness.find_connected_nodes(placement.replicas);
+            peers.retain(|&id| id != sample.id);
+            (self.topology.compute_nodes[&source].is_degraded && !slow_nodes.contains(&source))
+                || is_majority(peers.iter().filter(|id| slow_nodes.contains(id)).count(), &peers)
+        })
+    }
+
+    /// Whether the nodes outside `zone` have capacity for its slots.
+    pub fn can_absorb(&self, zone: &str) -> bool {
+        let targets = self
+            .iter_samples()
+            .filter(|sample| sample.node.zone != zone && sample.node.is_active());
+        let nodes = self.topology.compute_nodes.values().filter(|node| !node.is_draining);
+        2 * targets.clone().count() >= nodes.count() && !are_overloaded(targets, self.threshold)
+    }
+
+    /// Whether few nodes are slow, no slot is moving or loading, and the nodes have capacity.
+    pub fn can_absorb_node(&self) -> bool {
+        let (samples, nodes) = (self.iter_samples(), &self.topology.compute_nodes);
+        let slow_samples =
+            samples.clone().filter(|sample| sample.node.is_degraded || self.is_slow(sample));
+        slow_samples.count() <= samples.clone().count().div_ceil(NODES_PER_SLOW_NODE)
+            && samples.clone().all(|sample| sample.report.partly_resident_slot_count == 0)
+            && !are_overloaded(samples, Duration::MAX)
+            && self.topology.slots.ranges().iter().all(|(_, placement)| {
+                placement.is_claimed()
+                    && placement.handoff.is_none()
+                    && nodes[&placement.assigned_owner.node].is_active()
+            })
+    }
+
+    /// Whether the slots of the degraded nodes in `zone` are served worse than they would be there.
+    pub fn are_targets_overloaded(&self, zone: &[NodeSample]) -> bool {
+        let sources = zone.iter().filter(|sample| sample.node.is_degraded);
+        let Some(round_trip) = find_median(sources.clone().map(|sample| sample.last_round_trip))
+        else {
+            return false;
+        };
+        let sources = BTreeSet::from_iter(sources.map(|sample| sample.id));
+        let targets: BTreeSet<_> = (self.topology.slots.ranges().iter())
+            .filter(|(_, placement)| sources.contains(&placement.preferred_node))
+            .map(|(_, placement)| placement.get_next_owner())
+            .filter(|node| !sources.contains(node))
+            .collect();
+        let targets = self.iter_samples().filter(|sample| targets.contains(&sample.id));
+        are_overloaded(targets, round_trip.max(self.min_threshold))
+    }
+}
+
+pub fn is_majority<T>(count: usize, population: &[T]) -> bool {
+    2 * count > population.len()
+}
+
+/// Whether a third of the nodes are saturated or above `max_round_trip`. Fewer may just own hot slots.
+fn are_overloaded<'a>(
+    samples: impl Iterator<Item = &'a NodeSample<'a>> + Clone,
+    max_round_trip: Duration,
+) -> bool {
+    let overloaded_count = (samples.clone().map(|sample| sample.report))
+        .filter(|report| report.is_saturated || report.min_quorum_round_trip > max_round_trip)
+        .count();
+    overloaded_count > 0 && 3 * overloaded_count >= samples.count()
+}
+
+fn find_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
+}
