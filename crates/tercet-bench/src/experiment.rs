@@ -206,6 +206,7 @@ impl Experiment {
             program,
             replication,
             primary_count: self.compute_nodes.into(),
+            has_faults: !self.faults.is_empty(),
             arguments: shlex::split(&self.peer_arguments)
                 .context("--peer-arguments has an unclosed quotation")?,
             zone_round_trip: self.zone_round_trip,

@@ -21,12 +21,17 @@ const ZONES: [&str; 3] = ["a", "b", "c"];
 const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(500);
 const ACKNOWLEDGEMENT_REQUEST_INTERVAL: Duration = Duration::from_millis(2);
 
-/// The fastest failover that the peers support reliably, and no avoidable background work.
+/// The fastest failover that the peers support reliably.
+const FAILOVER_NODE_TIMEOUT_MS: &str = "1000";
+/// A preload can stall a primary for seconds, and a failover would lose part of the data.
+const STABLE_NODE_TIMEOUT_MS: &str = "600000";
+
+/// No avoidable background work.
 const COMMON_SETTINGS: [(&str, &str); 10] = [
     ("save", ""),
     ("cluster-enabled", "yes"),
     ("cluster-announce-ip", PUBLIC_HOST),
-    ("cluster-node-timeout", "1000"),
+    ("cluster-node-timeout", FAILOVER_NODE_TIMEOUT_MS),
     ("cluster-require-full-coverage", "no"),
     ("cluster-allow-replica-migration", "no"),
     ("client-output-buffer-limit", "replica 0 0 0"),
@@ -50,6 +55,7 @@ pub struct PeerConfig<'a> {
     pub program: &'a str,
     pub replication: Replication,
     pub primary_count: usize,
+    pub has_faults: bool,
     /// Further command-line arguments, which override the defaults.
     pub arguments: Vec<String>,
     pub zone_round_trip: Duration,
@@ -127,7 +133,14 @@ impl PeerCluster {
             _ports: ports,
         };
         (0..node_count).for_each(|index| cluster.spawn_node(index));
+        // The short timeout also speeds up the gossip that forms the cluster.
         cluster.form_cluster(config)?;
+        if !config.has_faults {
+            for index in 0..node_count {
+                let request = ["CONFIG", "SET", "cluster-node-timeout", STABLE_NODE_TIMEOUT_MS];
+                ensure!(cluster.connect(index).call(request).is_ok(), "{request:?} failed");
+            }
+        }
         if config.replication == Replication::Durable {
             for index in 0..config.primary_count {
                 let connections = [cluster.connect(index), cluster.connect(index)];

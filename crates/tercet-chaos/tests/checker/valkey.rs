@@ -12,6 +12,7 @@ fn record_and_check(inject_faults: impl FnOnce(&mut PeerCluster)) -> Verdict {
         program: "valkey-server",
         replication: Replication::Async,
         primary_count: 3,
+        has_faults: true,
         arguments: Vec::new(),
         zone_round_trip: Duration::ZERO,
         is_proxy_busy_polling: false,

@@ -17,6 +17,7 @@ fn start_valkey_cluster(replication: Replication) -> (PeerCluster, String) {
         program: "valkey-server",
         replication,
         primary_count: 3,
+        has_faults: true,
         arguments: ["--cluster-node-timeout", "15000"].map(String::from).into(),
         zone_round_trip: Duration::ZERO,
         is_proxy_busy_polling: false,
