@@ -13,6 +13,7 @@ use tercet_data::{
     End, ExpiryUpdate, KeyBuilder, KeyHasher, LoadedKey, SegmentBuilder, SlotTable, Transaction,
     hash_member,
 };
+use tercet_prefetch::PrefetchQueue;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -147,15 +148,16 @@ fn run_strings(count: u64, get_length: fn(u64) -> usize) {
         });
         print_memory(&tables);
     }
-    let mut reply = Vec::new();
+    let (mut reply, mut queue) = (Vec::new(), PrefetchQueue::default());
     for (name, is_prefetched) in [("GET", false), ("GET, prefetched", true)] {
         measure_each(name, OPERATION_COUNT, |index| {
-            for prefetch in [SlotTable::prefetch_bucket, SlotTable::prefetch_entry] {
+            for take_step in [SlotTable::queue_bucket, SlotTable::queue_entry] {
                 for (slot, key) in get_pipeline(index, is_prefetched)
                     .map(|index| locate_key(draw_number(index, count)))
                 {
-                    prefetch(&tables[slot], HASHER.hash_key(&key));
+                    take_step(&tables[slot], HASHER.hash_key(&key), &mut queue);
                 }
+                queue.issue_prefetches();
             }
             let (slot, key) = locate_key(draw_number(index, count));
             tables[slot]
@@ -219,14 +221,16 @@ fn run_sorted_set(count: u64) {
             .unwrap()
             .update(member, |score| Some(score.unwrap_or(0.0) + increment));
     };
-    let prefetch_pipeline = |table: &SlotTable, index, is_prefetched| {
+    let mut queue = PrefetchQueue::default();
+    let mut prefetch_pipeline = |table: &SlotTable, index, is_prefetched| {
         let mut lookups: Vec<_> = get_pipeline(index, is_prefetched)
             .map(|index| (draw_member(index), tercet_data::MemberPrefetch::default()))
             .collect();
         while !lookups.is_empty() {
             lookups.retain_mut(|(member, progress)| {
-                table.prefetch_member(HASHER.hash_key(b"key"), member, progress)
+                table.queue_member(HASHER.hash_key(b"key"), member, progress, &mut queue)
             });
+            queue.issue_prefetches();
         }
     };
     measure_each("ZADD, new member", count, |index| {

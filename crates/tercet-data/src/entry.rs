@@ -1,5 +1,7 @@
 //! A key, its deadline and its value in one allocation.
 
+use tercet_prefetch::PrefetchQueue;
+
 use crate::access_time::AccessTime;
 use crate::hash_index::Item;
 use crate::memory::Buffer;
@@ -216,6 +218,17 @@ impl Entry {
     #[inline]
     pub fn prefetch_contents(&self) {
         self.0.prefetch_contents();
+    }
+
+    #[inline]
+    pub fn queue_contents(&self, queue: &mut PrefetchQueue) {
+        self.0.queue_contents(queue);
+    }
+
+    /// Queues what dropping the entry reads.
+    #[inline]
+    pub fn queue_flags(&self, queue: &mut PrefetchQueue) {
+        self.0.queue_prefix(1, queue);
     }
 }
 

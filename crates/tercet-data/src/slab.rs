@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tercet_prefetch::prefetch_bytes_for_write;
 
 use crate::memory;
 use crate::page_pool::{PAGE_BYTES, allocate_page, deallocate_page};
@@ -136,6 +137,7 @@ impl SizeClass {
             cache.blocks.extend(blocks.by_ref().take(BATCH_LENGTH));
             cache.unused_block = blocks.next();
         }
+        cache.blocks.iter().for_each(|block| prefetch_bytes_for_write(block.as_ptr(), 1));
     }
 
     /// # Safety
@@ -150,6 +152,9 @@ impl SizeClass {
     /// Moves free blocks of the open pages to `blocks`, until it has `BATCH_LENGTH`.
     fn take_blocks(self, blocks: &mut Blocks) {
         let mut pages = OPEN_PAGES[self.index()].lock();
+        for page in pages.headers.iter().rev().take(BATCH_LENGTH) {
+            prefetch_bytes_for_write(page.as_ptr().cast(), 1);
+        }
         blocks.extend(from_fn(|| self.take_block(&mut pages)).take(BATCH_LENGTH));
         self.publish_open_pages(&pages);
     }
@@ -184,9 +189,7 @@ impl SizeClass {
     unsafe fn return_blocks(self, blocks: &[Block]) {
         // SAFETY: a page is aligned to its size.
         let get_page = |block: &Block| unsafe { block.sub(get_page_offset(block)) };
-        blocks
-            .iter()
-            .for_each(|block| tercet_prefetch::prefetch_bytes(get_page(block).as_ptr(), 1));
+        blocks.iter().for_each(|block| prefetch_bytes_for_write(get_page(block).as_ptr(), 1));
         let mut empty_pages = SmallVec::<[_; BATCH_LENGTH]>::new();
         let mut pages = OPEN_PAGES[self.index()].lock();
         pages.free_block_count += blocks.len();
@@ -293,7 +296,12 @@ pub(crate) fn allocate(size: usize) -> Block {
         if cache.blocks.is_empty() {
             class.refill_cache(cache);
         }
-        cache.blocks.pop().expect("refill_cache adds a block")
+        let block = cache.blocks.pop().expect("refill_cache adds a block");
+        // A free block has left the cache, and the caller's next lock would wait for its stores.
+        if let Some(next_block) = cache.blocks.last() {
+            prefetch_bytes_for_write(next_block.as_ptr(), class.block_bytes.into());
+        }
+        block
     };
     CACHE.try_with(|cache| take_block(&mut cache.borrow_mut().0[class.index()])).unwrap_or_else(
         |_| {

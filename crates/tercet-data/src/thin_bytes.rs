@@ -4,6 +4,8 @@ use std::num::NonZeroUsize;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 
+use tercet_prefetch::PrefetchQueue;
+
 use crate::hash_index::Item;
 use crate::memory::Buffer;
 use crate::slab;
@@ -134,11 +136,25 @@ impl ThinBytes {
         tercet_prefetch::prefetch_bytes(self.address(), HEADER_BYTES + length);
     }
 
-    /// Requests up to 2 KiB without reading the allocation.
+    #[inline]
+    pub fn queue_prefix(&self, length: usize, queue: &mut PrefetchQueue) {
+        queue.push_bytes(self.address(), HEADER_BYTES + length);
+    }
+
+    /// The size of the allocation, up to 2 KiB, without reading it.
+    #[inline]
+    fn estimate_size(&self) -> usize {
+        ((self.0.addr().get() & SIZE_HINT_MASK) + 1) * SIZE_HINT_UNIT
+    }
+
     #[inline]
     pub fn prefetch_contents(&self) {
-        let size_hint = self.0.addr().get() & SIZE_HINT_MASK;
-        tercet_prefetch::prefetch_bytes(self.address(), (size_hint + 1) * SIZE_HINT_UNIT);
+        tercet_prefetch::prefetch_bytes(self.address(), self.estimate_size());
+    }
+
+    #[inline]
+    pub fn queue_contents(&self, queue: &mut PrefetchQueue) {
+        queue.push_bytes(self.address(), self.estimate_size());
     }
 }
 

@@ -3,9 +3,12 @@
 //! Layout, little-endian: CRC-32C of all that follows (4 bytes), payload length (4), LSN (8),
 //! timestamp (8), epoch (4), slot (2), kind (1), format version (1), payload.
 
-use bytes::{BufMut, Bytes, BytesMut};
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::message::SlotProgress;
 use crate::{Epoch, LogPosition, Lsn, SLOT_COUNT, Slot};
 
 const FORMAT_VERSION: u8 = 1;
@@ -53,29 +56,33 @@ impl Record {
     /// Leaves room for the other contents of a message within one network frame.
     pub const MAX_PAYLOAD_LENGTH: usize = 1 << 30;
 
-    /// Encodes a record in the spare capacity of `arena`, which must be empty, so that many
-    /// records share one allocation.
-    pub fn encode(header: RecordHeader, payload: &[u8], arena: &mut BytesMut) -> Self {
-        assert!(arena.is_empty() && payload.len() <= Self::MAX_PAYLOAD_LENGTH);
-        arena.reserve(Self::HEADER_LENGTH + payload.len());
-        arena.put_u32_le(0);
-        arena.put_u32_le(payload.len() as u32);
-        arena.put_u64_le(header.lsn);
-        arena.put_u64_le(header.timestamp_ms);
-        arena.put_u32_le(header.epoch.0);
-        arena.put_u16_le(header.slot);
-        arena.put_slice(&[header.kind as u8, FORMAT_VERSION]);
-        arena.put_slice(payload);
-        let checksum = crc_fast::crc32_iscsi(&arena[4..]);
-        arena[..4].copy_from_slice(&checksum.to_le_bytes());
-        Self { header, encoded: arena.split().freeze() }
+    /// Appends the encoding of a record to `output`.
+    #[inline]
+    pub fn encode(header: RecordHeader, payload: &[u8], output: &mut Vec<u8>) {
+        assert!(payload.len() <= Self::MAX_PAYLOAD_LENGTH);
+        let mut fixed = [0; Self::HEADER_LENGTH];
+        let mut fields = &mut fixed[4..];
+        fields.put_u32_le(payload.len() as u32);
+        fields.put_u64_le(header.lsn);
+        fields.put_u64_le(header.timestamp_ms);
+        fields.put_u32_le(header.epoch.0);
+        fields.put_u16_le(header.slot);
+        fields.put_slice(&[header.kind as u8, FORMAT_VERSION]);
+        let start = output.len();
+        output.extend_from_slice(&fixed);
+        output.extend_from_slice(payload);
+        let checksum = crc_fast::crc32_iscsi(&output[start + 4..]);
+        output[start..][..4].copy_from_slice(&checksum.to_le_bytes());
     }
 
     pub fn new(header: RecordHeader, payload: &[u8]) -> Self {
-        Self::encode(header, payload, &mut BytesMut::new())
+        let mut encoded = Vec::with_capacity(Self::HEADER_LENGTH + payload.len());
+        Self::encode(header, payload, &mut encoded);
+        Self { header, encoded: encoded.into() }
     }
 
     /// Verifies the record at the start of `input`, and returns its header and encoded length.
+    #[inline]
     pub fn parse(input: &[u8]) -> Result<(RecordHeader, usize), RecordError> {
         let truncated = |expected_length| RecordError::Truncated {
             expected_length,
@@ -83,7 +90,7 @@ impl Record {
         };
         let invalid = |field, value| Err(RecordError::InvalidField { field, value });
         let fixed = input.get(..Self::HEADER_LENGTH).ok_or(truncated(Self::HEADER_LENGTH))?;
-        let length = Self::HEADER_LENGTH + u32::from_le_bytes(read_array(fixed, 4)) as usize;
+        let length = read_length(fixed);
         let expected = u32::from_le_bytes(read_array(fixed, 0));
         let actual = crc_fast::crc32_iscsi(input.get(4..length).ok_or(truncated(length))?);
         if actual != expected {
@@ -98,21 +105,16 @@ impl Record {
             2 => RecordKind::Removal,
             other => return invalid("kind", other.into()),
         };
-        let slot = u16::from_le_bytes(read_array(fixed, 28));
+        let SlotProgress { slot, epoch, lsn } = read_position(fixed);
         if usize::from(slot) >= SLOT_COUNT {
             return invalid("slot", slot);
         }
-        let header = RecordHeader {
-            slot,
-            epoch: Epoch(u32::from_le_bytes(read_array(fixed, 24))),
-            lsn: u64::from_le_bytes(read_array(fixed, 8)),
-            kind,
-            timestamp_ms: u64::from_le_bytes(read_array(fixed, 16)),
-        };
-        Ok((header, length))
+        let timestamp_ms = u64::from_le_bytes(read_array(fixed, 16));
+        Ok((RecordHeader { slot, epoch, lsn, kind, timestamp_ms }, length))
     }
 
     /// Removes one record from the start of `input`, without copying.
+    #[inline]
     pub fn decode(input: &mut Bytes) -> Result<Self, RecordError> {
         let (header, length) = Self::parse(input)?;
         Ok(Self { header, encoded: input.split_to(length) })
@@ -137,6 +139,21 @@ impl Record {
     }
 }
 
+#[inline]
+fn read_length(fixed: &[u8]) -> usize {
+    Record::HEADER_LENGTH + u32::from_le_bytes(read_array(fixed, 4)) as usize
+}
+
+#[inline]
+fn read_position(fixed: &[u8]) -> SlotProgress {
+    SlotProgress {
+        slot: u16::from_le_bytes(read_array(fixed, 28)),
+        epoch: Epoch(u32::from_le_bytes(read_array(fixed, 24))),
+        lsn: u64::from_le_bytes(read_array(fixed, 8)),
+    }
+}
+
+#[inline]
 fn read_array<const LENGTH: usize>(input: &[u8], offset: usize) -> [u8; LENGTH] {
     *input[offset..].first_chunk().expect("offset is within the header")
 }
@@ -144,6 +161,12 @@ fn read_array<const LENGTH: usize>(input: &[u8], offset: usize) -> [u8; LENGTH] 
 /// Concatenated records, not yet verified. Each slot's records are in LSN order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecordBatch(pub Bytes);
+
+impl From<Record> for RecordBatch {
+    fn from(record: Record) -> Self {
+        Self(record.encoded)
+    }
+}
 
 impl RecordBatch {
     pub fn from_records<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
@@ -154,13 +177,15 @@ impl RecordBatch {
         Self(encoded.into())
     }
 
-    /// Yields the slot of each record, unverified, for prefetching.
-    pub fn peek_slots(&self) -> impl Iterator<Item = Slot> {
-        let mut input = &self.0[..];
+    /// Yields the position and byte range of each record, unverified.
+    #[inline]
+    pub fn peek_records(&self) -> impl Iterator<Item = (SlotProgress, Range<usize>)> {
+        let mut end = 0;
         std::iter::from_fn(move || {
-            let fixed = input.split_off(..Record::HEADER_LENGTH)?;
-            input.split_off(..u32::from_le_bytes(read_array(fixed, 4)) as usize)?;
-            Some(u16::from_le_bytes(read_array(fixed, 28)))
+            let start = end;
+            let fixed = self.0.get(start..start + Record::HEADER_LENGTH)?;
+            end += read_length(fixed);
+            Some((read_position(fixed), start..end))
         })
     }
 

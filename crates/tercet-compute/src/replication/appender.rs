@@ -1,22 +1,23 @@
 //! Drives the sans-IO writer with sockets and timers, and publishes its events.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tercet_log::message::{Hello, ReplicaMessage, SlotProgress, WriterMessage};
+use tercet_log::message::{Hello, SlotProgress, WriterMessage};
 use tercet_log::writer::{Claim, Event, OutgoingNotice, SlotStatus, Writer};
 use tercet_log::{DiskMark, Epoch, NodeId, RecordHeader, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_net::{Connection, Receiver, Sender};
+use tercet_prefetch::{Lookahead, prefetch_for_write};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -39,20 +40,29 @@ type Wakers = SmallVec<[Waker; 16]>;
 pub(super) struct Appender {
     state: CachePadded<Mutex<State>>,
     is_congested: AtomicBool,
-    uncommitted_count: CachePadded<AtomicUsize>,
+    load: CachePadded<Load>,
     timeout_changed: Notify,
     staging: Staging,
     has_own_thread: bool,
     flush_requested: CachePadded<Notify>,
 }
 
+/// Copies of figures of the [`State`], which event loops read without its lock.
+#[derive(Default)]
+struct Load {
+    uncommitted_count: AtomicUsize,
+    mean_commit_latency_ns: AtomicU64,
+}
+
 struct State {
     writer: Writer,
     batch: StagedBatch,
+    spare_events: VecDeque<Event>,
     logs: Vec<Option<Arc<SlotLog>>>,
     links: BTreeMap<NodeId, LinkTask>,
     scheduled_timeout: Time,
     commit_latencies: Vec<Duration>,
+    mean_commit_latency: Duration,
     claim_events: mpsc::UnboundedSender<ClaimEvent>,
 }
 
@@ -72,10 +82,12 @@ impl Appender {
         let state = State {
             writer: Writer::default(),
             batch: StagedBatch::default(),
+            spare_events: VecDeque::new(),
             logs: vec![None; SLOT_COUNT],
             links: BTreeMap::new(),
             scheduled_timeout: Time(0),
             commit_latencies: Vec::new(),
+            mean_commit_latency: Duration::ZERO,
             claim_events,
         };
         let (is_congested, timeout_changed, flush_requested) = Default::default();
@@ -84,7 +96,7 @@ impl Appender {
         Self {
             state: Mutex::new(state).into(),
             is_congested,
-            uncommitted_count: Default::default(),
+            load: Default::default(),
             timeout_changed,
             staging,
             has_own_thread,
@@ -97,7 +109,11 @@ impl Appender {
     }
 
     pub fn get_uncommitted_count(&self) -> usize {
-        self.uncommitted_count.load(Relaxed)
+        self.load.uncommitted_count.load(Relaxed)
+    }
+
+    pub fn get_mean_commit_latency(&self) -> Duration {
+        Duration::from_nanos(self.load.mean_commit_latency_ns.load(Relaxed))
     }
 
     /// The number of records that the calling thread has staged, and the time of the first.
@@ -295,10 +311,7 @@ impl Appender {
         loop {
             let message = receiver.receive().await?;
             let now = read_time();
-            self.update(|state, _| {
-                state.prefetch_logs(&message);
-                state.writer.handle_message(node, message, now);
-            });
+            self.update(|state, _| state.writer.handle_message(node, message, now));
         }
     }
 
@@ -312,7 +325,9 @@ impl Appender {
         if is_congested != self.is_congested() {
             self.is_congested.store(is_congested, Relaxed);
         }
-        self.uncommitted_count.store(state.writer.count_pending_appends(), Relaxed);
+        let latency_ns = state.mean_commit_latency.as_nanos() as u64;
+        self.load.mean_commit_latency_ns.store(latency_ns, Relaxed);
+        self.load.uncommitted_count.store(state.writer.count_pending_appends(), Relaxed);
         if state.writer.next_timeout() < state.scheduled_timeout {
             self.timeout_changed.notify_one();
         }
@@ -324,15 +339,14 @@ impl Appender {
 
 impl State {
     fn append_staged_records(&mut self, staging: &Staging) {
-        staging.take_records(&mut self.batch);
-        self.writer.append_batch(&mut self.batch.records, read_time());
+        let now = read_time();
+        staging.take_records(&mut self.batch, |records| self.writer.append_batch(&records, now));
     }
 
-    fn prefetch_logs(&self, message: &ReplicaMessage) {
-        if let ReplicaMessage::Acknowledged { slots, .. } = message {
-            let get_log =
-                |progress: &SlotProgress| self.logs.get(usize::from(progress.slot))?.as_deref();
-            slots.iter().filter_map(get_log).for_each(tercet_prefetch::prefetch_value);
+    #[inline]
+    fn prefetch_log(&self, event: &Event) {
+        if let Event::Committed(progress) = event {
+            self.logs[usize::from(progress.slot)].as_deref().map(prefetch_for_write);
         }
     }
 
@@ -342,7 +356,11 @@ impl State {
 
     fn publish_events(&mut self, staging: &Staging, wakers: &mut Wakers) {
         let mut has_stalled = false;
-        while let Some(event) = self.writer.poll_event() {
+        let mut events = std::mem::take(&mut self.spare_events);
+        self.writer.take_events(&mut events);
+        let mut lookahead = Lookahead::new(events.iter());
+        for &event in &events {
+            lookahead.prefetch_next(|event| self.prefetch_log(event));
             match event {
                 Event::Committed(SlotProgress { slot, epoch, lsn }) => {
                     if let Some(log) = self.find_log(slot, epoch) {
@@ -363,6 +381,8 @@ impl State {
                 Event::Disconnect(node) => self.links[&node].disconnect.notify_one(),
             }
         }
+        events.clear();
+        self.spare_events = events;
         if has_stalled {
             // Staged records have an unknown outcome too, so the stall must last until they commit.
             self.append_staged_records(staging);
@@ -370,8 +390,11 @@ impl State {
         while let Some(node) = self.writer.poll_ready_node() {
             wakers.extend(self.links.get(&node).map(|link| link.task.clone()));
         }
-        if self.commit_latencies.len() < MAX_LATENCY_SAMPLES {
-            self.commit_latencies.extend(self.writer.take_commit_latency());
+        if let Some(latency) = self.writer.take_commit_latency() {
+            self.mean_commit_latency = (self.mean_commit_latency * 7 + latency) / 8;
+            if self.commit_latencies.len() < MAX_LATENCY_SAMPLES {
+                self.commit_latencies.push(latency);
+            }
         }
     }
 

@@ -62,9 +62,13 @@ struct Policy {
 
 impl Policy {
     fn record_round(&mut self, idle_time: Duration, busy_time: Duration) {
-        self.saturation = (self.saturation.saturating_sub(idle_time * IDLE_TIME_WEIGHT)
-            + busy_time)
-            .min(MAX_BUSY_INTERVAL * BUSY_TIME_PER_INTERVAL);
+        self.saturation =
+            (self.saturation.saturating_sub(idle_time * IDLE_TIME_WEIGHT) + busy_time).min(
+                Duration::from_micros(crate::tune!(
+                    "TP_MAXI",
+                    MAX_BUSY_INTERVAL.as_micros() as u64
+                )) * BUSY_TIME_PER_INTERVAL,
+            );
     }
 
     fn get_busy_interval(&self) -> Duration {
@@ -128,9 +132,13 @@ impl BatchScheduler {
         next_round
     }
 
-    /// How long a record currently waits if the loop has other work.
-    pub fn get_busy_interval(&self) -> Duration {
-        self.policy.get_busy_interval()
+    /// How much longer than usual a commit may take because the loop is saturated: the wait for the
+    /// batch, and the queues of the storage nodes.
+    pub fn estimate_queueing_delay(&self) -> Duration {
+        let interval = self.policy.get_busy_interval();
+        interval
+            + (self.appender.get_mean_commit_latency() * crate::tune!("TP_CO", 3) as u32)
+                .min(Duration::from_millis(40))
     }
 }
 

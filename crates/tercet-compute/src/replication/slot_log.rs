@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use tercet_log::lease_holder::ClockReading;
 use tercet_log::writer::SlotStatus;
 use tercet_log::{Epoch, Lsn, RecordHeader, RecordKind, Slot};
+use tercet_prefetch::PrefetchQueue;
 
 use super::ClaimEvent;
 use super::appender::Appender;
@@ -48,6 +49,14 @@ impl SlotLog {
         let status = AtomicCell::new(SlotStatus::Recovering);
         let (last_lsn, commit_lsn, waiters) = Default::default();
         Self { slot, epoch, status, last_lsn, commit_lsn, waiters, lease, appender }
+    }
+
+    /// Includes the reference counts, which precede the value.
+    #[inline]
+    pub(crate) fn queue_for_write(self: &Arc<Self>, queue: &mut PrefetchQueue) {
+        let count_bytes = size_of::<[usize; 2]>();
+        let start = Arc::as_ptr(self).cast::<u8>().wrapping_sub(count_bytes);
+        queue.push_bytes_for_write(start, count_bytes + size_of::<Self>());
     }
 
     pub fn slot(&self) -> Slot {

@@ -1,23 +1,21 @@
 //! Passes records from the threads that execute commands to the writer, in batches.
 //!
 //! Each thread has a shard of its own, so an append touches no cache line that another event loop
-//! writes. The records are encoded and checksummed when they are taken.
+//! writes. That thread also encodes the record, while its payload is in the cache.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::BytesMut;
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tercet_log::{Record, RecordHeader, Time};
-use tercet_prefetch::{CACHE_LINE_BYTES, prefetch_bytes_for_write};
+use tercet_log::writer::FRAGMENT_LENGTH;
+use tercet_log::{Lsn, Record, RecordBatch, RecordHeader, Slot, Time};
+use tercet_prefetch::{CACHE_LINE_BYTES, Lookahead, prefetch_bytes_for_write, prefetch_value};
 
-/// A larger payload is encoded at once, in an allocation of its own, to save a copy.
+/// A larger record has an allocation of its own, to save a copy.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 8 << 10;
-const MAX_RETAINED_PAYLOAD_BYTES: usize = 1 << 20;
-/// A record keeps its whole arena allocated.
-const ARENA_CAPACITY: usize = 32 << 10;
+const MAX_RETAINED_BYTES: usize = 1 << 20;
 
 /// A larger batch would save nothing more, and would leave the cache.
 const DUE_BATCH_BYTES: usize = 256 << 10;
@@ -32,11 +30,34 @@ pub(super) enum BatchState {
     Full,
 }
 
+/// Where a record is in its [`Shard`].
+#[derive(Clone, Copy)]
+enum Location {
+    Small { start: u32, length: u16 },
+    Large { index: u32 },
+}
+
+#[derive(Clone, Copy)]
+struct StagedRecord {
+    slot: Slot,
+    lsn: Lsn,
+    shard_index: u16,
+    location: Location,
+}
+
+impl StagedRecord {
+    #[inline]
+    fn get_small_record<'a>(&self, shards: &'a [Shard]) -> Option<&'a [u8]> {
+        let Location::Small { start, length } = self.location else { return None };
+        let shard = &shards[usize::from(self.shard_index)];
+        Some(&shard.small_records[start as usize..][..length.into()])
+    }
+}
+
 #[derive(Default)]
 struct Shard {
-    /// Each header, with the length of its part of `payloads`.
-    headers: Vec<(RecordHeader, usize)>,
-    payloads: Vec<u8>,
+    records: Vec<StagedRecord>,
+    small_records: Vec<u8>,
     large_records: Vec<Record>,
     record_bytes: usize,
     start_time: Time,
@@ -44,68 +65,73 @@ struct Shard {
 
 pub(super) struct Staging {
     shards: Box<[CachePadded<Mutex<Shard>>]>,
+    due_shard_bytes: usize,
 }
 
 /// The consumer's buffers.
 #[derive(Default)]
 pub(super) struct StagedBatch {
-    /// In the order of slot and LSN.
-    pub records: Vec<Record>,
+    records: Vec<StagedRecord>,
     spare_shards: Vec<Shard>,
-    arena: BytesMut,
 }
 
 impl Staging {
     pub fn new(shard_count: usize) -> Self {
-        Self { shards: (0..shard_count).map(|_| CachePadded::default()).collect() }
+        let shards = (0..shard_count).map(|_| CachePadded::default()).collect();
+        Self { shards, due_shard_bytes: crate::tune!("TP_DUE", DUE_BATCH_BYTES as u64) as usize }
     }
 
     #[inline]
     pub fn push_record(&self, header: RecordHeader, payload: &[u8], now: Time) -> BatchState {
         let is_large = payload.len() > MAX_COPIED_PAYLOAD_BYTES;
         let large_record = is_large.then(|| Record::new(header, payload));
-        let mut shard = self.lock_own_shard();
-        if let Some(record) = large_record {
+        let (shard_index, length) = (self.get_own_index(), Record::HEADER_LENGTH + payload.len());
+        let shard = &mut *self.shards[shard_index].lock();
+        let location = if let Some(record) = large_record {
             shard.large_records.push(record);
+            Location::Large { index: shard.large_records.len() as u32 - 1 }
         } else {
-            shard.headers.push((header, payload.len()));
-            shard.payloads.extend_from_slice(payload);
-            // The next record's unlock would wait for its stores to these lines.
-            prefetch_bytes_for_write(shard.headers.as_ptr_range().end.cast(), CACHE_LINE_BYTES);
-            prefetch_bytes_for_write(shard.payloads.as_ptr_range().end, 6 * CACHE_LINE_BYTES);
-        }
+            let start = shard.small_records.len() as u32;
+            Record::encode(header, payload, &mut shard.small_records);
+            Location::Small { start, length: length as u16 }
+        };
+        let (slot, lsn, shard_index) = (header.slot, header.lsn, shard_index as u16);
+        shard.records.push(StagedRecord { slot, lsn, shard_index, location });
+        // The next record's unlock would wait for its stores to these lines.
+        prefetch_bytes_for_write(shard.records.as_ptr_range().end.cast(), CACHE_LINE_BYTES);
+        let end = shard.small_records.as_ptr_range().end;
+        prefetch_bytes_for_write(end, 8 * CACHE_LINE_BYTES);
         let old_bytes = shard.record_bytes;
-        shard.record_bytes += Record::HEADER_LENGTH + payload.len();
+        shard.record_bytes += length;
         if old_bytes == 0 {
             shard.start_time = now;
         }
         match (old_bytes, shard.record_bytes) {
             (_, MAX_BATCH_BYTES..) => BatchState::Full,
-            (..DUE_BATCH_BYTES, DUE_BATCH_BYTES..) => BatchState::Due,
+            (_, bytes) if (old_bytes..bytes).contains(&self.due_shard_bytes) => BatchState::Due,
             (0, _) => BatchState::Started,
             _ => BatchState::Growing,
         }
     }
 
     pub fn inspect_own_batch(&self) -> Option<(usize, Time)> {
-        let shard = self.lock_own_shard();
-        let record_count = shard.headers.len() + shard.large_records.len();
-        (record_count > 0).then_some((record_count, shard.start_time))
+        let shard = self.shards[self.get_own_index()].lock();
+        (!shard.records.is_empty()).then_some((shard.records.len(), shard.start_time))
     }
 
     /// If threads share a shard, the one that starts a batch sees to it that it is sent.
     #[inline]
-    fn lock_own_shard(&self) -> MutexGuard<'_, Shard> {
+    fn get_own_index(&self) -> usize {
         static NEXT_THREAD_INDEX: AtomicUsize = AtomicUsize::new(0);
         thread_local! {
             static THREAD_INDEX: usize = NEXT_THREAD_INDEX.fetch_add(1, Relaxed);
         }
-        self.shards[THREAD_INDEX.with(|index| index % self.shards.len())].lock()
+        THREAD_INDEX.with(|index| index % self.shards.len())
     }
 
-    /// Moves all records to `batch`.
-    pub fn take_records(&self, batch: &mut StagedBatch) {
-        let StagedBatch { records, spare_shards, arena } = batch;
+    /// Passes all records to `append`, in the order of slot and LSN.
+    pub fn take_records(&self, batch: &mut StagedBatch, mut append: impl FnMut(RecordBatch)) {
+        let StagedBatch { records, spare_shards } = batch;
         spare_shards.resize_with(self.shards.len(), Shard::default);
         // A slot's consecutive records can be in different shards. Holding all locks at once keeps
         // a record from being taken without its predecessor.
@@ -113,22 +139,45 @@ impl Staging {
         for (mut shard, spare_shard) in shards.into_iter().zip(&mut *spare_shards) {
             std::mem::swap(&mut *shard, spare_shard);
         }
+        spare_shards.iter_mut().for_each(|shard| records.append(&mut shard.records));
+        records
+            .sort_unstable_by_key(|record| u128::from(record.slot) << 64 | u128::from(record.lsn));
+        let mut remaining_records = &records[..];
+        while !remaining_records.is_empty() {
+            append(gather_records(&mut remaining_records, spare_shards));
+        }
+        records.clear();
         for shard in spare_shards {
-            let mut payloads = &shard.payloads[..];
-            for (header, length) in shard.headers.drain(..) {
-                let payload = payloads.split_off(..length).expect("each header has a payload");
-                if arena.capacity() < Record::HEADER_LENGTH + length {
-                    *arena = BytesMut::with_capacity(ARENA_CAPACITY);
-                }
-                records.push(Record::encode(header, payload, arena));
-            }
-            records.append(&mut shard.large_records);
-            shard.payloads.clear();
-            shard.payloads.shrink_to(MAX_RETAINED_PAYLOAD_BYTES);
+            shard.large_records.clear();
+            shard.small_records.clear();
+            shard.small_records.shrink_to(MAX_RETAINED_BYTES);
             shard.record_bytes = 0;
         }
-        records.sort_unstable_by_key(|record| (record.header().slot, record.header().lsn));
     }
+}
+
+/// Removes one large record from the start of `records`, or the small ones that fit one message.
+fn gather_records(records: &mut &[StagedRecord], shards: &[Shard]) -> RecordBatch {
+    if let StagedRecord { shard_index, location: Location::Large { index }, .. } = records[0] {
+        *records = &records[1..];
+        return shards[usize::from(shard_index)].large_records[index as usize].clone().into();
+    }
+    let small_records = records.iter().map_while(|record| record.get_small_record(shards));
+    let (mut count, mut length) = (0, 0);
+    for record in small_records.clone() {
+        if length + record.len() > FRAGMENT_LENGTH {
+            break;
+        }
+        (count, length) = (count + 1, length + record.len());
+    }
+    let mut encoded = Vec::with_capacity(length);
+    let mut lookahead = Lookahead::new(small_records.clone());
+    for record in small_records.take(count) {
+        lookahead.prefetch_next(prefetch_value);
+        encoded.extend_from_slice(record);
+    }
+    *records = &records[count..];
+    RecordBatch(encoded.into())
 }
 
 #[cfg(test)]
@@ -161,8 +210,9 @@ mod tests {
             let mut batch = StagedBatch::default();
             let mut expected_lsn = 1;
             while expected_lsn <= THREAD_COUNT * RECORDS_PER_THREAD {
-                staging.take_records(&mut batch);
-                for record in batch.records.drain(..) {
+                let mut records = Vec::new();
+                staging.take_records(&mut batch, |batch| records.extend(batch.decode()));
+                for record in records.into_iter().map(Result::unwrap) {
                     assert_eq!(record.header().lsn, expected_lsn);
                     assert_eq!(record.payload(), build_payload(expected_lsn));
                     expected_lsn += 1;

@@ -17,7 +17,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use slab::Slab;
-use tercet_prefetch::prefetch_value;
+use tercet_prefetch::PrefetchQueue;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep};
@@ -74,6 +74,9 @@ pub(super) struct Reactor {
     entries: Slab<Entry>,
     /// Indexed by [`Queue`].
     queues: [VecDeque<usize>; 3],
+    /// For each queue, how many of its first connections have been prefetched.
+    prefetched_counts: [usize; 3],
+    prefetch_queue: PrefetchQueue,
     /// The connections whose turn has started, with their ranges of `read_buffer`.
     group: Vec<(usize, Range<usize>)>,
     read_buffer: Box<[u8]>,
@@ -100,6 +103,8 @@ impl Reactor {
             woken_indexes: Vec::new(),
             entries: Slab::new(),
             queues: Default::default(),
+            prefetched_counts: [0; 3],
+            prefetch_queue: PrefetchQueue::default(),
             group: Vec::new(),
             read_buffer: vec![0; MAX_GROUP_BYTES + MAX_READ_BYTES].into(),
             coalescing_deadlines: VecDeque::new(),
@@ -135,7 +140,7 @@ impl Reactor {
 
         let is_idle = self.queues.iter().all(VecDeque::is_empty);
         let coalescing_deadline =
-            now + self.batch_scheduler.get_busy_interval() + COALESCING_TIMEOUT;
+            now + self.batch_scheduler.estimate_queueing_delay() + COALESCING_TIMEOUT;
         self.batch_scheduler.start_round(self.is_sleeping);
         self.serve_queue(Queue::Woken, coalescing_deadline);
         self.serve_queue(Queue::Ready, coalescing_deadline);
@@ -238,14 +243,16 @@ impl Reactor {
                 break;
             }
         }
+        self.worker.prefetcher.borrow_mut().finish_lookups(&self.worker.node.slots);
     }
 
     fn start_turns(&mut self, queue: Queue) {
         let mut offset = 0;
         let max_length = if queue == Queue::HungUp { 1 } else { MAX_GROUP_LENGTH };
         for _ in 0..max_length {
-            let Some(index) = self.queues[queue as usize].pop_front() else { break };
             self.prefetch_connections(queue);
+            let Some(index) = self.queues[queue as usize].pop_front() else { break };
+            self.prefetched_counts[queue as usize] -= 1;
             // The index of a closed connection can remain in a queue.
             let Some(entry) = self.entries.get_mut(index) else { continue };
             if !std::mem::take(&mut entry.is_queued[queue as usize]) {
@@ -257,7 +264,6 @@ impl Reactor {
             };
             let buffer = &mut self.read_buffer[offset..][..MAX_READ_BYTES];
             let events = std::mem::replace(&mut entry.events, EventFlags::empty());
-            connection.session.prefetch_state();
             match connection.receive_input(events, buffer) {
                 Ok(length) => {
                     let is_prefetcher_full = connection.session.scan_input(&buffer[..length]);
@@ -272,19 +278,27 @@ impl Reactor {
         }
     }
 
-    /// The current connection's system call hides the cache misses on the next two.
+    /// Prefetches a group of connections when the first of them is next in `queue`.
     #[inline]
-    fn prefetch_connections(&self, queue: Queue) {
-        let get_connection = |position| match &self
-            .entries
-            .get(*self.queues[queue as usize].get(position)?)?
-            .phase
-        {
-            Phase::Open(connection) => Some(&**connection),
-            _ => None,
+    fn prefetch_connections(&mut self, queue: Queue) {
+        let indexes = self.queues[queue as usize].iter().take(MAX_GROUP_LENGTH);
+        if self.prefetched_counts[queue as usize] > 0 || indexes.len() == 0 {
+            return;
+        }
+        self.prefetched_counts[queue as usize] = indexes.len();
+        let mut take_step = |step: fn(&Connection, &mut PrefetchQueue)| {
+            for entry in indexes.clone().filter_map(|&index| self.entries.get(index)) {
+                if let Phase::Open(connection) = &entry.phase {
+                    step(connection, &mut self.prefetch_queue);
+                }
+            }
+            self.prefetch_queue.issue_prefetches();
         };
-        get_connection(1).map(prefetch_value);
-        get_connection(0).inspect(|connection| connection.session.prefetch_state());
+        take_step(|connection, queue| queue.push_value(connection));
+        take_step(|connection, queue| connection.session.queue_state(queue));
+        if queue == Queue::Woken {
+            take_step(|connection, queue| connection.session.queue_logs(queue));
+        }
     }
 
     #[inline]

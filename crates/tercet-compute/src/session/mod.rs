@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use quanta::Instant;
-use tercet_prefetch::prefetch_value;
+use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Limits, Protocol, RequestParser};
 
 use self::dispatch::{Batch, Dispatch};
@@ -87,12 +87,18 @@ impl Session {
         }
     }
 
-    /// Call before a read, whose system call then hides these cache misses.
+    /// The first prefetch step for a turn, once the session itself is requested.
     #[inline]
-    pub fn prefetch_state(&self) {
-        prefetch_value(self);
-        prefetch_value(&*self.client);
-        self.state.as_deref().map(prefetch_value);
+    pub fn queue_state(&self, queue: &mut PrefetchQueue) {
+        queue.push_value(&*self.client);
+        self.state.as_deref().inspect(|&state| queue.push_value(state));
+        self.replies.queue_replies(queue);
+    }
+
+    /// The second prefetch step.
+    #[inline]
+    pub fn queue_logs(&self, queue: &mut PrefetchQueue) {
+        self.replies.queue_logs(queue);
     }
 
     /// Queues the lookups of the bytes that [`Self::advance`] will get next. The caller finishes the

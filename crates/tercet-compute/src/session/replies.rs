@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::task::{Poll, Waker};
 
-use tercet_prefetch::prefetch_value;
+use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use crate::execution::CommitDependency;
@@ -15,6 +15,7 @@ use crate::worker::Worker;
 const MAX_COALESCED_BYTES: usize = 32 << 10;
 /// A batch ends at this size, so that its replies are sent while they are in the cache.
 const MAX_BATCH_BYTES: usize = 128 << 10;
+const MAX_PREFETCHED_BYTES: usize = 1 << 10;
 const MIN_COMPACTION_BYTES: usize = 16 << 10;
 /// Up to this many sent bytes stay in the buffer, to save moving the rest of a large reply.
 const MAX_RETAINED_SENT_BYTES: usize = 2 << 20;
@@ -104,6 +105,23 @@ impl ReplyQueue {
         }
     }
 
+    /// The first prefetch step for [`Self::poll_commits`] and the send that follows it.
+    #[inline]
+    pub fn queue_replies(&self, queue: &mut PrefetchQueue) {
+        if let (replies @ [_, ..], _) = self.pending.as_slices() {
+            queue.push_value(&replies[..replies.len().min(RETAINED_PENDING_CAPACITY)]);
+            let length = self.get_unsent_length().min(MAX_PREFETCHED_BYTES);
+            queue.push_value(&self.buffer[self.sent_length..][..length]);
+        }
+    }
+
+    /// The second prefetch step.
+    #[inline]
+    pub fn queue_logs(&self, queue: &mut PrefetchQueue) {
+        let next_replies = self.pending.iter().take(RETAINED_PENDING_CAPACITY);
+        next_replies.for_each(|reply| reply.dependency.log.queue_for_write(queue));
+    }
+
     /// Releases the replies whose records have committed, and registers `waker` for the next.
     #[inline]
     pub fn poll_commits(&mut self, waker: &Waker) {
@@ -111,8 +129,6 @@ impl ReplyQueue {
         {
             return;
         }
-        let next_replies = self.pending.iter().take(RETAINED_PENDING_CAPACITY);
-        next_replies.for_each(|reply| prefetch_value(&*reply.dependency.log));
         let (slots, mut prefetcher) =
             (&self.worker.node.slots, self.worker.prefetcher.borrow_mut());
         while let Some(PendingReply { dependency, .. }) = self.pending.front() {
@@ -127,7 +143,6 @@ impl ReplyQueue {
                 Poll::Pending => break,
             }
         }
-        prefetcher.free_undo_records(slots);
     }
 
     /// Replaces every reply whose commit cannot be confirmed with an error, in one pass.

@@ -28,6 +28,8 @@ pub(crate) struct TaskLock<T> {
 unsafe impl<T: Send> Sync for TaskLock<T> {}
 
 impl<T> TaskLock<T> {
+    pub(crate) const VALUE_OFFSET: usize = std::mem::offset_of!(Self, value);
+
     #[inline]
     pub(crate) fn try_lock(&self) -> Option<TaskLockGuard<'_, T>> {
         if self.state.fetch_or(LOCKED, Ordering::Acquire) & LOCKED != 0 {

@@ -25,14 +25,23 @@ use crate::tracking::Tracking;
 
 const NO_EXPIRY: u64 = u64::MAX;
 
+/// Has the largest niche possible, so an `Option` keeps its discriminant here, and not in a field of
+/// the table that a read would not load otherwise.
+#[repr(u64)]
+enum Discriminant {
+    Present = 1,
+}
+
 #[repr(C)]
 pub(crate) struct OwnedSlot {
+    _discriminant: Discriminant,
     pub log: Arc<SlotLog>,
     pub observers: Option<Box<Observers>>,
     pub table: SlotTable,
 }
 
 #[derive(Default)]
+#[repr(C)]
 struct SlotState {
     owned: Option<OwnedSlot>,
     /// When the slot stopped being served.
@@ -110,7 +119,12 @@ impl Slots {
                 if let Some(replaced) = self.remove_table(slot, &mut state) {
                     self.drop_in_background(replaced);
                 }
-                state.owned = Some(OwnedSlot { table, log, observers: None });
+                state.owned = Some(OwnedSlot {
+                    _discriminant: Discriminant::Present,
+                    table,
+                    log,
+                    observers: None,
+                });
             }
             (None, Some(owned)) => owned.log = log,
             (None, None) => {}

@@ -3,15 +3,16 @@
 //! A lookup is a chain of dependent misses: slot, bucket, entry, and several more for a member
 //! of a large collection. Each step is taken for a whole batch before the next one.
 
+use std::mem::offset_of;
 use std::ops::Range;
 
 use tercet_commands::resolve_command;
 use tercet_data::{MemberPrefetch, SlotTable};
 use tercet_log::Slot;
-use tercet_prefetch::{CACHE_LINE_BYTES, prefetch_bytes, prefetch_for_write, prefetch_value};
+use tercet_prefetch::{CACHE_LINE_BYTES, PrefetchQueue, prefetch_bytes};
 use tercet_resp::{RequestParser, hash_slot};
 
-use super::lock::TaskLockGuard;
+use super::lock::TaskLock;
 use super::{OwnedSlot, SlotCell, SlotState, Slots};
 
 /// With these limits, what one scan prefetches stays in the cache until it is used.
@@ -19,12 +20,29 @@ const MAX_LOOKUPS_PER_SCAN: usize = 32;
 const MAX_SCANNED_BYTES: usize = 32 << 10;
 
 /// The fields that a read uses come first in a [`SlotCell`] and in its table.
-const CELL_READ_BYTES: usize = 4 * CACHE_LINE_BYTES;
+const CELL_READ_BYTES: usize = offset_of!(SlotCell, state)
+    + TaskLock::<SlotState>::VALUE_OFFSET
+    + offset_of!(OwnedSlot, table)
+    + SlotTable::READ_BYTES;
+/// A read changes the statistics and the lock.
+const CELL_LOCK_BYTES: usize = 2 * CACHE_LINE_BYTES;
+
+#[derive(Clone, Copy, Default)]
+enum Step {
+    #[default]
+    Bucket,
+    Entry,
+    Member,
+    UndoLog,
+    PreImage,
+    FreeUndoRecords,
+}
 
 /// `key` and `member` are ranges of [`Prefetcher::names`].
 #[derive(Default)]
 struct Lookup {
     slot: Slot,
+    next_step: Step,
     is_write: bool,
     key_hash: u64,
     key: Range<usize>,
@@ -32,10 +50,60 @@ struct Lookup {
     member_prefetch: MemberPrefetch,
 }
 
+impl Lookup {
+    /// Takes `next_step`, and returns the one after it.
+    #[inline]
+    fn take_step(
+        &mut self,
+        slots: &Slots,
+        owned: &mut OwnedSlot,
+        names: &[u8],
+        queue: &mut PrefetchQueue,
+    ) -> Option<Step> {
+        let OwnedSlot { table, log, .. } = owned;
+        match self.next_step {
+            Step::Bucket => {
+                self.key_hash = table.hasher().hash_key(&names[self.key.clone()]);
+                table.queue_bucket(self.key_hash, queue);
+                if self.is_write {
+                    log.queue_for_write(queue);
+                    table.queue_undo_log(queue);
+                    queue.push_value(&slots.next_expiries_ms[usize::from(self.slot)]);
+                } else {
+                    queue.push_value(&**log);
+                }
+                Some(Step::Entry)
+            }
+            Step::Entry => {
+                table.queue_entry(self.key_hash, queue);
+                self.member.is_some().then_some(Step::Member)
+            }
+            Step::Member => {
+                let member = &names[self.member.clone()?];
+                (table.queue_member(self.key_hash, member, &mut self.member_prefetch, queue))
+                    .then_some(Step::Member)
+            }
+            Step::UndoLog => {
+                table.queue_undo_log(queue);
+                table.has_uncommitted_writes().then_some(Step::PreImage)
+            }
+            Step::PreImage => {
+                table.queue_pre_images(queue);
+                Some(Step::FreeUndoRecords)
+            }
+            Step::FreeUndoRecords => {
+                slots.advance_commit(self.slot, owned);
+                None
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Prefetcher {
     lookups: Vec<Lookup>,
     names: Vec<u8>,
+    queue: PrefetchQueue,
 }
 
 impl Prefetcher {
@@ -67,11 +135,12 @@ impl Prefetcher {
         spec.visit_lookups(arguments, MAX_LOOKUPS_PER_SCAN, |key, member, score_change| {
             if self.lookups.len() < MAX_LOOKUPS_PER_SCAN {
                 let (slot, is_write) = (hash_slot(key), spec.is_write());
-                prefetch_cell(slots.get_cell(slot), is_write);
+                queue_cell(slots.get_cell(slot), is_write, &mut self.queue);
                 let (key, member) = (self.copy_name(key), member.map(|name| self.copy_name(name)));
                 let member_prefetch = MemberPrefetch::new(score_change);
                 self.lookups.push(Lookup {
                     slot,
+                    next_step: Step::Bucket,
                     is_write,
                     key_hash: 0,
                     key,
@@ -88,115 +157,65 @@ impl Prefetcher {
         self.names.len() - name.len()..self.names.len()
     }
 
-    /// Takes the remaining steps for the queued lookups.
-    pub fn finish_lookups(&mut self, slots: &Slots) {
-        let mut runner = StepRunner::new(slots);
-        let Self { lookups, names } = self;
-        if lookups.len() > 1 {
-            runner.run_step(lookups, |OwnedSlot { table, log, .. }, lookup| {
-                lookup.key_hash = table.hasher().hash_key(&names[lookup.key.clone()]);
-                table.prefetch_bucket(lookup.key_hash);
-                if lookup.is_write {
-                    prefetch_for_write(&**log);
-                    table.prefetch_undo_log();
-                    prefetch_value(&slots.next_expiries_ms[usize::from(lookup.slot)]);
-                }
-                prefetch_value(&**log);
-                true
-            });
-            runner.run_step(lookups, |owned, lookup| {
-                owned.table.prefetch_entry(lookup.key_hash);
-                lookup.member.is_some()
-            });
-            while !lookups.is_empty() {
-                runner.run_step(lookups, |owned, lookup| {
-                    let member = &names[lookup.member.clone().unwrap_or_default()];
-                    owned.table.prefetch_member(
-                        lookup.key_hash,
-                        member,
-                        &mut lookup.member_prefetch,
-                    )
-                });
-            }
-        }
-        lookups.clear();
-        names.clear();
-    }
-
-    /// Queues a slot for [`Self::free_undo_records`], which must be the next other call.
+    /// Queues the release of the slot's committed undo records. Its next command would free them
+    /// too, but with cache misses that nothing overlaps.
     #[inline]
     pub fn add_committed_slot(&mut self, slots: &Slots, slot: Slot) {
         if self.lookups.last().is_some_and(|last| last.slot == slot) {
             return;
         }
-        if self.lookups.len() == MAX_LOOKUPS_PER_SCAN {
-            self.free_undo_records(slots);
+        queue_cell(slots.get_cell(slot), true, &mut self.queue);
+        self.lookups.push(Lookup { slot, next_step: Step::UndoLog, ..Lookup::default() });
+        if self.lookups.len() >= MAX_LOOKUPS_PER_SCAN / 2 {
+            self.finish_lookups(slots);
         }
-        prefetch_cell(slots.get_cell(slot), true);
-        self.lookups.push(Lookup { slot, ..Lookup::default() });
     }
 
-    /// Frees committed undo records in a batch. Each slot's next command would do so too, but with
-    /// cache misses that nothing overlaps.
-    pub fn free_undo_records(&mut self, slots: &Slots) {
-        let mut runner = StepRunner::new(slots);
-        if self.lookups.len() > 1 {
-            for prefetch in [SlotTable::prefetch_undo_log, SlotTable::prefetch_pre_image] {
-                runner.run_step(&mut self.lookups, |owned, _| {
-                    prefetch(&owned.table);
-                    owned.table.has_uncommitted_writes()
-                });
-            }
+    /// Each pass takes one step of each lookup. It skips locked slots, unless only those are left.
+    pub fn finish_lookups(&mut self, slots: &Slots) {
+        if let [Lookup { next_step: Step::Bucket, .. }] = self.lookups[..] {
+            self.queue.issue_prefetches();
+            self.lookups.clear();
         }
-        runner.run_step(&mut self.lookups, |owned, lookup| {
-            slots.advance_commit(lookup.slot, owned);
-            false
-        });
+        // A slot stays locked until a lookup names another, so a pipeline on a hot slot locks it once.
+        let (mut last_slot, mut guard) = (None, None);
+        let mut has_advanced = true;
+        while !self.lookups.is_empty() {
+            self.queue.issue_prefetches();
+            let must_wait = !std::mem::take(&mut has_advanced);
+            last_slot = last_slot.filter(|_| guard.is_some());
+            self.lookups.retain_mut(|lookup| {
+                if last_slot.replace(lookup.slot) != Some(lookup.slot) {
+                    guard = None;
+                    let lock = &slots.get_cell(lookup.slot).state;
+                    guard = if must_wait { lock.try_lock_with_spin() } else { lock.try_lock() };
+                }
+                let Some(state) = &mut guard else { return !must_wait };
+                has_advanced = true;
+                let owned = state.owned.as_mut();
+                let next_step = owned
+                    .and_then(|owned| lookup.take_step(slots, owned, &self.names, &mut self.queue));
+                next_step.map(|step| lookup.next_step = step).is_some()
+            });
+        }
+        self.queue.issue_prefetches();
+        self.names.clear();
     }
 }
 
 impl Slots {
     #[inline]
     pub(crate) fn prefetch_slot(&self, slot: Slot) {
-        prefetch_cell(self.get_cell(slot), false);
+        prefetch_bytes(std::ptr::from_ref(self.get_cell(slot)).cast(), CELL_READ_BYTES);
     }
 }
 
 #[inline]
-fn prefetch_cell(cell: &SlotCell, is_write: bool) {
-    prefetch_for_write(&cell.statistics);
-    prefetch_for_write(&cell.state);
-    let start = 2 * CACHE_LINE_BYTES;
-    let end = if is_write { size_of::<SlotCell>() } else { CELL_READ_BYTES };
-    prefetch_bytes(std::ptr::from_ref(cell).cast::<u8>().wrapping_add(start), end - start);
-}
-
-/// Keeps a slot locked until a lookup names another, so a pipeline on a hot slot locks it once.
-struct StepRunner<'a> {
-    slots: &'a Slots,
-    last_slot: Option<Slot>,
-    guard: Option<TaskLockGuard<'a, SlotState>>,
-}
-
-impl<'a> StepRunner<'a> {
-    fn new(slots: &'a Slots) -> Self {
-        Self { slots, last_slot: None, guard: None }
+fn queue_cell(cell: &SlotCell, is_write: bool, queue: &mut PrefetchQueue) {
+    if is_write {
+        return queue.push_for_write(cell);
     }
-
-    /// Keeps the lookups for which `take_step` returns true. Drops those whose slot stays locked.
-    #[inline]
-    fn run_step(
-        &mut self,
-        lookups: &mut Vec<Lookup>,
-        mut take_step: impl FnMut(&mut OwnedSlot, &mut Lookup) -> bool,
-    ) {
-        lookups.retain_mut(|lookup| {
-            if self.last_slot.replace(lookup.slot) != Some(lookup.slot) {
-                drop(self.guard.take());
-                self.guard = self.slots.get_cell(lookup.slot).state.try_lock_with_spin();
-            }
-            let owned = self.guard.as_mut().and_then(|state| state.owned.as_mut());
-            owned.is_some_and(|owned| take_step(owned, lookup))
-        });
-    }
+    let address = std::ptr::from_ref(cell).cast::<u8>();
+    queue.push_bytes_for_write(address, CELL_LOCK_BYTES);
+    queue.push_bytes(address.wrapping_add(CELL_LOCK_BYTES), CELL_READ_BYTES - CELL_LOCK_BYTES);
 }

@@ -9,6 +9,7 @@ use std::ops::{Index, IndexMut, RangeInclusive};
 
 use rayon::prelude::*;
 use smallvec::SmallVec;
+use tercet_prefetch::PrefetchQueue;
 
 use segment::Segment;
 
@@ -21,6 +22,8 @@ const MAX_MERGED_ITEMS: u32 = MAX_SEGMENT_ITEMS / 3;
 const MAX_DEPTH: u8 = 22;
 /// How many buckets ahead a pass over a segment prefetches.
 const PREFETCH_DISTANCE: usize = 12;
+/// Most probes end within this distance of the home bucket.
+const PROBE_BYTES: usize = tercet_prefetch::CACHE_LINE_BYTES + 1;
 
 /// A word-sized item with 16 bits reserved for the index.
 pub(crate) trait Item {
@@ -112,17 +115,26 @@ impl<T: Item> HashIndex<T> {
         self.directory.get(self.get_directory_index(hash)).map_or(0, |&index| index as usize)
     }
 
-    /// Precedes [`Self::prefetch_bucket`] if there are too many segments to stay in the cache.
+    /// Precedes [`Self::queue_bucket`] if there are too many segments to stay in the cache.
     #[inline]
-    pub fn prefetch_segment(&self, hash: u64) {
-        tercet_prefetch::prefetch_value(&self.segments[self.find_segment(hash)]);
+    pub fn queue_segment(&self, hash: u64, queue: &mut PrefetchQueue) {
+        queue.push_value(&self.segments[self.find_segment(hash)]);
+    }
+
+    #[inline]
+    fn get_home_address(&self, hash: u64) -> *const u8 {
+        let segment = &self.segments[self.find_segment(hash)];
+        segment.buckets.as_ptr().wrapping_add(segment.get_home(segment.get_tag(hash))).cast()
     }
 
     #[inline]
     pub fn prefetch_bucket(&self, hash: u64) {
-        let segment = &self.segments[self.find_segment(hash)];
-        let home = segment.buckets.as_ptr().wrapping_add(segment.get_home(segment.get_tag(hash)));
-        tercet_prefetch::prefetch_bytes(home.cast(), tercet_prefetch::CACHE_LINE_BYTES + 1);
+        tercet_prefetch::prefetch_bytes(self.get_home_address(hash), PROBE_BYTES);
+    }
+
+    #[inline]
+    pub fn queue_bucket(&self, hash: u64, queue: &mut PrefetchQueue) {
+        queue.push_bytes(self.get_home_address(hash), PROBE_BYTES);
     }
 
     /// Calls `is_match` on the items whose tag matches `hash`, until it returns true.

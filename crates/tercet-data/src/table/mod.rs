@@ -17,6 +17,7 @@ use crate::value::LargeValue;
 use crate::{KeyHasher, MemberPrefetch, Transaction};
 use expiry::ExpirySchedule;
 use residency::{Fetches, UnloadedKeys};
+use tercet_prefetch::PrefetchQueue;
 use versions::{Undo, Versions};
 
 /// Smaller values are deallocated at once.
@@ -92,6 +93,9 @@ pub struct SlotTable {
 }
 
 impl SlotTable {
+    /// The size of the fields that a read uses, unless its key has undo records.
+    pub const READ_BYTES: usize = std::mem::offset_of!(Self, versions) + Versions::SUMMARY_BYTES;
+
     /// An empty, fully resident table.
     pub fn new(hasher: KeyHasher) -> Self {
         Self {
@@ -206,40 +210,42 @@ impl SlotTable {
 
     /// First prefetch step: requests the key's bucket.
     #[inline]
-    pub fn prefetch_bucket(&self, key_hash: u64) {
-        self.entries.prefetch_bucket(key_hash);
+    pub fn queue_bucket(&self, key_hash: u64, queue: &mut PrefetchQueue) {
+        self.entries.queue_bucket(key_hash, queue);
     }
 
     /// Second prefetch step: reads the bucket and requests the entry.
     #[inline]
-    pub fn prefetch_entry(&self, key_hash: u64) {
+    pub fn queue_entry(&self, key_hash: u64, queue: &mut PrefetchQueue) {
         self.entries.find(key_hash, |entry| {
-            entry.prefetch_contents();
+            entry.queue_contents(queue);
             false
         });
     }
 
     /// The later prefetch steps, which read the entry. Returns whether the next one has work.
     #[inline]
-    pub fn prefetch_member(
+    pub fn queue_member(
         &self,
         key_hash: u64,
         member: &[u8],
         progress: &mut MemberPrefetch,
+        queue: &mut PrefetchQueue,
     ) -> bool {
-        self.find_large_candidate(key_hash).is_some_and(|value| progress.take_step(value, member))
+        self.find_large_candidate(key_hash)
+            .is_some_and(|value| progress.take_step(value, member, queue))
     }
 
     /// First prefetch step for [`Self::advance_commit`].
     #[inline]
-    pub fn prefetch_undo_log(&self) {
-        self.versions.prefetch_undo_log();
+    pub fn queue_undo_log(&self, queue: &mut PrefetchQueue) {
+        self.versions.queue_undo_log(queue);
     }
 
     /// Second prefetch step for [`Self::advance_commit`].
     #[inline]
-    pub fn prefetch_pre_image(&self) {
-        self.versions.prefetch_pre_image();
+    pub fn queue_pre_images(&self, queue: &mut PrefetchQueue) {
+        self.versions.queue_pre_images(queue);
     }
 
     fn find_large_candidate(&self, key_hash: u64) -> Option<&LargeValue> {

@@ -8,12 +8,11 @@ use std::collections::VecDeque;
 
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use tercet_prefetch::prefetch_value;
+use tercet_prefetch::PrefetchQueue;
 
 use super::Garbage;
 use crate::End;
 use crate::entry::Entry;
-use crate::hash_index::Item;
 use crate::value::map::FieldUndo;
 use crate::value::sorted_set::ScoreUndo;
 
@@ -159,18 +158,24 @@ struct PendingUndo {
     history_id: Option<u64>,
 }
 
-/// Most slots have at most one history, which then needs no hash table.
+/// Most slots have few histories, which then need no hash table and can be prefetched.
 #[derive(Default)]
 struct Histories {
-    first: Option<Box<KeyHistory>>,
+    first: [Option<Box<KeyHistory>>; 3],
     others: HashTable<KeyHistory>,
 }
 
 impl Histories {
     #[inline]
+    fn iter_first(&self) -> impl Iterator<Item = &KeyHistory> {
+        self.first.iter().filter_map(Option::as_deref)
+    }
+
+    #[inline]
     fn find(&self, key_hash: u64, key: &[u8]) -> Option<&KeyHistory> {
         let has_key = |history: &KeyHistory| history.has_key(key_hash, key);
-        (self.first.as_deref().filter(|first| has_key(first)))
+        self.iter_first()
+            .find(|first| has_key(first))
             .or_else(|| self.others.find(key_hash, has_key))
     }
 
@@ -182,8 +187,10 @@ impl Histories {
         create_history: impl FnOnce() -> KeyHistory,
     ) -> &mut KeyHistory {
         let has_key = |history: &KeyHistory| history.has_key(key_hash, key);
-        if self.first.as_deref().map_or(self.others.is_empty(), has_key) {
-            return self.first.get_or_insert_with(|| Box::new(create_history()));
+        let is_free = |first: &Option<_>| first.is_none() && self.others.is_empty();
+        let index = self.first.iter().position(|first| first.as_deref().is_some_and(has_key));
+        if let Some(index) = index.or_else(|| self.first.iter().position(is_free)) {
+            return self.first[index].get_or_insert_with(|| Box::new(create_history()));
         }
         let entry = self.others.entry(key_hash, has_key, |history| history.key_hash);
         entry.or_insert_with(create_history).into_mut()
@@ -192,8 +199,11 @@ impl Histories {
     /// Commits the oldest undo record of the history `id`, and removes a history that ends.
     #[inline]
     fn commit_undo(&mut self, key_hash: u64, id: u64, garbage: &mut Garbage) {
-        if self.first.as_ref().is_some_and(|first| first.id == id) {
-            self.first.take_if(|first| first.commit_undo(garbage));
+        let mut histories = self.first.iter_mut();
+        if let Some(first) =
+            histories.find(|first| first.as_ref().is_some_and(|first| first.id == id))
+        {
+            first.take_if(|first| first.commit_undo(garbage));
         } else if let Ok(mut entry) = self.others.find_entry(key_hash, |history| history.id == id) {
             if entry.get_mut().commit_undo(garbage) {
                 entry.remove();
@@ -228,9 +238,13 @@ fn get_filter_bit(key_hash: u64) -> u64 {
 }
 
 impl Versions {
+    pub const SUMMARY_BYTES: usize = std::mem::offset_of!(Self, pending);
+
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.pending.is_empty()
+        let is_empty = self.key_filter == 0 && !self.is_clear_pending();
+        debug_assert_eq!(is_empty, self.pending.is_empty());
+        is_empty
     }
 
     #[inline]
@@ -247,17 +261,17 @@ impl Versions {
     }
 
     #[inline]
-    pub fn prefetch_undo_log(&self) {
-        self.pending.front().map(prefetch_value);
-        self.histories.first.as_deref().map(prefetch_value);
+    pub fn queue_undo_log(&self, queue: &mut PrefetchQueue) {
+        self.pending.front().inspect(|&pending| queue.push_for_write(pending));
+        self.histories.iter_first().for_each(|history| queue.push_for_write(history));
     }
 
     #[inline]
-    pub fn prefetch_pre_image(&self) {
-        if let Some(history) = &self.histories.first
-            && let Undo::PreImage(Some(entry)) = &history.undo_log[history.committed_count]
-        {
-            entry.prefetch_key();
+    pub fn queue_pre_images(&self, queue: &mut PrefetchQueue) {
+        for history in self.histories.iter_first() {
+            if let Undo::PreImage(Some(entry)) = &history.undo_log[history.committed_count] {
+                entry.queue_flags(queue);
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 //! The dependent cache misses between a large collection and one of its members.
 
+use tercet_prefetch::PrefetchQueue;
+
 use super::LargeValue;
 
 /// How a command will change the score of a sorted-set member.
@@ -33,7 +35,7 @@ pub(super) enum Step {
     },
 }
 
-/// The progress of [`crate::SlotTable::prefetch_member`].
+/// The progress of [`crate::SlotTable::queue_member`].
 #[derive(Clone, Copy, Default)]
 pub struct MemberPrefetch {
     step: Step,
@@ -47,15 +49,22 @@ impl MemberPrefetch {
 
     /// Returns whether there is another step.
     #[inline]
-    pub(crate) fn take_step(&mut self, value: &LargeValue, member: &[u8]) -> bool {
+    pub(crate) fn take_step(
+        &mut self,
+        value: &LargeValue,
+        member: &[u8],
+        queue: &mut PrefetchQueue,
+    ) -> bool {
         let next_step = match (value, self.step) {
-            (LargeValue::SortedSet(tree), step) => tree.prefetch(member, step, self.score_change),
+            (LargeValue::SortedSet(tree), step) => {
+                tree.take_prefetch_step(member, step, self.score_change, queue)
+            }
             (LargeValue::Map(map), Step::Reference) => {
-                map.prefetch_pair(member);
+                map.queue_pair(member, queue);
                 None
             }
             (LargeValue::Map(map), _) => {
-                map.prefetch_bucket(member);
+                map.queue_bucket(member, queue);
                 Some(Step::Reference)
             }
             _ => None,

@@ -77,7 +77,12 @@ fn member_prefetch_ends_although_the_tree_changes_between_its_steps() {
         lookups.retain_mut(|(member, progress, step_count)| {
             *step_count += 1;
             assert!(*step_count <= MAX_STEP_COUNT);
-            table.prefetch_member(HASHER.hash_key(b"scores"), member, progress)
+            table.queue_member(
+                HASHER.hash_key(b"scores"),
+                member,
+                progress,
+                &mut Default::default(),
+            )
         });
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
+use tercet_prefetch::Lookahead;
 
 use super::slot::Stream;
 use super::{ConnectionId, DiskSpace, Replica};
@@ -83,12 +84,15 @@ impl Replica {
                 }
             }
             WriterMessage::Append { records, commits } => {
-                let slots = records.peek_slots().chain(commits.iter().map(|commit| commit.slot));
-                slots.for_each(|slot| self.slots.prefetch_slot(slot));
-                for record in records.decode() {
+                let record_slots = records.peek_records().map(|(progress, _)| progress.slot);
+                let mut lookahead =
+                    Lookahead::new(record_slots.chain(commits.iter().map(|commit| commit.slot)));
+                for record in records.clone().decode() {
+                    lookahead.prefetch_next(|slot| self.slots.prefetch_slot(slot));
                     self.handle_record(connection, record?)?;
                 }
-                for commit in commits {
+                for &commit in &commits {
+                    lookahead.prefetch_next(|slot| self.slots.prefetch_slot(slot));
                     self.handle_commit(connection, commit);
                 }
             }

@@ -23,6 +23,7 @@ pub use boot::BootHistory;
 pub use catch_up::{CopyId, SnapshotEnd};
 pub use failure_detector::{FailureDetector, HealthView};
 pub use hosting::{Hosting, ReplicaRole, ReplicaStatus};
+use tercet_prefetch::Lookahead;
 
 use self::append::AppendConnection;
 use self::catch_up::CatchUp;
@@ -188,7 +189,9 @@ impl Replica {
         assert!(batch.is_empty() && self.in_flight_slots.is_empty(), "a batch is in flight");
         mem::swap(batch, &mut self.queue.writes);
         mem::swap(&mut self.in_flight_slots, &mut self.queue.changed_slots);
+        let mut lookahead = Lookahead::new(self.in_flight_slots.iter());
         for &slot in &self.in_flight_slots {
+            lookahead.prefetch_next(|&slot| self.slots.prefetch_slot(slot));
             let Some(state) = self.slots.get_mut(slot) else { continue };
             state.is_changed = false;
             state.in_flight_lsn = state.log.last_lsn;
@@ -204,9 +207,10 @@ impl Replica {
     /// Ends the batch, after which the engine's durable position is `wal_position`.
     pub fn handle_writes_durable(&mut self, wal_position: u64, now: Time) {
         self.mark.wal_position = wal_position;
-        self.in_flight_slots.iter().for_each(|&slot| self.slots.prefetch_slot(slot));
         let slot_count = self.in_flight_slots.len();
-        for slot in self.in_flight_slots.drain(..) {
+        let mut lookahead = Lookahead::new(self.in_flight_slots.iter());
+        for &slot in &self.in_flight_slots {
+            lookahead.prefetch_next(|&slot| self.slots.prefetch_slot(slot));
             let Some(state) = self.slots.get_mut(slot) else { continue };
             state.durable_lsn = state.in_flight_lsn;
             let Some(stream) = &state.stream else { continue };
@@ -224,6 +228,7 @@ impl Replica {
             }
             connection.acknowledgements.push(SlotProgress { slot, epoch, lsn: state.durable_lsn });
         }
+        self.in_flight_slots.clear();
 
         let mark = self.mark;
         for (&id, connection) in &mut self.connections {

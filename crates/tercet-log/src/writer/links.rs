@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::outbox::{Entry, Outbox};
-use crate::{DiskMark, NodeId, Slot};
+use crate::{DiskMark, NodeId, REPLICA_COUNT, Slot};
+
+/// The replicas on which a slot is attached.
+pub(super) type Recipients = [Option<NodeId>; REPLICA_COUNT];
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Link {
@@ -29,6 +32,7 @@ impl Links {
 
     /// Returns whether `node` is connected. A commit LSN does not cause a send by itself; it
     /// travels with the next record or tick.
+    #[inline]
     pub fn enqueue(&mut self, node: NodeId, entry: Entry) -> bool {
         let link = self.by_node.entry(node).or_default();
         let Some(outbox) = &mut link.outbox else { return false };
@@ -38,5 +42,12 @@ impl Links {
         }
         outbox.push(entry);
         true
+    }
+
+    #[inline]
+    pub fn broadcast(&mut self, recipients: Recipients, create_entry: impl Fn() -> Entry) {
+        for node in recipients.into_iter().flatten() {
+            self.enqueue(node, create_entry());
+        }
     }
 }

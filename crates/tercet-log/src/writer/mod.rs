@@ -14,9 +14,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use tercet_prefetch::prefetch_value;
+use tercet_prefetch::Lookahead;
 
-use self::links::Links;
+use self::links::{Links, Recipients};
+pub use self::outbox::FRAGMENT_LENGTH;
 use self::outbox::{Entry, Outbox};
 use self::slot::{Phase, SlotWriter};
 use crate::message::{
@@ -24,8 +25,8 @@ use crate::message::{
     WriterMessage,
 };
 use crate::{
-    DiskMark, Epoch, Incarnation, LogPosition, Lsn, NodeId, REPLICA_COUNT, Record, RecordKind,
-    Slot, SlotRange, Time,
+    DiskMark, Epoch, Incarnation, LogPosition, Lsn, NodeId, REPLICA_COUNT, Record, RecordBatch,
+    RecordKind, Slot, SlotRange, Time,
 };
 
 /// After this long, the outcome of an uncommitted record is reported as unknown.
@@ -35,7 +36,6 @@ pub const MAX_REPLICA_LAG_BYTES: usize = 32 << 20;
 /// The delay before repeating a rejected request that the slot's service depends on.
 const URGENT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const BACKGROUND_RETRY_DELAY: Duration = Duration::from_millis(250);
-const PREFETCH_COUNT: usize = 16;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Slots that the controller has assigned to this node.
@@ -127,6 +127,11 @@ impl SlotWriters {
     fn find(&mut self, slot: Slot, epoch: Epoch) -> Option<&mut SlotWriter> {
         self.get_mut(slot).filter(|writer| writer.epoch == epoch)
     }
+
+    #[inline]
+    fn prefetch_slot(&self, slot: Slot) {
+        self.get(slot).map(SlotWriter::prefetch_append_state);
+    }
 }
 
 impl Writer {
@@ -154,7 +159,7 @@ impl Writer {
             return;
         };
         for record in &writer.tail {
-            self.uncommitted_bytes -= record.as_bytes().len();
+            self.uncommitted_bytes -= record.len();
         }
         for replica in &writer.replicas {
             self.links.get_mut(replica.node).slots.remove(&slot);
@@ -184,26 +189,33 @@ impl Writer {
         Some(self.slots.get(slot)?.build_record(kind, 0, payload))
     }
 
-    /// Replicates the slot's next record. A record of an epoch that has ended is dropped.
+    /// [`Self::append_batch`] for one record.
     pub fn append(&mut self, record: Record, now: Time) {
-        let &crate::RecordHeader { slot, epoch, lsn, .. } = record.header();
-        let Some(writer) = self.slots.find(slot, epoch) else { return };
-        assert!(writer.commit_lsn > 0, "append to slot {slot} during recovery");
-        self.uncommitted_bytes += record.as_bytes().len();
-        self.append_times.push_back((SlotProgress { slot, epoch, lsn }, now));
-        writer.append(record, &mut self.links);
+        self.append_batch(&record.into(), now);
     }
 
-    /// Appends all of `records`, and overlaps the cache misses on their slots.
-    pub fn append_batch(&mut self, records: &mut Vec<Record>, now: Time) {
-        let mut records = records.drain(..);
-        while records.len() > 0 {
-            let next_records = records.as_slice().iter().take(PREFETCH_COUNT);
-            next_records
-                .filter_map(|record| self.slots.get(record.header().slot))
-                .for_each(prefetch_value);
-            records.by_ref().take(PREFETCH_COUNT).for_each(|record| self.append(record, now));
+    /// Replicates the next records of their slots. Those of an epoch that has ended are dropped.
+    /// Consecutive records for the same replicas are queued as one slice of `records`.
+    pub fn append_batch(&mut self, records: &RecordBatch, now: Time) {
+        let create_entry = |start, end| Entry::Records(RecordBatch(records.0.slice(start..end)));
+        let (mut run_start, mut run_recipients) = (0, Recipients::default());
+        let mut lookahead = Lookahead::new(records.peek_records());
+        for (progress @ SlotProgress { slot, epoch, lsn }, range) in records.peek_records() {
+            lookahead.prefetch_next(|(progress, _)| self.slots.prefetch_slot(progress.slot));
+            let mut recipients = Recipients::default();
+            if let Some(writer) = self.slots.find(slot, epoch) {
+                assert!(writer.commit_lsn > 0, "append to slot {slot} during recovery");
+                writer.push_record(lsn, records.0.slice(range.clone()));
+                recipients = writer.get_recipients();
+                self.uncommitted_bytes += range.len();
+                self.append_times.push_back((progress, now));
+            }
+            if recipients != run_recipients || range.end - run_start > FRAGMENT_LENGTH {
+                self.links.broadcast(run_recipients, || create_entry(run_start, range.start));
+                (run_start, run_recipients) = (range.start, recipients);
+            }
         }
+        self.links.broadcast(run_recipients, || create_entry(run_start, records.0.len()));
     }
 
     pub fn handle_connected(&mut self, node: NodeId) {
@@ -284,6 +296,11 @@ impl Writer {
         self.events.pop_front()
     }
 
+    /// Swaps all events with the empty `events`.
+    pub fn take_events(&mut self, events: &mut VecDeque<Event>) {
+        mem::swap(&mut self.events, events);
+    }
+
     /// A node for which the driver must call [`Self::poll_message`] until that returns `None`.
     pub fn poll_ready_node(&mut self) -> Option<NodeId> {
         self.links.ready_nodes.pop()
@@ -326,7 +343,9 @@ impl Writer {
             let is_verified = promise.trust == Trust::Verified;
             if let Some(epoch_start) = writer.handle_promise(node, promise, now) {
                 self.uncommitted_bytes += epoch_start.as_bytes().len();
-                writer.append(epoch_start, &mut self.links);
+                writer.push_record(epoch_start.header().lsn, epoch_start.as_bytes().clone());
+                let create_entry = || Entry::Records(epoch_start.clone().into());
+                self.links.broadcast(writer.get_recipients(), create_entry);
                 streams.extend(writer.replicas.iter().map(|replica| (replica.node, writer.slot)));
             } else if writer.phase == Phase::Fencing && !is_verified {
                 // The replica becomes verified if the controller records a peer as down.
@@ -337,10 +356,9 @@ impl Writer {
     }
 
     fn handle_acknowledgements(&mut self, node: NodeId, slots: Vec<SlotProgress>, now: Time) {
-        let writers = slots.iter().filter_map(|progress| self.slots.get(progress.slot));
-        writers.clone().for_each(prefetch_value);
-        writers.filter_map(|writer| writer.tail.front()).for_each(prefetch_value);
-        for SlotProgress { slot, epoch, lsn } in slots {
+        let mut lookahead = Lookahead::new(slots.iter());
+        for &SlotProgress { slot, epoch, lsn } in &slots {
+            lookahead.prefetch_next(|progress| self.slots.prefetch_slot(progress.slot));
             let Some(writer) = self.slots.find(slot, epoch) else { continue };
             let old_commit_lsn = writer.commit_lsn;
             self.uncommitted_bytes -= writer.handle_acknowledgement(node, lsn, &mut self.links);
@@ -387,7 +405,7 @@ impl Writer {
         for slot in slots {
             let writer = self.slots.get(slot).expect("the slot was just attached");
             for record in &writer.tail {
-                self.links.enqueue(node, Entry::Record(record.clone()));
+                self.links.enqueue(node, Entry::Records(RecordBatch(record.clone())));
             }
             if writer.commit_lsn > 0 {
                 let progress = SlotProgress { slot, epoch: writer.epoch, lsn: writer.commit_lsn };

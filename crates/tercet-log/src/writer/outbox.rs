@@ -2,35 +2,39 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use smallvec::SmallVec;
+
 use crate::message::{Attachment, HandoffNotice, SlotProgress, WriterMessage};
-use crate::{Epoch, Incarnation, Record, RecordBatch, Slot, SlotRange};
+use crate::{Epoch, Incarnation, RecordBatch, Slot, SlotRange};
 
 /// The size of a fragment, and the size at which a batch ends.
-pub(super) const FRAGMENT_LENGTH: usize = 128 << 10;
+pub const FRAGMENT_LENGTH: usize = 128 << 10;
 
 #[derive(Clone, Debug)]
 pub(super) enum Entry {
     Fence(Slot, Epoch),
-    Attach(Attachment),
-    Record(Record),
+    Attach(Box<Attachment>),
+    /// One record, or several of at most [`FRAGMENT_LENGTH`] bytes in all.
+    Records(RecordBatch),
     Commit(SlotProgress),
     PruneHistory(Slot, Epoch),
     Relay(Incarnation, HandoffNotice),
 }
 
 impl Entry {
+    /// The first one, if there are several.
     fn slot(&self) -> Slot {
         match self {
             Self::Fence(slot, _) | Self::PruneHistory(slot, _) => *slot,
             Self::Attach(attachment) => attachment.slot,
-            Self::Record(record) => record.header().slot,
+            Self::Records(records) => records.peek_records().next().expect("a record").0.slot,
             Self::Commit(progress) => progress.slot,
             Self::Relay(_, notice) => notice.slots.first,
         }
     }
 
     fn record_length(&self) -> usize {
-        if let Self::Record(record) = self { record.as_bytes().len() } else { 0 }
+        if let Self::Records(records) = self { records.0.len() } else { 0 }
     }
 
     fn needs_fragments(&self) -> bool {
@@ -60,8 +64,24 @@ impl Outbox {
         self.main_queue.is_empty() && self.bulk_queue.is_empty()
     }
 
+    #[inline]
     pub fn push(&mut self, entry: Entry) {
         self.record_bytes += entry.record_length();
+        match entry {
+            _ if self.bulk_queue.is_empty() && !entry.needs_fragments() => {
+                self.main_queue.push_back(entry);
+            }
+            Entry::Records(records) => {
+                for (_, range) in records.peek_records() {
+                    self.push_slot_entry(Entry::Records(RecordBatch(records.0.slice(range))));
+                }
+            }
+            _ => self.push_slot_entry(entry),
+        }
+    }
+
+    /// `entry` has at most one record.
+    fn push_slot_entry(&mut self, entry: Entry) {
         if entry.needs_fragments() {
             self.bulk_barriers.push_back(self.main_sent_count + self.main_queue.len());
         }
@@ -81,17 +101,17 @@ impl Outbox {
         self.is_bulk_next = !is_bulk;
         let queue = if is_bulk { &self.bulk_queue } else { &self.main_queue };
         let (message, entry_count) = match queue.front()? {
-            entry @ Entry::Record(record) if entry.needs_fragments() => {
-                let mut bytes = record.as_bytes().slice(self.fragment_offset..);
+            entry @ Entry::Records(record) if entry.needs_fragments() => {
+                let mut bytes = record.0.slice(self.fragment_offset..);
                 let is_last = bytes.len() <= FRAGMENT_LENGTH;
                 bytes.truncate(FRAGMENT_LENGTH);
                 self.fragment_offset = if is_last { 0 } else { self.fragment_offset + bytes.len() };
                 (WriterMessage::Fragment { bytes, is_last }, usize::from(is_last))
             }
-            Entry::Record(_) | Entry::Commit(_) => build_append(queue),
+            Entry::Records(_) | Entry::Commit(_) => build_append(queue),
             &Entry::Relay(recipient, notice) => (WriterMessage::Relay { recipient, notice }, 1),
             Entry::Attach(_) => merge_prefix(queue, WriterMessage::Attach, |entry| match entry {
-                Entry::Attach(attachment) => Some(attachment.clone()),
+                Entry::Attach(attachment) => Some(Attachment::clone(attachment)),
                 _ => None,
             }),
             Entry::Fence(..) => merge_prefix(
@@ -142,23 +162,24 @@ fn merge_prefix<T>(
 }
 
 fn build_append(queue: &VecDeque<Entry>) -> (WriterMessage, usize) {
-    let (mut batch_length, mut entry_count) = (0, 0);
+    let (mut parts, mut commits, mut length) = (SmallVec::<[_; 4]>::new(), Vec::new(), 0);
     for entry in queue {
-        let is_eligible = matches!(entry, Entry::Record(_) | Entry::Commit(_));
-        if !is_eligible || batch_length + entry.record_length() > FRAGMENT_LENGTH {
-            break;
-        }
-        batch_length += entry.record_length();
-        entry_count += 1;
-    }
-    let mut records = Vec::with_capacity(batch_length);
-    let mut commits = Vec::new();
-    for entry in queue.range(..entry_count) {
         match entry {
-            Entry::Record(record) => records.extend_from_slice(record.as_bytes()),
+            Entry::Records(records) if length + records.0.len() <= FRAGMENT_LENGTH => {
+                length += records.0.len();
+                parts.push(&records.0);
+            }
             Entry::Commit(progress) => commits.push(*progress),
-            _ => unreachable!("entry_count covers only records and commits"),
+            _ => break,
         }
     }
-    (WriterMessage::Append { records: RecordBatch(records.into()), commits }, entry_count)
+    let entry_count = parts.len() + commits.len();
+    let records = if let [part] = parts[..] {
+        part.clone()
+    } else {
+        let mut records = Vec::with_capacity(length);
+        parts.iter().for_each(|part| records.extend_from_slice(part));
+        records.into()
+    };
+    (WriterMessage::Append { records: RecordBatch(records), commits }, entry_count)
 }

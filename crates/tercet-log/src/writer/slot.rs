@@ -1,8 +1,12 @@
 //! One slot's recovery and replication, for one epoch.
 
-use std::collections::VecDeque;
+use std::mem::offset_of;
 
-use super::links::Links;
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tercet_prefetch::prefetch_bytes_for_write;
+
+use super::links::{Links, Recipients};
 use super::outbox::Entry;
 use super::{Claim, SlotStatus};
 use crate::message::{Attachment, Promise, SlotProgress, Trust};
@@ -34,7 +38,9 @@ pub(super) enum Phase {
     Stalled,
 }
 
+/// An append and its acknowledgements use only the fields before `lease_barrier`.
 #[derive(Clone, Debug)]
+#[repr(C, align(64))]
 pub(super) struct SlotWriter {
     pub slot: Slot,
     pub epoch: Epoch,
@@ -44,8 +50,8 @@ pub(super) struct SlotWriter {
     pub last_lsn: Lsn,
     /// 0 until the `EpochStart` record commits.
     pub commit_lsn: Lsn,
-    /// This epoch's uncommitted records.
-    pub tail: VecDeque<Record>,
+    /// This epoch's uncommitted records, encoded.
+    pub tail: SmallVec<[Bytes; 1]>,
     /// The last record of the adopted log.
     pub adopted: LogPosition,
     pub lease_barrier: Time,
@@ -70,13 +76,18 @@ impl SlotWriter {
             }),
             last_lsn: 0,
             commit_lsn: 0,
-            tail: VecDeque::new(),
+            tail: SmallVec::new(),
             adopted: LogPosition::default(),
             lease_barrier: Time(0),
             released_epoch: claim.released_epoch,
             history: EpochHistory::default(),
             claim_timestamp_ms,
         }
+    }
+
+    #[inline]
+    pub fn prefetch_append_state(&self) {
+        prefetch_bytes_for_write(std::ptr::from_ref(self).cast(), offset_of!(Self, lease_barrier));
     }
 
     pub fn find_replica(&mut self, node: NodeId) -> Option<&mut Replica> {
@@ -99,7 +110,7 @@ impl SlotWriter {
         }
         let next_lsn = self.last_lsn + 1 - self.tail.len() as Lsn;
         let attachment = Attachment { slot: self.slot, history: self.history.clone(), next_lsn };
-        replica.is_attached = links.enqueue(node, Entry::Attach(attachment));
+        replica.is_attached = links.enqueue(node, Entry::Attach(Box::new(attachment)));
         replica.is_attached
     }
 
@@ -141,13 +152,11 @@ impl SlotWriter {
         Record::new(RecordHeader { slot, epoch, lsn, kind, timestamp_ms }, payload)
     }
 
-    pub fn append(&mut self, record: Record, links: &mut Links) {
-        assert_eq!(record.header().lsn, self.last_lsn + 1, "gap in the log of slot {}", self.slot);
-        self.last_lsn += 1;
-        for replica in self.replicas.iter().filter(|replica| replica.is_attached) {
-            links.enqueue(replica.node, Entry::Record(record.clone()));
-        }
-        self.tail.push_back(record);
+    #[inline]
+    pub fn push_record(&mut self, lsn: Lsn, record: Bytes) {
+        assert_eq!(lsn, self.last_lsn + 1, "gap in the log of slot {}", self.slot);
+        self.last_lsn = lsn;
+        self.tail.push(record);
     }
 
     /// Returns the size of the records that this acknowledgement commits.
@@ -168,7 +177,7 @@ impl SlotWriter {
         let holds_start = |replica: &Replica| replica.is_voter && replica.durable_lsn > 0;
         if is_first_acknowledgement && self.adopted.lsn > 0 && self.replicas.iter().all(holds_start)
         {
-            self.broadcast(links, Entry::PruneHistory(slot, epoch));
+            links.broadcast(self.get_recipients(), || Entry::PruneHistory(slot, epoch));
         }
         committed_bytes
     }
@@ -182,21 +191,20 @@ impl SlotWriter {
         }
         self.commit_lsn = lsn;
         let (slot, epoch) = (self.slot, self.epoch);
-        self.broadcast(links, Entry::Commit(SlotProgress { slot, epoch, lsn }));
+        links.broadcast(self.get_recipients(), || Entry::Commit(SlotProgress { slot, epoch, lsn }));
         let committed_count = self.tail.len() - (self.last_lsn - lsn) as usize;
-        let lengths = self.tail.drain(..committed_count).map(|record| record.as_bytes().len());
+        let lengths = self.tail.drain(..committed_count).map(|record| record.len());
         let committed_bytes = lengths.sum();
-        if self.tail.is_empty() {
-            // A buffer from the allocator is in the cache at the next append; this one is not.
-            self.tail = VecDeque::new();
+        if self.tail.is_empty() && self.tail.spilled() {
+            // The heap buffer would be a cache miss for the next append.
+            self.tail = SmallVec::new();
         }
         committed_bytes
     }
 
-    fn broadcast(&self, links: &mut Links, entry: Entry) {
-        for replica in self.replicas.iter().filter(|replica| replica.is_attached) {
-            links.enqueue(replica.node, entry.clone());
-        }
+    #[inline]
+    pub fn get_recipients(&self) -> Recipients {
+        self.replicas.each_ref().map(|replica| replica.is_attached.then_some(replica.node))
     }
 
     pub fn compute_status(&self, links: &Links) -> SlotStatus {

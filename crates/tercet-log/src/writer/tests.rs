@@ -1,9 +1,11 @@
 use std::iter::from_fn;
 
-use super::outbox::FRAGMENT_LENGTH;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::*;
 use crate::message::Attachment;
-use crate::{EpochHistory, RecordBatch};
+use crate::{EpochHistory, RecordHeader};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -66,6 +68,26 @@ fn send_acknowledgement(writer: &mut Writer, node: NodeId, lsn: Lsn) -> Option<L
 
 fn take_messages(writer: &mut Writer, node: NodeId) -> Vec<WriterMessage> {
     from_fn(|| writer.poll_message(node)).collect()
+}
+
+fn take_records(writer: &mut Writer, node: NodeId) -> Vec<Record> {
+    let (mut results, mut fragments) = (Vec::new(), Vec::new());
+    for message in take_messages(writer, node) {
+        match message {
+            WriterMessage::Append { records, .. } => {
+                assert!(records.0.len() <= FRAGMENT_LENGTH);
+                results.extend(records.decode());
+            }
+            WriterMessage::Fragment { bytes, is_last } => {
+                fragments.extend_from_slice(&bytes);
+                if is_last {
+                    results.push(Record::decode(&mut mem::take(&mut fragments).into()));
+                }
+            }
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+    results.into_iter().map(Result::unwrap).collect()
 }
 
 fn start_serving() -> Writer {
@@ -226,18 +248,41 @@ fn large_record_delays_only_its_own_slot() {
     let large = append_payload(&mut writer, 0, &vec![7; 3 * FRAGMENT_LENGTH]);
     let same_slot = append_payload(&mut writer, 0, b"same slot");
     let other_slot = append_payload(&mut writer, 1, b"other slot");
-    let (mut actual, mut fragments) = (Vec::new(), Vec::new());
-    for message in take_messages(&mut writer, A) {
-        match message {
-            WriterMessage::Append { records, .. } => actual.extend(records.decode()),
-            WriterMessage::Fragment { bytes, is_last } => {
-                fragments.extend_from_slice(&bytes);
-                actual.extend(is_last.then(|| Record::decode(&mut fragments.clone().into())));
+    let actual = take_records(&mut writer, A);
+    assert_eq!(actual, [earlier, other_slot, large, same_slot]);
+}
+
+#[test]
+fn batch_sends_each_record_of_a_current_epoch_in_order_to_its_attached_replicas() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut writer = start_serving();
+    writer.detach(C, 1);
+    let mut last_lsns = [1, 1];
+    for _ in 0..50 {
+        let generate_record = |_| {
+            let slot: Slot = random.random_range(0..2);
+            let epoch = if random.random_bool(0.9) { EPOCH } else { RELEASED_EPOCH };
+            last_lsns[usize::from(slot)] += Lsn::from(epoch == EPOCH);
+            let (lsn, kind) = (last_lsns[usize::from(slot)], RecordKind::Effects);
+            let length = FRAGMENT_LENGTH >> random.random_range(0..20);
+            Record::new(RecordHeader { slot, epoch, lsn, kind, timestamp_ms: 0 }, &vec![0; length])
+        };
+        let records: Vec<_> = (0..30).map(generate_record).collect();
+        for batch in records.chunks(10) {
+            writer.append_batch(&RecordBatch::from_records(batch), START);
+        }
+        for (node, attached_slots) in [(A, 0..2), (B, 0..2), (C, 0..1)] {
+            let mut expected = records.clone();
+            expected.retain(|record| {
+                record.header().epoch == EPOCH && attached_slots.contains(&record.header().slot)
+            });
+            let mut actual = take_records(&mut writer, node);
+            for records in [&mut actual, &mut expected] {
+                records.sort_by_key(|record| record.header().slot);
             }
-            other => panic!("unexpected {other:?}"),
+            assert!(actual == expected, "node {node}");
         }
     }
-    assert_eq!(actual, [earlier, other_slot, large, same_slot].map(Ok));
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 use std::num::NonZeroU64;
 
+use tercet_prefetch::PrefetchQueue;
+
 use crate::hash_index::{HashIndex, Item, Position};
 use crate::thin_bytes::ThinBytes;
 use crate::value::sorted_set::Tree;
@@ -73,13 +75,13 @@ impl LargeMap {
         Some(split_pair(&self.pairs[self.find_existing(field)?]).1)
     }
 
-    pub fn prefetch_bucket(&self, field: &[u8]) {
-        self.pairs.prefetch_bucket(hash_member(self.key_hash, field));
+    pub fn queue_bucket(&self, field: &[u8], queue: &mut PrefetchQueue) {
+        self.pairs.queue_bucket(hash_member(self.key_hash, field), queue);
     }
 
-    pub fn prefetch_pair(&self, field: &[u8]) {
+    pub fn queue_pair(&self, field: &[u8], queue: &mut PrefetchQueue) {
         self.pairs.find(hash_member(self.key_hash, field), |pair| {
-            pair.prefetch_contents();
+            pair.queue_contents(queue);
             false
         });
     }

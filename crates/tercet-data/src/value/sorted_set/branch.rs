@@ -1,6 +1,8 @@
 //! The inner node of the counted B+ tree.
 
-use tercet_prefetch::prefetch_value;
+use std::mem::offset_of;
+
+use tercet_prefetch::{PrefetchQueue, prefetch_bytes, prefetch_value};
 
 use super::Element;
 
@@ -19,6 +21,7 @@ pub(super) struct Child {
 /// Children as parallel arrays, so that searches and sums vectorize. The first child's separator
 /// is never compared.
 #[derive(Clone)]
+#[repr(C)]
 pub(super) struct Branch {
     pub parent_id: Option<u32>,
     members: Vec<Box<[u8]>>,
@@ -52,11 +55,12 @@ impl Branch {
 
     #[inline]
     pub fn prefetch_children(&self) {
-        prefetch_value(&self.parent_id);
-        prefetch_value(&self.members);
-        for array in [&self.ids, &self.element_counts] {
-            prefetch_value(array);
-        }
+        prefetch_bytes(std::ptr::from_ref(self).cast(), offset_of!(Self, scores));
+    }
+
+    #[inline]
+    pub fn queue_children(&self, queue: &mut PrefetchQueue) {
+        queue.push_bytes(std::ptr::from_ref(self).cast(), offset_of!(Self, scores));
     }
 
     /// The index of the child `id`.
@@ -74,8 +78,7 @@ impl Branch {
     /// The index of the child whose range contains the element.
     #[inline]
     pub fn route_element(&self, member: &[u8], score: f64) -> usize {
-        prefetch_value(&self.scores);
-        self.prefetch_children();
+        prefetch_value(self);
         let scores = &self.scores[1..self.len()];
         let lower_count = scores.partition_point(|&other| other < score);
         let tie_count = scores[lower_count..].iter().take_while(|&&other| other == score).count();

@@ -3,7 +3,7 @@
 //! Members are stored once, in the leaves. The member index names a member's leaf, and parent
 //! links lead from there to the root, so neither a score nor a rank lookup compares scores.
 
-use tercet_prefetch::prefetch_value;
+use tercet_prefetch::PrefetchQueue;
 
 use super::arena::Arena;
 use super::branch::{BRANCH_CAPACITY, Branch, Child};
@@ -105,11 +105,12 @@ impl Tree {
     }
 
     /// Takes `step`, and returns the next one.
-    pub(in crate::value) fn prefetch(
+    pub(in crate::value) fn take_prefetch_step(
         &self,
         member: &[u8],
         step: Step,
         score_change: Option<ScoreChange>,
+        queue: &mut PrefetchQueue,
     ) -> Option<Step> {
         let find_leaf_id = || {
             let mut leaf_id = None;
@@ -118,34 +119,34 @@ impl Tree {
         };
         match step {
             Step::Segment => {
-                self.index.references.prefetch_segment(self.hash_member(member));
+                self.index.references.queue_segment(self.hash_member(member), queue);
                 Some(Step::Bucket)
             }
             Step::Bucket => {
-                self.prefetch_bucket(member);
+                self.index.references.queue_bucket(self.hash_member(member), queue);
                 Some(Step::Reference)
             }
             Step::Reference => {
-                find_leaf_id().inspect(|&id| prefetch_value(&self.leaves[id]));
+                find_leaf_id().inspect(|&id| queue.push_value(&self.leaves[id]));
                 Some(Step::Leaf)
             }
-            Step::Leaf if score_change.is_none() => {
-                let leaf_id = find_leaf_id()?;
-                self.prefetch_parent(leaf_id);
-                self.leaves[leaf_id].bytes.prefetch_prefix(1 + MAX_LEAF_ELEMENTS);
+            Step::Leaf => {
+                let Some(leaf_id) = find_leaf_id() else {
+                    return score_change.and(Some(Step::TargetBranch));
+                };
+                let leaf = &self.leaves[leaf_id];
+                leaf.parent_id.inspect(|&id| self.branches[id].queue_children(queue));
+                if score_change.is_some() {
+                    leaf.bytes.queue_contents(queue);
+                    return Some(Step::TargetBranch);
+                }
+                leaf.bytes.queue_prefix(1 + MAX_LEAF_ELEMENTS, queue);
                 Some(Step::Element { leaf_id })
             }
             Step::Element { leaf_id } => {
                 let leaf = self.leaves.get(leaf_id).filter(|leaf| !leaf.bytes.is_empty())?;
                 leaf.as_set().prefetch_element(member);
                 None
-            }
-            Step::Leaf => {
-                if let Some(leaf_id) = find_leaf_id() {
-                    self.prefetch_parent(leaf_id);
-                    self.leaves[leaf_id].bytes.prefetch_contents();
-                }
-                score_change.and(Some(Step::TargetBranch))
             }
             Step::TargetBranch => {
                 let score = match score_change? {
@@ -156,17 +157,17 @@ impl Tree {
                 };
                 let branch_id = (1..self.height)
                     .fold(self.root_id, |id, _| self.branches[id].find_child_id(member, score));
-                prefetch_value(self.branches.get(branch_id)?);
+                queue.push_value(self.branches.get(branch_id)?);
                 Some(Step::TargetLeafHeader { branch_id, score })
             }
             Step::TargetLeafHeader { branch_id, score } => {
                 let branch = self.branches.get(branch_id).filter(|branch| branch.len() > 0)?;
                 let leaf_id = branch.find_child_id(member, score);
-                prefetch_value(self.leaves.get(leaf_id)?);
+                queue.push_value(self.leaves.get(leaf_id)?);
                 Some(Step::TargetLeaf { leaf_id })
             }
             Step::TargetLeaf { leaf_id } => {
-                self.leaves.get(leaf_id)?.bytes.prefetch_contents();
+                self.leaves.get(leaf_id)?.bytes.queue_contents(queue);
                 None
             }
         }
