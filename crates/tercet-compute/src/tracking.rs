@@ -134,8 +134,9 @@ impl Tracking {
         for tracker in self.broadcast_trackers.read().values() {
             let options = tracker.options.read();
             for prefix in &options.prefixes {
-                let matches: SmallVec<[_; 4]> =
-                    keys.iter().copied().filter(|key| key.starts_with(prefix)).collect();
+                // On an empty vector's dangling pointer, `memcmp` takes a slow microcode assist.
+                let has_prefix = |key: &&[u8]| prefix.is_empty() || key.starts_with(prefix);
+                let matches: SmallVec<[_; 4]> = keys.iter().copied().filter(has_prefix).collect();
                 if !matches.is_empty() {
                     tracker.send_invalidation(Some(&matches), writer);
                 }
