@@ -36,4 +36,4 @@ pub use value::map::{HashView, SetView};
 pub use value::prefetch::{MemberPrefetch, ScoreChange};
 pub use value::sorted_set::SortedSetView;
 pub use value::string::MAX_STRING_BYTES;
-pub use value::{ValueType, ValueView};
+pub use value::{MAX_PACKED_COUNT, ValueType, ValueView};

@@ -1,8 +1,8 @@
 //! Random selection for HRANDFIELD, SRANDMEMBER, SPOP and ZRANDMEMBER.
 
 use ahash::{HashSet, HashSetExt};
-use rand::seq::SliceRandom;
-use tercet_data::{HashView, MAX_STRING_BYTES, SetView, SortedSetView};
+use rand::seq::{IndexedRandom, SliceRandom};
+use tercet_data::{HashView, MAX_PACKED_COUNT, MAX_STRING_BYTES, SetView, SortedSetView};
 use tercet_resp::ReplyWriter;
 
 use crate::CommandResult;
@@ -21,15 +21,26 @@ pub(super) trait Population<'a>: Copy {
     fn draw_entry(self) -> (&'a [u8], Self::Value);
     fn write_value(reply: &mut ReplyWriter, value: Self::Value);
 
+    fn list_entries(self) -> Vec<(&'a [u8], Self::Value)> {
+        let mut entries = Vec::with_capacity(self.get_length());
+        self.iterate_entries().for_each(|entry| entries.push(entry));
+        entries
+    }
+
+    /// Whether listing all entries costs less than `count` draws, each of which scans a packed value.
+    fn is_listing_cheaper(self, count: usize) -> bool {
+        count >= 4 && self.get_length() <= MAX_PACKED_COUNT
+    }
+
     /// Selects up to `count` different entries uniformly.
     fn draw_distinct_entries(self, count: usize) -> Vec<(&'a [u8], Self::Value)> {
         // Rejection sampling needs few retries while `count` is a small share of the members.
-        if count <= self.get_length() / 3 {
+        if count <= self.get_length() / 3 && !self.is_listing_cheaper(count) {
             let mut drawn_members = HashSet::with_capacity(count);
             let entries = std::iter::repeat_with(|| self.draw_entry());
             return entries.filter(|entry| drawn_members.insert(entry.0)).take(count).collect();
         }
-        let mut entries: Vec<_> = self.iterate_entries().collect();
+        let mut entries = self.list_entries();
         if count >= entries.len() {
             entries
         } else {
@@ -99,7 +110,17 @@ impl SampleRequest {
                 self.write_entries::<P>(reply, entries.into_iter(), usize::MAX)?;
             }
             (Some(count), Some(population)) if count.unsigned_abs() <= MAX_REPEATED_COUNT => {
-                let entries = (0..-count as usize).map(|_| population.draw_entry());
+                let (count, mut listed_entries) = (-count as usize, Vec::new());
+                if population.is_listing_cheaper(count) {
+                    listed_entries = population.list_entries();
+                }
+                let random = &mut rand::rng();
+                let entries = (0..count).map(|_| {
+                    listed_entries
+                        .choose(random)
+                        .copied()
+                        .unwrap_or_else(|| population.draw_entry())
+                });
                 self.write_entries::<P>(reply, entries, MAX_STRING_BYTES)?;
             }
             _ => return Err(RANGE_MESSAGE.into()),

@@ -1,6 +1,7 @@
 //! Set commands.
 
 use ahash::{HashSet, HashSetExt};
+use smallvec::SmallVec;
 use tercet_data::{SetView, Transaction, ValueView};
 
 use super::sampling::{Population, SampleRequest};
@@ -238,7 +239,7 @@ pub(crate) fn execute_store(
         }
         _ => (None, combine_sets(sets, operation)),
     };
-    let members: Vec<_> = members.into_iter().map(<[u8]>::to_vec).collect();
+    let members: Vec<_> = members.into_iter().map(SmallVec::<[u8; 24]>::from_slice).collect();
     let event = match operation {
         SetOperation::Union => "sunionstore",
         SetOperation::Intersection => "sinterstore",

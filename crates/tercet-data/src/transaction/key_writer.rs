@@ -60,6 +60,11 @@ impl<'a> KeyWriter<'a> {
         self.lookup.position.is_none()
     }
 
+    /// Whether the key is new, and its value is still an empty packed collection.
+    pub fn is_untouched(&self) -> bool {
+        self.is_new() && !self.entry().is_large() && self.entry().is_empty_collection()
+    }
+
     #[inline]
     pub fn entry(&self) -> &Entry {
         match self.lookup.position {

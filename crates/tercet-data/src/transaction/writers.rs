@@ -134,8 +134,9 @@ impl HashWriter<'_> {
         &mut self,
         pairs: impl ExactSizeIterator<Item = (&'a [u8], &'a [u8])> + Clone,
     ) {
-        let is_untouched = self.is_new() && self.is_empty() && !self.writer.entry().is_large();
-        if !is_untouched || !map::packed::fill(self.writer.begin_change(), pairs.clone()) {
+        if !self.writer.is_untouched()
+            || !map::packed::fill(self.writer.begin_change(), pairs.clone())
+        {
             self.writer.reserve_fields(pairs.len());
             pairs.for_each(|(field, value)| _ = self.insert(field, value));
         }
@@ -176,7 +177,15 @@ impl SetWriter<'_> {
     }
 
     /// Like [`Self::insert`] for each member, and faster for a new set. Returns how many are new.
-    pub fn insert_all<'a>(&mut self, members: impl ExactSizeIterator<Item = &'a [u8]>) -> usize {
+    pub fn insert_all<'a>(
+        &mut self,
+        members: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
+    ) -> usize {
+        if self.writer.is_untouched()
+            && map::packed::fill_set(self.writer.begin_change(), members.clone())
+        {
+            return members.len();
+        }
         self.writer.reserve_fields(members.len());
         if self.is_new() {
             return members.filter(|member| self.writer.insert_field(member, &[], None)).count();
@@ -198,8 +207,9 @@ impl SortedSetWriter<'_> {
 
     /// Like [`Self::insert`] for each element, and faster for a new set or many elements.
     pub fn insert_all(&mut self, elements: &[(impl AsRef<[u8]>, f64)]) {
-        let is_untouched = self.is_new() && self.is_empty() && !self.writer.entry().is_large();
-        if is_untouched && sorted_set::fill_packed(self.writer.begin_change(), elements) {
+        if self.writer.is_untouched()
+            && sorted_set::fill_packed(self.writer.begin_change(), elements)
+        {
             return;
         }
         for (index, (member, score)) in elements.iter().enumerate() {

@@ -15,7 +15,7 @@ use map::{HashView, LargeMap, SetView};
 use sorted_set::{SortedSetView, Tree};
 
 /// The most elements in a packed collection.
-pub(crate) const MAX_PACKED_COUNT: usize = 128;
+pub const MAX_PACKED_COUNT: usize = 128;
 /// The most bytes in an inline payload.
 pub(crate) const MAX_PACKED_BYTES: usize = 8192;
 

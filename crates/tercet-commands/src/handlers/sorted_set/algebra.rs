@@ -37,13 +37,15 @@ impl<'a> Input<'a> {
         Ok(Self { value, length, weight: 1.0 })
     }
 
-    fn get_score(&self, member: &[u8]) -> Option<f64> {
-        match &self.value {
-            Some(ValueView::Set(set)) => set.contains(member).then_some(self.weight),
-            Some(ValueView::SortedSet(set)) => {
-                set.get_score(member).map(|score| score * self.weight)
-            }
+    /// Returns a function from a member to its score, for about `lookup_count` calls.
+    fn prepare_lookups(&self, lookup_count: usize) -> impl Fn(&[u8]) -> Option<f64> {
+        let contains = match self.value {
+            Some(ValueView::Set(set)) => Some(set.prepare_lookups(lookup_count)),
             _ => None,
+        };
+        move |member| match &self.value {
+            Some(ValueView::SortedSet(set)) => Some(set.get_score(member)? * self.weight),
+            _ => contains.as_ref()?(member).then_some(self.weight),
         }
     }
 
@@ -86,9 +88,13 @@ fn intersect_inputs<'a>(
 ) -> impl Iterator<Item = Entry<'a>> {
     inputs.sort_by_key(|input| input.length);
     let (smallest, others) = inputs.split_first().expect("there is at least one input");
+    let lookups: Vec<_> =
+        others.iter().map(|input| input.prepare_lookups(smallest.length)).collect();
     smallest.iterate_entries().filter_map(move |(member, score)| {
-        let add_input = |total, input: &Input| Some(aggregate(total, input.get_score(member)?));
-        Some((member, others.iter().try_fold(replace_nan(score), add_input)?))
+        let mut scores = lookups.iter().map(|get_score| get_score(member));
+        let total =
+            scores.try_fold(replace_nan(score), |total, score| Some(aggregate(total, score?)));
+        Some((member, total?))
     })
 }
 
@@ -109,7 +115,8 @@ fn subtract_inputs<'a>(inputs: &[Input<'a>]) -> HashMap<&'a [u8], f64> {
         if input.length < entries.capacity() {
             input.iterate_entries().for_each(|(member, _)| _ = entries.remove(member));
         } else {
-            entries.retain(|member, _| input.get_score(member).is_none());
+            let get_score = input.prepare_lookups(entries.len());
+            entries.retain(|member, _| get_score(member).is_none());
         }
     }
     entries

@@ -63,26 +63,28 @@ fn is_same_field(left: &[u8], right: &[u8]) -> bool {
 /// A temporary hash table of a packed map's fields, so that many lookups take linear time.
 pub(super) struct FieldIndex<'a> {
     packed: &'a [u8],
-    /// The offsets of the pairs, with linear probing. 0 is an empty bucket.
-    offsets: [u32; 2 * MAX_PACKED_COUNT],
+    /// The offsets of the pairs, with linear probing. 0 is an empty bucket. The low load factor
+    /// makes the branches predictable.
+    offsets: [u16; 8 * MAX_PACKED_COUNT],
 }
 
 impl<'a> FieldIndex<'a> {
-    pub fn new(packed: &'a [u8]) -> Self {
+    pub fn new(packed: &'a [u8]) -> Option<Self> {
+        u16::try_from(packed.len()).ok()?;
         let mut index = Self { packed, offsets: [0; _] };
         let (mut pairs, mut offset) = (Pairs::new(packed), 1);
         while let Some((field, _)) = pairs.next() {
-            index.offsets[index.find_bucket(field, |_| false)] = offset as u32;
+            index.offsets[index.find_bucket(field, |_| false)] = offset as u16;
             offset = packed.len() - pairs.rest.len();
         }
-        index
+        Some(index)
     }
 
     /// The first bucket in the probe sequence of `field` that is empty or satisfies `is_match`.
     #[inline]
     fn find_bucket(&self, field: &[u8], is_match: impl Fn(usize) -> bool) -> usize {
         let mut bucket = xxhash_rust::xxh3::xxh3_64(field) as usize % self.offsets.len();
-        while self.offsets[bucket] != 0 && !is_match(self.offsets[bucket] as usize) {
+        while self.offsets[bucket] != 0 && !is_match(self.offsets[bucket].into()) {
             bucket = (bucket + 1) % self.offsets.len();
         }
         bucket
@@ -154,6 +156,20 @@ pub(crate) fn fill<'a>(
         varint::write_bytes(varint::write_bytes(output, field), value)
     });
     true
+}
+
+/// [`fill`] for a set, in the order that inserting each of `members` would give.
+pub(crate) fn fill_set<'a>(
+    buffer: &mut impl Buffer,
+    members: impl ExactSizeIterator<Item = &'a [u8]>,
+) -> bool {
+    if members.len() > MAX_PACKED_COUNT {
+        return false;
+    }
+    let mut members = Vec::from_iter(members.map(|member| (string::parse_integer(member), member)));
+    let integer_count = members.iter().take_while(|(integer, _)| integer.is_some()).count();
+    members[..integer_count].sort_unstable_by_key(|&(integer, _)| integer);
+    fill(buffer, members.iter().map(|&(_, member)| (member, &member[..0])))
 }
 
 pub(super) fn remove(buffer: &mut impl Buffer, field: &[u8]) {

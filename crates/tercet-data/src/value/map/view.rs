@@ -210,7 +210,7 @@ impl<'a> SetView<'a> {
         const MIN_INDEXED_COUNT: usize = 8;
         let index = match self.0.encoding {
             Encoding::Packed(bytes) if lookup_count.min(self.len()) >= MIN_INDEXED_COUNT => {
-                Some(packed::FieldIndex::new(bytes))
+                packed::FieldIndex::new(bytes)
             }
             _ => None,
         };
