@@ -29,13 +29,14 @@ fn store_sketch(
     Sketch(mut bytes): Sketch<Vec<u8>>,
 ) -> CommandResult {
     bytes[STALE_FLAG_OFFSET] |= STALE_FLAG;
-    let old_bytes = transaction.get_string(key)?.unwrap_or_default();
+    let old_bytes =
+        transaction.get_string(key)?.filter(|old| old.len() == bytes.len()).unwrap_or_default();
     let blocks = bytes.chunks(BLOCK_BYTES).zip(old_bytes.chunks(BLOCK_BYTES)).enumerate();
     // The header is always written, because the command counts as a modification.
     let changed_blocks: Vec<_> = blocks
         .filter_map(|(index, (new, old))| (index == 0 || new != old).then_some((index, new)))
         .collect();
-    if old_bytes.len() != bytes.len() || changed_blocks.len() * BLOCK_BYTES > bytes.len() / 4 {
+    if old_bytes.is_empty() || changed_blocks.len() * BLOCK_BYTES > bytes.len() / 4 {
         return Ok(transaction.set_string(key, &bytes, ExpiryUpdate::Keep)?);
     }
     for (index, block) in changed_blocks {

@@ -199,7 +199,12 @@ impl<B: AsRef<[u8]>> Sketch<B> {
 impl Sketch<Vec<u8>> {
     pub(super) fn copy_or_create(sketch: Option<Sketch<&[u8]>>) -> Self {
         const EMPTY: &[u8] = b"HYLL\x01\0\0\0\0\0\0\0\0\0\0\0\x7f\xff";
-        Self(sketch.map_or(EMPTY, |sketch| sketch.0).to_vec())
+        /// Splitting a run adds at most 3 bytes, so a few updates need no reallocation.
+        const SPARE_BYTES: usize = 16;
+        let source = sketch.map_or(EMPTY, |sketch| sketch.0);
+        let mut bytes = Vec::with_capacity(source.len() + SPARE_BYTES);
+        bytes.extend_from_slice(source);
+        Self(bytes)
     }
 
     /// Replaces all registers, switching to the dense encoding.
