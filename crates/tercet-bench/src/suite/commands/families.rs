@@ -41,7 +41,7 @@ pub(super) const FAMILIES: &[Family] = &[
         sizes: ELEMENT_SIZES,
         setup: &["SET KEY <value>"],
         reads: &["GET KEY", "MGET KEY KEY:absent", "GETRANGE KEY 2 9"],
-        writes: &["SET KEY <random>", "INCR KEY:counter", "SETRANGE KEY 4 <member>", "BITOP NOT KEY:result KEY", "APPEND KEY <member>"],
+        writes: &["SET KEY <random>", "INCR KEY:counter", "SETRANGE KEY 4 <member>", "BITOP NOT KEY:result KEY", "APPEND KEY:log <member>"],
     },
     Family {
         name: "long-string",
@@ -49,6 +49,13 @@ pub(super) const FAMILIES: &[Family] = &[
         setup: &["SET KEY <value>"],
         reads: &["GET KEY", "GETRANGE KEY 10 -10"],
         writes: &["SETRANGE KEY 1<index>00 <member>"],
+    },
+    Family {
+        name: "long-write",
+        sizes: [("small", "--keys 50 --value-size 10000 --pipeline 1"), ("large", "--keys 50 --value-size 100000 --pipeline 1")],
+        setup: &["SET KEY <value>"],
+        reads: &[],
+        writes: &["SET KEY <random>", "BITOP NOT KEY:result KEY"],
     },
     Family {
         name: "key",
