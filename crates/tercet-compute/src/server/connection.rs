@@ -11,6 +11,9 @@ use crate::session::Session;
 
 /// Bounds the time for which one system call occupies the thread.
 const MAX_WRITE_BYTES: usize = 256 << 10;
+/// Output up to this size is not divided. Interleaving the parts of many such replies lowers
+/// throughput and raises the latency of other connections (`journal/commands-go-wide.md`).
+const MAX_UNDIVIDED_BYTES: usize = 1 << 20;
 
 pub(super) enum TurnEnd {
     /// The next turn needs a readiness event or a wake-up.
@@ -54,10 +57,12 @@ impl Connection {
     pub fn finish_turn(&mut self, input: &[u8]) -> io::Result<TurnEnd> {
         let session = &mut self.session;
         session.advance(input);
-        let output = session.get_output();
+        let output = match session.get_output() {
+            output if output.len() > MAX_UNDIVIDED_BYTES => &output[..MAX_WRITE_BYTES],
+            output => output,
+        };
         if !output.is_empty()
-            && let length @ 1.. =
-                self.transport.send(&output[..output.len().min(MAX_WRITE_BYTES)])?
+            && let length @ 1.. = self.transport.send(output)?
         {
             session.consume_output(length);
             self.has_sent_output = true;
