@@ -80,7 +80,12 @@ impl Placement {
 
     /// Whether a new epoch is due to a handoff or a replica change, and so must cause no error.
     pub fn is_change_planned(&self) -> bool {
-        self.handoff.is_some() || self.replica_change.is_some()
+        // A cancelled handoff gives the owner a new epoch.
+        let is_renewal = !self.is_claimed()
+            && self
+                .advertised_owner
+                .is_some_and(|owner| Owner { epoch: owner.epoch, ..self.assigned_owner } == owner);
+        self.handoff.is_some() || self.replica_change.is_some() || is_renewal
     }
 
     /// The replicas that the assigned owner counts for promises, commits and leases.

@@ -120,6 +120,10 @@ fn cancels_pending_handoffs_when_zone_recovers() {
         cluster.run_until(|cluster| cluster.get_status().slot_counts.in_handoff == 0) < 2 * SECOND
     );
     assert!(expected > 0 && cluster.count_zone_slots("a") == expected);
+    // Otherwise a slow owner's claim would outlast the commands that wait for it.
+    let topology = cluster.get_topology();
+    let mut placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
+    assert!(placements.find(|placement| !placement.is_claimed()).unwrap().is_change_planned());
 }
 
 #[test]

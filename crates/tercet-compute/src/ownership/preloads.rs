@@ -68,7 +68,9 @@ impl BatchTask {
         let large_tokens = tokens.extract_if(.., |slot, _| large_keys.contains_key(slot)).collect();
         let preload_large_slots = async {
             let batch = self.residency.preload_large_keys(&large_tokens, &large_keys).await;
-            self.clone().send_batch(large_tokens, batch).await;
+            // These few slots tend to be the busiest, so they do not queue behind the others.
+            let task = Self { handoff_lock: Arc::default(), ..self.clone() };
+            task.send_batch(large_tokens, batch).await;
         };
         tokio::join!(preload_large_slots, self.scan_slots_in_steps(tokens));
     }
@@ -119,7 +121,8 @@ impl BatchTask {
         let scan_time = self.start_time.elapsed();
         self.wait_for_confirmation(&tokens).await;
         let handoff_guard = self.handoff_lock.lock_owned().await;
-        let mut snapshots = self.residency.update_snapshots(batch).await;
+        let is_evacuation = self.preload == Preload::Evacuation;
+        let mut snapshots = self.residency.update_snapshots(batch, is_evacuation).await;
         let (slot_count, snapshot_count) = (tokens.len(), snapshots.len());
         let preload_time = self.start_time.elapsed();
         tracing::info!(
@@ -130,7 +133,7 @@ impl BatchTask {
             ?preload_time,
             "preloaded slots"
         );
-        if self.preload != Preload::Evacuation {
+        if !is_evacuation {
             let handoff_guard = Some(Arc::new(handoff_guard));
             _ = self.sender.send(ReadyBatch { tokens, snapshots, handoff_guard });
             return;

@@ -87,6 +87,7 @@ impl LogBuffer {
         tokio::spawn(async move {
             let mut buffered_bytes = 0;
             while timeout(BUFFER_INTERVAL, sender.closed()).await.is_err()
+                && !starts.is_empty()
                 && buffered_bytes < MAX_BUFFERED_BYTES
             {
                 let buffer_records = |records: RecordBatch| {
@@ -102,12 +103,16 @@ impl LogBuffer {
 }
 
 impl ResidencyManager {
-    /// Brings the snapshots close to the end of their logs, which still grow.
-    pub(crate) async fn update_snapshots(&self, batch: ScannedBatch) -> Snapshots {
+    /// Brings the snapshots close to the end of their logs, which still grow. With `is_urgent`,
+    /// the buffered records suffice, as long as the buffer still follows the logs.
+    pub(crate) async fn update_snapshots(&self, batch: ScannedBatch, is_urgent: bool) -> Snapshots {
         let mut snapshots = batch.snapshots;
         if let Some(LogBuffer(mut receiver)) = batch.log_buffer {
             while let Ok(records) = receiver.try_recv() {
                 apply_records(&mut snapshots, records);
+            }
+            if is_urgent && !receiver.is_closed() {
+                return snapshots;
             }
         }
         let mut replica = ReplicaChoice::default();
