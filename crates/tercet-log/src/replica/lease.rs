@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::append::expand_ranges;
 use super::{ProtocolError, Replica};
 use crate::message::{LeaseGrant, LeaseRequest, Trust};
-use crate::{Epoch, Incarnation, LEASE_DURATION, SlotRange, Time};
+use crate::{Epoch, Incarnation, LEASE_DURATION, Slot, SlotRange, Time};
 
 /// Identifies leases that were granted together and share a deadline.
 type GroupId = u64;
@@ -38,8 +38,8 @@ impl SlotLeases {
 pub(super) struct LeaseGroups {
     deadlines: BTreeMap<GroupId, Time>,
     last_group: GroupId,
-    /// Each holder's last request, if all of it was granted. Repeating it extends the group's
-    /// deadline without visiting thousands of slots.
+    /// The ranges of each holder's last request that were granted whole. Repeating them extends the
+    /// group's deadline without visiting thousands of slots, while appends wait.
     renewable: BTreeMap<Incarnation, (Vec<(SlotRange, Epoch)>, GroupId)>,
 }
 
@@ -66,7 +66,6 @@ impl LeaseGroups {
         self.deadlines.retain(|_, deadline| *deadline > now);
         self.renewable.retain(|_, (_, group)| self.deadlines.contains_key(group));
         self.last_group += 1;
-        self.deadlines.insert(self.last_group, now + LEASE_DURATION);
         self.last_group
     }
 }
@@ -108,41 +107,56 @@ impl Replica {
         now: Time,
         grant: &mut LeaseGrant,
     ) -> Result<(), ProtocolError> {
-        let groups = &mut self.lease_groups;
-        if let Some((previous_ranges, group)) = groups.renewable.get(&holder)
-            && previous_ranges == ranges
-        {
-            groups.deadlines.insert(*group, now + LEASE_DURATION);
-            grant.slots = ranges.to_vec();
-            return Ok(());
-        }
+        _ = expand_ranges(ranges)?;
+        // A group must not be extended for slots that its holder no longer requests.
+        let previous = self.lease_groups.renewable.remove(&holder);
+        let (previous_ranges, group) = previous
+            .filter(|(old, _)| old == ranges || old.iter().all(|range| ranges.contains(range)))
+            .unwrap_or_else(|| (Vec::new(), self.lease_groups.create_group(now)));
+        self.lease_groups.deadlines.insert(group, now + LEASE_DURATION);
 
-        let group = groups.create_group(now);
-        let (mut granted, mut fenced, mut requested_count) = (Vec::new(), Vec::new(), 0);
-        for (slot, epoch) in expand_ranges(ranges)? {
-            requested_count += 1;
+        let (mut whole_ranges, mut fenced) = (Vec::new(), Vec::new());
+        for (index, entry @ &(range, epoch)) in ranges.iter().enumerate() {
+            if previous_ranges.get(index) == Some(entry) || previous_ranges.contains(entry) {
+                grant.slots.push(*entry);
+                whole_ranges.push(*entry);
+                continue;
+            }
+            let granted = self.grant_range(range, Lease { epoch, holder, group }, &mut fenced);
+            whole_ranges.extend((granted == [*entry]).then_some(*entry));
+            grant.slots.extend(granted);
+        }
+        if !whole_ranges.is_empty() {
+            self.lease_groups.renewable.insert(holder, (whole_ranges, group));
+        }
+        grant.fenced_slots = SlotRange::coalesce(fenced);
+        Ok(())
+    }
+
+    /// Returns the parts of `range` for which `lease` is granted.
+    fn grant_range(
+        &mut self,
+        range: SlotRange,
+        lease: Lease,
+        fenced: &mut Vec<(Slot, Epoch)>,
+    ) -> Vec<(SlotRange, Epoch)> {
+        let (epoch, deadlines, mut granted) =
+            (lease.epoch, &self.lease_groups.deadlines, Vec::new());
+        for slot in range.iter() {
             let Some(state) = self.slots.get_member(slot) else { continue };
-            if state.check_epoch(epoch, holder).is_err() {
+            if state.check_epoch(epoch, lease.holder).is_err() {
                 fenced.push((slot, epoch));
             } else if epoch == state.log.promised_epoch
                 && epoch > state.leases.released_epoch
                 && state.trust != Trust::Stale
             {
                 let leases = &mut state.leases.granted;
-                leases
-                    .retain(|old| old.epoch != epoch && groups.deadlines.contains_key(&old.group));
-                leases.push(Lease { epoch, holder, group });
+                leases.retain(|old| old.epoch != epoch && deadlines.contains_key(&old.group));
+                leases.push(lease);
                 granted.push((slot, epoch));
             }
         }
-        if granted.len() == requested_count {
-            groups.renewable.insert(holder, (ranges.to_vec(), group));
-        } else {
-            groups.renewable.remove(&holder);
-        }
-        grant.slots = SlotRange::coalesce(granted);
-        grant.fenced_slots = SlotRange::coalesce(fenced);
-        Ok(())
+        SlotRange::coalesce(granted)
     }
 
     fn release_leases(

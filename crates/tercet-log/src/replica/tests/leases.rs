@@ -61,6 +61,25 @@ fn third_owner_waits_for_lease_of_first() {
 }
 
 #[test]
+fn added_range_shares_deadline_only_while_it_is_requested() {
+    for (last_range_count, expected_barrier_ms) in [(2, 500), (1, 400)] {
+        let (mut harness, owner) = Harness::with_records(1);
+        let other_range = SlotRange::new(SLOT + 1, SLOT + 1);
+        harness.hosting.range = SlotRange::new(SLOT, SLOT + 1);
+        harness.publish_topology(&[]);
+        harness.send(owner, WriterMessage::Fence(vec![(other_range, owner.epoch())]));
+        let ranges = [other_range, RANGE].map(|range| (range, owner.epoch()));
+        for range_count in [1, 2, last_range_count] {
+            harness.advance_ms(100);
+            let slots = ranges[..range_count].to_vec();
+            let request = LeaseRequest::Renew { request_id: 5, slots, last_grant_id: 0 };
+            assert_eq!(harness.send_lease_request(owner, request).slots, ranges[..range_count]);
+        }
+        assert_eq!(harness.request_barrier_ms(&[(2, 1)]), expected_barrier_ms);
+    }
+}
+
+#[test]
 fn release_is_irrevocable() {
     let (mut harness, owner) = Harness::with_records(1);
     harness.renew_lease(owner);
