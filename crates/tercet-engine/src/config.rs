@@ -52,6 +52,9 @@ impl Default for EngineConfig {
 }
 
 impl EngineConfig {
+    /// The limit of [`crate::Engine::set_memtable_factor`].
+    pub const MAX_MEMTABLE_FACTOR: u64 = 4;
+
     /// Sizes at which a few hundred records exercise every mechanism, for simulation.
     pub fn minimal() -> Self {
         Self {

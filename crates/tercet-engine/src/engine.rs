@@ -49,6 +49,10 @@ pub(crate) struct Shared<F: FileSystem> {
     /// Every record that left a memtable is before this WAL position.
     pub flushed_position: SharedU64,
     pub min_retained_wal_bytes: SharedU64,
+    /// See [`Engine::set_memtable_factor`].
+    pub memtable_factor: SharedU64,
+    /// The highest `memtable_factor` since the end of the last flush.
+    pub peak_memtable_factor: SharedU64,
     pub wal_index: WalIndex,
     pub is_flush_requested: AtomicBool,
     pub is_disk_full: AtomicBool,
@@ -67,6 +71,16 @@ pub(crate) struct Shared<F: FileSystem> {
 impl<F: FileSystem> Shared<F> {
     pub fn allocate_id(&self) -> u64 {
         self.next_id.add(1)
+    }
+
+    /// The configuration, with `memtable_factor` applied.
+    pub fn get_scaled_config(&self) -> EngineConfig {
+        let factor = self.memtable_factor.get();
+        EngineConfig {
+            memtable_bytes: self.config.memtable_bytes.saturating_mul(factor),
+            max_unflushed_wal_bytes: self.config.max_unflushed_wal_bytes.saturating_mul(factor),
+            ..self.config
+        }
     }
 
     pub fn request_planning(&self) {

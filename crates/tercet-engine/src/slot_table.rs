@@ -7,6 +7,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tercet_log::Slot;
 use tercet_log::durable::{LogState, LogWrite};
 
+use crate::config::EngineConfig;
 use crate::fs::FileSystem;
 use crate::slot::{SlotData, apply_queue};
 use crate::write_queue::{GROUP_COUNT, GROUP_SIZE, WriteQueue, WriteQueues, get_record_length};
@@ -46,7 +47,9 @@ impl<F: FileSystem> SlotTable<F> {
         Self {
             groups: (0..GROUP_COUNT).map(create_group).collect(),
             // The next memtable fills during a flush.
-            queues: WriteQueues::new(memtable_bytes.saturating_mul(2)),
+            queues: WriteQueues::new(
+                memtable_bytes.saturating_mul(2 * EngineConfig::MAX_MEMTABLE_FACTOR as usize),
+            ),
             memtable_bytes,
             unchecked_bytes: AtomicUsize::new(0),
         }
@@ -65,10 +68,10 @@ impl<F: FileSystem> SlotTable<F> {
         self.unchecked_bytes.load(Ordering::Relaxed) > self.memtable_bytes / INCOMING_QUEUE_DIVISOR
     }
 
-    pub fn apply_long_queues(&self) {
+    pub fn apply_long_queues(&self, memtable_bytes: usize) {
         if self.needs_queue_check() {
             self.unchecked_bytes.store(0, Ordering::Relaxed);
-            for index in self.queues.find_long_queues(self.memtable_bytes / GROUP_QUEUE_DIVISOR) {
+            for index in self.queues.find_long_queues(memtable_bytes / GROUP_QUEUE_DIVISOR) {
                 drop(self.lock_and_apply(index));
             }
         }

@@ -62,8 +62,11 @@ struct Policy {
 
 impl Policy {
     fn record_round(&mut self, idle_time: Duration, busy_time: Duration) {
-        self.saturation =
-            (self.saturation.saturating_sub(idle_time * IDLE_TIME_WEIGHT) + busy_time).min(
+        self.saturation = (self
+            .saturation
+            .saturating_sub(idle_time * crate::tune!("TP_W", IDLE_TIME_WEIGHT as u64) as u32)
+            + busy_time)
+            .min(
                 Duration::from_micros(crate::tune!(
                     "TP_MAXI",
                     MAX_BUSY_INTERVAL.as_micros() as u64
@@ -81,6 +84,11 @@ impl Policy {
             < batch.uncommitted_count;
         if !is_idle && batch.age < self.get_busy_interval() {
             NextRound::Immediately
+        } else if crate::tune!("TP_IDLE", 0) == 1
+            && batch.staged_count < 256
+            && batch.age + Duration::from_millis(1) < self.get_busy_interval()
+        {
+            NextRound::After(Duration::from_micros(1))
         } else if is_small && batch.age < SMALL_BATCH_TIMEOUT {
             NextRound::After(SMALL_BATCH_TIMEOUT - batch.age)
         } else {

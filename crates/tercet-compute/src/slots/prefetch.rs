@@ -135,7 +135,10 @@ impl Prefetcher {
         spec.visit_lookups(arguments, MAX_LOOKUPS_PER_SCAN, |key, member, score_change| {
             if self.lookups.len() < MAX_LOOKUPS_PER_SCAN {
                 let (slot, is_write) = (hash_slot(key), spec.is_write());
-                queue_cell(slots.get_cell(slot), is_write, &mut self.queue);
+                // Repeating this on a hot slot would take its cache lines from the lock's holder.
+                if self.lookups.last().is_none_or(|last| last.slot != slot) {
+                    queue_cell(slots.get_cell(slot), is_write, &mut self.queue);
+                }
                 let (key, member) = (self.copy_name(key), member.map(|name| self.copy_name(name)));
                 let member_prefetch = MemberPrefetch::new(score_change);
                 self.lookups.push(Lookup {
@@ -177,13 +180,13 @@ impl Prefetcher {
             self.queue.issue_prefetches();
             self.lookups.clear();
         }
-        // A slot stays locked until a lookup names another, so a pipeline on a hot slot locks it once.
-        let (mut last_slot, mut guard) = (None, None);
         let mut has_advanced = true;
         while !self.lookups.is_empty() {
             self.queue.issue_prefetches();
             let must_wait = !std::mem::take(&mut has_advanced);
-            last_slot = last_slot.filter(|_| guard.is_some());
+            // A pipeline on a hot slot locks it once per pass. Other threads can use the slot while
+            // this one waits for memory.
+            let (mut last_slot, mut guard) = (None, None);
             self.lookups.retain_mut(|lookup| {
                 if last_slot.replace(lookup.slot) != Some(lookup.slot) {
                     guard = None;

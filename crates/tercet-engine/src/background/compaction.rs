@@ -35,7 +35,9 @@ impl<F: FileSystem> Engine<F> {
         } else {
             SpacePolicy::Idle
         };
-        let Some(step) = planner.plan_step(&self.collect_sections(), &shared.config, policy) else {
+        let Some(step) =
+            planner.plan_step(&self.collect_sections(), &shared.get_scaled_config(), policy)
+        else {
             return Ok(false);
         };
         shared.request_planning();

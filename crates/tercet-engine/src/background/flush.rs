@@ -7,6 +7,7 @@ use tercet_log::{Lsn, Slot};
 
 use super::flush_input::FlushInput;
 use crate::catalog::StoredSlot;
+use crate::config::EngineConfig;
 use crate::engine::{Engine, Shared};
 use crate::error::Result;
 use crate::format::{FileKind, serialize};
@@ -19,18 +20,31 @@ use crate::write_queue::{GROUP_COUNT, GROUP_SIZE};
 /// A file is freed only when the checkpoint sweep has passed all of its slots. With several files
 /// per flush, the sweep frees space as it goes, and can be slower for the same peak.
 const FILES_PER_MEMTABLE: u64 = 4;
+/// Appends pause when this many unscaled memtables have filled after a flush became due.
+const MAX_LAG_MEMTABLE_COUNT: u64 = 3;
 
 impl<F: FileSystem> Engine<F> {
     /// Cheap enough to call after each write.
     pub fn needs_flush_step(&self) -> bool {
-        self.exceeds_flush_thresholds(1)
+        self.exceeds_flush_thresholds(self.shared.memtable_factor.get())
             || self.shared.is_flush_requested.load(Ordering::Relaxed)
             || self.shared.slots.needs_queue_check()
     }
 
     /// Whether appends must pause until a flush completes, to bound memory and the WAL.
     pub fn is_flush_lagging(&self) -> bool {
-        self.exceeds_flush_thresholds(4)
+        self.exceeds_flush_thresholds(
+            self.shared.peak_memtable_factor.get() + MAX_LAG_MEMTABLE_COUNT,
+        )
+    }
+
+    /// Multiplies the flush thresholds, and the least garbage that a busy node tolerates. Lowering
+    /// `factor` can start a flush, but does not pause appends.
+    pub fn set_memtable_factor(&self, factor: u64) {
+        let Shared { memtable_factor, peak_memtable_factor, .. } = &*self.shared;
+        let factor = factor.clamp(1, EngineConfig::MAX_MEMTABLE_FACTOR);
+        memtable_factor.set(factor);
+        peak_memtable_factor.set(peak_memtable_factor.get().max(factor));
     }
 
     fn exceeds_flush_thresholds(&self, factor: u64) -> bool {
@@ -50,9 +64,10 @@ impl<F: FileSystem> Engine<F> {
     pub fn run_flush_step(&self, pace: &mut dyn FnMut(usize)) -> Result<bool> {
         let _guard = self.shared.flush_lock.lock();
         let is_requested = self.shared.is_flush_requested.swap(false, Ordering::Relaxed);
-        let is_busy = self.exceeds_flush_thresholds(1);
+        let is_busy = self.exceeds_flush_thresholds(self.shared.memtable_factor.get());
         if !is_busy && !is_requested {
-            self.shared.slots.apply_long_queues();
+            let memtable_bytes = self.shared.get_scaled_config().memtable_bytes;
+            self.shared.slots.apply_long_queues(memtable_bytes as usize);
             return Ok(false);
         }
         if self.shared.is_busy.swap(is_busy, Ordering::Relaxed) != is_busy {
@@ -97,6 +112,7 @@ impl<F: FileSystem> Engine<F> {
         catalog.state_file_ids.push(state_file_id);
         catalog.replay_position = replay_position;
         shared.counters.flushed_bytes.set(appended_bytes);
+        shared.peak_memtable_factor.set(shared.memtable_factor.get());
         shared.counters.flush_count.add(1);
         catalog.commit(shared)
     }

@@ -32,6 +32,6 @@ impl<F: FileSystem> Engine<F> {
     fn get_max_wal_bytes(&self) -> u64 {
         self.shared
             .get_retained_wal_bytes()
-            .saturating_add(self.shared.config.max_unflushed_wal_bytes)
+            .saturating_add(self.shared.get_scaled_config().max_unflushed_wal_bytes)
     }
 }

@@ -28,6 +28,11 @@ const WRITE_AMPLIFICATION_BUDGET: f64 = 5.0;
 /// Above this append rate, background I/O is spread out, so that few WAL writes queue behind it.
 const MAX_IDLE_APPEND_RATE: f64 = 100e3;
 const BUSY_RATE_DIVISOR: u64 = 8;
+/// The memtable grows by its configured size for each this many records per second. At such rates,
+/// a flush's work per slot and the rewriting of overwritten keys would limit the throughput.
+const RECORD_RATE_PER_MEMTABLE: f64 = 140e3;
+/// The share of a past record rate that still counts one maintenance interval later.
+const RECORD_RATE_DECAY: f64 = 0.95;
 /// Removed files shrink once per interval, at a multiple of the background rate, plus the rate that
 /// would free all of them in `RELEASE_BACKLOG_SECONDS`.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(5);
@@ -115,6 +120,7 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
     })?;
 
     let mut previous_appended_bytes = 0;
+    let (mut previous_record_count, mut peak_record_rate) = (0, 0.0);
     spawn_task(server, "maintenance", STORAGE_REPORT_INTERVAL, move |server| {
         let appended_bytes = server.node.engine().get_statistics().appended_bytes_total;
         let recent_bytes =
@@ -125,6 +131,15 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
         let divisor = if append_rate > MAX_IDLE_APPEND_RATE { BUSY_RATE_DIVISOR } else { 1 };
         let min_rate = server.config.background_io_rate.as_u64() / divisor;
         server.background.limiter.set_rate(min_rate.max(needed_rate));
+        let record_count = server.node.lock_replica().counters().streamed_records;
+        let recent_count =
+            record_count - std::mem::replace(&mut previous_record_count, record_count);
+        let record_rate = recent_count as f64 / STORAGE_REPORT_INTERVAL.as_secs_f64();
+        peak_record_rate = record_rate.max(peak_record_rate * RECORD_RATE_DECAY);
+        server
+            .node
+            .engine()
+            .set_memtable_factor((peak_record_rate / RECORD_RATE_PER_MEMTABLE) as u64);
         server.node.run_maintenance(read_clock())?;
         server.append.request_batch();
         Ok(false)

@@ -30,6 +30,13 @@ pub(super) struct Branch {
     scores: [f64; BRANCH_CAPACITY],
 }
 
+/// Two rounds of independent loads, so that their cache misses overlap, unlike a binary search's.
+#[inline]
+fn count_lower_scores(scores: &[f64], score: f64) -> usize {
+    let start = 8 * scores.as_chunks::<8>().0.iter().filter(|group| group[7] < score).count();
+    start + scores[start..].iter().take(8).filter(|&&other| other < score).count()
+}
+
 impl Default for Branch {
     fn default() -> Self {
         Self {
@@ -80,7 +87,7 @@ impl Branch {
     pub fn route_element(&self, member: &[u8], score: f64) -> usize {
         prefetch_value(self);
         let scores = &self.scores[1..self.len()];
-        let lower_count = scores.partition_point(|&other| other < score);
+        let lower_count = count_lower_scores(scores, score);
         let tie_count = scores[lower_count..].iter().take_while(|&&other| other == score).count();
         lower_count
             + self.members[1 + lower_count..][..tie_count]

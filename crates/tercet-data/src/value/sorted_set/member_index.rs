@@ -98,9 +98,9 @@ impl MemberIndex {
 
     /// Records that the members of `moved` went from the leaf `source_id` to `target_id`.
     pub fn move_members(&mut self, moved: PackedSortedSet<'_>, source_id: u32, target_id: u32) {
-        let hashes = moved.iter().map(|(member, _)| self.hash_member(member));
         let hashes: SmallVec<[u64; 64]> =
-            hashes.inspect(|&hash| self.references.prefetch_bucket(hash)).collect();
+            moved.iter().map(|(member, _)| self.hash_member(member)).collect();
+        hashes.iter().for_each(|&hash| self.references.prefetch_bucket(hash));
         for hash in hashes {
             let position =
                 self.find(hash, |leaf_id| leaf_id == source_id).expect("member is indexed");
