@@ -189,6 +189,25 @@ impl<F: FileSystem> StorageNode<F> {
         }
         (older.lsn == newer.lsn).then(|| older == newer)
     }
+
+    /// Schedules the replacement of `slot` by a snapshot if both peers agree with each other and
+    /// differ from `local`. Returns whether they do.
+    pub fn repair_outvoted_slot(
+        &self,
+        slot: Slot,
+        local: &SlotDigest,
+        peers: [SlotDigest; 2],
+    ) -> bool {
+        let is_different = |peer: &SlotDigest| {
+            self.compare_digests(slot, [local.clone(), peer.clone()]) == Some(false)
+        };
+        let is_outvoted =
+            peers.iter().all(is_different) && self.compare_digests(slot, peers) == Some(true);
+        if is_outvoted {
+            self.lock_replica().handle_corrupt_slot(slot);
+        }
+        is_outvoted
+    }
 }
 
 #[cfg(test)]
@@ -246,6 +265,23 @@ mod tests {
             let digests = [&newer, &older].map(|node| node.compute_digest(0, &mut drop).unwrap());
             assert_eq!(newer.compare_digests(0, digests.clone()), Some(expected));
             assert_eq!(older.compare_digests(0, digests), None);
+        }
+    }
+
+    #[test]
+    fn slot_is_replaced_only_if_both_peers_agree_against_it() {
+        for (peer_values, expected) in
+            [(["b", "b"], true), (["b", "a"], false), (["b", "c"], false)]
+        {
+            let compute_digest =
+                |value| create_node(&[("key", value)]).compute_digest(0, &mut drop).unwrap();
+            let node = create_node(&[("key", "a")]);
+            let peers = peer_values.map(compute_digest);
+            assert_eq!(node.repair_outvoted_slot(0, &compute_digest("a"), peers), expected);
+            let requests = node.lock_replica().poll_copy_requests(Time(0));
+            let is_scan =
+                |request: &ReadRequest| matches!(request.operation, ReadOperation::Scan { .. });
+            assert_eq!(requests.iter().any(is_scan), expected);
         }
     }
 

@@ -22,8 +22,7 @@ pub(super) fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> 
     server.node.compute_digest(slot, &mut |bytes| server.scrub_limiter.wait_for_budget(bytes))
 }
 
-/// Corrupt blocks are repaired through maintenance. Differing digests are only reported, because
-/// two replicas cannot tell which of them is wrong.
+/// Corrupt blocks are repaired through maintenance. Each node repairs only its own differing slots.
 pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
     while server
         .node
@@ -31,18 +30,18 @@ pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
         .run_scrub_step(&mut |bytes| server.scrub_limiter.wait_for_budget(bytes))?
     {}
 
-    let mut slots_by_peer = BTreeMap::<NodeId, Vec<Slot>>::new();
+    let mut slots_by_peers = BTreeMap::<[NodeId; 2], Vec<Slot>>::new();
     for (range, placement) in server.controller.get_topology().slots.ranges() {
         if let Some(index) = placement.replicas.iter().position(|&node| node == server.node.id()) {
-            let peer = placement.replicas[(index + 1) % REPLICA_COUNT];
-            slots_by_peer.entry(peer).or_default().extend(range.iter());
+            let peers = [1, 2].map(|offset| placement.replicas[(index + offset) % REPLICA_COUNT]);
+            slots_by_peers.entry(peers).or_default().extend(range.iter());
         }
     }
     let mut mismatch_count = 0;
-    for (peer, slots) in slots_by_peer {
-        let comparison = compare_slots(server, peer, slots, &mut mismatch_count);
+    for (peers, slots) in slots_by_peers {
+        let comparison = compare_slots(server, peers, slots, &mut mismatch_count);
         if let Err(error) = server.read_runtime.block_on(comparison) {
-            tracing::warn!(%peer, %error, "cannot compare digests");
+            tracing::warn!(?peers, %error, "cannot compare digests");
         }
     }
     server.node.set_digest_mismatch_count(mismatch_count);
@@ -52,7 +51,7 @@ pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
 
 async fn compare_slots(
     server: &Server,
-    peer: NodeId,
+    [peer, other_peer]: [NodeId; 2],
     slots: Vec<Slot>,
     mismatch_count: &mut u64,
 ) -> io::Result<()> {
@@ -65,13 +64,32 @@ async fn compare_slots(
         let mut is_equal = server.node.compare_digests(slot, digests.clone());
         if is_equal.is_none() {
             sleep(COMMIT_DELAY).await;
-            is_equal = server.node.compare_digests(slot, digests);
+            is_equal = server.node.compare_digests(slot, digests.clone());
         }
         server.metrics.compared_digests.inc_by(is_equal.is_some().into());
         if is_equal == Some(false) {
             tracing::error!(slot, %peer, "the slot's contents differ from the peer's");
             *mismatch_count += 1;
+            let [local, remote] = digests;
+            if let Ok(Some(other)) = request_digest(server, other_peer, slot).await
+                && server.node.repair_outvoted_slot(slot, &local, [remote, other])
+            {
+                tracing::error!(
+                    slot,
+                    "replacing the slot, because both peers agree on other contents"
+                );
+            }
         }
     }
     Ok(())
+}
+
+async fn request_digest(
+    server: &Server,
+    peer: NodeId,
+    slot: Slot,
+) -> io::Result<Option<SlotDigest>> {
+    let mut connection = server.connect_to_peer(peer, Service::StorageControl).await?;
+    connection.send(&ControlRequest::ComputeDigest(slot)).await?;
+    timeout(DIGEST_TIMEOUT, connection.receive()).await?
 }
