@@ -197,12 +197,13 @@ impl WorkloadConfig {
         })
     }
 
-    /// Returns the size of the preloaded `game` data, or else of one value for each key.
+    /// Returns the size of the preloaded `game` data, or else of each key with one value.
     pub fn count_live_bytes(&self) -> u64 {
         if self.commands.is_empty() {
             return GameData::new(self).count_live_bytes();
         }
-        u64::from(self.keys.get()) * u64::from(self.value_size)
+        let key_length = self.commands.iter().find_map(|text| template::measure_key(self, text));
+        u64::from(self.keys.get()) * (key_length.unwrap_or(0) as u64 + u64::from(self.value_size))
     }
 
     pub fn measure(&self, run: &Run) -> anyhow::Result<Report> {

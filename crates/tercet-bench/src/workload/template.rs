@@ -160,6 +160,14 @@ impl Renderer {
     }
 }
 
+/// Returns the length of the template's first argument that contains `<key>`.
+pub(super) fn measure_key(config: &WorkloadConfig, text: &str) -> Option<usize> {
+    let arguments = parse_arguments(&split_words(text).ok()?);
+    let key = arguments.iter().find(|argument| argument.contains(&Part::Key))?;
+    let bindings = Bindings { key: 0, member: 0, sequence: 0, random: 0 };
+    Some(Renderer::new(config).render(key, &bindings, <[u8]>::len))
+}
+
 struct Template {
     weight: u32,
     commands: Vec<Vec<Argument>>,
