@@ -11,7 +11,7 @@ pub struct EngineConfig {
     /// A flush also starts when the WAL grew by this much, which bounds the recovery time.
     pub max_unflushed_wal_bytes: u64,
     /// The most WAL that is kept for `read_log`. Within this limit, the engine keeps an eighth of
-    /// the size of its run files, or the amount given to `set_min_retained_wal_bytes`.
+    /// the size of its live data, or the amount given to `set_min_retained_wal_bytes`.
     pub max_retained_wal_bytes: u64,
     /// The least log bytes since a slot's checkpoint that allow the next one.
     pub checkpoint_min_tail_bytes: u64,

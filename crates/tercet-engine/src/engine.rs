@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use tercet_log::Slot;
 use tercet_log::durable::LogState;
 
-use crate::background::Planner;
+use crate::background::{Backlog, Planner};
 use crate::catalog::Catalog;
 use crate::config::EngineConfig;
 use crate::error::{EngineError, IoContext, Result};
@@ -65,6 +65,7 @@ pub(crate) struct Shared<F: FileSystem> {
     pub flush_lock: Mutex<()>,
     pub scan_limiter: Arc<ScanLimiter>,
     pub planner: Mutex<Planner>,
+    pub backlog: Backlog,
     pub next_scrub_id: Mutex<u64>,
 }
 
@@ -92,7 +93,7 @@ impl<F: FileSystem> Shared<F> {
         if self.is_disk_full.load(Ordering::Relaxed) {
             return 0;
         }
-        (self.counters.run_bytes.get() / 8)
+        (self.counters.live_bytes.get() / 8)
             .max(self.config.max_unflushed_wal_bytes)
             .max(self.min_retained_wal_bytes.get())
             .min(self.config.max_retained_wal_bytes)
@@ -133,6 +134,7 @@ impl<F: FileSystem> Engine<F> {
     /// state is durable on return.
     pub fn open(fs: F, config: EngineConfig, salt: u64) -> Result<(Self, LogWriter<F>)> {
         let shared = Arc::new(recover(Arc::new(fs), config, salt)?);
+        shared.counters.live_bytes.set(shared.counters.run_bytes.get());
         Ok((Self { shared: shared.clone() }, LogWriter::new(shared)))
     }
 

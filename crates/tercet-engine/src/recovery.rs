@@ -60,6 +60,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         needs_planning: true.into(),
         flush_lock: Mutex::default(),
         planner: Mutex::default(),
+        backlog: Default::default(),
         next_scrub_id: Mutex::default(),
     };
     if let Some(id) = manifest.state_file_id {

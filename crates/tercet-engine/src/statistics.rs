@@ -52,6 +52,8 @@ pub(crate) struct Counters {
     /// An exponential moving average of the size of WAL batches.
     pub mean_batch_bytes: SharedU64,
     pub run_bytes: SharedU64,
+    /// `run_bytes` without the estimated garbage.
+    pub live_bytes: SharedU64,
     pub run_file_count: SharedU64,
     pub run_written_bytes: SharedU64,
     pub run_read_bytes: SharedU64,

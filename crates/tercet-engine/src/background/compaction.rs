@@ -35,16 +35,20 @@ impl<F: FileSystem> Engine<F> {
         } else {
             SpacePolicy::Idle
         };
-        let Some(step) =
-            planner.plan_step(&self.collect_sections(), &shared.get_scaled_config(), policy)
-        else {
+        let step = planner.plan_step(&self.collect_sections(), &shared.get_scaled_config(), policy);
+        shared.counters.live_bytes.set(planner.live_bytes);
+        let Some(step) = step else {
+            shared.backlog.clear();
             return Ok(false);
         };
         shared.request_planning();
+        let step_guard =
+            shared.backlog.start_step(step.backlog_percent, step.is_checkpoint, &shared.counters);
 
         let mut output = RunOutput { writer: RunWriter::create(shared)?, pace };
         let mut pool = CursorPool::default();
         for task in &step.tasks {
+            step_guard.start_task(sum_disk_bytes(&task.inputs));
             pool.limiter = Some(ScanLimiter::new(shared.get_transfer_bytes()));
             if let Err(error) = run_task(task, &mut pool, &mut output) {
                 let SectionHeader { slot, generation, .. } = *task.inputs[0];
@@ -56,6 +60,12 @@ impl<F: FileSystem> Engine<F> {
             }
         }
         let run = output.writer.finish(output.pace)?;
+        if step.is_checkpoint {
+            planner.record_checkpoint(
+                &step.tasks,
+                sum_disk_bytes(&Vec::from_iter(run.get_sections())),
+            );
+        }
 
         let mut catalog = shared.catalog.lock();
         for section in run.get_sections() {

@@ -5,12 +5,14 @@
 //! delays neither flushes nor WAL segments. `pace` is called with the size of each transfer, and may
 //! sleep to limit the rate. A step that failed can be retried unless the error is fatal.
 
+mod backlog;
 mod compaction;
 mod flush;
 mod flush_input;
 mod planner;
 mod scrub;
 
+pub(crate) use backlog::Backlog;
 pub use planner::Planner;
 
 use crate::engine::Engine;

@@ -18,6 +18,12 @@ const MAX_SMALL_FILE_COUNT: usize = 64;
 /// The least budget of a busy node, in memtables. Without it, a small data set would be rewritten
 /// after every flush.
 const MIN_BUSY_BUDGET_MEMTABLE_COUNT: u64 = 4;
+/// With this multiple of `merge_fan_in` sections of one level, a slot stops waiting for the budget
+/// to start a checkpoint, and with the next multiple it stops waiting for that checkpoint.
+const EARLY_CHECKPOINT_FAN_IN_FACTOR: usize = 4;
+const MAX_FAN_IN_FACTOR: usize = 6;
+/// Merges have priority, but under overload they would leave no time to free space.
+const MAX_CONSECUTIVE_MERGE_COUNT: u64 = 3;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum SpacePolicy {
@@ -32,16 +38,26 @@ pub struct Task<F: FileSystem> {
     pub output_level: u8,
 }
 
+impl<F: FileSystem> Task<F> {
+    fn is_checkpoint(&self) -> bool {
+        self.output_level == CHECKPOINT_LEVEL && !get_tail(&self.inputs).is_empty()
+    }
+}
+
 pub struct Step<F: FileSystem> {
     pub tasks: Vec<Task<F>>,
     pub is_checkpoint: bool,
+    /// Dead sections and garbage, relative to the budget.
+    pub backlog_percent: u64,
 }
 
 /// Each slot's sections, in slot order. No element is empty.
 pub type Slots<F> = [Vec<Section<F>>];
 
 struct SpaceUsage {
-    /// The allowed size of dead sections and estimated garbage.
+    section_bytes: u64,
+    garbage_bytes: u64,
+    dead_bytes: u64,
     budget_bytes: u64,
     is_over_budget: bool,
     small_file_count: usize,
@@ -68,13 +84,11 @@ impl SpaceUsage {
             }
         }
         let dead_bytes: u64 = runs.values().map(|run| run.get_dead_bytes()).sum();
-        let mut budget_bytes =
-            (section_bytes - garbage_bytes).saturating_mul(config.max_space_overhead_percent) / 100;
-        if policy == SpacePolicy::Busy {
-            let min_bytes = config.memtable_bytes.saturating_mul(MIN_BUSY_BUDGET_MEMTABLE_COUNT);
-            budget_bytes = budget_bytes.max(min_bytes);
-        }
+        let budget_bytes = compute_budget(section_bytes - garbage_bytes, config, policy);
         Self {
+            section_bytes,
+            garbage_bytes,
+            dead_bytes,
             budget_bytes,
             is_over_budget: policy == SpacePolicy::ReclaimAll
                 || dead_bytes + garbage_bytes > budget_bytes,
@@ -85,8 +99,16 @@ impl SpaceUsage {
 
     /// Whether `level` is so large that a merge of it would be rewritten by a checkpoint soon.
     fn is_checkpoint_near(&self, level: u8) -> bool {
-        self.tail_bytes[usize::from(level)] > self.budget_bytes / 2
+        self.tail_bytes[usize::from(level)] > self.budget_bytes / 5 * 2
     }
+}
+
+/// Returns the allowed size of dead sections and garbage.
+fn compute_budget(live_bytes: u64, config: &EngineConfig, policy: SpacePolicy) -> u64 {
+    let memtable_count =
+        if policy == SpacePolicy::Busy { MIN_BUSY_BUDGET_MEMTABLE_COUNT } else { 0 };
+    (live_bytes.saturating_mul(config.max_space_overhead_percent) / 100)
+        .max(config.memtable_bytes.saturating_mul(memtable_count))
 }
 
 #[derive(Default)]
@@ -94,6 +116,12 @@ pub struct Planner {
     /// The next slot of each level's merge sweep, while one is in progress.
     merge_cursors: BTreeMap<u8, Slot>,
     checkpoint_cursor: Slot,
+    consecutive_merge_count: u64,
+    /// The share of its estimated garbage that the last checkpoint step freed. The estimate takes
+    /// every new key for an overwrite, so this is near 0 during a bulk load.
+    freed_garbage_percent: u64,
+    /// The size of the data without garbage, as of the last plan.
+    pub live_bytes: u64,
 }
 
 impl Planner {
@@ -104,29 +132,67 @@ impl Planner {
         policy: SpacePolicy,
     ) -> Option<Step<F>> {
         let usage = SpaceUsage::measure(slots, config, policy);
-        self.plan_merge(slots, config, &usage)
-            .or_else(|| self.plan_checkpoint(slots, config, &usage))
+        let garbage_bytes = usage.garbage_bytes * self.freed_garbage_percent / 100;
+        self.live_bytes = usage.section_bytes - garbage_bytes;
+        let backlog_percent = (usage.dead_bytes + garbage_bytes) * 100
+            / compute_budget(self.live_bytes, config, SpacePolicy::Busy);
+        let needs_checkpoint = self.start_merges(slots, config, &usage) || usage.is_over_budget;
+        let mut tasks = None;
+        // If unmerged garbage exceeds the live data, a checkpoint costs little more than a merge.
+        let is_mostly_garbage = garbage_bytes.min(usage.tail_bytes[0]) > self.live_bytes;
+        if is_mostly_garbage || self.consecutive_merge_count >= MAX_CONSECUTIVE_MERGE_COUNT {
+            tasks = self.plan_checkpoint(slots, config, &usage, needs_checkpoint);
+        }
+        let tasks = tasks
+            .or_else(|| self.plan_merge(slots, config))
+            .or_else(|| self.plan_checkpoint(slots, config, &usage, needs_checkpoint))?;
+        let is_checkpoint = tasks.iter().any(Task::is_checkpoint);
+        self.consecutive_merge_count =
+            if is_checkpoint { 0 } else { self.consecutive_merge_count + 1 };
+        Some(Step { tasks, is_checkpoint, backlog_percent })
     }
 
-    /// Merges a level in all slots once any slot has `merge_fan_in` sections of it. Shortly before
-    /// a checkpoint the limit is twice that, and during one three times.
-    fn plan_merge<F: FileSystem>(
+    /// Compares the estimate of a checkpoint step's garbage with its result.
+    pub fn record_checkpoint<F: FileSystem>(&mut self, tasks: &[Task<F>], output_bytes: u64) {
+        let input_bytes: u64 = tasks.iter().map(|task| sum_disk_bytes(&task.inputs)).sum();
+        let checkpoints = tasks.iter().filter(|task| task.is_checkpoint());
+        let estimated_bytes: u64 =
+            checkpoints.map(|task| estimate_garbage_bytes(&task.inputs)).sum();
+        self.freed_garbage_percent =
+            (input_bytes.saturating_sub(output_bytes) * 100 / estimated_bytes).min(100);
+    }
+
+    /// Starts to merge a level in all slots once any slot has `merge_fan_in` sections of it, unless
+    /// a checkpoint is near. Returns whether that checkpoint must start now.
+    fn start_merges<F: FileSystem>(
         &mut self,
         slots: &Slots<F>,
         config: &EngineConfig,
         usage: &SpaceUsage,
-    ) -> Option<Step<F>> {
+    ) -> bool {
+        let mut needs_checkpoint = false;
         for sections in slots {
-            let needs_merge = |group: &&[Section<F>]| {
-                let is_deferred =
-                    usage.is_checkpoint_near(group[0].level) && can_checkpoint(sections, config);
-                let factor = if is_deferred { 2 + usize::from(usage.is_over_budget) } else { 1 };
-                group.len() >= factor * config.merge_fan_in
-            };
-            for group in group_by_level(sections).filter(needs_merge) {
-                self.merge_cursors.entry(group[0].level).or_insert(0);
+            for group in group_by_level(sections).filter(|group| group.len() >= config.merge_fan_in)
+            {
+                let (level, factor) = (group[0].level, group.len() / config.merge_fan_in);
+                if factor < MAX_FAN_IN_FACTOR
+                    && usage.is_checkpoint_near(level)
+                    && can_checkpoint(sections, config)
+                {
+                    needs_checkpoint |= factor >= EARLY_CHECKPOINT_FAN_IN_FACTOR;
+                } else {
+                    self.merge_cursors.entry(level).or_insert(0);
+                }
             }
         }
+        needs_checkpoint
+    }
+
+    fn plan_merge<F: FileSystem>(
+        &mut self,
+        slots: &Slots<F>,
+        config: &EngineConfig,
+    ) -> Option<Vec<Task<F>>> {
         while let Some((level, cursor)) = self.merge_cursors.pop_first() {
             let output_level = level.saturating_add(1).min(CHECKPOINT_LEVEL - 1);
             let (tasks, next_cursor) = collect_tasks(slots, cursor, config, |sections| {
@@ -135,7 +201,7 @@ impl Planner {
             });
             self.merge_cursors.extend(next_cursor.map(|cursor| (level, cursor)));
             if !tasks.is_empty() {
-                return Some(Step { tasks, is_checkpoint: false });
+                return Some(tasks);
             }
         }
         None
@@ -148,15 +214,15 @@ impl Planner {
         slots: &Slots<F>,
         config: &EngineConfig,
         usage: &SpaceUsage,
-    ) -> Option<Step<F>> {
-        let is_over_budget = usage.is_over_budget;
+        needs_checkpoint: bool,
+    ) -> Option<Vec<Task<F>>> {
         let needs_copy = |Section { run, .. }: &&Section<F>| {
             run.needs_rewrite.load(Ordering::Relaxed)
                 || (usage.small_file_count > MAX_SMALL_FILE_COUNT && is_small(run, config))
-                || (is_over_budget && run.get_dead_bytes() > run.file_length / 4)
+                || (usage.is_over_budget && run.get_dead_bytes() > run.file_length / 4)
         };
         let plan_slot = |sections: &[Section<F>]| {
-            if is_over_budget && can_checkpoint(sections, config) {
+            if needs_checkpoint && can_checkpoint(sections, config) {
                 return vec![Task { inputs: sections.to_vec(), output_level: CHECKPOINT_LEVEL }];
             }
             let copy = |section: &Section<F>| Task {
@@ -169,10 +235,7 @@ impl Planner {
             let (tasks, next_cursor) = collect_tasks(slots, cursor, config, plan_slot);
             if !tasks.is_empty() {
                 self.checkpoint_cursor = next_cursor.unwrap_or(0);
-                let is_checkpoint = tasks.iter().any(|task| {
-                    task.output_level == CHECKPOINT_LEVEL && !get_tail(&task.inputs).is_empty()
-                });
-                return Some(Step { tasks, is_checkpoint });
+                return Some(tasks);
             }
         }
         None

@@ -62,6 +62,55 @@ fn disk_use_is_bounded_under_overwrites() {
     assert_eq!(collect_log(&node.engine, &[(99, 1)], false)[&99], (vec![uncommitted], true));
 }
 
+/// Calls `write_keys` up to 8 times for each transfer of a compaction step, which is far faster
+/// than compaction. Returns the final peak size of the runs, and whether appends were throttled.
+fn outrun_compaction(
+    mut write_keys: impl FnMut(&mut TestNode<SimulatedFileSystem>),
+) -> (u64, bool) {
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), create_config()).unwrap();
+    let engine = node.engine.clone();
+    let (mut max_run_bytes, mut was_throttled) = (0, false);
+    let mut append_batches = |_| {
+        for _ in 0..8 {
+            if engine.is_append_throttled() {
+                was_throttled = true;
+                return;
+            }
+            write_keys(&mut node);
+            engine.run_flush_step(&mut drop).unwrap();
+            let statistics = engine.get_statistics();
+            if statistics.appended_bytes_total > 20 << 20 {
+                max_run_bytes = max_run_bytes.max(statistics.run_bytes);
+            }
+        }
+    };
+    while engine.get_statistics().appended_bytes_total < 30 << 20 {
+        if !engine.run_compaction_step(&mut append_batches).unwrap() {
+            append_batches(0);
+        }
+    }
+    (max_run_bytes, was_throttled)
+}
+
+#[test]
+fn appends_are_throttled_for_garbage_but_not_for_new_keys() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut write_keys = |node: &mut TestNode<SimulatedFileSystem>, key_count: u64| {
+        for slot in 0..16 {
+            let generate_set = |_| {
+                let key = random.random_range(0..key_count).to_string();
+                encode_set(&key, &generate_bytes(random.random(), 1000))
+            };
+            node.commit(slot, (0..2).map(generate_set)).unwrap();
+        }
+    };
+    let live_bytes = 16 * 64 * 1000;
+    let (max_run_bytes, was_throttled) = outrun_compaction(|node| write_keys(node, 64));
+    assert!(was_throttled && max_run_bytes < 8 * live_bytes, "max_run_bytes {max_run_bytes}");
+    let (_, was_throttled) = outrun_compaction(|node| write_keys(node, u64::MAX));
+    assert!(!was_throttled);
+}
+
 #[test]
 fn small_data_set_is_checkpointed_rarely_while_busy_and_fully_once_idle() {
     let mut node = TestNode::open(SimulatedDisk::new(0).mount(), create_config()).unwrap();

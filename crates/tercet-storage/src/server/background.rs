@@ -25,6 +25,8 @@ const SLOW_WAL_WRITE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(10);
 /// The background rate is at least this multiple of the append rate, so that compaction keeps up.
 const WRITE_AMPLIFICATION_BUDGET: f64 = 5.0;
+/// Compaction that lags is this much faster, and does not pause.
+const LAGGING_RATE_FACTOR: usize = 2;
 /// Above this append rate, background I/O is spread out, so that few WAL writes queue behind it.
 const MAX_IDLE_APPEND_RATE: f64 = 100e3;
 const BUSY_RATE_DIVISOR: u64 = 8;
@@ -84,8 +86,20 @@ impl BackgroundState {
 }
 
 pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
-    let compaction_thread = spawn_task(server, "compaction", IDLE_POLL_INTERVAL, |server| {
-        server.node.engine().run_compaction_step(&mut |bytes| server.background.pace_io(bytes))
+    // A thread cannot raise its own priority again, so a second one runs the steps that appends may
+    // have to wait for.
+    let lag_thread = spawn_task(server, "compaction-lag", IDLE_POLL_INTERVAL, |server| {
+        let (engine, limiter) = (server.node.engine(), &server.background.limiter);
+        let pace = &mut |byte_count| limiter.wait_for_budget(byte_count / LAGGING_RATE_FACTOR);
+        Ok(engine.is_compaction_lagging() && engine.run_compaction_step(pace)?)
+    })?;
+    let compaction_thread = spawn_task(server, "compaction", IDLE_POLL_INTERVAL, move |server| {
+        let engine = server.node.engine();
+        if engine.is_compaction_lagging() {
+            lag_thread.unpark();
+            return Ok(false);
+        }
+        engine.run_compaction_step(&mut |bytes| server.background.pace_io(bytes))
     })?;
     let wal_thread = spawn_task(server, "wal-segments", IDLE_POLL_INTERVAL, |server| {
         server.node.engine().run_wal_step()
