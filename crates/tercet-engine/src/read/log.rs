@@ -1,10 +1,11 @@
 //! `ReadLog`: unflushed records come from the memtable, and flushed ones from the retained WAL.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use tercet_log::message::{ReadError, ReadItem};
-use tercet_log::{EpochHistory, Lsn, RecordBatch, RecordHeader, Slot};
+use tercet_log::{EpochHistory, LogPosition, Lsn, Record, RecordBatch, SLOT_COUNT, Slot};
+use tercet_prefetch::prefetch_bytes;
 
 use super::ITEM_BYTES;
 use super::wal_index::decode_records;
@@ -12,6 +13,10 @@ use crate::engine::Engine;
 use crate::error::Result;
 use crate::fs::{FileSystem, PAGE_SIZE};
 use crate::wal::WalReader;
+
+const MAX_SORTED_BYTES: usize = 16 << 20;
+const PREFETCH_DISTANCE: usize = 16;
+const MAX_PREFETCH_BYTES: usize = 512;
 
 /// The flushed records of one slot that remain to be found in the WAL.
 struct FlushedRange {
@@ -23,11 +28,55 @@ struct FlushedRange {
 
 impl FlushedRange {
     /// The WAL also holds records that were later truncated. Their epoch identifies them (I4).
-    fn is_next(&self, header: &RecordHeader) -> bool {
-        header.lsn == self.next_lsn
-            && header.lsn <= self.last_lsn
-            && (header.lsn > self.max_discarded_lsn
-                || self.history.find_epoch(header.lsn) == Some(header.epoch))
+    fn is_next(&self, LogPosition { epoch, lsn }: LogPosition) -> bool {
+        lsn == self.next_lsn
+            && lsn <= self.last_lsn
+            && (lsn > self.max_discarded_lsn || self.history.find_epoch(lsn) == Some(epoch))
+    }
+}
+
+/// Reorders a part of the WAL by slot. A replica pays several cache misses and a commit entry each
+/// time the slot changes, which in WAL order is at every record.
+#[derive(Default)]
+struct RecordSorter {
+    encoded: Vec<u8>,
+    records: Vec<(Slot, Range<u32>, LogPosition)>,
+}
+
+impl RecordSorter {
+    fn add_record(&mut self, record: &Record) {
+        let start = self.encoded.len() as u32;
+        self.encoded.extend_from_slice(record.as_bytes());
+        let offsets = start..self.encoded.len() as u32;
+        self.records.push((record.header().slot, offsets, record.position()));
+    }
+
+    /// Removes all records, and emits those that continue their range.
+    fn emit_records(
+        &mut self,
+        ranges: &mut BTreeMap<Slot, FlushedRange>,
+        output: &mut LogOutput<'_>,
+    ) {
+        self.records.sort_unstable_by_key(|(slot, offsets, _)| {
+            u64::from(*slot) << 32 | u64::from(offsets.start)
+        });
+        let get_bytes =
+            |offsets: &Range<u32>| &self.encoded[offsets.start as usize..offsets.end as usize];
+        let mut later_records = self.records.iter().skip(PREFETCH_DISTANCE);
+        for group in self.records.chunk_by(|a, b| a.0 == b.0) {
+            let range = ranges.get_mut(&group[0].0).expect("only requested slots are added");
+            for (_, offsets, position) in group {
+                if let Some(bytes) = later_records.next().map(|later| get_bytes(&later.1)) {
+                    prefetch_bytes(bytes.as_ptr(), bytes.len().min(MAX_PREFETCH_BYTES));
+                }
+                if range.is_next(*position) {
+                    range.next_lsn += 1;
+                    output.add_records(get_bytes(offsets));
+                }
+            }
+        }
+        self.records.clear();
+        self.encoded.clear();
     }
 }
 
@@ -109,23 +158,30 @@ impl<F: FileSystem> Engine<F> {
         let wal = &self.shared.wal;
         let end_position = self.shared.flushed_position.get();
         let mut reader = WalReader::new(wal, end_position);
-        reader.read_length = self.shared.config.scan_read_bytes.next_multiple_of(PAGE_SIZE);
+        reader.min_read_length = self.shared.config.scan_read_bytes.next_multiple_of(PAGE_SIZE);
         let starts = ranges.iter().map(|(&slot, range)| (slot, range.next_lsn)).collect();
         reader.position = self.shared.wal_index.find_start_position(wal, starts, &mut reader)?;
-        while !output.is_cancelled
-            && let Some(batch) = reader.read_batch(end_position)?
-        {
-            for record in decode_records(batch) {
-                let header = record.header();
-                if let Some(range) =
-                    ranges.get_mut(&header.slot).filter(|range| range.is_next(header))
-                {
-                    range.next_lsn += 1;
-                    output.add_records(record.as_bytes());
-                }
-            }
+        let mut min_lsns = vec![Lsn::MAX; SLOT_COUNT];
+        for (&slot, range) in &*ranges {
+            min_lsns[usize::from(slot)] = range.next_lsn;
         }
-        Ok(())
+        let max_sorted_bytes = MAX_SORTED_BYTES.min(self.shared.config.memtable_bytes as usize / 4);
+        let mut sorter = RecordSorter::default();
+        let result = loop {
+            match reader.read_batch(end_position) {
+                Ok(Some(batch)) if !output.is_cancelled => decode_records(batch)
+                    .filter(|record| {
+                        record.header().lsn >= min_lsns[usize::from(record.header().slot)]
+                    })
+                    .for_each(|record| sorter.add_record(&record)),
+                result => break result.map(drop),
+            }
+            if sorter.encoded.len() >= max_sorted_bytes {
+                sorter.emit_records(ranges, output);
+            }
+        };
+        sorter.emit_records(ranges, output);
+        result
     }
 }
 
@@ -142,6 +198,7 @@ impl LogOutput<'_> {
         self.records.extend_from_slice(records);
         if self.records.len() >= ITEM_BYTES {
             self.emit_items();
+            self.records.reserve(ITEM_BYTES + ITEM_BYTES / 8);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tercet_log::durable::LogWrite;
-use tercet_log::{Lsn, Record, Slot};
+use tercet_log::{Lsn, Record, SLOT_COUNT, Slot};
 
 use crate::catalog::StoredSlot;
 use crate::error::Result;
@@ -105,14 +105,14 @@ impl WalIndex {
         reader.position = number * wal.segment_bytes;
         let segment_end = reader.position + wal.segment_bytes;
         let end_position = segment_end.min(wal.durable_position.get());
-        let mut min_lsns = BTreeMap::new();
+        let mut min_lsns = vec![Lsn::MAX; SLOT_COUNT];
         while let Some(batch) = reader.read_batch(end_position)? {
             for record in decode_records(batch) {
-                let min_lsn = min_lsns.entry(record.header().slot).or_insert(Lsn::MAX);
+                let min_lsn = &mut min_lsns[usize::from(record.header().slot)];
                 *min_lsn = record.header().lsn.min(*min_lsn);
             }
         }
-        let min_lsns: SlotLsns = min_lsns.into_iter().collect();
+        let min_lsns: SlotLsns = (0..).zip(min_lsns).filter(|&(_, lsn)| lsn < Lsn::MAX).collect();
         if end_position == segment_end {
             let mut summaries = self.segment_summaries.lock();
             summaries.insert(number, min_lsns.clone());

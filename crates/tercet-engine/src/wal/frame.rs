@@ -11,7 +11,6 @@ use crate::fs::PAGE_SIZE;
 const MAGIC: [u8; 4] = *b"TCTW";
 const VERSION: [u8; 2] = (FORMAT_VERSION as u16).to_le_bytes();
 pub const HEADER_LENGTH: usize = 32;
-pub const MAX_FRAME_LENGTH: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Frame {
@@ -44,6 +43,11 @@ impl Frame {
         buffer
     }
 
+    /// Returns the unverified payload length of the frame that starts with `header`.
+    pub fn peek_payload_length(header: &[u8]) -> usize {
+        read_u32(header, 24) as usize
+    }
+
     /// Returns the first frame of `input` and its payload, if it is intact and belongs at `position`.
     pub fn decode(input: &[u8], position: u64, salt: u64) -> Option<(Self, &[u8])> {
         let header = input.get(..HEADER_LENGTH)?;
@@ -54,7 +58,7 @@ impl Frame {
         {
             return None;
         }
-        let payload_length = read_u32(header, 24) as usize;
+        let payload_length = Self::peek_payload_length(header);
         let bytes = input.get(..HEADER_LENGTH + payload_length)?;
         let frame = Self { is_first: header[30] != 0, is_last: header[31] != 0, payload_length };
         (compute_checksum(&bytes[8..]) == read_u32(header, 4))

@@ -1,10 +1,12 @@
 use bytes::Bytes;
 
 use super::Wal;
-use super::frame::{Frame, MAX_FRAME_LENGTH};
+use super::frame::{Frame, HEADER_LENGTH};
 use crate::error::{EngineError, IoContext, Result};
 use crate::format::FileKind;
 use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
+
+const MAX_IDLE_READ_LENGTH: usize = 2 << 20;
 
 pub struct Batch {
     /// The position of the first frame.
@@ -17,8 +19,12 @@ pub struct WalReader<'a, F: FileSystem> {
     wal: &'a Wal<F>,
     /// The position of the next frame.
     pub position: u64,
-    /// The size of one read: a multiple of the page size, and by default a whole segment.
-    pub read_length: usize,
+    /// The size of a read that a WAL write may have to wait for: a multiple of the page size, and
+    /// by default a whole segment.
+    pub min_read_length: usize,
+    read_length: usize,
+    /// The WAL's durable position at the previous read.
+    observed_position: u64,
     buffer: AlignedBuffer,
     /// The prefix of the open segment that `buffer` holds.
     buffered_length: usize,
@@ -28,8 +34,16 @@ pub struct WalReader<'a, F: FileSystem> {
 impl<'a, F: FileSystem> WalReader<'a, F> {
     pub fn new(wal: &'a Wal<F>, position: u64) -> Self {
         let buffer = AlignedBuffer::new(wal.segment_bytes as usize);
-        let read_length = buffer.len();
-        Self { wal, position, read_length, buffer, buffered_length: 0, open_segment: None }
+        Self {
+            wal,
+            position,
+            min_read_length: buffer.len(),
+            read_length: 0,
+            observed_position: 0,
+            buffer,
+            buffered_length: 0,
+            open_segment: None,
+        }
     }
 
     /// Returns the next complete batch that starts before `end_position`. `None` with `position`
@@ -86,7 +100,22 @@ impl<'a, F: FileSystem> WalReader<'a, F> {
             }
         };
         let offset = (position % self.wal.segment_bytes) as usize;
-        while self.buffered_length < self.buffer.len().min(offset + MAX_FRAME_LENGTH) {
+        let holds_frame = |bytes: &[u8]| {
+            bytes.len() > offset
+                && bytes.len()
+                    >= offset + HEADER_LENGTH + Frame::peek_payload_length(&bytes[offset..])
+        };
+        while self.buffered_length < self.buffer.len()
+            && !holds_frame(&self.buffer[..self.buffered_length])
+        {
+            // Reads grow while nothing is appended, as when all commits wait for this reader.
+            let durable_position = self.wal.durable_position.get();
+            if std::mem::replace(&mut self.observed_position, durable_position) != durable_position
+            {
+                self.read_length = 0;
+            }
+            self.read_length =
+                (2 * self.read_length).min(MAX_IDLE_READ_LENGTH).max(self.min_read_length);
             let start = self.buffered_length;
             let end = self.buffer.len().min(start + self.read_length);
             file.read_direct(start as u64, &mut self.buffer[start..end])

@@ -3,16 +3,14 @@ use std::io::{IoSlice, Write};
 use memmap2::{Advice, MmapMut};
 
 use super::Wal;
-use super::frame::{Frame, HEADER_LENGTH, MAX_FRAME_LENGTH};
+use super::frame::{Frame, HEADER_LENGTH};
 use crate::error::{IoContext, Result};
 use crate::format::FileKind;
 use crate::fs::{File, FileSystem};
 
-const HUGE_PAGE_BYTES: u64 = 2 << 20;
-
 pub struct WalWriter<F: FileSystem> {
     open_segment: Option<(u64, F::File)>,
-    /// A huge page, if possible: a direct write pins each page and makes it a DMA segment.
+    /// Huge pages, if possible: a direct write pins each page and makes it a DMA segment.
     frame_buffer: MmapMut,
     /// `None` if the current segment was started before the last restart.
     segment_frame_count: Option<u64>,
@@ -20,7 +18,7 @@ pub struct WalWriter<F: FileSystem> {
 
 impl<F: FileSystem> WalWriter<F> {
     pub fn new(wal: &Wal<F>) -> Self {
-        let mut frame_buffer = MmapMut::map_anon(HUGE_PAGE_BYTES.min(wal.segment_bytes) as usize)
+        let mut frame_buffer = MmapMut::map_anon(wal.segment_bytes as usize)
             .expect("cannot allocate the WAL frame buffer");
         _ = frame_buffer.advise(Advice::HugePage);
         // The first write must not wait for the page fault.
@@ -74,7 +72,7 @@ impl<F: FileSystem> WalWriter<F> {
     }
 }
 
-/// Yields each frame with its position. No frame crosses a segment boundary.
+/// Yields each frame with its position. A frame costs a sync, so only a segment boundary ends it.
 fn split_batch(
     batch_length: usize,
     mut position: u64,
@@ -85,7 +83,7 @@ fn split_batch(
         if remaining_length == 0 {
             return None;
         }
-        let capacity = MAX_FRAME_LENGTH.min((segment_bytes - position % segment_bytes) as usize);
+        let capacity = (segment_bytes - position % segment_bytes) as usize;
         let is_first = remaining_length == batch_length;
         let payload_length = remaining_length.min(capacity - HEADER_LENGTH);
         remaining_length -= payload_length;
