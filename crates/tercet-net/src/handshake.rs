@@ -33,6 +33,8 @@ pub enum Service {
     Bus,
     /// The protocol of `Read`, for requests that a client is waiting for.
     UrgentRead,
+    /// The protocol of `Read`, for a replica that catches up. The receiver limits the rate.
+    Copy,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

@@ -241,9 +241,12 @@ impl Appender {
         connection: Connection,
         hello: Hello,
     ) -> io::Result<()> {
-        let Connection { mut sender, receiver } = connection;
+        let Connection { mut sender, mut receiver } = connection;
         let node = hello.storage_node;
         sender.send(&WriterMessage::Hello(hello)).await?;
+        // A replica with a stalled disk accepts connections too. Records sent to it would only
+        // delay its catch-up, so the streams start after its greeting.
+        receiver.receive::<ReplicaMessage>().await?;
         let sender = Arc::new(Mutex::new(Some(sender)));
         // A task of its own, so that an acknowledgement does not make it take the locks.
         let (mut send_task, (waker_sender, task)) = (JoinSet::new(), oneshot::channel());

@@ -1,6 +1,5 @@
 //! The append connection: fences, attachments, records and commit LSNs.
 
-use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
@@ -165,8 +164,7 @@ impl Replica {
 
     fn remove_stream(&mut self, slot: Slot) -> Option<Stream> {
         let stream = self.slots.get_mut(slot)?.stream.take()?;
-        let lengths = stream.held_records.iter().map(|record| record.as_bytes().len());
-        self.held_bytes -= lengths.sum::<usize>();
+        self.held_bytes -= stream.held_records.byte_count();
         Some(stream)
     }
 
@@ -254,7 +252,7 @@ impl Replica {
             is_claim: next_lsn == start.lsn,
             is_fence_queued: true,
             commit_lsn: 0,
-            held_records: VecDeque::new(),
+            held_records: Default::default(),
         });
         state.mark_changed(&mut self.queue);
         if state.count_missing_records() > 0 {
@@ -321,16 +319,16 @@ impl Replica {
         if header.lsn == state.log.last_lsn + 1 && !is_receiving_snapshot {
             state.append_record(record, &mut self.queue);
         } else if header.lsn > state.log.last_lsn {
+            stream.held_records.push_record(&record);
+            self.held_bytes += length;
+            // Detaching the slot instead would void the rest of a copy in progress.
+            if !is_receiving_snapshot && self.held_bytes > self.limits.max_held_bytes / 16 {
+                self.held_bytes -= stream.discard_committed_records();
+            }
             // Slots that wait for their turn must leave memory for those being transferred, whose
             // peers may fold these records before the transfer ends.
             let divisor = if is_receiving_snapshot { 1 } else { 4 };
-            if self.held_bytes + length > self.limits.max_held_bytes / divisor {
-                return Ok(false);
-            }
-            // The copy frees the message's buffer, which `held_bytes` does not count.
-            let mut encoded = Bytes::copy_from_slice(record.as_bytes());
-            stream.held_records.push_back(Record::decode(&mut encoded).expect("a valid record"));
-            self.held_bytes += length;
+            return Ok(self.held_bytes <= self.limits.max_held_bytes / divisor);
         }
         Ok(true)
     }

@@ -16,6 +16,9 @@ use crate::{EpochHistory, HashRange, Lsn, NodeId, Record, RecordKind, Slot, Time
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 const LEARNER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Exceeds the 100 ms after which an idle owner sends its commit LSNs.
+const URGENCY_CHECK_INTERVAL: Duration = Duration::from_millis(150);
+const PREFETCH_DISTANCE: usize = 8;
 
 /// The `request_id` of a read request that the replica sends to a peer.
 pub type CopyId = u64;
@@ -54,6 +57,10 @@ pub(super) struct CatchUp {
     copies: BTreeMap<CopyId, ActiveCopy>,
     last_copy_id: CopyId,
     deadline: Option<Time>,
+    is_urgent: bool,
+    next_urgency_check: Time,
+    /// The last record of each pending slot that was uncommitted at the previous check.
+    uncommitted_records: Vec<(Slot, Lsn)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -200,15 +207,39 @@ impl Replica {
         self.catch_up.copies.contains_key(&id)
     }
 
-    /// Whether commits may be waiting for the request, because it serves a member whose peer is
-    /// down. The driver does not limit the rate of such a request.
-    pub fn is_copy_urgent(&self, id: CopyId) -> bool {
+    /// Whether the same records are requested from every peer.
+    pub fn is_copy_hedged(&self, id: CopyId) -> bool {
+        self.catch_up.copies.get(&id).is_some_and(|copy| copy.kind == CopyKind::ShortGap)
+    }
+
+    /// Whether commits may be waiting for the request, whose rate the driver then does not limit.
+    pub fn poll_copy_urgency(&mut self, id: CopyId, now: Time) -> bool {
+        if now >= self.catch_up.next_urgency_check {
+            self.catch_up.next_urgency_check = now + URGENCY_CHECK_INTERVAL;
+            self.update_urgency();
+        }
         let Some(copy) = self.catch_up.copies.get(&id) else { return false };
-        let lacks_quorum = |state: &SlotReplica| {
-            state.is_member() && state.peers.iter().any(|peer| self.down_nodes.contains(peer))
-        };
-        copy.kind == CopyKind::ShortGap
-            || copy.slots.iter().filter_map(|&slot| self.slots.get(slot)).any(lacks_quorum)
+        let mut states = copy.slots.iter().filter_map(|&slot| self.slots.get(slot));
+        self.is_copy_hedged(id) || (self.catch_up.is_urgent && states.any(SlotReplica::is_member))
+    }
+
+    /// A record that stays uncommitted shows that the peers form no quorum, seconds before the
+    /// controller records one as down, and also if it cannot.
+    fn update_urgency(&mut self) {
+        let CatchUp { pending_slots, uncommitted_records, is_urgent, .. } = &mut self.catch_up;
+        *is_urgent = uncommitted_records.drain(..).any(|(slot, lsn)| {
+            let stream = self.slots.get(slot).and_then(|state| state.stream.as_ref());
+            stream.is_some_and(|stream| stream.commit_lsn < lsn)
+        });
+        for state in pending_slots.iter().filter_map(|&slot| self.slots.get(slot)) {
+            *is_urgent |=
+                state.is_member() && self.down_nodes.iter().any(|node| state.peers.contains(node));
+            if let Some(stream) = &state.stream
+                && stream.commit_lsn + 1 < stream.next_lsn
+            {
+                uncommitted_records.push((state.slot, stream.next_lsn - 1));
+            }
+        }
     }
 
     /// Handles `Records`, `LogEnd` and `Failed`. The driver gives snapshot items to the engine.
@@ -217,10 +248,16 @@ impl Replica {
         let kind = copy.kind;
         match item {
             ReadItem::Records(batch) => {
-                let records = batch.decode().map_while(Result::ok);
-                let records: Vec<Record> =
-                    records.filter(|record| copy.slots.contains(&record.header().slot)).collect();
-                for group in records.chunk_by(|a, b| a.header().slot == b.header().slot) {
+                let records: Vec<Record> = batch.decode().map_while(Result::ok).collect();
+                let groups: Vec<&[Record]> = records
+                    .chunk_by(|a, b| a.header().slot == b.header().slot)
+                    .filter(|group| copy.slots.contains(&group[0].header().slot))
+                    .collect();
+                let mut later_groups = groups.iter().skip(PREFETCH_DISTANCE);
+                for group in &groups {
+                    if let Some(later_group) = later_groups.next() {
+                        self.slots.prefetch_slot(later_group[0].header().slot);
+                    }
                     self.append_copied_records(group, kind == CopyKind::Committed);
                 }
             }

@@ -8,6 +8,7 @@ mod append;
 mod boot;
 mod catch_up;
 mod failure_detector;
+mod held_records;
 mod hosting;
 mod lease;
 mod read;

@@ -1,9 +1,9 @@
 //! One slot's state on one replica.
 
-use std::collections::VecDeque;
 use std::mem::offset_of;
 
 use super::catch_up::SlotCatchUp;
+use super::held_records::HeldRecords;
 use super::lease::SlotLeases;
 use super::{ConnectionId, DiskWrite, ReplicaRole};
 use crate::durable::{LogState, LogWrite};
@@ -43,7 +43,7 @@ pub(super) struct SlotReplica {
 #[repr(C)]
 pub(super) struct Stream {
     /// Consecutive streamed records that cannot be appended yet. Holds the niche of an `Option`.
-    pub held_records: VecDeque<Record>,
+    pub held_records: HeldRecords,
     pub connection: ConnectionId,
     /// The last entry of `history`.
     pub start: LogPosition,
@@ -72,6 +72,11 @@ impl Stream {
         start.is_some_and(|start| {
             start.epoch == position.epoch && is_epoch_start == (start.lsn == position.lsn)
         })
+    }
+
+    /// Extends the gap over the held records that a peer is known to have, and returns their size.
+    pub fn discard_committed_records(&mut self) -> usize {
+        self.held_records.retain_last((self.next_lsn - 1).saturating_sub(self.commit_lsn))
     }
 }
 
@@ -167,28 +172,25 @@ impl SlotReplica {
     /// The number of records that the log lacks before the first one that the stream provides.
     pub fn count_missing_records(&self) -> u64 {
         let Some(stream) = &self.stream else { return 0 };
-        let first_lsn = stream.next_lsn - stream.held_records.len() as u64;
+        let first_lsn = stream.next_lsn - stream.held_records.record_count();
         first_lsn.saturating_sub(self.log.last_lsn + 1)
     }
 
-    /// Appends the held records that now follow the log, and returns the bytes no longer held.
+    /// Appends the held records if they now follow the log, and returns the bytes no longer held.
     pub fn release_held_records(&mut self, queue: &mut WriteQueue) -> usize {
-        let Some(mut stream) = self.stream.take() else { return 0 };
+        let can_release = !self.is_receiving_snapshot && self.count_missing_records() == 0;
+        let Some(stream) = &mut self.stream else { return 0 };
+        let commit_lsn = stream.commit_lsn;
         let mut released_bytes = 0;
-        while !self.is_receiving_snapshot
-            && let Some(record) =
-                stream.held_records.pop_front_if(|held| held.header().lsn <= self.log.last_lsn + 1)
-        {
-            released_bytes += record.as_bytes().len();
-            if record.header().lsn > self.log.last_lsn {
-                self.append_record(record, queue);
+        if can_release {
+            released_bytes = stream.held_records.byte_count();
+            for record in std::mem::take(&mut stream.held_records).into_records() {
+                if record.header().lsn > self.log.last_lsn {
+                    self.append_record(record, queue);
+                }
             }
         }
-        if stream.held_records.is_empty() {
-            stream.held_records.shrink_to_fit();
-        }
-        self.advance_commit(stream.commit_lsn, queue);
-        self.stream = Some(stream);
+        self.advance_commit(commit_lsn, queue);
         released_bytes
     }
 }

@@ -58,6 +58,8 @@ pub(super) async fn serve_connection(
     connection: Connection,
 ) -> anyhow::Result<()> {
     let (reply_sender, replies) = mpsc::channel(MAX_QUEUED_REPLIES);
+    // The greeting shows that this thread is not blocked by the disk. It repeats the initial state.
+    reply_sender.try_send(ReplicaMessage::DiskFull(false))?;
     server.append.reply_queues.lock().insert(id, reply_sender);
     let result = tokio::select! {
         biased;
@@ -101,7 +103,9 @@ pub(super) async fn write_batches(server: Arc<Server>, mut writer: BatchWriter<L
         let needs_sync = writer.take_batch(node);
         _ = state.batch_started.send(());
         // On a full disk the flush may never end, and fences must still be written.
-        while needs_sync && node.engine().is_flush_lagging() && !node.lock_replica().is_disk_full()
+        while needs_sync
+            && (node.engine().is_flush_lagging() || node.engine().is_append_throttled())
+            && !node.lock_replica().is_disk_full()
         {
             std::thread::sleep(FLUSH_POLL_INTERVAL);
         }

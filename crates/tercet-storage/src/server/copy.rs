@@ -20,12 +20,17 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request is ended and installed at this size, because its slots hold streamed records.
 const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
 
-/// See [`compute_gap_budget`].
-const GAP_BYTES_PER_STREAMED_BYTE: u64 = 3;
+/// The most bytes of copied records that wait for the next WAL batch.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// Urgency is checked again after the wait for this many bytes.
+const MAX_CHARGED_BYTES: usize = 512 << 10;
+
+/// See [`GapRate`].
+const GAP_BYTES_PER_STREAMED_BYTE: f64 = 3.0;
 const INITIAL_GAP_BYTES_PER_SECOND: f64 = 8e6;
 const GAP_RATE_INCREASE_PER_SECOND: f64 = 2e6;
-const UNLIMITED_GAP_BYTES: u64 = 4 << 20;
-const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Records that queued during a stall arrive within this time, and do not show the write rate.
+const BACKLOG_DURATION: Duration = Duration::from_secs(1);
 
 impl Server {
     pub(super) async fn connect_to_peer(
@@ -33,17 +38,25 @@ impl Server {
         peer: NodeId,
         service: Service,
     ) -> io::Result<Connection> {
+        timeout(CONNECT_TIMEOUT, self.connect_without_timeout(peer, service)).await?
+    }
+
+    async fn connect_without_timeout(
+        &self,
+        peer: NodeId,
+        service: Service,
+    ) -> io::Result<Connection> {
         let topology = self.controller.get_topology();
         let node = topology.storage_nodes.get(&peer).ok_or(io::ErrorKind::NotFound)?;
-        timeout(CONNECT_TIMEOUT, self.network.connect(&node.address, service)).await?
+        self.network.connect(&node.address, service).await
     }
 }
 
 pub(super) fn spawn_copy(server: &Arc<Server>, request: ReadRequest) {
-    let (runtime, server) = (&server.read_runtime, server.clone());
+    let (runtime, server) = (&server.copy_runtime, server.clone());
     runtime.spawn_blocking(move || {
         let mut receiver = CopyReceiver::new(request.request_id);
-        let result = server.read_runtime.block_on(receive_copy(&server, &request, &mut receiver));
+        let result = server.copy_runtime.block_on(receive_copy(&server, &request, &mut receiver));
         match result.map_err(anyhow::Error::downcast::<EngineError>) {
             Ok(()) => {}
             Err(Ok(error)) => server.handle_engine_error("catch-up", error),
@@ -64,64 +77,97 @@ async fn receive_copy(
     request: &ReadRequest,
     receiver: &mut CopyReceiver<LocalFileSystem>,
 ) -> anyhow::Result<()> {
-    let node = &server.node;
-    let mut connection = server.connect_to_peer(request.storage_node, Service::Read).await?;
+    let (node, id) = (&server.node, request.request_id);
+    // A hedged request has no other peer to fail over to.
+    let is_hedged = node.lock_replica().is_copy_hedged(id);
+    let connect_timeout = if is_hedged { RESPONSE_TIMEOUT } else { CONNECT_TIMEOUT };
+    let connection = server.connect_without_timeout(request.storage_node, Service::Copy);
+    let mut connection = timeout(connect_timeout, connection).await??;
     timeout(RESPONSE_TIMEOUT, connection.send(request)).await??;
-    let count_streamed_bytes = || node.lock_replica().counters().streamed_bytes;
-    let is_urgent = || node.lock_replica().is_copy_urgent(request.request_id);
-    let (start_time, initial_streamed_bytes) = (Instant::now(), count_streamed_bytes());
+
     // A learner has no stream from which to tell the write rate.
     let is_gap = matches!(request.operation, ReadOperation::ReadLog { committed_only: false, .. });
-    let get_gap_budget = || {
-        compute_gap_budget(start_time.elapsed(), count_streamed_bytes() - initial_streamed_bytes)
+    let (start_time, mut gap_rate) = (Instant::now(), GapRate::default());
+    let mut get_max_rate = || match is_gap {
+        true => gap_rate
+            .compute_rate(start_time.elapsed(), node.lock_replica().counters().streamed_bytes),
+        false => u64::MAX,
     };
+    let mut queued_bytes = 0;
     loop {
         let response: ReadResponse = timeout(RESPONSE_TIMEOUT, connection.receive()).await??;
         let previous_bytes = receiver.received_bytes();
         receiver.handle_items(node, response.items, read_clock())?;
-        let response_bytes = receiver.received_bytes() - previous_bytes;
+        let mut response_bytes = receiver.received_bytes() - previous_bytes;
         server.metrics.copied_bytes.inc_by(response_bytes as u64);
         if response.is_last
             || receiver.complete_snapshot_bytes() >= MAX_SNAPSHOT_BYTES
-            || !node.lock_replica().is_copy_active(request.request_id)
+            || !node.lock_replica().is_copy_active(id)
         {
             return Ok(());
         }
         if matches!(request.operation, ReadOperation::ReadLog { .. }) {
-            server.append.wait_for_batch().await;
+            server.append.request_batch();
+            queued_bytes += response_bytes;
+            if queued_bytes >= MAX_QUEUED_BYTES {
+                queued_bytes = 0;
+                server.append.wait_for_batch().await;
+            }
         }
-        if !is_urgent() {
-            server.copy_limiter.wait_for_budget(response_bytes);
-        }
-        while is_gap && receiver.received_bytes() as u64 > get_gap_budget() && !is_urgent() {
-            std::thread::sleep(BUDGET_POLL_INTERVAL);
+        while response_bytes > 0 && !node.lock_replica().poll_copy_urgency(id, read_clock()) {
+            let byte_count = response_bytes.min(MAX_CHARGED_BYTES);
+            server.copy_limiter.wait_for_budget_at_rate(byte_count, get_max_rate());
+            response_bytes -= byte_count;
         }
     }
 }
 
-/// Returns how many bytes a member may have copied. The peer reads them from the disk that every
-/// commit now waits for, so the copy is only a few times as fast as the writes. It accelerates,
-/// which bounds the time for a large gap on a quiet node (`journal/latency-disk-faults.md`).
-fn compute_gap_budget(elapsed: Duration, streamed_bytes: u64) -> u64 {
-    let seconds = elapsed.as_secs_f64();
-    let mean_rate = INITIAL_GAP_BYTES_PER_SECOND + GAP_RATE_INCREASE_PER_SECOND * seconds / 2.0;
-    UNLIMITED_GAP_BYTES
-        + GAP_BYTES_PER_STREAMED_BYTE * streamed_bytes
-        + (mean_rate * seconds) as u64
+/// The rate at which a member copies a gap. The peer reads from the disk that every commit now
+/// waits for, so the copy is only a few times as fast as the writes. It accelerates, which bounds
+/// the time for a large gap on a quiet node (`journal/latency-disk-faults.md`).
+#[derive(Default)]
+struct GapRate {
+    initial_streamed_bytes: Option<u64>,
+}
+
+impl GapRate {
+    /// Returns bytes per second. `streamed_bytes` is the node's total.
+    fn compute_rate(&mut self, elapsed: Duration, streamed_bytes: u64) -> u64 {
+        let write_rate = elapsed.checked_sub(BACKLOG_DURATION).map_or(0.0, |duration| {
+            let byte_count =
+                streamed_bytes - *self.initial_streamed_bytes.get_or_insert(streamed_bytes);
+            byte_count as f64 / duration.as_secs_f64().max(1.0)
+        });
+        (GAP_BYTES_PER_STREAMED_BYTE * write_rate
+            + INITIAL_GAP_BYTES_PER_SECOND
+            + GAP_RATE_INCREASE_PER_SECOND * elapsed.as_secs_f64()) as u64
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// `get_streamed_bytes` takes the elapsed seconds.
+    fn sum_copied_bytes(second_count: u64, get_streamed_bytes: impl Fn(u64) -> u64) -> u64 {
+        let mut rate = GapRate::default();
+        (0..second_count)
+            .map(|second| {
+                rate.compute_rate(Duration::from_secs(second), get_streamed_bytes(second))
+            })
+            .sum()
+    }
+
     #[test]
-    fn gap_budget_covers_a_minute_of_writes_within_20_seconds() {
+    fn gap_rate_covers_a_minute_of_writes_within_25_seconds() {
         for write_rate in [1_000, 4_000_000, 50_000_000] {
-            assert!(
-                compute_gap_budget(Duration::from_secs(20), 20 * write_rate) >= 60 * write_rate
-            );
+            assert!(sum_copied_bytes(25, |second| second * write_rate) >= 60 * write_rate);
         }
-        assert!(compute_gap_budget(Duration::from_secs(1), 4_000_000) < 30_000_000);
-        assert!(compute_gap_budget(Duration::from_secs(45), 0) > 2 << 30);
+        assert!(sum_copied_bytes(45, |_| 0) > 2 << 30);
+    }
+
+    #[test]
+    fn backlog_of_a_stall_does_not_raise_the_gap_rate() {
+        assert!(sum_copied_bytes(3, |second| second.min(1) * 100_000_000) <= 30_000_000);
     }
 }

@@ -4,7 +4,8 @@
 //! |---|---|---|
 //! | main | accepting, leases, topology, reports, metrics | never |
 //! | `append` | append connections and the WAL write | yes |
-//! | `read` and its pool | read connections and copies from peers | the pool only |
+//! | `read` and its pool | read connections | the pool only |
+//! | `copy` and its pool | copies to and from peers | the pool only |
 //! | `fetch` and its workers | fetches of keys that clients wait for | the workers only |
 //! | one per background task | see [`background`] | yes |
 
@@ -54,6 +55,8 @@ struct Server {
     append_runtime: Handle,
     read_runtime: Handle,
     urgent_read_runtime: Handle,
+    /// Has normal priority, because commits can come to depend on any copy.
+    copy_runtime: Handle,
     fetch_jobs: crossbeam_channel::Sender<fetch::FetchJob>,
     append: AppendState,
     background: BackgroundState,
@@ -119,6 +122,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         append_runtime: spawn_runtime("append")?,
         read_runtime: spawn_runtime("read")?,
         urgent_read_runtime: spawn_runtime("fetch")?,
+        copy_runtime: spawn_runtime("copy")?,
         fetch_jobs,
         append: AppendState::default(),
         background: BackgroundState::new(&config, release_queue),
@@ -130,6 +134,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     });
     started_server.get_or_init(|| server.clone());
     listener.set_runtime(Service::Append, server.append_runtime.clone());
+    listener.set_runtime(Service::Copy, server.copy_runtime.clone());
     listener.set_runtime(Service::Read, server.read_runtime.clone());
     listener.set_runtime(Service::UrgentRead, server.urgent_read_runtime.clone());
     server.read_runtime.spawn(async { lower_thread_priority() });
@@ -183,6 +188,7 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
             Service::Append => server.append_runtime.clone(),
             Service::Read | Service::StorageControl => server.read_runtime.clone(),
             Service::UrgentRead => server.urgent_read_runtime.clone(),
+            Service::Copy => server.copy_runtime.clone(),
             _ => Handle::current(),
         };
         let server = server.clone();
@@ -190,7 +196,7 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
             let result = match preamble.service {
                 Service::Append => append::serve_connection(&server, id, connection).await,
                 Service::Lease => lease::serve_connection(&server, id, connection).await,
-                Service::Read | Service::UrgentRead => {
+                Service::Read | Service::UrgentRead | Service::Copy => {
                     read::serve_connection(&server, preamble.service, connection).await
                 }
                 Service::StorageControl => control::serve_connection(&server, connection).await,

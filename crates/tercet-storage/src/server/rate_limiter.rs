@@ -29,12 +29,18 @@ impl RateLimiter {
     }
 
     pub fn wait_for_budget(&self, byte_count: usize) {
-        std::thread::sleep(self.charge_bytes(byte_count, Instant::now()));
+        self.wait_for_budget_at_rate(byte_count, u64::MAX);
     }
 
-    fn charge_bytes(&self, byte_count: usize, now: Instant) -> Duration {
+    /// Charges `byte_count` at `max_rate` bytes per second, if that is below the limiter's rate.
+    pub fn wait_for_budget_at_rate(&self, byte_count: usize, max_rate: u64) {
+        std::thread::sleep(self.charge_bytes(byte_count, max_rate, Instant::now()));
+    }
+
+    fn charge_bytes(&self, byte_count: usize, max_rate: u64, now: Instant) -> Duration {
         let mut state = self.0.lock();
-        let cost = Duration::from_secs_f64(byte_count as f64 / state.bytes_per_second as f64);
+        let rate = state.bytes_per_second.min(max_rate);
+        let cost = Duration::from_secs_f64(byte_count as f64 / rate as f64);
         state.ready_time = state.ready_time.max(now) + cost;
         (state.ready_time - now).saturating_sub(BURST_DURATION)
     }
@@ -48,7 +54,9 @@ mod tests {
     fn idle_time_does_not_accumulate_budget() {
         let limiter = RateLimiter::new(1000);
         let now = Instant::now() + Duration::from_secs(60);
-        assert_eq!(limiter.charge_bytes(1000, now), Duration::from_secs(1) - BURST_DURATION);
-        assert_eq!(limiter.charge_bytes(1000, now), Duration::from_secs(2) - BURST_DURATION);
+        for (max_rate, expected_seconds) in [(u64::MAX, 1), (u64::MAX, 2), (500, 4)] {
+            let expected = Duration::from_secs(expected_seconds) - BURST_DURATION;
+            assert_eq!(limiter.charge_bytes(1000, max_rate, now), expected);
+        }
     }
 }

@@ -186,3 +186,43 @@ fn corrupt_slot_closes_gap_before_repair() {
     harness.receive_records(&request, claimant.starts, 3..=4);
     assert_eq!(harness.sync().acknowledgements, [(2, 5)]);
 }
+
+#[test]
+fn copy_continues_when_committed_records_exceed_the_held_limit() {
+    let (mut harness, owner) = Harness::with_records(2);
+    harness.replica.limits.max_held_bytes = 1000;
+    harness.attach(owner, 500);
+    let request = harness.wait_for_request();
+    for lsn in 500..600 {
+        harness.commit(owner, lsn - 2);
+        harness.append(owner, [lsn]);
+        assert!(harness.replica.get_status().held_bytes <= 250);
+    }
+    assert_eq!(harness.sync(), Replies::default());
+
+    // The last two records are uncommitted, so the peer need not have them.
+    harness.receive_records(&request, owner.starts, 3..598);
+    assert_eq!(harness.sync().acknowledgements, [(1, 599)]);
+    assert_eq!(harness.replica.get_status().held_bytes, 0);
+}
+
+#[test]
+fn copy_is_urgent_while_a_record_stays_uncommitted_or_a_peer_is_down() {
+    let (mut harness, owner) = Harness::with_records(2);
+    harness.attach(owner, 500);
+    let id = harness.wait_for_request().request_id;
+    let poll_urgency = |harness: &mut Harness| {
+        harness.advance_ms(150);
+        harness.replica.poll_copy_urgency(id, harness.now)
+    };
+    for lsn in 500..503 {
+        harness.commit(owner, lsn - 1);
+        harness.append(owner, [lsn]);
+        assert!(!poll_urgency(&mut harness));
+    }
+    assert!(poll_urgency(&mut harness));
+    harness.commit(owner, 502);
+    assert!(!poll_urgency(&mut harness));
+    harness.publish_topology(&PEERS[1..]);
+    assert!(poll_urgency(&mut harness));
+}
