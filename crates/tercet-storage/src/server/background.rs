@@ -5,8 +5,9 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tercet_cluster::STORAGE_REPORT_INTERVAL;
 use tercet_engine::fs::{LocalFileSystem, PAGE_SIZE, ReleaseQueue};
 use tercet_engine::{Engine, Result};
@@ -27,6 +28,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(10);
 const WRITE_AMPLIFICATION_BUDGET: f64 = 5.0;
 /// Compaction that lags is this much faster, and does not pause.
 const LAGGING_RATE_FACTOR: usize = 2;
+const SUSPENSION_DURATION: Duration = Duration::from_millis(500);
 /// Above this append rate, background I/O is spread out, so that few WAL writes queue behind it.
 const MAX_IDLE_APPEND_RATE: f64 = 100e3;
 const BUSY_RATE_DIVISOR: u64 = 8;
@@ -47,6 +49,7 @@ pub(super) struct BackgroundState {
     pending_pause_ns: AtomicU64,
     /// The bytes per second at which compaction keeps up.
     needed_rate: AtomicU64,
+    compaction_resume_time: Mutex<Instant>,
     wal_thread: OnceLock<Thread>,
     flush_thread: OnceLock<Thread>,
 }
@@ -58,6 +61,7 @@ impl BackgroundState {
             limiter: RateLimiter::new(config.background_io_rate.as_u64()),
             pending_pause_ns: AtomicU64::new(0),
             needed_rate: AtomicU64::new(0),
+            compaction_resume_time: Mutex::new(Instant::now()),
             wal_thread: OnceLock::new(),
             flush_thread: OnceLock::new(),
         }
@@ -74,6 +78,19 @@ impl BackgroundState {
         if engine.needs_flush_step() {
             self.flush_thread.wait().unpark();
         }
+    }
+
+    /// Leaves the disk to a copy that commits wait for, unless compaction lags.
+    pub fn suspend_compaction(&self) {
+        *self.compaction_resume_time.lock() = Instant::now() + SUSPENSION_DURATION;
+    }
+
+    fn pace_compaction(&self, byte_count: usize) {
+        let get_delay = || self.compaction_resume_time.lock().checked_duration_since(Instant::now());
+        while let Some(delay) = get_delay() {
+            thread::sleep(delay);
+        }
+        self.pace_io(byte_count);
     }
 
     fn pace_io(&self, byte_count: usize) {
@@ -99,7 +116,7 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
             lag_thread.unpark();
             return Ok(false);
         }
-        engine.run_compaction_step(&mut |bytes| server.background.pace_io(bytes))
+        engine.run_compaction_step(&mut |bytes| server.background.pace_compaction(bytes))
     })?;
     let wal_thread = spawn_task(server, "wal-segments", IDLE_POLL_INTERVAL, |server| {
         server.node.engine().run_wal_step()

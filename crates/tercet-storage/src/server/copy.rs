@@ -93,6 +93,7 @@ async fn receive_copy(
             .compute_rate(start_time.elapsed(), node.lock_replica().counters().streamed_bytes),
         false => u64::MAX,
     };
+    let is_urgent = || node.lock_replica().poll_copy_urgency(id, read_clock());
     let mut queued_bytes = 0;
     loop {
         let response: ReadResponse = timeout(RESPONSE_TIMEOUT, connection.receive()).await??;
@@ -114,10 +115,13 @@ async fn receive_copy(
                 server.append.wait_for_batch().await;
             }
         }
-        while response_bytes > 0 && !node.lock_replica().poll_copy_urgency(id, read_clock()) {
+        while response_bytes > 0 && !is_urgent() {
             let byte_count = response_bytes.min(MAX_CHARGED_BYTES);
             server.copy_limiter.wait_for_budget_at_rate(byte_count, get_max_rate());
             response_bytes -= byte_count;
+        }
+        if is_gap && is_urgent() {
+            server.background.suspend_compaction();
         }
     }
 }
