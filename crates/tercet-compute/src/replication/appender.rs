@@ -13,7 +13,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tercet_log::message::{Hello, SlotProgress, WriterMessage};
+use tercet_log::message::{Hello, ReplicaMessage, SlotProgress, WriterMessage};
 use tercet_log::writer::{Claim, Event, OutgoingNotice, SlotStatus, Writer};
 use tercet_log::{DiskMark, Epoch, NodeId, RecordHeader, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_net::{Connection, Receiver, Sender};

@@ -83,7 +83,7 @@ impl RecordSorter {
 impl<F: FileSystem> Engine<F> {
     /// Emits each slot's durable records from the given LSN on, then `LogEnd`, or `Failed` with
     /// `TooOld` if a record is neither in memory nor readable from the WAL. One pass over the WAL
-    /// serves all slots. `Break` cancels the read.
+    /// serves all slots, and reports its progress with empty `Records` items. `Break` cancels the read.
     pub fn read_log(
         &self,
         starts: &[(Slot, Lsn)],
@@ -159,14 +159,24 @@ impl<F: FileSystem> Engine<F> {
         let end_position = self.shared.flushed_position.get();
         let mut reader = WalReader::new(wal, end_position);
         reader.min_read_length = self.shared.config.scan_read_bytes.next_multiple_of(PAGE_SIZE);
-        let starts = ranges.iter().map(|(&slot, range)| (slot, range.next_lsn)).collect();
-        reader.position = self.shared.wal_index.find_start_position(wal, starts, &mut reader)?;
+        let mut starts = ranges.iter().map(|(&slot, range)| (slot, range.next_lsn)).collect();
+        reader.position =
+            self.shared.wal_index.find_start_position(wal, &mut starts, &mut reader)?;
+        // The reader can start on their snapshots without waiting for the pass.
+        for (slot, _) in starts {
+            ranges.remove(&slot);
+            output.end_items.push(ReadItem::Failed { slot, error: ReadError::TooOld });
+        }
+        output.emit_items();
+        if ranges.is_empty() {
+            return Ok(());
+        }
         let mut min_lsns = vec![Lsn::MAX; SLOT_COUNT];
         for (&slot, range) in &*ranges {
             min_lsns[usize::from(slot)] = range.next_lsn;
         }
         let max_sorted_bytes = MAX_SORTED_BYTES.min(self.shared.config.memtable_bytes as usize / 4);
-        let mut sorter = RecordSorter::default();
+        let (mut sorter, mut reported_position) = (RecordSorter::default(), reader.position);
         let result = loop {
             match reader.read_batch(end_position) {
                 Ok(Some(batch)) if !output.is_cancelled => decode_records(batch)
@@ -178,6 +188,10 @@ impl<F: FileSystem> Engine<F> {
             }
             if sorter.encoded.len() >= max_sorted_bytes {
                 sorter.emit_records(ranges, output);
+            }
+            if reader.position - reported_position >= self.shared.config.max_unflushed_wal_bytes {
+                reported_position = reader.position;
+                output.emit_item(ReadItem::Records(RecordBatch::default()));
             }
         };
         sorter.emit_records(ranges, output);
@@ -205,8 +219,12 @@ impl LogOutput<'_> {
     fn emit_items(&mut self) {
         let records = std::mem::take(&mut self.records);
         let records = (!records.is_empty()).then(|| ReadItem::Records(RecordBatch(records.into())));
-        for item in records.into_iter().chain(self.end_items.drain(..)) {
-            self.is_cancelled = self.is_cancelled || (self.emit)(item).is_break();
+        for item in records.into_iter().chain(std::mem::take(&mut self.end_items)) {
+            self.emit_item(item);
         }
+    }
+
+    fn emit_item(&mut self, item: ReadItem) {
+        self.is_cancelled = self.is_cancelled || (self.emit)(item).is_break();
     }
 }

@@ -63,12 +63,12 @@ impl WalIndex {
         flushes.push_back(FlushBoundary { last_lsns, replay_position, end_position });
     }
 
-    /// Returns a position that precedes each of the records `starts` that the WAL still holds.
-    /// They must precede the reader's position.
+    /// Returns a position that precedes each of the records `starts` that the WAL still holds, and
+    /// leaves the others in `starts`. They must precede the reader's position.
     pub(super) fn find_start_position<F: FileSystem>(
         &self,
         wal: &Wal<F>,
-        mut starts: Vec<(Slot, Lsn)>,
+        starts: &mut Vec<(Slot, Lsn)>,
         reader: &mut WalReader<'_, F>,
     ) -> Result<u64> {
         let (mut start_position, mut end_position) = (reader.position, reader.position);

@@ -5,6 +5,7 @@ use tercet_data::hash_member;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_engine::{EngineConfig, EngineError, ScanRequest, Selection};
 use tercet_log::HashRange;
+use tercet_log::message::{ReadError, ReadItem};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
 
 use crate::support::*;
@@ -152,6 +153,27 @@ fn read_log_serves_flushed_records_while_the_wal_is_retained() {
     node.run_background_steps().unwrap();
     let logs = collect_log(&node.engine, &starts, true);
     assert_eq!([0, 2].map(|slot| (logs[&slot].0.len(), logs[&slot].1)), [(0, false), (2, true)]);
+}
+
+/// A reader that times out asks again, so a long silent pass would repeat forever.
+#[test]
+fn read_log_reports_too_old_before_its_pass_and_progress_during_it() {
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), EngineConfig::minimal()).unwrap();
+    node.engine.set_min_retained_wal_bytes(u64::MAX);
+    for (slot, record_count) in [(0, 1), (2, 40), (1, 1), (2, 15)] {
+        for index in 0..record_count {
+            node.commit(slot, [encode_set("key", &generate_bytes(index, 10_000))]).unwrap();
+            node.run_background_steps().unwrap();
+        }
+    }
+    let mut items = Vec::new();
+    node.engine.read_log(&[(0, 1), (1, 1)], true, &mut |item| {
+        items.push(item);
+        std::ops::ControlFlow::Continue(())
+    });
+    let too_old = ReadItem::Failed { slot: 0, error: ReadError::TooOld };
+    assert_eq!(items[..2], [too_old, ReadItem::Records(Default::default())]);
+    assert!(matches!(items.last(), Some(ReadItem::LogEnd { slot: 1, .. })));
 }
 
 #[test]

@@ -169,7 +169,13 @@ impl<F: FileSystem> StorageNode<F> {
             let admission = node_check.and_then(|()| self.lock_replica().admit_log_read(slot));
             admission.inspect_err(|&error| writer.add_failure(slot, error)).is_ok()
         });
-        self.engine.read_log(&starts, committed_only, &mut |item| writer.add_item(item));
+        self.engine.read_log(&starts, committed_only, &mut |item| {
+            // Keeps the reader from timing out while the WAL has nothing for it.
+            if matches!(&item, ReadItem::Records(batch) if batch.0.is_empty()) {
+                writer.send_response(false);
+            }
+            writer.add_item(item)
+        });
     }
 }
 

@@ -5,9 +5,9 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{RwLock, RwLockReadGuard};
 use tercet_cluster::STORAGE_REPORT_INTERVAL;
 use tercet_engine::fs::{LocalFileSystem, PAGE_SIZE, ReleaseQueue};
 use tercet_engine::{Engine, Result};
@@ -28,7 +28,6 @@ const MAX_PAUSE: Duration = Duration::from_millis(10);
 const WRITE_AMPLIFICATION_BUDGET: f64 = 5.0;
 /// Compaction that lags is this much faster, and does not pause.
 const LAGGING_RATE_FACTOR: usize = 2;
-const SUSPENSION_DURATION: Duration = Duration::from_millis(500);
 /// Above this append rate, background I/O is spread out, so that few WAL writes queue behind it.
 const MAX_IDLE_APPEND_RATE: f64 = 100e3;
 const BUSY_RATE_DIVISOR: u64 = 8;
@@ -49,7 +48,8 @@ pub(super) struct BackgroundState {
     pending_pause_ns: AtomicU64,
     /// The bytes per second at which compaction keeps up.
     needed_rate: AtomicU64,
-    compaction_resume_time: Mutex<Instant>,
+    /// Each reader suspends compaction.
+    compaction_gate: RwLock<()>,
     wal_thread: OnceLock<Thread>,
     flush_thread: OnceLock<Thread>,
 }
@@ -61,7 +61,7 @@ impl BackgroundState {
             limiter: RateLimiter::new(config.background_io_rate.as_u64()),
             pending_pause_ns: AtomicU64::new(0),
             needed_rate: AtomicU64::new(0),
-            compaction_resume_time: Mutex::new(Instant::now()),
+            compaction_gate: RwLock::default(),
             wal_thread: OnceLock::new(),
             flush_thread: OnceLock::new(),
         }
@@ -81,15 +81,12 @@ impl BackgroundState {
     }
 
     /// Leaves the disk to a copy that commits wait for, unless compaction lags.
-    pub fn suspend_compaction(&self) {
-        *self.compaction_resume_time.lock() = Instant::now() + SUSPENSION_DURATION;
+    pub fn suspend_compaction(&self) -> RwLockReadGuard<'_, ()> {
+        self.compaction_gate.read_recursive()
     }
 
     fn pace_compaction(&self, byte_count: usize) {
-        let get_delay = || self.compaction_resume_time.lock().checked_duration_since(Instant::now());
-        while let Some(delay) = get_delay() {
-            thread::sleep(delay);
-        }
+        drop(self.compaction_gate.write());
         self.pace_io(byte_count);
     }
 

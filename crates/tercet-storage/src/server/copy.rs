@@ -94,6 +94,7 @@ async fn receive_copy(
         false => u64::MAX,
     };
     let is_urgent = || node.lock_replica().poll_copy_urgency(id, read_clock());
+    let mut _suspension = None;
     let mut queued_bytes = 0;
     loop {
         let response: ReadResponse = timeout(RESPONSE_TIMEOUT, connection.receive()).await??;
@@ -120,9 +121,7 @@ async fn receive_copy(
             server.copy_limiter.wait_for_budget_at_rate(byte_count, get_max_rate());
             response_bytes -= byte_count;
         }
-        if is_gap && is_urgent() {
-            server.background.suspend_compaction();
-        }
+        _suspension = (is_gap && is_urgent()).then(|| server.background.suspend_compaction());
     }
 }
 
