@@ -40,7 +40,7 @@ impl Default for EngineConfig {
             max_unflushed_wal_bytes: 128 * MIB,
             max_retained_wal_bytes: 4096 * MIB,
             checkpoint_min_tail_bytes: 0,
-            max_space_overhead_percent: 50,
+            max_space_overhead_percent: 45,
             merge_fan_in: 8,
             block_bytes: 16 << 10,
             scan_read_bytes: 128 << 10,

@@ -5,10 +5,10 @@ use crate::fs::FileSystem;
 use crate::statistics::{Counters, SharedU64};
 
 /// Thresholds of the garbage, relative to its budget.
-const LAGGING_PERCENT: u64 = 125;
+const LAGGING_PERCENT: u64 = 105;
 const THROTTLING_PERCENT: u64 = 400;
 /// The bytes that a step must read for each byte appended. At `THROTTLING_PERCENT` and the default
-/// budget a checkpoint frees two thirds of its input. A merge may free nothing.
+/// budget a checkpoint frees 64% of its input. A merge may free nothing.
 const CHECKPOINT_READ_RATIO: u64 = 2;
 const MERGE_READ_RATIO: u64 = 8;
 /// A step admits the memtable size divided by this before it has read anything.

@@ -134,8 +134,11 @@ impl Planner {
         let usage = SpaceUsage::measure(slots, config, policy);
         let garbage_bytes = usage.garbage_bytes * self.freed_garbage_percent / 100;
         self.live_bytes = usage.section_bytes - garbage_bytes;
-        let backlog_percent = (usage.dead_bytes + garbage_bytes) * 100
-            / compute_budget(self.live_bytes, config, SpacePolicy::Busy);
+        // One flush can exceed the budget before any step starts.
+        let backlog_bytes =
+            (usage.dead_bytes + garbage_bytes).saturating_sub(config.memtable_bytes);
+        let backlog_percent =
+            backlog_bytes * 100 / compute_budget(self.live_bytes, config, SpacePolicy::Busy);
         let needs_checkpoint = self.start_merges(slots, config, &usage) || usage.is_over_budget;
         let mut tasks = None;
         // If unmerged garbage exceeds the live data, a checkpoint costs little more than a merge.
