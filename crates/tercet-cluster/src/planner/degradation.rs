@@ -9,7 +9,7 @@ use std::time::Duration;
 use tercet_log::{NodeId, Time};
 
 use super::Round;
-use super::latency_survey::{LatencySurvey, NodeSample, is_majority};
+use super::latency_survey::{LatencySurvey, NodeSample};
 use super::timers::ConditionTimers;
 use crate::LeaderCommand;
 
@@ -145,7 +145,9 @@ impl DegradationDetector {
         let suspected_count =
             candidates.iter().filter(|sample| survey.has_cross_zone_delay(sample)).count();
         let is_zone_selected = |count| {
-            count > 0 && is_majority(count + evacuating_count, samples) && survey.can_absorb(zone)
+            count > 0
+                && survey.is_zone_majority(count + evacuating_count, zone)
+                && survey.can_absorb(zone)
         };
         if is_zone_selected(slow_path_count) {
             return candidates.iter().map(|sample| sample.id).collect();

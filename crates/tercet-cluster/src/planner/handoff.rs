@@ -30,6 +30,8 @@ const RETURN_DELAY: Duration = Duration::from_millis(500);
 /// A node gets its slots back in this many steps, one at a time.
 const RETURN_STEP_COUNT: usize = 4;
 const MIN_RETURN_STEP_SLOT_COUNT: usize = 16;
+/// The next step starts when one slot in this many is left, because large keys can take long.
+const SLOTS_PER_STRAGGLER: usize = 16;
 /// The pause between those steps for a node that was degraded within `RECOVERY_PERIOD`. It is long
 /// enough to detect a recurrence before the next step.
 const RECOVERY_STEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -198,11 +200,16 @@ impl HandoffPlanner {
             .map(|placement| placement.preferred_node)
             .collect();
         self.joining_nodes.retain(|node| incomplete_nodes.contains(node));
-        let busy_targets: BTreeSet<_> =
-            ranges.iter().filter_map(|(_, placement)| Some(placement.handoff?.target)).collect();
+        let mut incoming_slot_counts = BTreeMap::<NodeId, usize>::new();
+        for (range, placement) in ranges {
+            if let Some(handoff) = placement.handoff {
+                *incoming_slot_counts.entry(handoff.target).or_default() += range.slot_count();
+            }
+        }
         let step_slot_count = (SLOT_COUNT / (self.active_nodes.len().max(1) * RETURN_STEP_COUNT)
             + 1)
         .max(MIN_RETURN_STEP_SLOT_COUNT);
+        let max_straggler_count = step_slot_count / SLOTS_PER_STRAGGLER;
         let mut quotas = BTreeMap::new();
         for (range, placement) in ranges {
             let (owner, target) = (placement.assigned_owner.node, placement.preferred_node);
@@ -210,7 +217,7 @@ impl HandoffPlanner {
                 && placement.is_claimed()
                 && placement.handoff.is_none()
                 && !degradation.is_evacuating(owner)
-                && !busy_targets.contains(&target)
+                && incoming_slot_counts.get(&target) <= Some(&max_straggler_count)
                 && available_targets.contains(&target)
                 && !liveness.is_target_blocked(target, placement);
             let is_urgent =

@@ -118,8 +118,13 @@ impl<'a> LatencySurvey<'a> {
             let mut peers = self.liveness.find_connected_nodes(placement.replicas);
             peers.retain(|&id| id != sample.id);
             (self.topology.compute_nodes[&source].is_degraded && !slow_nodes.contains(&source))
-                || is_majority(peers.iter().filter(|id| slow_nodes.contains(id)).count(), &peers)
+                || 2 * peers.iter().filter(|id| slow_nodes.contains(id)).count() > peers.len()
         })
+    }
+
+    /// Nodes that are down count too, or a busy survivor would stand for its zone.
+    pub fn is_zone_majority(&self, count: usize, zone: &str) -> bool {
+        2 * count > self.topology.compute_nodes.values().filter(|node| node.zone == zone).count()
     }
 
     /// Whether the nodes outside `zone` have capacity for its slots.
@@ -128,7 +133,9 @@ impl<'a> LatencySurvey<'a> {
             .iter_samples()
             .filter(|sample| sample.node.zone != zone && sample.node.is_active());
         let nodes = self.topology.compute_nodes.values().filter(|node| !node.is_draining);
-        2 * targets.clone().count() >= nodes.count() && !are_overloaded(targets, self.threshold)
+        2 * targets.clone().filter(|sample| sample.report.partly_resident_slot_count == 0).count()
+            >= nodes.count()
+            && !are_overloaded(targets, self.threshold)
     }
 
     /// Whether few nodes are slow, no slot is moving or loading, and the nodes have capacity.
@@ -162,10 +169,6 @@ impl<'a> LatencySurvey<'a> {
         let targets = self.iter_samples().filter(|sample| targets.contains(&sample.id));
         are_overloaded(targets, round_trip.max(self.min_threshold))
     }
-}
-
-pub fn is_majority<T>(count: usize, population: &[T]) -> bool {
-    2 * count > population.len()
 }
 
 /// Whether a third of the nodes are saturated or above `max_round_trip`. Fewer may just own hot slots.

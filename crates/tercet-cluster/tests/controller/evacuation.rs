@@ -149,6 +149,17 @@ fn assigns_slots_to_degraded_node_when_no_other_is_left() {
 }
 
 #[test]
+fn scale_out_bounds_preloads_and_does_not_wait_for_one_slot() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.add_compute_node("a");
+    cluster.run_until(|cluster| cluster.get_status().slot_counts.in_handoff > 0);
+    let (range, handoff) = cluster.get_topology().slots.project(|placement| placement.handoff)[0];
+    assert_eq!(handoff.preload, Preload::Bounded);
+    cluster.stalled_slot = Some(range.first);
+    assert!(cluster.run_until(|cluster| cluster.count_slots(node) > 3500) < 2 * SECOND);
+}
+
+#[test]
 fn completes_drain_when_target_fails_during_preload() {
     let mut cluster = MockCluster::start(3, 3);
     let node = cluster.get_owner(0);

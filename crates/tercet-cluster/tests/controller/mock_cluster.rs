@@ -48,6 +48,8 @@ pub struct MockCluster {
     pub now: Time,
     pub nodes: BTreeMap<NodeId, MockNode>,
     pub slot_loads: BTreeMap<Slot, SlotLoad>,
+    /// Its preload never ends.
+    pub stalled_slot: Option<Slot>,
     pub planner: Planner,
     /// Real time spent in the planner and the state machine.
     pub controller_time: Duration,
@@ -64,6 +66,7 @@ impl MockCluster {
             now,
             nodes: BTreeMap::new(),
             slot_loads: BTreeMap::new(),
+            stalled_slot: None,
             planner: Planner::new(PlannerConfig::default(), now),
             controller_time: Duration::ZERO,
             delta_byte_count: 0,
@@ -253,11 +256,11 @@ impl MockCluster {
                     if preload == Preload::Evacuation && !owner.is_degraded {
                         continue;
                     }
+                    let ranges = self.stalled_slot.map_or(vec![range], |slot| {
+                        range.subtract(SlotRange::new(slot, slot)).collect()
+                    });
                     let incarnation = self.nodes[&target].incarnation;
-                    (
-                        target,
-                        ClientCommand::HandoffReady { target, incarnation, ranges: vec![range] },
-                    )
+                    (target, ClientCommand::HandoffReady { target, incarnation, ranges })
                 }
                 Some(Handoff { phase: HandoffPhase::Releasing, .. }) => {
                     let Owner { node, epoch, .. } = placement.advertised_owner.unwrap();

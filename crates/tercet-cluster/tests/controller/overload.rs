@@ -183,3 +183,13 @@ fn does_not_evacuate_users_of_slow_replicas() {
     }
     cluster.assert_no_slot_moves(15 * SECOND);
 }
+
+#[test]
+fn does_not_evacuate_zone_while_targets_are_loading() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.iter_zone_mut("a").for_each(|node| node.round_trip = 40 * MILLISECOND);
+    cluster.iter_zone_mut("b").for_each(|node| node.loading_slot_count = 1);
+    cluster.assert_no_slot_moves(30 * SECOND);
+    cluster.iter_zone_mut("b").for_each(|node| node.loading_slot_count = 0);
+    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) < SECOND);
+}

@@ -61,7 +61,7 @@ struct BatchTask {
 impl BatchTask {
     async fn run(self, mut tokens: PreloadTokens) {
         if self.preload == Preload::AllKeys {
-            return self.scan_slots(&mut tokens, None).await;
+            return self.scan_slots(tokens).await;
         }
         // Slots with large keys have no timeout, because they would answer TRYAGAIN.
         let large_keys = self.residency.list_large_keys(&tokens).await;
@@ -72,35 +72,31 @@ impl BatchTask {
             let task = Self { handoff_lock: Arc::default(), ..self.clone() };
             task.send_batch(large_tokens, batch).await;
         };
-        tokio::join!(preload_large_slots, self.scan_slots_in_steps(tokens));
+        tokio::join!(preload_large_slots, self.scan_slots(tokens));
     }
 
-    async fn scan_slots_in_steps(&self, mut tokens: PreloadTokens) {
+    /// Hands slots off as they are loaded or become overdue.
+    async fn scan_slots(&self, mut tokens: PreloadTokens) {
         let step_count =
             if self.preload == Preload::Evacuation { EVACUATION_STEP_COUNT } else { 1 };
-        let slot_count = tokens.len();
-        for step in 1..=step_count {
-            self.scan_slots(&mut tokens, Some(self.start_time + STEP_TIMEOUT * step as u32)).await;
-            let overdue_count =
-                tokens.len().saturating_sub(slot_count * (step_count - step) / step_count);
-            let overdue_tokens = (0..overdue_count).filter_map(|_| tokens.pop_first()).collect();
-            tokio::spawn(self.clone().send_batch(overdue_tokens, ScannedBatch::default()));
-        }
-    }
-
-    /// Removes slots from `tokens` and hands them off as they are loaded, until `deadline`.
-    async fn scan_slots(&self, tokens: &mut PreloadTokens, deadline: Option<Instant>) {
-        while !tokens.is_empty() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
+        let step_slot_count = tokens.len().div_ceil(step_count);
+        let (mut deadline, mut max_remaining_count) =
+            (self.start_time + STEP_TIMEOUT, tokens.len());
+        while !tokens.is_empty() {
             let mut batch = ScannedBatch::default();
-            let scan = self.residency.preload_slots(tokens, &mut batch);
-            match deadline {
-                Some(deadline) => _ = timeout_at(deadline, scan).await,
-                None => scan.await,
+            let scan = self.residency.preload_slots(&tokens, &mut batch);
+            if self.preload == Preload::AllKeys {
+                scan.await;
+            } else if timeout_at(deadline, scan).await.is_err() {
+                deadline += STEP_TIMEOUT;
+                max_remaining_count = max_remaining_count.saturating_sub(step_slot_count);
             }
             tokens.retain(|_, token| token.strong_count() > 0);
-            let loaded_tokens =
+            let mut due_tokens: PreloadTokens =
                 tokens.extract_if(.., |&slot, _| batch.contains_slot(slot)).collect();
-            tokio::spawn(self.clone().send_batch(loaded_tokens, batch));
+            due_tokens
+                .extend((max_remaining_count..tokens.len()).filter_map(|_| tokens.pop_first()));
+            tokio::spawn(self.clone().send_batch(due_tokens, batch));
         }
     }
 

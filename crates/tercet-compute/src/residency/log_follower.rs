@@ -11,7 +11,7 @@ use tercet_data::effect::{EffectClass, EffectError, decode_effects};
 use tercet_log::message::{ReadItem, ReadOperation};
 use tercet_log::{Lsn, REPLICA_COUNT, RecordBatch, Slot};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::{ResidencyManager, ScannedBatch, Snapshot, Snapshots};
 
@@ -21,6 +21,9 @@ const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// The handoff starts once a pass over the new records is this short.
 const SHORT_PASS_DURATION: Duration = Duration::from_millis(5);
 const MAX_PASS_COUNT: u32 = 8;
+/// A pass over flushed records reads the replica's WAL, during which it may flush again. The other
+/// batches must not wait for that.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Clients wait meanwhile. After this long, serving with no key resident is the lesser cost.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -116,12 +119,13 @@ impl ResidencyManager {
             }
         }
         let mut replica = ReplicaChoice::default();
+        let deadline = Instant::now() + UPDATE_TIMEOUT;
         for _ in 0..MAX_PASS_COUNT {
             let start_time = Instant::now();
-            match self.follow_logs(&mut snapshots, replica).await {
-                Ok(()) if start_time.elapsed() < SHORT_PASS_DURATION => break,
-                Ok(()) => {}
-                Err(_) => replica.attempt += 1,
+            match timeout_at(deadline.into(), self.follow_logs(&mut snapshots, replica)).await {
+                Ok(Ok(())) if start_time.elapsed() >= SHORT_PASS_DURATION => {}
+                Ok(Err(_)) => replica.attempt += 1,
+                Ok(Ok(())) | Err(_) => break,
             }
         }
         snapshots

@@ -19,9 +19,10 @@ use super::reader::ReadStream;
 use super::{LARGE_KEY_BYTES, ResidencyManager};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// A batch ends with the first slot that is complete after this long. Slots then move as they are
-/// loaded, and a cancellation discards little.
-const BATCH_SCAN_DURATION: Duration = Duration::from_secs(1);
+/// A batch ends when it has this many slots after this long. Slots then move as they are loaded, and
+/// a cancellation discards little. Each batch gets an epoch, so smaller ones fragment the slot map.
+const BATCH_LIMITS: [(usize, Duration); 2] =
+    [(64, Duration::from_secs(1)), (1, Duration::from_secs(10))];
 
 /// A slot's committed state at `position`.
 pub(crate) struct Snapshot {
@@ -50,6 +51,10 @@ impl ScannedBatch {
     pub fn contains_slot(&self, slot: Slot) -> bool {
         self.snapshots.contains_key(&slot)
     }
+}
+
+fn is_batch_due(snapshots: &Snapshots, start_time: Instant) -> bool {
+    BATCH_LIMITS.iter().any(|&(count, age)| snapshots.len() >= count && start_time.elapsed() >= age)
 }
 
 /// Waits before a repeated `attempt`, and returns the slots that are neither cancelled nor done.
@@ -81,17 +86,17 @@ impl ResidencyManager {
     ) {
         let _permit = self.scan_permits.acquire().await;
         batch.log_buffer = Some(LogBuffer::start(self, tokens.keys().copied()).await);
-        let end_time = Instant::now() + BATCH_SCAN_DURATION;
+        let start_time = Instant::now();
         let snapshots = &mut batch.snapshots;
         for attempt in 0.. {
             let scanned_slots = BTreeSet::from_iter(snapshots.keys().copied());
             let Some(targets) = select_targets(tokens, attempt, &scanned_slots).await else {
                 break;
             };
-            if let Err(error) = self.scan_snapshots(targets, attempt, end_time, snapshots).await {
+            if let Err(error) = self.scan_snapshots(targets, attempt, start_time, snapshots).await {
                 tracing::debug!(%error, "cannot preload slots");
             }
-            if !snapshots.is_empty() && Instant::now() >= end_time {
+            if is_batch_due(snapshots, start_time) {
                 break;
             }
         }
@@ -158,7 +163,7 @@ impl ResidencyManager {
         &self,
         targets: Vec<ReadTarget>,
         attempt: u32,
-        end_time: Instant,
+        start_time: Instant,
         snapshots: &mut Snapshots,
     ) -> io::Result<()> {
         let (first_slot, slot_count) = (targets[0].slot, targets.len());
@@ -174,7 +179,7 @@ impl ResidencyManager {
                 reservation.resize(table.memory_bytes() as u64);
                 let position = ReplayPosition::from_lsn(lsn);
                 snapshots.insert(slot, Snapshot { table, position, _reservation: reservation });
-                if Instant::now() >= end_time {
+                if is_batch_due(snapshots, start_time) {
                     break;
                 }
             }
