@@ -299,12 +299,11 @@ impl ServerContext<'_> {
         let mut position = (start_slot, (start_cursor - u64::from(start_slot)) << CURSOR_SHIFT);
         let (mut keys, mut remaining_count, mut next_cursor) =
             (KeyArray::default(), options.count, 0);
+        let slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
+        let slots = SlotRange { first: slots.first.max(start_slot), ..slots };
+        let empty_slots = &self.node.slots.empty_slots;
         let step = |slot, execution: &mut Execution| {
             let table_cursor = if slot == position.0 { position.1 } else { 0 };
-            if remaining_count == 0 {
-                next_cursor = table_cursor >> CURSOR_SHIFT | u64::from(slot);
-                return Ok(Visit::Stop);
-            }
             let table_cursor = execution.with_transaction(|transaction| {
                 let count = remaining_count.min(SCAN_BATCH_SIZE);
                 transaction.scan(table_cursor, count, |key, value_type| {
@@ -316,10 +315,15 @@ impl ServerContext<'_> {
             })?;
             debug_assert_eq!((table_cursor >> CURSOR_SHIFT) % SLOT_COUNT as u64, 0);
             position = (slot, table_cursor);
-            Ok(if table_cursor == 0 { Visit::NextSlot } else { Visit::RepeatSlot })
+            let later_slots = SlotRange { first: slot + 1, ..slots };
+            next_cursor = match (remaining_count, table_cursor) {
+                (1.., 0) => return Ok(Visit::NextSlot),
+                (1.., _) => return Ok(Visit::RepeatSlot),
+                (0, 0) => empty_slots.iter_others(later_slots).next().map_or(0, u64::from),
+                (0, _) => table_cursor >> CURSOR_SHIFT | u64::from(slot),
+            };
+            Ok(Visit::Stop)
         };
-        let slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
-        let slots = SlotRange { first: slots.first.max(start_slot), ..slots };
         Box::pin(self.read_slots(slots, step)).await?;
         self.reply.write_array_header(2);
         self.reply.write_bulk_integer(next_cursor);
