@@ -32,6 +32,9 @@ pub(crate) struct Worker {
     pub statistics: &'static ThreadStatistics,
     /// A suspended script keeps its interpreter and stack, so a thread may need several.
     pub idle_interpreters: RefCell<Vec<(Interpreter, DefaultStack)>>,
+    /// Held by the one suspended script that continues. Alternating between many after every time
+    /// slice would evict their heaps from the cache.
+    pub script_turn: tokio::sync::Mutex<()>,
     pub prefetcher: RefCell<Prefetcher>,
     buffer_pool: RefCell<BufferPool>,
     thread_index: usize,
@@ -48,6 +51,7 @@ impl Worker {
             node,
             statistics: &node.statistics.threads[thread_index],
             idle_interpreters: RefCell::default(),
+            script_turn: Default::default(),
             prefetcher: RefCell::default(),
             buffer_pool: RefCell::default(),
             thread_index,

@@ -11,6 +11,7 @@ use quanta::Instant;
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec};
 use tercet_resp::ReplyWriter;
 use tercet_scripting::{Abort, PreparedScript, ScriptFlags, ScriptHost};
+use tokio::sync::MutexGuard;
 
 use super::scripting::RunningScript;
 use super::{Origin, ServerContext};
@@ -22,6 +23,8 @@ use crate::worker::TimeSlice;
 
 /// How long a script may run if it delays a handoff of its slot.
 const HANDOFF_TIME_LIMIT: Duration = Duration::from_millis(100);
+/// A script keeps the thread's `script_turn` for this many time slices.
+const TURN_SLICE_COUNT: u32 = 10;
 
 pub(super) struct Host<'a> {
     session: &'a mut SessionState,
@@ -33,6 +36,8 @@ pub(super) struct Host<'a> {
     function_call: Option<&'a [&'a [u8]]>,
     start: Instant,
     time_slice: TimeSlice,
+    /// With the number of time slices that remain.
+    turn: Option<(MutexGuard<'static, ()>, u32)>,
     registration: Option<Arc<RunningScript>>,
     pub abort_error: Option<CommandError>,
     /// The last error reply of a command, which the statistics do not include yet.
@@ -56,6 +61,7 @@ impl<'a> Host<'a> {
             function_call,
             start: Instant::now(),
             time_slice: TimeSlice::start(),
+            turn: None,
             registration: None,
             abort_error: None,
             uncounted_error: None,
@@ -75,7 +81,12 @@ impl<'a> Host<'a> {
             reply: ReplyWriter::new(reply.buffer, reply.protocol),
             origin: Origin::Script,
         };
-        block_on(self.yielder, &self.waker, action(&mut context))
+        // The script may be waiting for a slot whose holder waits for the turn.
+        let suspend = || {
+            self.turn = None;
+            self.yielder.suspend(());
+        };
+        block_on(&self.waker, action(&mut context), suspend)
     }
 
     /// Checks that the script may execute the command. A script without declared keys locks the
@@ -137,7 +148,16 @@ impl<'a> Host<'a> {
         registration.fetch_time.store(self.execution.fetch_time);
         registration.slot.store(self.execution.get_slot());
         self.execution.prepare_suspension();
-        block_on(self.yielder, &self.waker, self.time_slice.yield_if_exhausted());
+        let suspend = || self.yielder.suspend(());
+        let turn = self.turn.take().filter(|&(_, slice_count)| slice_count > 0);
+        block_on(&self.waker, tokio::task::yield_now(), suspend);
+        let (guard, slice_count) = turn.unwrap_or_else(|| {
+            (
+                block_on(&self.waker, self.session.worker.script_turn.lock(), suspend),
+                TURN_SLICE_COUNT,
+            )
+        });
+        (self.turn, self.time_slice) = (Some((guard, slice_count - 1)), TimeSlice::start());
 
         if registration.is_killed.load(Relaxed) {
             let family = registration.get_family();
@@ -222,12 +242,12 @@ impl Drop for Host<'_> {
 
 /// Polls `future` on the script's stack. The connection's task resumes the script on each wake-up.
 #[inline]
-fn block_on<F: Future>(yielder: &Yielder<(), ()>, waker: &Waker, future: F) -> F::Output {
+fn block_on<F: Future>(waker: &Waker, future: F, mut suspend: impl FnMut()) -> F::Output {
     let mut future = pin!(future);
     loop {
         match future.as_mut().poll(&mut Context::from_waker(waker)) {
             Poll::Ready(output) => return output,
-            Poll::Pending => yielder.suspend(()),
+            Poll::Pending => suspend(),
         }
     }
 }

@@ -87,3 +87,18 @@ fn functions_reach_every_node_and_survive_a_restart() {
         cluster.start_supervisor();
     }
 }
+
+#[test]
+fn long_scripts_share_a_thread_even_if_one_waits_for_the_slot_of_another() {
+    let cluster = configure_single_node().threads(1).start();
+    let [mut holder, mut waiter, mut other] = [(); 3].map(|()| Client::connect_to_first(&cluster));
+    holder.send("EVAL 'redis.call(\"EXISTS\", \"k\") while true do end' 1 k");
+    other.wait_for_reply("INFO commandstats", "cmdstat_exists");
+    waiter.send(
+        "EVAL 'for i = 1, 1e6 do end redis.call(\"TIME\") return redis.call(\"INCR\", \"k\")' 0",
+    );
+    other.wait_for_reply("INFO commandstats", "cmdstat_time");
+    other.assert_replies("EVAL 'for i = 1, 1e6 do end return 7' 0\nSCRIPT KILL", "7 | +OK");
+    holder.assert_received("-ERR Script killed by user...");
+    waiter.assert_received("1");
+}
