@@ -63,9 +63,27 @@ wake the other blocked readers, whose retries would wake it again.
 
 ## OBJECT IDLETIME
 
-It returned 0 for every key, which told a clean-up job that all keys were in use. A true value needs a timestamp in each
-entry, which has only a referenced bit, and would restart at every takeover because reads are not logged. It is now an
-error, as in Redis under an LFU policy. That costs one test of redis-py's suite, `test_object`.
+It first returned 0 for every key, which told a clean-up job that all keys were in use, and then an error. A true value needs a
+timestamp in each entry. The benchmark's string takes 286 B of a 288 B block, and the next block size would miss the memory target.
+
+| Option | Result |
+|---|---|
+| Add 3 or 4 bytes | 324 B per string by calculation, against a target of 323. Not built. |
+| Add 2 bytes | Wraps after 18 hours, unless a sweep ages every entry. Not built. |
+| **Add 3 bytes, and shorten the length header from 4 bytes to 2** | 308.6 B per string and 847.6 B per hash, against 308 and 848 before (one run). Lengths from 65,535 move to a prefix. |
+
+A read stores the time only if its second has changed. Reads are not logged, so a new owner counts from when it installed the
+slot. That error is in the safe direction for a clean-up job. OBJECT FREQ stays Redis's error for a policy other than LFU.
+
+## Exclusions that were not Redis internals
+
+| Tests | Decision |
+|---|---|
+| 3 read OBJECT IDLETIME | Implemented, with TOUCH, CLIENT NO-TOUCH and RESTORE IDLETIME. |
+| 7 set `maxmemory`, and 13 more were skipped by their tag | It now lowers every node's limit, and cannot raise it above `--max-memory`, because nodes can differ in size. A limit far below the usage refuses writes at once. Six stay excluded: four select a policy that deletes keys (P1), and two compare the errors of other parameters. |
+| 10 expect BUSY from the whole server | That would let one script fail a node's health checks and its other slots, so it is not the default. `busy-reply-scope node` selects it, and the suite runs with that setting. |
+| A read hides an expired key during CLIENT PAUSE | Stays excluded: without a logged deletion, the next owner's clock could restore the key (I1). |
+| `min-replicas-to-write` refuses a write | Stays excluded: the test needs a server without replicas (P1). |
 
 ## Eleven more Tcl units
 
@@ -82,8 +100,7 @@ its errors. Excluding those would have dropped most key-permission checks, so th
 | `auth`, `info-command`, `latency-monitor`, `pubsubshard`, `quit`, `type/list-2` | Nothing. |
 
 Four earlier exclusions were not Redis internals, and now pass: duplicate, immutable and multiple CONFIG parameters, and
-MIGRATE's flags. Ten still expect the whole server to reply BUSY during a long script. Copying that would let one script fail a node's
-health checks and stop its other slots. The tests tagged `slow` found nothing, so only those of `type/list-2` run by default.
+MIGRATE's flags. The tests tagged `slow` found nothing, so only those of `type/list-2` run by default.
 
 `avg_ttl` is exact, from a sum of deadlines in each slot's table. Sampling, as Redis does, finds nothing when few of a
 slot's keys expire, because there is no separate table of expiring keys.
