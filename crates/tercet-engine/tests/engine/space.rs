@@ -211,3 +211,24 @@ fn small_files_are_combined() {
     }
     assert!((0..300).all(|slot| node.read_keyspace(slot).unwrap().len() == 1));
 }
+
+#[test]
+fn lowering_the_memtable_factor_starts_a_flush_without_pausing_appends() {
+    let config = EngineConfig { max_unflushed_wal_bytes: 1 << 20, ..create_config() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config.clone()).unwrap();
+    let engine = node.engine.clone();
+    let mut fill_memtables = |count| {
+        while engine.get_statistics().memtable_bytes < count * config.memtable_bytes {
+            node.commit(0, [encode_set("key", &generate_bytes(0, 8000))]).unwrap();
+        }
+    };
+    engine.set_memtable_factor(4);
+    fill_memtables(3);
+    assert!(!engine.run_flush_step(&mut |_| {}).unwrap());
+    fill_memtables(4);
+    engine.set_memtable_factor(1);
+    assert!(!engine.is_flush_lagging());
+    assert!(engine.run_flush_step(&mut |_| {}).unwrap());
+    fill_memtables(4);
+    assert!(engine.is_flush_lagging());
+}
