@@ -28,13 +28,6 @@ mod statistics;
 mod tracking;
 mod worker;
 
-#[macro_export]
-macro_rules! tune {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *V.get_or_init(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()))
-    }};
-}
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;

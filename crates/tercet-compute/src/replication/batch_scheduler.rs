@@ -28,6 +28,10 @@ const IGNORED_UNCOMMITTED_COUNT: usize = 16;
 /// Ends the wait for a larger batch, because the uncommitted records may have lost their quorum.
 const SMALL_BATCH_TIMEOUT: Duration = Duration::from_millis(1);
 
+/// Few commits take longer than this multiple of the mean.
+const COMMIT_LATENCY_FACTOR: u32 = 3;
+const MAX_ESTIMATED_COMMIT_LATENCY: Duration = Duration::from_millis(20);
+
 thread_local! {
     static IS_IN_ROUND: Cell<bool> = const { Cell::new(false) };
 }
@@ -62,16 +66,9 @@ struct Policy {
 
 impl Policy {
     fn record_round(&mut self, idle_time: Duration, busy_time: Duration) {
-        self.saturation = (self
-            .saturation
-            .saturating_sub(idle_time * crate::tune!("TP_W", IDLE_TIME_WEIGHT as u64) as u32)
+        self.saturation = (self.saturation.saturating_sub(idle_time * IDLE_TIME_WEIGHT)
             + busy_time)
-            .min(
-                Duration::from_micros(crate::tune!(
-                    "TP_MAXI",
-                    MAX_BUSY_INTERVAL.as_micros() as u64
-                )) * BUSY_TIME_PER_INTERVAL,
-            );
+            .min(MAX_BUSY_INTERVAL * BUSY_TIME_PER_INTERVAL);
     }
 
     fn get_busy_interval(&self) -> Duration {
@@ -84,11 +81,6 @@ impl Policy {
             < batch.uncommitted_count;
         if !is_idle && batch.age < self.get_busy_interval() {
             NextRound::Immediately
-        } else if crate::tune!("TP_IDLE", 0) == 1
-            && batch.staged_count < 256
-            && batch.age + Duration::from_millis(1) < self.get_busy_interval()
-        {
-            NextRound::After(Duration::from_micros(1))
         } else if is_small && batch.age < SMALL_BATCH_TIMEOUT {
             NextRound::After(SMALL_BATCH_TIMEOUT - batch.age)
         } else {
@@ -140,13 +132,10 @@ impl BatchScheduler {
         next_round
     }
 
-    /// How much longer than usual a commit may take because the loop is saturated: the wait for the
-    /// batch, and the queues of the storage nodes.
-    pub fn estimate_queueing_delay(&self) -> Duration {
-        let interval = self.policy.get_busy_interval();
-        interval
-            + (self.appender.get_mean_commit_latency() * crate::tune!("TP_CO", 3) as u32)
-                .min(Duration::from_millis(40))
+    /// A time within which most records commit at the current load.
+    pub fn estimate_commit_delay(&self) -> Duration {
+        let latency = self.appender.get_mean_commit_latency() * COMMIT_LATENCY_FACTOR;
+        self.policy.get_busy_interval() + latency.min(MAX_ESTIMATED_COMMIT_LATENCY)
     }
 }
 

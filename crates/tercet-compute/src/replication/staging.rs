@@ -65,7 +65,6 @@ struct Shard {
 
 pub(super) struct Staging {
     shards: Box<[CachePadded<Mutex<Shard>>]>,
-    due_shard_bytes: usize,
 }
 
 /// The consumer's buffers.
@@ -77,8 +76,7 @@ pub(super) struct StagedBatch {
 
 impl Staging {
     pub fn new(shard_count: usize) -> Self {
-        let shards = (0..shard_count).map(|_| CachePadded::default()).collect();
-        Self { shards, due_shard_bytes: crate::tune!("TP_DUE", DUE_BATCH_BYTES as u64) as usize }
+        Self { shards: (0..shard_count).map(|_| CachePadded::default()).collect() }
     }
 
     #[inline]
@@ -108,7 +106,7 @@ impl Staging {
         }
         match (old_bytes, shard.record_bytes) {
             (_, MAX_BATCH_BYTES..) => BatchState::Full,
-            (_, bytes) if (old_bytes..bytes).contains(&self.due_shard_bytes) => BatchState::Due,
+            (..DUE_BATCH_BYTES, DUE_BATCH_BYTES..) => BatchState::Due,
             (0, _) => BatchState::Started,
             _ => BatchState::Growing,
         }

@@ -30,7 +30,7 @@ use crate::replication::{BatchScheduler, NextRound};
 use crate::session::Session;
 use crate::worker::{TimeSlice, Worker};
 
-/// The longest that ready replies wait for later replies of their batch, once its records are sent.
+/// The longest that ready replies wait for later replies of their batch, once its commit is late.
 const COALESCING_TIMEOUT: Duration = Duration::from_millis(5);
 const MAX_EVENT_COUNT: usize = 32;
 const MAX_READ_BYTES: usize = 128 << 10;
@@ -140,7 +140,7 @@ impl Reactor {
 
         let is_idle = self.queues.iter().all(VecDeque::is_empty);
         let coalescing_deadline =
-            now + self.batch_scheduler.estimate_queueing_delay() + COALESCING_TIMEOUT;
+            now + self.batch_scheduler.estimate_commit_delay() + COALESCING_TIMEOUT;
         self.batch_scheduler.start_round(self.is_sleeping);
         self.serve_queue(Queue::Woken, coalescing_deadline);
         self.serve_queue(Queue::Ready, coalescing_deadline);
