@@ -1,5 +1,6 @@
 //! Build and test automation, run as `cargo xtask`.
 
+mod pgo;
 mod tools;
 
 use std::path::Path;
@@ -29,7 +30,7 @@ enum Task {
     Browser,
     /// Test power loss and stalled disks on loop devices; needs root
     DiskFaults,
-    /// Run benchmark suites on a release build, beside Valkey and Redis 8
+    /// Run benchmark suites on the build of `dist`, beside Valkey and Redis 8
     Bench {
         /// Arguments for `tercet-bench suite` [default: every suite]
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
@@ -37,7 +38,7 @@ enum Task {
     },
     /// Check the formatting, lints and types of the Rust, Python and JavaScript code
     Lint,
-    /// Build a release archive and its checksum in target/dist
+    /// Build a profile-optimized release archive and its checksum in target/dist
     Dist,
 }
 
@@ -92,9 +93,8 @@ fn prepare_tests(shell: &Shell) -> anyhow::Result<()> {
 
 fn run_benchmarks(shell: &Shell, arguments: &[String]) -> anyhow::Result<()> {
     tools::install_servers(shell, "8")?;
-    cmd!(shell, "cargo build --locked --release --target-dir target -p tercet -p tercet-bench")
-        .run()?;
-    let build_command = || cmd!(shell, "target/release/tercet-bench suite");
+    let directory = &pgo::build_binaries(shell)?;
+    let build_command = || cmd!(shell, "{directory}/tercet-bench suite");
     if !arguments.is_empty() {
         return Ok(build_command().args(arguments).run()?);
     }
@@ -132,10 +132,10 @@ fn run_linters(shell: &Shell) -> anyhow::Result<()> {
 
 fn build_archive(shell: &Shell) -> anyhow::Result<()> {
     let name = format!("tercet-{}-{}-linux", env!("CARGO_PKG_VERSION"), std::env::consts::ARCH);
-    cmd!(shell, "cargo build --locked --release --target-dir target -p tercet").run()?;
+    let server = pgo::build_binaries(shell)?.join("tercet");
     let directory = format!("target/dist/{name}");
     shell.remove_path(&directory)?;
-    cmd!(shell, "install -D target/release/tercet {directory}/bin/tercet").run()?;
+    cmd!(shell, "install -D {server} {directory}/bin/tercet").run()?;
     // Symbols stay, for backtraces.
     cmd!(shell, "strip --strip-debug {directory}/bin/tercet").run()?;
     let files =

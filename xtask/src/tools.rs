@@ -26,6 +26,12 @@ pub fn install_servers(shell: &Shell, redis_version: &str) -> anyhow::Result<()>
     install_conda_package(shell, "redis-server", redis_version)
 }
 
+/// The format of profiles depends on the major version in `llvm_version`.
+pub fn install_llvm_tools(shell: &Shell, llvm_version: &str) -> anyhow::Result<()> {
+    install_python_packages(shell)?;
+    install_conda_package(shell, "llvm-tools", llvm_version.split('.').next().unwrap_or_default())
+}
+
 /// Needs the Python packages.
 fn install_conda_package(shell: &Shell, name: &str, version: &str) -> anyhow::Result<()> {
     let directory =
