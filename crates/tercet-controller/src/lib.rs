@@ -12,6 +12,7 @@ mod session;
 
 use std::sync::Arc;
 
+use tercet_net::threads::spawn_runtime;
 use tercet_net::{Listener, Network, Service};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
@@ -20,8 +21,6 @@ pub use crate::config::{BalanceCriterion, ControllerConfig};
 use crate::leader::Leader;
 use crate::raft::RaftNode;
 use crate::relay::RelayFactory;
-
-const MAX_SESSION_THREAD_COUNT: usize = 2;
 
 /// The state that the tasks of a controller share.
 struct Controller {
@@ -37,34 +36,28 @@ struct Controller {
 /// Runs a controller. It returns only on an error.
 pub fn run(config: ControllerConfig) -> anyhow::Result<()> {
     config.validate()?;
-    let thread_count = std::thread::available_parallelism()?.get().min(MAX_SESSION_THREAD_COUNT);
-    let session_runtime = Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name("sessions")
-        .enable_all()
-        .build()?;
-    build_runtime()?.block_on(run_controller(config, session_runtime.handle().clone()))
+    build_runtime()?.block_on(run_controller(config))
 }
 
 fn build_runtime() -> std::io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
 }
 
-async fn run_controller(config: ControllerConfig, session_runtime: Handle) -> anyhow::Result<()> {
+async fn run_controller(config: ControllerConfig) -> anyhow::Result<()> {
+    let session_runtime = spawn_runtime("sessions")?;
+    // After a partition, thousands of TLS handshakes would delay the reports of connected nodes.
+    let handshake_runtime = spawn_runtime("handshakes")?;
     let network = Network::for_node(&config.node)?;
     let (listener_network, address) = (network.clone(), config.node.listen.clone());
     let mut listener =
-        session_runtime.spawn(async move { listener_network.bind(&address).await }).await??;
+        handshake_runtime.spawn(async move { listener_network.bind(&address).await }).await??;
     listener.set_runtime(Service::Raft, Handle::current());
+    listener.set_runtime(Service::Controller, session_runtime.clone());
     let node = Arc::new(RaftNode::open(&config.node, &config.data_dir, network.clone())?);
     let (relays, leader) = (RelayFactory::new(network.clone()), watch::Sender::new(None));
     let controller = Arc::new(Controller { config, node, relays, session_runtime, leader });
     monitoring::spawn_server(&controller, network).await?;
-    controller.session_runtime.spawn(accept_connections(
-        controller.clone(),
-        listener,
-        Handle::current(),
-    ));
+    handshake_runtime.spawn(accept_connections(controller.clone(), listener, Handle::current()));
     let raft = controller.node.start_raft().await?;
     leader::run_leader_terms(&controller, &raft).await
 }
@@ -80,7 +73,7 @@ async fn accept_connections(
         let runtime = if preamble.service == Service::Raft {
             raft_runtime.clone()
         } else {
-            Handle::current()
+            controller.session_runtime.clone()
         };
         runtime.spawn(async move {
             let result = match preamble.service {

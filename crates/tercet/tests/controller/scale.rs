@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tercet_cluster::message::{ClientMessage, Hello, ServerMessage};
 use tercet_cluster::*;
 use tercet_controller_client::ControllerClient;
-use tercet_log::{Incarnation, NodeId};
+use tercet_log::{Incarnation, NodeId, Slot};
 use tercet_net::{Connection, Network, Service};
 use tercet_testkit::{DEFAULT_TIMEOUT, PortBlock, ProcessGroup, find_tercet_binary};
 use tokio::sync::watch;
@@ -45,6 +45,11 @@ fn build_reports(topology: &Topology, stopped_zone: &str) -> BTreeMap<NodeId, Cl
         slots.entry(owner).or_default().extend(loads);
         for replica in placement.replicas {
             holders.entry(replica).or_default().extend([owner, placement.preferred_node]);
+        }
+    }
+    for &node in topology.compute_nodes.keys().filter(|node| !slots.contains_key(node)) {
+        for replica in topology.slots.get(node.0 as Slot).iter().flat_map(|slot| slot.replicas) {
+            holders.entry(replica).or_default().insert(node);
         }
     }
     let is_running = |node: &NodeId| topology.compute_nodes[node].zone != stopped_zone;
