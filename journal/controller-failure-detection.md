@@ -37,6 +37,28 @@ requires that the node has no session with the leader.
   leader's zone, leadership moved at 0.78 s and the evacuation started at 2.11 s. That run still had 27 TRYAGAIN
   replies in 120,467 operations; the old owner's own round trips are also in the pause.
 
+## A leader that does not reach some nodes
+
+Stepping down, described above, cannot tell a partition from nodes that are down. With 3,105 processes one slow
+replica set caused 11 transfers. Requiring 5% of the slots ended that, but left smaller partitions outside P5.
+
+| Option | Verdict |
+|---|---|
+| Step down only if a follower hears the missing nodes | Not built: if each controller misses other nodes, no leader suffices |
+| Forward only reports | Not built: a claimant also needs its assignment |
+| A follower forwards the whole session | Chosen |
+
+It had been rejected as needing a second session for each node, but nodes now keep idle connections to the followers
+anyway. The relay is 90 lines and replaced the isolation timers. A leader has a quorum, so it reaches one of any two
+controllers that a node reaches.
+
+A slow leader makes every node ask for a relay. So a follower opens 32 at a time, and a node that hears the leader
+withdraws its request. If only the reports are lost, the node notices nothing; the leader therefore stops sending
+after 1.5 s without one.
+
+`leader-without-storage` and `leader-without-compute` now have gaps of 2.3 s, down from over 3.1 s, and the one-way
+`leader-without-reports` 4.1 s.
+
 ## Degraded nodes
 
 Commit latency cannot show that an evacuated node has recovered, since it has no writes, and it rises with load,
