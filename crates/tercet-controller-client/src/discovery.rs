@@ -20,7 +20,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(300);
 /// Added to the retry delay while the client has a leader.
 const STANDBY_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the wait on a connection that a partition has left in retransmission backoff.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1800);
 /// How long a client is without a leader before it asks the followers to relay. An election that
 /// follows the leader's failure has normally ended by then.
 const RELAY_DELAY: Duration = Duration::from_millis(500);
@@ -97,7 +97,7 @@ impl Discovery {
         }
     }
 
-    /// Returns the previous value. Without a leader, idle connections are replaced periodically.
+    /// Returns the previous value. Without a leader, silent connections are replaced.
     pub fn set_has_leader(&self, has_leader: bool) -> bool {
         let update = |value: &mut bool| std::mem::replace(value, has_leader) != has_leader;
         self.has_leader.send_if_modified(update) != has_leader
@@ -160,26 +160,17 @@ impl Probe {
     }
 
     async fn request_session(&self, address: &str) -> io::Result<(SessionRank, Connection)> {
-        let connection = self.network.connect(address, Service::Controller).await?;
-        tokio::select! {
-            biased;
-            result = self.wait_for_welcome(connection) => result,
-            () = wait_for_leader_absence(self.has_leader.clone(), ATTEMPT_TIMEOUT) => {
-                Err(io::ErrorKind::TimedOut.into())
-            }
-        }
-    }
-
-    async fn wait_for_welcome(
-        &self,
-        mut connection: Connection,
-    ) -> io::Result<(SessionRank, Connection)> {
+        let mut connection = self.network.connect(address, Service::Controller).await?;
         let expected = self.topology.borrow().cluster_id;
         connection.send(&Hello { cluster_id: expected }).await?;
         let mut is_relay_requested = false;
         loop {
             let message = tokio::select! {
+                biased;
                 message = connection.receive() => message?,
+                () = wait_for_leader_absence(self.has_leader.clone(), ATTEMPT_TIMEOUT) => {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
                 () = self.wait_for_relay_change(is_relay_requested) => {
                     is_relay_requested = !is_relay_requested;
                     connection.send(&ClientMessage::SetRelayRequested(is_relay_requested)).await?;
@@ -190,6 +181,7 @@ impl Probe {
                 ServerMessage::Welcome { term, is_relayed } => {
                     return Ok((SessionRank { term, is_direct: !is_relayed }, connection));
                 }
+                ServerMessage::Heartbeat => {}
                 ServerMessage::Members(members) => {
                     _ = self.event_sender.send(Event::Members(members))
                 }

@@ -1,5 +1,7 @@
 //! One client connection: its requests, its reports and its topology subscription.
 
+use std::convert::Infallible;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use tercet_cluster::ClusterId;
 use tercet_cluster::message::{ClientMessage, Hello, MAX_HEARTBEAT_INTERVAL, ServerMessage};
 use tercet_log::{Incarnation, NodeId};
-use tercet_net::Connection;
+use tercet_net::{Connection, Sender};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -47,7 +49,10 @@ pub async fn serve_client(
         }
         tokio::select! {
             result = leadership.changed() => result?,
-            message = connection.receive() => match message? {
+            Err(error) = send_heartbeats(&mut connection.sender), if is_relay_requested => {
+                return Err(error.into());
+            }
+            message = connection.receiver.receive() => match message? {
                 ClientMessage::SetRelayRequested(value) => is_relay_requested = value,
                 _ => bail!("expected SetRelayRequested before Welcome"),
             },
@@ -74,6 +79,14 @@ pub async fn serve_client(
         session.leader.plan_request.notify_one();
     }
     result
+}
+
+/// A client without a leader replaces a silent connection, which costs a TLS handshake.
+async fn send_heartbeats(sender: &mut Sender) -> io::Result<Infallible> {
+    loop {
+        sender.send(&ServerMessage::Heartbeat).await?;
+        sleep(MAX_HEARTBEAT_INTERVAL).await;
+    }
 }
 
 struct Session {
