@@ -21,6 +21,9 @@ pub struct Report {
     pub unaffected_outcomes: Outcomes,
     /// How late the generator itself was for each intended send time.
     pub generator_lag: Latencies,
+    /// Reads of unaffected slots, without their wait in the generator for a free connection.
+    #[serde(default)]
+    pub unaffected_round_trips: Latencies,
     /// The share of the generator machine's non-idle CPU time that its hypervisor withheld.
     #[serde(default)]
     pub steal_percent: f64,
@@ -82,6 +85,7 @@ impl Report {
         self.unaffected_outcomes.merge(&other.unaffected_outcomes);
         self.summary = self.outcomes.summarize();
         self.generator_lag.merge(&other.generator_lag);
+        self.unaffected_round_trips.merge(&other.unaffected_round_trips);
         self.max_unavailability_seconds =
             self.max_unavailability_seconds.max(other.max_unavailability_seconds);
         self.outages.extend(other.outages);
@@ -189,6 +193,7 @@ pub fn format_summary(reports: &[Report]) -> String {
             summarize(1, true, &|report| report.get_operations_per_cpu_second() / 1e3),
             summarize(2, false, &|report| report.max_unavailability_seconds),
             summarize(2, false, &|report| get_unaffected(report).read.p99_ms),
+            summarize(2, false, &|report| report.unaffected_round_trips.get_percentiles().p99_ms),
             summarize(2, false, &|report| get_unaffected(report).write.p99_ms),
             format!(
                 "{:.1}/{:.1}",
@@ -219,6 +224,7 @@ pub fn format_summary(reports: &[Report]) -> String {
         "kops/CPU-s",
         "outage s",
         "read p99*",
+        "once sent*",
         "write p99*",
         "worst second*",
         "failed*",

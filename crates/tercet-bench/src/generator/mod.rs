@@ -265,7 +265,8 @@ impl<'a> Run<'a> {
         let (mut last_usage, mut peak_usage) = (initial_usage.clone(), initial_usage.clone());
         let mut report = Report::default();
         let mut add_second = |interval: Interval| {
-            let Interval { affected: mut all, unaffected, generator_lag, error_samples } = interval;
+            let Interval { affected: mut all, unaffected, generator_lag, error_samples, .. } =
+                interval;
             all.merge(&unaffected);
             let previous_total = sum_usage(&last_usage);
             last_usage = self.monitor.sample_usage();
@@ -297,6 +298,7 @@ impl<'a> Run<'a> {
             report.outcomes.merge(&all);
             report.unaffected_outcomes.merge(&unaffected);
             report.generator_lag.merge(&generator_lag);
+            report.unaffected_round_trips.merge(&interval.unaffected_round_trips);
             report.error_samples.extend(error_samples);
             report.error_samples.truncate(MAX_ERROR_SAMPLE_COUNT);
         };

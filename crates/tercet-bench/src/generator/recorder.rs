@@ -13,6 +13,7 @@ pub(super) struct Interval {
     pub affected: Outcomes,
     pub unaffected: Outcomes,
     pub generator_lag: Latencies,
+    pub unaffected_round_trips: Latencies,
     pub error_samples: Vec<String>,
 }
 
@@ -21,6 +22,7 @@ impl Interval {
         self.affected.merge(&other.affected);
         self.unaffected.merge(&other.unaffected);
         self.generator_lag.merge(&other.generator_lag);
+        self.unaffected_round_trips.merge(&other.unaffected_round_trips);
         self.error_samples.extend(other.error_samples);
     }
 }
@@ -57,6 +59,7 @@ impl<'a> Recorder<'a> {
                 *outcomes = Outcomes { failure_counts, ..Outcomes::default() };
             }
             self.interval.generator_lag = Latencies::default();
+            self.interval.unaffected_round_trips = Latencies::default();
             self.second_index = Some(0);
             return;
         };
@@ -69,6 +72,12 @@ impl<'a> Recorder<'a> {
 
     pub fn record_lag(&mut self, lag: Duration) {
         self.interval.generator_lag.record(lag);
+    }
+
+    pub fn record_round_trip(&mut self, routing: Routing, round_trip: Duration) {
+        if !routing.is_write && !self.is_affected(routing.slot) {
+            self.interval.unaffected_round_trips.record(round_trip);
+        }
     }
 
     pub fn record_success(&mut self, routing: Routing, intended_time: Instant, now: Instant) {
@@ -117,8 +126,12 @@ impl<'a> Recorder<'a> {
         outcomes
     }
 
+    fn is_affected(&self, slot: u16) -> bool {
+        self.shared.run.is_slot_affected[usize::from(slot)].load(Relaxed)
+    }
+
     fn get_outcomes(&mut self, slot: u16) -> &mut Outcomes {
-        if self.shared.run.is_slot_affected[usize::from(slot)].load(Relaxed) {
+        if self.is_affected(slot) {
             &mut self.interval.affected
         } else {
             &mut self.interval.unaffected

@@ -406,6 +406,8 @@ impl<'a, W: Workload> Worker<'a, W> {
         now: Instant,
     ) {
         let routing = request.routing;
+        let send_time = self.connections[index].deadline - self.config.get_timeout();
+        self.recorder.record_round_trip(routing, now - send_time);
         if let Some(range) = group.first_error {
             let may_have_written =
                 routing.is_write && routing.round != Round::First && !group.is_last_reply_error;
