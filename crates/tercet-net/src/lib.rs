@@ -7,6 +7,7 @@ mod credentials;
 mod handshake;
 pub mod monitoring;
 mod network;
+pub mod starvation;
 pub mod threads;
 
 pub use config::{NetworkConfig, NodeConfig, parse_address};

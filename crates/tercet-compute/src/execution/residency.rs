@@ -10,6 +10,7 @@ use tercet_log::Slot;
 
 use super::Execution;
 use crate::node::Node;
+use crate::replication::read_time;
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
 
@@ -68,7 +69,7 @@ impl MissingKeys {
     pub async fn fetch_all(self, node: &Node, slot: Slot) -> CommandResult {
         let residency = &node.ownership.residency;
         let make_error = || node.find_redirect(slot).unwrap_or(CommandError::NotResident);
-        let _waiter = residency.admit_waiter(slot).ok_or_else(make_error)?;
+        let _waiter = residency.shedder.admit_waiter(slot, read_time()).ok_or_else(make_error)?;
         let mut fetches = stream::iter(self.0)
             .map(|(key, members)| residency.fetch_key(slot, key.into(), members))
             .buffer_unordered(MAX_CONCURRENT_FETCHES);

@@ -20,6 +20,8 @@ struct PendingClaim {
     replicas: ReplicaSet,
     start_time: Instant,
     recovery_time: Duration,
+    /// The previous owner handed the slot off, so it has had no outage.
+    is_released: bool,
     /// Earlier leases have ended.
     is_ready: bool,
     /// The front end has the slot's table.
@@ -55,6 +57,7 @@ impl Claims {
             replicas: claim.replicas,
             start_time: Instant::now(),
             recovery_time: Duration::ZERO,
+            is_released: claim.released_epoch.is_some(),
             is_ready: false,
             is_installed: false,
             preloaded,
@@ -110,6 +113,9 @@ impl Claims {
         claim.is_installed = true;
         if table.as_ref().is_some_and(|table| !table.is_loaded()) {
             self.queued_loads.entry(claim.replicas).or_default().push(slot);
+            if !claim.is_released {
+                self.residency.expect_backlog(slot);
+            }
         }
         self.residency.install_table(table, claim.log.clone()).await;
     }

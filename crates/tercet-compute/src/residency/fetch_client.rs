@@ -13,7 +13,7 @@ use tercet_log::{HashRange, NodeId, Slot};
 use tercet_net::{Connection, Service};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::LARGE_KEY_BYTES;
 use super::reader::StorageReader;
@@ -23,6 +23,11 @@ const HEDGE_DELAY: Duration = Duration::from_millis(1);
 /// How long a replica that lost to a hedged request is asked last.
 const DEMOTION_DURATION: Duration = Duration::from_millis(100);
 const MAX_PENDING_FETCHES: usize = 4096;
+/// With this many requests unanswered, later ones are gathered into one packet. They then share
+/// the wake-ups on both nodes, which are most of a fetch's cost.
+const MIN_PENDING_FOR_BATCHING: usize = 4;
+const BATCH_DELAY_PER_PENDING_FETCH: Duration = Duration::from_micros(50);
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(3);
 
 pub(super) enum Fetched {
     Effects(Vec<Bytes>),
@@ -144,6 +149,11 @@ async fn run_connection(
                 }
             }
             sender.flush().await?;
+            let pending_count = pending.lock().len();
+            if pending_count >= MIN_PENDING_FOR_BATCHING {
+                let delay = BATCH_DELAY_PER_PENDING_FETCH * pending_count as u32;
+                sleep(delay.min(MAX_BATCH_DELAY)).await;
+            }
         }
         Ok(())
     };

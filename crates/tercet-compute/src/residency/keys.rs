@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
+use tercet_cluster::Placement;
 use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, SlotTable, hash_member};
 use tercet_log::{HashRange, Slot};
 use tokio::sync::{Semaphore, watch};
@@ -13,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::ResidencyManager;
 use super::fetch_client::Fetched;
+use crate::replication::read_time;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -55,22 +57,11 @@ fn acquire_ticket(table: &mut SlotTable, key: &[u8]) -> Option<FetchTicket> {
 }
 
 impl ResidencyManager {
-    /// Counts a command as waiting for fetches until the result is dropped. Returns `None` if it
-    /// must be refused instead.
-    pub fn admit_waiter(&self, slot: Slot) -> Option<impl Drop> {
-        let id = self.shedder.lock().add_waiter(slot, std::time::Instant::now())?;
-        Some(scopeguard::guard(id, |id| self.shedder.lock().remove_waiter(id)))
-    }
-
-    /// Prepares for the first commands of claimed slots, which share their replicas.
-    pub(super) fn expect_fetches(&self, slots: &[Slot]) {
-        self.fetch_client.prepare_fetches(slots);
-        let (topology, now) = (self.reader.controller.get_topology(), std::time::Instant::now());
-        let mut shedder = self.shedder.lock();
-        for &slot in slots {
-            if topology.slots.get(slot).is_some_and(|placement| !placement.is_change_planned()) {
-                shedder.record_takeover(slot, now);
-            }
+    /// Lets other slots take precedence over `slot` for a while, unless its move was planned.
+    pub(crate) fn expect_backlog(&self, slot: Slot) {
+        let topology = self.reader.controller.get_topology();
+        if !topology.slots.get(slot).is_some_and(Placement::is_change_planned) {
+            self.shedder.record_takeover(slot, read_time());
         }
     }
 

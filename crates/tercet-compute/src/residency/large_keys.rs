@@ -79,7 +79,8 @@ impl ResidencyManager {
         let mut spawn_range = |(range_index, member_range), type_sender| {
             let (source, key) = (source.clone(), key.clone());
             let job = RangeJob { source, slot, key, range_index, member_range, type_sender };
-            tasks.spawn_on(self.clone().load_member_range(job), &self.loader_runtime);
+            let task = self.loader_threads.clone().run_task(self.clone().load_member_range(job));
+            tasks.spawn_on(task, &self.fetch_runtime);
         };
         // Any range of a string, list or stream is the whole value, so the type decides.
         let (type_sender, value_type) = oneshot::channel();
@@ -91,9 +92,7 @@ impl ResidencyManager {
         let (parts, lsns): (Vec<_>, Vec<_>) =
             tasks.join_all().await.into_iter().collect::<Result<_, _>>()?;
         let transfer_time = start.elapsed();
-        let (sender, loaded) = oneshot::channel();
-        rayon::spawn(move || _ = sender.send(merge_parts(parts, range_count)));
-        let loaded = loaded.await.expect("a panic aborts");
+        let loaded = self.loader_threads.run_build(move || merge_parts(parts, range_count)).await;
         tracing::info!(slot, estimated_bytes, ?transfer_time, total_time = ?start.elapsed(), "loaded a large key");
         loaded.zip(lsns.into_iter().min()).ok_or(FetchError::Loading)
     }

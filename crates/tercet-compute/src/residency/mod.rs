@@ -9,6 +9,7 @@ mod defragmenter;
 mod fetch_client;
 mod keys;
 mod large_keys;
+mod loader_threads;
 mod log_follower;
 mod memory;
 mod metrics;
@@ -33,12 +34,13 @@ use tercet_data::SlotTable;
 use tercet_log::message::ReadTarget;
 use tercet_log::{Lsn, NodeId, Slot};
 use tercet_net::Network;
-use tercet_net::threads::{lower_thread_priority, spawn_runtime};
-use tokio::runtime::{Builder, Handle};
+use tercet_net::threads::spawn_runtime;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use self::fetch_client::FetchClient;
 pub use self::keys::FetchError;
+use self::loader_threads::LoaderThreads;
 pub(crate) use self::memory::MemoryBudget;
 use self::metrics::Metrics;
 use self::pacer::Pacer;
@@ -70,10 +72,11 @@ pub struct ResidencyManager {
     tables: RwLock<BTreeMap<Slot, (TableId, Arc<SlotLog>)>>,
     next_generation: AtomicU64,
     pending_fetches: Mutex<keys::PendingFetches>,
-    shedder: Mutex<shedding::Shedder>,
+    pub(crate) shedder: shedding::Shedder,
     /// Has its own thread, so that fetches do not queue behind bulk loading.
     pub(crate) fetch_runtime: Handle,
     pub(crate) loader_runtime: Handle,
+    loader_threads: Arc<LoaderThreads>,
     /// The limit on concurrent scans, and on the ranges of one large key.
     stream_count: usize,
     scan_permits: Semaphore,
@@ -95,17 +98,6 @@ impl ResidencyManager {
             std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT);
         let thread_count =
             config.ownership.loader_threads.map_or(default_thread_count, usize::from);
-        rayon::ThreadPoolBuilder::new()
-            .num_threads(thread_count)
-            .thread_name(|_| "key-builder".to_owned())
-            .start_handler(|_| lower_thread_priority())
-            .build_global()?;
-        let loader_runtime = Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name("loader")
-            .on_thread_start(lower_thread_priority)
-            .enable_all()
-            .build()?;
         let metrics = Metrics::register(registry);
         let (zone, received_bytes) = (config.node.zone.clone(), metrics.loaded_bytes.clone());
         let pacer =
@@ -121,6 +113,7 @@ impl ResidencyManager {
             slow_nodes: Arc::default(),
         };
         let fetch_runtime = spawn_runtime("fetcher".to_owned())?;
+        let loader_threads = LoaderThreads::start(thread_count, &fetch_runtime)?;
         let stream_count = thread_count.max(MIN_STREAM_COUNT);
         let manager = Arc::new(Self {
             slots,
@@ -129,9 +122,10 @@ impl ResidencyManager {
             tables: RwLock::default(),
             next_generation: AtomicU64::new(0),
             pending_fetches: Mutex::default(),
-            shedder: Mutex::default(),
+            shedder: shedding::Shedder::new(),
             fetch_runtime,
-            loader_runtime: Box::leak(Box::new(loader_runtime)).handle().clone(),
+            loader_runtime: loader_threads.runtime.clone(),
+            loader_threads,
             stream_count,
             scan_permits: Semaphore::new(stream_count),
             large_key_permits: Semaphore::new(MAX_CONCURRENT_LARGE_KEYS),

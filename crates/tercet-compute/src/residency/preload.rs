@@ -57,15 +57,19 @@ fn is_batch_due(snapshots: &Snapshots, start_time: Instant) -> bool {
     BATCH_LIMITS.iter().any(|&(count, age)| snapshots.len() >= count && start_time.elapsed() >= age)
 }
 
-/// Waits before a repeated `attempt`, and returns the slots that are neither cancelled nor done.
+fn collect_uncancelled_slots(tokens: &PreloadTokens) -> Vec<Slot> {
+    tokens.iter().filter(|(_, token)| token.strong_count() > 0).map(|(&slot, _)| slot).collect()
+}
+
+/// Waits before a repeated `attempt`, and returns the `slots` that are not done.
 async fn select_targets(
-    tokens: &PreloadTokens,
+    slots: Vec<Slot>,
     attempt: u32,
     done_slots: &BTreeSet<Slot>,
 ) -> Option<Vec<ReadTarget>> {
-    let targets: Vec<_> = (tokens.iter())
-        .filter(|(slot, token)| token.strong_count() > 0 && !done_slots.contains(slot))
-        .map(|(&slot, _)| ReadTarget { slot, owner_epoch: None, min_lsn: 0 })
+    let targets: Vec<_> = (slots.into_iter())
+        .filter(|slot| !done_slots.contains(slot))
+        .map(|slot| ReadTarget { slot, owner_epoch: None, min_lsn: 0 })
         .collect();
     if targets.is_empty() {
         return None;
@@ -90,7 +94,8 @@ impl ResidencyManager {
         let snapshots = &mut batch.snapshots;
         for attempt in 0.. {
             let scanned_slots = BTreeSet::from_iter(snapshots.keys().copied());
-            let Some(targets) = select_targets(tokens, attempt, &scanned_slots).await else {
+            let slots = collect_uncancelled_slots(tokens);
+            let Some(targets) = select_targets(slots, attempt, &scanned_slots).await else {
                 break;
             };
             if let Err(error) = self.scan_snapshots(targets, attempt, start_time, snapshots).await {
@@ -134,9 +139,14 @@ impl ResidencyManager {
 
     /// Retries until every slot that is not cancelled is checked.
     pub(crate) async fn list_large_keys(&self, tokens: &PreloadTokens) -> LargeKeys {
+        self.list_large_keys_of(|| collect_uncancelled_slots(tokens)).await
+    }
+
+    /// Each attempt calls `get_slots`, whose slots must share their replicas.
+    pub(super) async fn list_large_keys_of(&self, get_slots: impl Fn() -> Vec<Slot>) -> LargeKeys {
         let (mut checked_slots, mut large_keys) = (BTreeSet::new(), LargeKeys::new());
         for attempt in 0.. {
-            let Some(targets) = select_targets(tokens, attempt, &checked_slots).await else {
+            let Some(targets) = select_targets(get_slots(), attempt, &checked_slots).await else {
                 break;
             };
             let first_slot = targets[0].slot;

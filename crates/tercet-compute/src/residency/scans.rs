@@ -51,8 +51,8 @@ impl ResidencyManager {
     /// Loads what these slots, which share their replicas, do not hold yet.
     pub(crate) fn load_in_background(self: &Arc<Self>, slots: &[Slot]) {
         let tables: Vec<_> = slots.iter().filter_map(|&slot| self.get_table_id(slot)).collect();
-        self.expect_fetches(slots);
-        self.loader_runtime.spawn(self.clone().load_tables(tables));
+        self.fetch_client.prepare_fetches(slots);
+        self.fetch_runtime.spawn(self.clone().load_tables(tables));
     }
 
     async fn load_tables(self: Arc<Self>, tables: Vec<TableId>) {
@@ -68,7 +68,7 @@ impl ResidencyManager {
         loop {
             for (job_index, job) in jobs.into_iter().enumerate() {
                 match job {
-                    Job::Scan(scan) => tasks.spawn(self.clone().run_scan(scan, job_index)),
+                    Job::Scan(scan) => tasks.spawn(self.clone().schedule_scan(scan, job_index)),
                     Job::LargeKey(table, key) => {
                         tasks.spawn(self.clone().load_skipped_key(table, key))
                     }
@@ -84,10 +84,9 @@ impl ResidencyManager {
     /// Commands are refused while their large key loads, so those loads start without waiting for
     /// a scan to reach them. The scans report any that this misses.
     async fn plan_large_keys(self: Arc<Self>, tables: Vec<TableId>) -> Vec<Job> {
-        let token = Arc::new(());
-        let tokens = tables.iter().map(|table| (table.slot, Arc::downgrade(&token))).collect();
-        let mut large_keys =
-            timeout(LISTING_TIMEOUT, self.list_large_keys(&tokens)).await.unwrap_or_default();
+        let slots = Vec::from_iter(tables.iter().map(|table| table.slot));
+        let listing = self.list_large_keys_of(|| slots.clone());
+        let mut large_keys = timeout(LISTING_TIMEOUT, listing).await.unwrap_or_default();
         let plan_table = |table: TableId| {
             let keys = large_keys.remove(&table.slot).unwrap_or_default().into_keys();
             keys.map(move |key| Job::LargeKey(table, key))
@@ -95,13 +94,17 @@ impl ResidencyManager {
         tables.into_iter().flat_map(plan_table).collect()
     }
 
+    async fn schedule_scan(self: Arc<Self>, scan: Scan, replica_offset: usize) -> Vec<Job> {
+        if scan.attempt > 0 {
+            sleep(RETRY_DELAY * scan.attempt.min(50)).await;
+        }
+        let _permit = self.scan_permits.acquire().await;
+        self.loader_threads.clone().run_task(self.clone().run_scan(scan, replica_offset)).await
+    }
+
     /// Returns the work that remains.
     async fn run_scan(self: Arc<Self>, scan: Scan, replica_offset: usize) -> Vec<Job> {
         let Scan { mut tables, hash_range, attempt } = scan;
-        if attempt > 0 {
-            sleep(RETRY_DELAY * attempt.min(50)).await;
-        }
-        let _permit = self.scan_permits.acquire().await;
         let mut targets = Vec::new();
         tables.retain(|&table| {
             let target = self.get_read_target(table.slot).filter(|_| self.is_current(table));

@@ -3,55 +3,71 @@
 //! A command that waits for a fetch occupies its connection. The backlog that clients send when a
 //! takeover ends could occupy all of them, and so delay every other slot of the node (P5).
 
-use std::collections::{BTreeMap, HashMap};
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, HashSet};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use tercet_log::Slot;
+use parking_lot::Mutex;
+use tercet_log::{SLOT_COUNT, Slot, Time};
 
 /// Well within the 10 s for which a slot in takeover may return errors.
 const SHEDDING_PERIOD: Duration = Duration::from_secs(4);
 const MIN_WAITER_COUNT: usize = 32;
 const MAX_WAIT: Duration = Duration::from_millis(3);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct WaiterId(u64);
-
-struct Takeover {
-    time: Instant,
-    min_waiter_count: usize,
+pub(crate) struct Shedder {
+    /// By slot, the end of the period after its last takeover.
+    end_times: Box<[AtomicU64]>,
+    /// Their maximum, which spares most commands a cache miss.
+    last_end_time: AtomicU64,
+    waiters: Mutex<Waiters>,
 }
 
 #[derive(Default)]
-pub(super) struct Shedder {
-    takeovers: HashMap<Slot, Takeover>,
-    start_times: BTreeMap<WaiterId, Instant>,
-    last_id: WaiterId,
+struct Waiters {
+    start_times: BTreeMap<u64, Time>,
+    last_id: u64,
+    /// A slot's first answer ends its outage, so its first waiter has precedence.
+    unanswered_slots: HashSet<Slot>,
 }
 
 impl Shedder {
-    pub fn record_takeover(&mut self, slot: Slot, now: Instant) {
-        // A slot's first answer ends its outage, so its first waiter has precedence.
-        self.takeovers.insert(slot, Takeover { time: now, min_waiter_count: 2 * MIN_WAITER_COUNT });
+    pub(super) fn new() -> Self {
+        let (last_end_time, waiters) = Default::default();
+        Self { end_times: (0..SLOT_COUNT).map(|_| 0.into()).collect(), last_end_time, waiters }
     }
 
-    /// Returns `None` if a command for `slot` must not wait for a fetch.
-    pub fn add_waiter(&mut self, slot: Slot, now: Instant) -> Option<WaiterId> {
-        if let Some(takeover) = self.takeovers.get_mut(&slot) {
-            if now < takeover.time + SHEDDING_PERIOD
-                && self.start_times.len() >= takeover.min_waiter_count
-                && self.start_times.values().next().is_some_and(|&oldest| now > oldest + MAX_WAIT)
-            {
-                return None;
-            }
-            takeover.min_waiter_count = MIN_WAITER_COUNT;
+    pub(super) fn record_takeover(&self, slot: Slot, now: Time) {
+        let Time(end_time) = now + SHEDDING_PERIOD;
+        self.end_times[usize::from(slot)].store(end_time, Relaxed);
+        self.last_end_time.fetch_max(end_time, Relaxed);
+        self.waiters.lock().unanswered_slots.insert(slot);
+    }
+
+    /// Whether `slot` was taken over within [`SHEDDING_PERIOD`].
+    #[inline]
+    pub fn is_recent(&self, slot: Slot, now: Time) -> bool {
+        now.0 < self.last_end_time.load(Relaxed)
+            && now.0 < self.end_times[usize::from(slot)].load(Relaxed)
+    }
+
+    /// Counts a command as waiting for fetches until the result is dropped. Returns `None` if it
+    /// must be refused instead.
+    pub fn admit_waiter(&self, slot: Slot, now: Time) -> Option<impl Drop> {
+        let mut waiters = self.waiters.lock();
+        let factor = if waiters.unanswered_slots.contains(&slot) { 2 } else { 1 };
+        if self.is_recent(slot, now)
+            && waiters.start_times.len() >= factor * MIN_WAITER_COUNT
+            && waiters.start_times.values().next().is_some_and(|&oldest| now > oldest + MAX_WAIT)
+        {
+            return None;
         }
-        self.last_id.0 += 1;
-        self.start_times.insert(self.last_id, now);
-        Some(self.last_id)
-    }
-
-    pub fn remove_waiter(&mut self, id: WaiterId) {
-        self.start_times.remove(&id);
+        waiters.unanswered_slots.remove(&slot);
+        waiters.last_id += 1;
+        let id = waiters.last_id;
+        waiters.start_times.insert(id, now);
+        Some(scopeguard::guard(id, |id| _ = self.waiters.lock().start_times.remove(&id)))
     }
 }
 
@@ -61,20 +77,22 @@ mod tests {
 
     #[test]
     fn only_a_long_and_slow_queue_refuses_and_only_slots_in_takeover() {
-        let (mut shedder, start) = (Shedder::default(), Instant::now());
+        let (shedder, start) = (Shedder::new(), Time(1));
         let later = start + MAX_WAIT * 2;
+        let is_admitted =
+            |slot, now| shedder.admit_waiter(slot, now).map(std::mem::forget).is_some();
         shedder.record_takeover(1, start);
-        let oldest = shedder.add_waiter(1, start).unwrap();
-        assert!((1..MIN_WAITER_COUNT).all(|_| shedder.add_waiter(1, later).is_some()));
+        let oldest = shedder.admit_waiter(1, start).unwrap();
+        assert!((1..MIN_WAITER_COUNT).all(|_| is_admitted(1, later)));
 
-        assert_eq!(shedder.add_waiter(1, later), None);
-        assert!(shedder.add_waiter(2, later).is_some());
+        assert!(!is_admitted(1, later));
+        assert!(is_admitted(2, later));
         shedder.record_takeover(3, start);
-        assert!(shedder.add_waiter(3, later).is_some());
-        assert_eq!(shedder.add_waiter(3, later), None);
-        assert!(shedder.add_waiter(1, start + SHEDDING_PERIOD).is_some());
+        assert!(is_admitted(3, later));
+        assert!(!is_admitted(3, later));
+        assert!(is_admitted(1, start + SHEDDING_PERIOD));
 
-        shedder.remove_waiter(oldest);
-        assert!(shedder.add_waiter(1, later).is_some());
+        drop(oldest);
+        assert!(is_admitted(1, later));
     }
 }

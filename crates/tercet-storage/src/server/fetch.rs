@@ -15,9 +15,12 @@ use super::read::Responses;
 
 /// Also the queue depth that fetches add to the disk, ahead of a WAL write.
 const THREAD_COUNT: usize = 8;
+/// A job reads its keys one after another, so a longer one would add latency.
+pub(super) const MAX_REQUESTS_PER_JOB: usize = 4;
 
 pub(super) struct FetchJob {
-    pub request: ReadRequest,
+    /// Requests that arrived together. They are answered in one packet.
+    pub requests: Vec<ReadRequest>,
     /// Room in the connection's response queue, which bounds the number of jobs.
     pub permit: OwnedPermit<Responses>,
 }
@@ -28,12 +31,14 @@ pub(super) fn spawn_threads(
 ) -> io::Result<()> {
     for (server, jobs) in std::iter::repeat_n((server.clone(), jobs), THREAD_COUNT) {
         std::thread::Builder::new().name("fetch-worker".to_owned()).spawn(move || {
-            for FetchJob { request, permit } in jobs {
+            for FetchJob { requests, permit } in jobs {
                 let mut responses = Responses::new();
-                server.node.serve_read(&request, &mut |response| {
-                    responses.push(response);
-                    ControlFlow::Continue(())
-                });
+                for request in &requests {
+                    server.node.serve_read(request, &mut |response| {
+                        responses.push(response);
+                        ControlFlow::Continue(())
+                    });
+                }
                 permit.send(responses);
             }
         })?;

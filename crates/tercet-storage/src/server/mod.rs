@@ -31,7 +31,8 @@ use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_log::{Incarnation, NodeId, Time};
-use tercet_net::threads::{lower_thread_priority, spawn_runtime};
+use tercet_net::starvation::StarvationDetector;
+use tercet_net::threads::{spawn_configured_runtime, spawn_runtime};
 use tercet_net::{Listener, Network, Service, clock};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, mpsc};
@@ -54,6 +55,7 @@ struct Server {
     metrics: Arc<Metrics>,
     append_runtime: Handle,
     read_runtime: Handle,
+    read_starvation: StarvationDetector,
     urgent_read_runtime: Handle,
     /// Has normal priority, because commits can come to depend on any copy.
     copy_runtime: Handle,
@@ -114,13 +116,19 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
     let (fetch_jobs, fetch_job_receiver) = crossbeam_channel::unbounded();
+    let read_starvation = StarvationDetector::default();
+    let start_read_thread = read_starvation.create_thread_hook();
     let server = Arc::new(Server {
         node,
         network,
         controller,
         metrics,
         append_runtime: spawn_runtime("append")?,
-        read_runtime: spawn_runtime("read")?,
+        // All scans share the thread that sends, so it must not starve on a saturated core.
+        read_runtime: spawn_configured_runtime("read", |pool| {
+            pool.on_thread_start(start_read_thread);
+        })?,
+        read_starvation,
         urgent_read_runtime: spawn_runtime("fetch")?,
         copy_runtime: spawn_runtime("copy")?,
         fetch_jobs,
@@ -137,7 +145,6 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     listener.set_runtime(Service::Copy, server.copy_runtime.clone());
     listener.set_runtime(Service::Read, server.read_runtime.clone());
     listener.set_runtime(Service::UrgentRead, server.urgent_read_runtime.clone());
-    server.read_runtime.spawn(async { lower_thread_priority() });
     listener.set_runtime(Service::StorageControl, server.read_runtime.clone());
     background::spawn_threads(&server)?;
     fetch::spawn_threads(&server, fetch_job_receiver)?;

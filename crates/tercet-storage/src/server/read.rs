@@ -8,17 +8,20 @@ use std::time::Duration;
 
 use tercet_log::message::{ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::{Connection, Receiver, Sender, Service};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::Server;
-use super::fetch::FetchJob;
+use super::fetch::{FetchJob, MAX_REQUESTS_PER_JOB};
 
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const MAX_QUEUED_RESPONSES: usize = 8;
 const MAX_QUEUED_URGENT_RESPONSES: usize = 32;
 /// A reader that accepts nothing for this long loses its threads and the files that it pins.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long new requests run at normal priority after the low-priority pool has starved.
+const ESCALATION_DURATION: Duration = Duration::from_secs(5);
 
 pub(super) type Responses = Vec<ReadResponse>;
 
@@ -48,21 +51,33 @@ async fn receive_requests(
     credits: &Credits,
 ) -> io::Result<()> {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+    let mut fetches = Vec::new();
     loop {
-        let request: ReadRequest = receiver.receive().await?;
+        let buffered_request = receiver.receive_buffered()?;
+        if fetches.len() >= if buffered_request.is_some() { MAX_REQUESTS_PER_JOB } else { 1 } {
+            let permit = responses.clone().reserve_owned().await.map_err(io::Error::other)?;
+            _ = server.fetch_jobs.send(FetchJob { requests: std::mem::take(&mut fetches), permit });
+        }
+        let request: ReadRequest = match buffered_request {
+            Some(request) => request,
+            None => receiver.receive().await?,
+        };
         server.metrics.count_read(&request.operation);
         if let ReadOperation::GrantResponses { count } = request.operation {
             credits.get_or_init(|| Semaphore::new(0)).add_permits(count.into());
             continue;
         }
         if request.operation.is_bounded_fetch() {
-            let permit = responses.clone().reserve_owned().await.map_err(io::Error::other)?;
-            _ = server.fetch_jobs.send(FetchJob { request, permit });
+            fetches.push(request);
             continue;
         }
         let permit = permits.clone().acquire_owned().await;
+        let runtime = match server.read_starvation.has_starved_within(ESCALATION_DURATION) {
+            true => server.urgent_read_runtime.clone(),
+            false => Handle::current(),
+        };
         let (server, responses) = (server.clone(), responses.clone());
-        tokio::task::spawn_blocking(move || {
+        runtime.spawn_blocking(move || {
             server.node.serve_read(&request, &mut |response| match responses
                 .blocking_send(vec![response])
             {
