@@ -10,7 +10,6 @@ use tercet_scripting::Interpreter;
 use tokio::runtime::Handle;
 
 use crate::node::Node;
-use crate::session::BacklogQueue;
 use crate::slots::Prefetcher;
 use crate::statistics::ThreadStatistics;
 
@@ -37,7 +36,6 @@ pub(crate) struct Worker {
     /// slice would evict their heaps from the cache.
     pub script_turn: tokio::sync::Mutex<()>,
     pub prefetcher: RefCell<Prefetcher>,
-    pub backlog: BacklogQueue,
     buffer_pool: RefCell<BufferPool>,
     thread_index: usize,
     offload_thread: OnceCell<Option<Handle>>,
@@ -55,7 +53,6 @@ impl Worker {
             idle_interpreters: RefCell::default(),
             script_turn: Default::default(),
             prefetcher: RefCell::default(),
-            backlog: BacklogQueue::default(),
             buffer_pool: RefCell::default(),
             thread_index,
             offload_thread: OnceCell::new(),

@@ -146,7 +146,6 @@ impl Reactor {
         self.serve_queue(Queue::Ready, coalescing_deadline);
         self.serve_queue(Queue::HungUp, coalescing_deadline);
         record_backlog(has_more_input || !self.queues[Queue::Ready as usize].is_empty());
-        self.worker.backlog.finish_round(now, self.entries.len());
         let next_round = self.batch_scheduler.finish_round(is_idle);
         self.is_sleeping = !has_more_input
             && self.queues.iter().all(VecDeque::is_empty)

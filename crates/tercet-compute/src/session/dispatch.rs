@@ -33,7 +33,6 @@ pub(super) struct Batch {
     /// The previous command's slot. If two event loops alternated on a hot slot, each command would
     /// fetch its cache lines from the other core. Must be cleared before any other slot is locked.
     pub retained_slot: Option<LockedSlot>,
-    pub is_single_request: bool,
 }
 
 impl Batch {
@@ -92,18 +91,6 @@ impl Batch {
                 replies.finish_reply(offset, None, state.finish_command());
                 self.command_start = Instant::now();
                 return Ok(Dispatch::Completed);
-            }
-            // In a pipeline, the wait would delay commands for other slots.
-            (Handler::Data(_), Some(slot))
-                if self.is_single_request
-                    && state
-                        .node
-                        .ownership
-                        .residency
-                        .shedder
-                        .is_recent(slot, self.now.monotonic) =>
-            {
-                state.parking.is_backlog = true;
             }
             (Handler::Data(_), Some(slot))
                 if self.try_execute(state, replies, spec, slot, arguments) =>

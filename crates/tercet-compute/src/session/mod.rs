@@ -6,7 +6,6 @@
 //! replies and push messages still go out. No command waits for the commit of an earlier one; only
 //! its reply does.
 
-mod backlog;
 mod blocking;
 mod dispatch;
 mod operation;
@@ -21,7 +20,6 @@ use quanta::Instant;
 use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Limits, Protocol, RequestParser};
 
-pub(crate) use self::backlog::BacklogQueue;
 use self::dispatch::{Batch, Dispatch};
 use self::operation::{Completion, Operation};
 pub(crate) use self::parking::make_disk_full_error;
@@ -174,13 +172,8 @@ impl Session {
         }
         let start = Instant::now();
         let now = now.unwrap_or_else(read_clocks);
-        let mut batch = Batch {
-            now,
-            arrival: self.arrival,
-            command_start: start,
-            retained_slot: None,
-            is_single_request: false,
-        };
+        let mut batch =
+            Batch { now, arrival: self.arrival, command_start: start, retained_slot: None };
         let mut offset = 0;
         self.batch_end = loop {
             if offset == input.len() {
@@ -213,7 +206,6 @@ impl Session {
                 }
             };
             let length = request.length;
-            batch.is_single_request = length == input.len();
             let dispatch = batch.dispatch(state, &mut self.replies, &request.arguments);
             drop(request);
             match dispatch {

@@ -40,8 +40,6 @@ type Refusals = BTreeMap<Slot, CommandError>;
 /// slot is served, would reorder their writes.
 #[derive(Default)]
 pub(super) struct Parking {
-    /// The current command must wait in its thread's [`super::BacklogQueue`].
-    pub is_backlog: bool,
     has_timed_out: bool,
     refusals: Refusals,
     expiring: Option<Box<ExpiringRefusals>>,
@@ -103,10 +101,6 @@ impl SessionState {
     ) -> CommandResult<LockedSlot> {
         let node = self.node;
         self.parking.check_refusal(slot)?;
-        if std::mem::take(&mut self.parking.is_backlog) {
-            _ = self.worker.backlog.enqueue(tokio::time::Instant::now()).await;
-            self.check_connected_after_delay()?;
-        }
         while access != Access::Read && node.get_memory_state() == MemoryState::Evicting {
             wait_for_wakeup(RETRY_INTERVAL).await;
             self.check_connected_after_delay()?;
