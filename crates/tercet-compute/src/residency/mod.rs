@@ -49,7 +49,7 @@ use self::reader::StorageReader;
 use self::window::LoadWindow;
 use crate::ComputeConfig;
 use crate::replication::SlotLog;
-use crate::slots::Slots;
+use crate::slots::{Slots, TaskLock};
 
 /// A larger key is loaded on the background threads, by member range.
 const LARGE_KEY_BYTES: u64 = 1 << 20;
@@ -80,6 +80,9 @@ pub struct ResidencyManager {
     /// The limit on concurrent scans, and on the ranges of one large key.
     stream_count: usize,
     scan_permits: Semaphore,
+    /// Indexed by slot, modulo the length. Scans of one slot wait for each other here, so that a
+    /// command waits for at most one of them on the slot's lock.
+    install_locks: [TaskLock<()>; 31],
     large_key_permits: Semaphore,
     background_large_key: tokio::sync::Mutex<()>,
     pub(crate) memory: MemoryBudget,
@@ -128,6 +131,7 @@ impl ResidencyManager {
             loader_threads,
             stream_count,
             scan_permits: Semaphore::new(stream_count),
+            install_locks: Default::default(),
             large_key_permits: Semaphore::new(MAX_CONCURRENT_LARGE_KEYS),
             background_large_key: tokio::sync::Mutex::default(),
             memory: MemoryBudget::new(config.ownership.max_memory.map(|size| size.as_u64()))?,

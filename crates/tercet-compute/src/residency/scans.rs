@@ -192,6 +192,8 @@ impl ResidencyManager {
         let install = |table: &mut tercet_data::SlotTable| {
             self.is_current(id).then(|| table.install_segment(segment))
         };
+        let _guard =
+            self.install_locks[usize::from(id.slot) % self.install_locks.len()].lock().await;
         self.slots.with_table(id.slot, install).await.flatten().is_some()
     }
 

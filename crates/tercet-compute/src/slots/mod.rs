@@ -15,7 +15,8 @@ use tercet_log::{SLOT_COUNT, Slot, Time};
 
 pub(crate) use self::admission::{Access, LockedSlot, Obstacle};
 use self::empty::EmptySlots;
-use self::lock::{TaskLock, TaskLockGuard};
+pub(crate) use self::lock::TaskLock;
+use self::lock::TaskLockGuard;
 pub(crate) use self::observers::{Observers, WatchFlag};
 pub(crate) use self::prefetch::Prefetcher;
 use crate::pubsub::Subscriptions;
