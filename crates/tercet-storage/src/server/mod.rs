@@ -56,6 +56,8 @@ struct Server {
     append_runtime: Handle,
     read_runtime: Handle,
     read_starvation: StarvationDetector,
+    /// Scans at normal priority run one at a time, so that together they weigh as much as appends.
+    escalated_scan_turn: parking_lot::FairMutex<()>,
     urgent_read_runtime: Handle,
     /// Has normal priority, because commits can come to depend on any copy.
     copy_runtime: Handle,
@@ -129,6 +131,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
             pool.on_thread_start(start_read_thread);
         })?,
         read_starvation,
+        escalated_scan_turn: Default::default(),
         urgent_read_runtime: spawn_runtime("fetch")?,
         copy_runtime: spawn_runtime("copy")?,
         fetch_jobs,

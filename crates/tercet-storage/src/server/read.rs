@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use tercet_log::message::{ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::{Connection, Receiver, Sender, Service};
-use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::fetch::{FetchJob, MAX_REQUESTS_PER_JOB};
@@ -22,6 +21,7 @@ const MAX_QUEUED_URGENT_RESPONSES: usize = 32;
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long new requests run at normal priority after the low-priority pool has starved.
 const ESCALATION_DURATION: Duration = Duration::from_secs(5);
+const STARVATION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) type Responses = Vec<ReadResponse>;
 
@@ -38,19 +38,33 @@ pub(super) async fn serve_connection(
         _ => MAX_QUEUED_RESPONSES,
     });
     let credits = Credits::new();
+    let is_urgent = service == Service::UrgentRead
+        || server.read_starvation.has_starved_within(ESCALATION_DURATION);
     tokio::select! {
-        result = receive_requests(server, connection.receiver, response_sender, &credits) => Ok(result?),
+        result = receive_requests(server, is_urgent, connection.receiver, response_sender, &credits) => Ok(result?),
         result = send_responses(connection.sender, responses, &credits) => Ok(result?),
+        () = wait_for_starvation(server, &credits), if !is_urgent => Ok(()),
+    }
+}
+
+/// A running request cannot change threads. A reader that sends grants is a compute node, which
+/// repeats its request at once if the connection closes.
+async fn wait_for_starvation(server: &Server, credits: &Credits) {
+    while credits.get().is_none() || !server.read_starvation.has_starved_within(ESCALATION_DURATION)
+    {
+        sleep(STARVATION_CHECK_INTERVAL).await;
     }
 }
 
 async fn receive_requests(
     server: &Arc<Server>,
+    is_urgent: bool,
     mut receiver: Receiver,
     responses: mpsc::Sender<Responses>,
     credits: &Credits,
 ) -> io::Result<()> {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+    let runtime = if is_urgent { &server.urgent_read_runtime } else { &server.read_runtime };
     let mut fetches = Vec::new();
     loop {
         let buffered_request = receiver.receive_buffered()?;
@@ -72,17 +86,18 @@ async fn receive_requests(
             continue;
         }
         let permit = permits.clone().acquire_owned().await;
-        let runtime = match server.read_starvation.has_starved_within(ESCALATION_DURATION) {
-            true => server.urgent_read_runtime.clone(),
-            false => Handle::current(),
-        };
         let (server, responses) = (server.clone(), responses.clone());
+        let takes_turns = is_urgent && credits.get().is_some();
         runtime.spawn_blocking(move || {
-            server.node.serve_read(&request, &mut |response| match responses
-                .blocking_send(vec![response])
-            {
-                Ok(()) => ControlFlow::Continue(()),
-                Err(_) => ControlFlow::Break(()),
+            let take_turn = || takes_turns.then(|| server.escalated_scan_turn.lock());
+            let mut turn = take_turn();
+            server.node.serve_read(&request, &mut |response| {
+                turn = None;
+                if responses.blocking_send(vec![response]).is_err() {
+                    return ControlFlow::Break(());
+                }
+                turn = take_turn();
+                ControlFlow::Continue(())
             });
             drop(permit);
         });
