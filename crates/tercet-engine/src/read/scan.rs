@@ -17,6 +17,10 @@ use crate::run::{Cursor, CursorPool, Section};
 use crate::selection::Selection;
 use crate::slot::SlotData;
 
+/// The size of a key's unflushed members is estimated from one member in this many.
+const MEMBER_SAMPLING_FACTOR: u64 = 64;
+const MIN_SAMPLED_MEMBER_COUNT: usize = 32;
+
 /// Which part of which state of a slot to read.
 #[derive(Clone, Copy, Debug)]
 pub struct ScanRequest<'a> {
@@ -86,6 +90,23 @@ impl<F: FileSystem> SlotSnapshot<F> {
                 .map_err(|error| EngineError::invalid_effects(self.slot, error))?;
         }
         Ok(sizes)
+    }
+
+    /// The reduced size of the key's unflushed member updates, or 0 if there are few.
+    fn estimate_unflushed_bytes(&self, key_hash: u64, key: &[u8]) -> Result<u64> {
+        let member_range = HashRange { first: 0, last: u64::MAX / MEMBER_SAMPLING_FACTOR };
+        let (mut member_count, mut key_bytes) = (0, 0);
+        let mut add_effect = |effect: Effect<'_>| {
+            if effect.member.is_some() {
+                member_count += 1;
+                key_bytes += effect.encoded.len() as u64 * MEMBER_SAMPLING_FACTOR;
+            }
+        };
+        self.memtable
+            .sort_effects(self.lsn, Selection::Key { key_hash, key, member_range })
+            .and_then(|sorted| sorted.reduce(&mut add_effect))
+            .map_err(|error| EngineError::invalid_effects(self.slot, error))?;
+        Ok(if member_count < MIN_SAMPLED_MEMBER_COUNT { 0 } else { key_bytes })
     }
 }
 
@@ -170,23 +191,29 @@ impl<F: FileSystem> Scanner<F> {
         Ok(())
     }
 
-    /// Answers a fetch with `LargeKey` if the sections alone exceed `max_key_bytes`, without
-    /// sorting the key's unflushed member updates. Returns whether it did.
+    /// Answers a fetch with `LargeKey` if the key's estimated size exceeds `max_key_bytes`, without
+    /// sorting all its unflushed member updates. Returns whether it did.
     fn report_large_key(
         &mut self,
         snapshot: &SlotSnapshot<F>,
         selection: Selection<'_>,
         output: &mut ItemOutput<'_>,
     ) -> Result<bool> {
-        let Selection::Key { key_hash, key, .. } = selection else { return Ok(false) };
+        let (Selection::Key { key_hash, key, .. }, Some(max_key_bytes)) =
+            (selection, output.max_key_bytes)
+        else {
+            return Ok(false);
+        };
+        let exceeds_limit = |key_bytes| output.scale_estimate(key_bytes) > max_key_bytes;
+        let unflushed_bytes = match exceeds_limit(snapshot.memtable.count_bytes(snapshot.lsn)) {
+            true => snapshot.estimate_unflushed_bytes(key_hash, key)?,
+            false => 0,
+        };
         let sizes = snapshot
             .sections
             .iter()
             .filter_map(|section| section.contents().find_large_key_bytes(key_hash));
-        if output
-            .max_key_bytes
-            .is_none_or(|max_key_bytes| output.scale_estimate(sizes.sum()) <= max_key_bytes)
-        {
+        if !exceeds_limit(unflushed_bytes + sizes.sum::<u64>()) {
             return Ok(false);
         }
         // The key-level effects determine which of those sections a replacement supersedes.
@@ -197,7 +224,7 @@ impl<F: FileSystem> Scanner<F> {
             Selection::Key { key_hash, key, member_range },
             &mut estimate,
         )?;
-        Ok(!output.start_key(key, estimate.0))
+        Ok(!output.start_key(key, unflushed_bytes + estimate.0))
     }
 
     fn read_snapshot(

@@ -97,6 +97,29 @@ fn partial_reads_skip_the_rest_of_the_slot() {
 }
 
 #[test]
+fn fetch_estimates_an_unflushed_key_from_its_distinct_members() {
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), EngineConfig::default()).unwrap();
+    for (key, member_count) in [("large", 50_000), ("busy", 500)] {
+        let effects = encode_effects(key, |encoder| {
+            encoder.put_empty_value(Opcode::PutSortedSet, None);
+            for index in 0..50_000 {
+                encoder.set_score(&generate_bytes(index % member_count, 16), index as f64);
+            }
+        });
+        node.commit(1, [effects]).unwrap();
+    }
+    let fetch_key = |key, max_key_bytes| {
+        let request = create_request(1, select_key(key, HashRange::ALL));
+        node.scan(ScanRequest { max_key_bytes, ..request }).unwrap()
+    };
+    let exact_bytes = fetch_key("large", None).effects.len() as u64;
+    let error_bytes = fetch_key("large", Some(1 << 20)).large_keys[0].1.abs_diff(exact_bytes);
+    // An exact size would mean that the whole key was sorted.
+    assert!((1..exact_bytes / 5).contains(&error_bytes), "{error_bytes} of {exact_bytes} bytes");
+    assert_eq!(fetch_key("busy", Some(1 << 20)).effects, fetch_key("busy", None).effects);
+}
+
+#[test]
 fn scan_is_isolated_from_slot_removal() {
     let mut node = create_node_with_large_key();
     let expected = node.scan(create_request(1, Selection::ALL)).unwrap();
