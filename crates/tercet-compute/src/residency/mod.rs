@@ -65,11 +65,18 @@ struct TableId {
     generation: u64,
 }
 
+struct InstalledTable {
+    id: TableId,
+    log: Arc<SlotLog>,
+    /// Scans wait for each other here, so that a command waits for at most one on the slot's lock.
+    install_lock: Arc<TaskLock<()>>,
+}
+
 pub struct ResidencyManager {
     slots: Arc<Slots>,
     reader: StorageReader,
     fetch_client: FetchClient,
-    tables: RwLock<BTreeMap<Slot, (TableId, Arc<SlotLog>)>>,
+    tables: RwLock<BTreeMap<Slot, InstalledTable>>,
     next_generation: AtomicU64,
     pending_fetches: Mutex<keys::PendingFetches>,
     pub(crate) shedder: shedding::Shedder,
@@ -80,9 +87,6 @@ pub struct ResidencyManager {
     /// The limit on concurrent scans, and on the ranges of one large key.
     stream_count: usize,
     scan_permits: Semaphore,
-    /// Indexed by slot, modulo the length. Scans of one slot wait for each other here, so that a
-    /// command waits for at most one of them on the slot's lock.
-    install_locks: [TaskLock<()>; 31],
     large_key_permits: Semaphore,
     background_large_key: tokio::sync::Mutex<()>,
     pub(crate) memory: MemoryBudget,
@@ -131,7 +135,6 @@ impl ResidencyManager {
             loader_threads,
             stream_count,
             scan_permits: Semaphore::new(stream_count),
-            install_locks: Default::default(),
             large_key_permits: Semaphore::new(MAX_CONCURRENT_LARGE_KEYS),
             background_large_key: tokio::sync::Mutex::default(),
             memory: MemoryBudget::new(config.ownership.max_memory.map(|size| size.as_u64()))?,
@@ -173,7 +176,8 @@ impl ResidencyManager {
             slot,
             generation: self.next_generation.fetch_add(1, Relaxed),
         });
-        self.tables.write().insert(slot, (id, log.clone()));
+        let installed = InstalledTable { id, log: log.clone(), install_lock: Arc::default() };
+        self.tables.write().insert(slot, installed);
         self.slots.install(slot, table, log).await;
     }
 
@@ -183,7 +187,7 @@ impl ResidencyManager {
     }
 
     fn get_table_id(&self, slot: Slot) -> Option<TableId> {
-        Some(self.tables.read().get(&slot)?.0)
+        Some(self.tables.read().get(&slot)?.id)
     }
 
     fn is_current(&self, table: TableId) -> bool {
@@ -193,7 +197,7 @@ impl ResidencyManager {
     /// Call it after the fetch's ticket is issued, so that `min_lsn` covers the key's last write.
     fn get_read_target(&self, slot: Slot) -> Option<ReadTarget> {
         let tables = self.tables.read();
-        let (_, log) = tables.get(&slot)?;
+        let log = &tables.get(&slot)?.log;
         Some(ReadTarget { slot, owner_epoch: Some(log.epoch()), min_lsn: log.commit_lsn() })
     }
 }

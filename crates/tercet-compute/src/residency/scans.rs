@@ -192,8 +192,9 @@ impl ResidencyManager {
         let install = |table: &mut tercet_data::SlotTable| {
             self.is_current(id).then(|| table.install_segment(segment))
         };
-        let _guard =
-            self.install_locks[usize::from(id.slot) % self.install_locks.len()].lock().await;
+        let install_lock = self.tables.read().get(&id.slot).map(|table| table.install_lock.clone());
+        let Some(install_lock) = install_lock else { return false };
+        let _guard = install_lock.lock().await;
         self.slots.with_table(id.slot, install).await.flatten().is_some()
     }
 
