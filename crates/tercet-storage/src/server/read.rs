@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tercet_log::message::{ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::{Connection, Receiver, Sender, Service};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +23,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long new requests run at normal priority after the low-priority pool has starved.
 const ESCALATION_DURATION: Duration = Duration::from_secs(5);
 const STARVATION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A scan whose first response takes seconds must not make the other readers time out.
+const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) type Responses = Vec<ReadResponse>;
 
@@ -38,12 +41,14 @@ pub(super) async fn serve_connection(
         _ => MAX_QUEUED_RESPONSES,
     });
     let credits = Credits::new();
-    let is_urgent = service == Service::UrgentRead
-        || server.read_starvation.has_starved_within(ESCALATION_DURATION);
+    let is_escalated =
+        service == Service::Read && server.read_starvation.has_starved_within(ESCALATION_DURATION);
+    let Connection { sender, receiver } = connection;
+    let requests = receive_requests(server, is_escalated, receiver, response_sender, &credits);
     tokio::select! {
-        result = receive_requests(server, is_urgent, connection.receiver, response_sender, &credits) => Ok(result?),
-        result = send_responses(connection.sender, responses, &credits) => Ok(result?),
-        () = wait_for_starvation(server, &credits), if !is_urgent => Ok(()),
+        result = requests => Ok(result?),
+        result = send_responses(sender, responses, &credits) => Ok(result?),
+        () = wait_for_starvation(server, &credits), if !is_escalated => Ok(()),
     }
 }
 
@@ -58,13 +63,13 @@ async fn wait_for_starvation(server: &Server, credits: &Credits) {
 
 async fn receive_requests(
     server: &Arc<Server>,
-    is_urgent: bool,
+    is_escalated: bool,
     mut receiver: Receiver,
     responses: mpsc::Sender<Responses>,
     credits: &Credits,
 ) -> io::Result<()> {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
-    let runtime = if is_urgent { &server.urgent_read_runtime } else { &server.read_runtime };
+    let runtime = if is_escalated { server.urgent_read_runtime.clone() } else { Handle::current() };
     let mut fetches = Vec::new();
     loop {
         let buffered_request = receiver.receive_buffered()?;
@@ -87,10 +92,14 @@ async fn receive_requests(
         }
         let permit = permits.clone().acquire_owned().await;
         let (server, responses) = (server.clone(), responses.clone());
-        let takes_turns = is_urgent && credits.get().is_some();
+        let takes_turns = is_escalated && credits.get().is_some();
         runtime.spawn_blocking(move || {
-            let take_turn = || takes_turns.then(|| server.escalated_scan_turn.lock());
+            let take_turn =
+                || takes_turns.then(|| server.escalated_scan_turn.try_lock_for(TURN_TIMEOUT));
             let mut turn = take_turn();
+            if responses.is_closed() {
+                return;
+            }
             server.node.serve_read(&request, &mut |response| {
                 turn = None;
                 if responses.blocking_send(vec![response]).is_err() {
