@@ -11,6 +11,7 @@ use tercet_log::Slot;
 use super::Execution;
 use crate::node::Node;
 use crate::replication::read_time;
+use crate::residency::FetchError;
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
 
@@ -66,15 +67,14 @@ impl MissingKeys {
     }
 
     /// The caller must not hold the lock of `slot`.
-    pub async fn fetch_all(self, node: &Node, slot: Slot) -> CommandResult {
+    pub async fn fetch_all(self, node: &Node, slot: Slot) -> Result<(), FetchError> {
         let residency = &node.ownership.residency;
-        let make_error = || node.find_redirect(slot).unwrap_or(CommandError::NotResident);
-        let _waiter = residency.shedder.admit_waiter(slot, read_time()).ok_or_else(make_error)?;
+        let _waiter = residency.shedder.admit_waiter(slot, read_time()).ok_or(FetchError::Shed)?;
         let mut fetches = stream::iter(self.0)
             .map(|(key, members)| residency.fetch_key(slot, key.into(), members))
             .buffer_unordered(MAX_CONCURRENT_FETCHES);
         while let Some(result) = fetches.next().await {
-            result.map_err(|_| make_error())?;
+            result?;
         }
         Ok(())
     }

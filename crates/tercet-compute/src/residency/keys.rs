@@ -36,6 +36,8 @@ pub enum FetchError {
     Unavailable,
     /// The key is large and is still loading.
     Loading,
+    /// Too many commands are waiting for fetches.
+    Shed,
 }
 
 #[derive(Clone)]
