@@ -114,8 +114,8 @@ pub enum ReplicaMessage {
     },
     /// The slots are not fenced or attached for these epochs, or no longer.
     Rejected(Vec<Rejection>),
-    /// Sent when the value changes; a new connection starts with `false`. While a quorum is full,
-    /// the owner refuses writes other than removals.
+    /// Sent when the value changes; a new connection starts with `false`, for which the owner
+    /// waits. While a quorum is full, the owner refuses writes other than removals.
     DiskFull(bool),
     Relayed(HandoffNotice),
 }

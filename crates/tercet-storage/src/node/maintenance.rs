@@ -82,7 +82,8 @@ impl<F: FileSystem> StorageNode<F> {
 
         let flush_count = self.engine.get_statistics().flush_count;
         let interval = if is_full { FULL_DISK_FLUSH_INTERVAL } else { FLUSH_INTERVAL };
-        if flush_count != state.last_flush_count {
+        // A stalled node is not idle, and a checkpoint would compete with its catch-up.
+        if flush_count != state.last_flush_count || self.batch_timer.is_stalled(now) && !is_full {
             (state.last_flush_count, state.last_flush_time) = (flush_count, now);
         } else if now >= state.last_flush_time + interval {
             state.last_flush_time = now;
@@ -107,5 +108,32 @@ impl<F: FileSystem> StorageNode<F> {
         } else {
             DiskSpace::Available
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet_cluster::{ClusterId, Topology};
+    use tercet_log::NodeId;
+    use tercet_simdisk::SimulatedDisk;
+
+    use super::*;
+    use crate::node::{NodeOptions, RecoveredDisk};
+
+    #[test]
+    fn timer_requests_no_flush_during_a_stall() {
+        for is_stalled in [false, true] {
+            let fs = SimulatedDisk::new(0).mount();
+            let mut disk = RecoveredDisk::open(fs, NodeOptions::default(), 0).unwrap();
+            disk.start_boot(ClusterId(1), None).unwrap();
+            let (node, mut writer) =
+                StorageNode::start(disk, NodeId(1), &Topology::default(), Time(0));
+            if is_stalled {
+                writer.take_batch(&node);
+            }
+            node.run_maintenance(Time(1)).unwrap();
+            node.run_maintenance(Time(1) + FLUSH_INTERVAL).unwrap();
+            assert_eq!(node.engine.needs_flush_step(), !is_stalled);
+        }
     }
 }
