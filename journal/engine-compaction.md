@@ -59,6 +59,5 @@ Both `game` rows are within the noise. The 1 ms run presumably had just flushed.
 
 ## Not done
 
-- Appends pause when flushes lag, but not when compaction lags.
 - Filters hold key hashes only, so fetching one member reads two blocks of every section that has the key.
 - Blocks that LZ4 cannot shrink make it back off exponentially. The gain was not measured.

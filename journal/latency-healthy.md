@@ -128,6 +128,19 @@ seconds without it, and 3.3 and 8.6 ms in the 25 with over 0.75 cores. In four s
 About ten seconds had a p99 of 40 to 120 ms, and those set p99.9. They were not traced. Some fell into a period
 in which a compiler used the same disk, and one had no steal. The disk's own tail over five minutes was not measured.
 
+A later run of 100 s (three storage nodes, 30,000 SETs per second, 0.1% steal) matched each second with the storage
+threads that ran in it. Background work caused no such second:
+
+| Work | Seconds | Median write p99, ms | Worst |
+|---|---|---|---|
+| None | 62 | 2.6 | 18 |
+| Flush | 24 | 2.7 | 6.2 |
+| Compaction | 8 | 3.5 | 4.6 |
+| Freeing removed files | 6 | 4.6 | 6.6 |
+
+The same load had a p99 of 12 to 16 ms while compilers ran on other cores. The host's reclaiming of free memory was
+a suspect, but touching and freeing 1 GB delayed no synchronous write by more than 5 ms.
+
 The first attempt at this run was void: a compiler was confined to the core of a pinned generator thread, and an eighth
 of the operations timed out. A pinned thread cannot move away, so `--pin-threads` needs cores that nothing else uses.
 Its generator lag of 86 ms at p99 showed the problem.

@@ -73,6 +73,42 @@ allowed garbage from 0.7 to 0.4 GB. Neither space nor the number of checkpoint s
 compaction thread was probably running all the time in both runs, and its speed, not the budget, set the garbage. It was
 not tried on an idle disk.
 
+## Overwrites on the reference cluster
+
+`disk-overwrite` once had 24,806 failed operations, whose error was not recorded. A repeat had none, but the six nodes
+saturated their shared disk at about 1 GB/s, and the open loop's queue grew until latency was 5.2 s after 40 s. The
+generator's timeout is 10 s, so the failures were probably that timeout.
+
+The compaction thread was not the limit: it used 10 to 15% of a core and waited for the disk. Much of its I/O was merges
+that a checkpoint rewrote soon after.
+
+| Change | Reason |
+|---|---|
+| A level near a checkpoint is not merged; 32 sections start the checkpoint | Saves a read and a write of each byte |
+| WAL retention follows the live data | It grew with the garbage, to 495 MB instead of 285 |
+| Lagging compaction has normal priority, twice the rate and no pauses | Paced, it stayed about 25% over its budget |
+| The budget is 45% instead of 50% | Leaves room for a flush and a step in progress |
+| Live data counts keys | They are 6% here, and `game` already counted them |
+
+One run each, beside other work. All ratios count keys.
+
+| | Disk/live, mean (peak) | Written, read per byte | Write p99, ms |
+|---|---|---|---|
+| Half cluster, before (from metrics, which gave 1.93 and 2.19 for the next row) | 2.02 (2.65) | | |
+| Half cluster, budget 50% | 1.95 (2.11) | 3.06, 1.88 | 55 |
+| **Half cluster, budget 45%, earlier reaction to lag** | **1.88 (2.07)** | 3.37, 2.29 | 31 |
+| Full cluster, before, 40 s | 2.07 (2.48) | 2.74, 1.14 | 4,981 |
+| Full cluster, after, 50 s | 2.18 (2.64) | 2.43, 0.87 | 1,237 |
+
+The full cluster logs 285 MB/s over its replicas. Holding 2x takes 5.7 bytes of I/O per byte, or 1.6 GB/s, which the one
+disk does not have. Its garbage was still growing at the end of both runs.
+
+**Bound.** Under such an overload, garbage used to grow until the disk was full. At four times the budget, appends are now
+limited to half of what compaction reads. The estimate takes new keys for overwrites, so it is scaled by what the last
+checkpoint step really freed; a bulk load is therefore not slowed. On the simulated disk, with writes far faster than
+compaction, the runs peak at 4.8 times the live data. Two earlier versions failed that test: merges starved checkpoints
+(30 times, at a still higher write rate), and readahead counted as progress (11 to 14 times). No cluster run reached the limit.
+
 ## Not built
 
 - Keeping large values in the WAL's segments would save the flush, 1 of the 3.4 bytes moved. Scans would become random
