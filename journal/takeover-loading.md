@@ -140,5 +140,5 @@ single 128 KiB read per replica is the likely limit. That is unconfirmed: on the
 
 Loading still harms other slots. Their read p99 over 4 s was 11 ms after a plain crash, 67 ms with 1 GB more and 211 ms
 with 8 GB. Those runs were not profiled. Five claimants run 40 loader threads on the cores of the event loops, and the
-higher floor lets them take 3 GB/s together, so this may be the price of that floor. Untried: a high floor only for large
-slots and keys, with the old one for small slots, which are served on demand anyway.
+higher floor lets them take 3 GB/s together, so this may be the price of that floor. A high floor only for large
+slots and keys was worse; `takeover-load-window.md` has that, and the window that replaced the pacer and the fixed buffers.

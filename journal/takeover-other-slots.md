@@ -61,7 +61,7 @@ Shedding ends 4 s after the claim, and never applies to a planned move or to an 
 |---|---|
 | Keep all indexes and filters in the storage node's memory | About 0.5% of the data per replica, all the time, for what the lease wait can read |
 | Pace the backlog in the server | Holding a command occupies its connection, and refusing it costs as much CPU time as executing it |
-| Delay `TRYAGAIN`, to slow the retries | It would suit this generator, whose retries have their own connections, and delay every slot of a multiplexed client |
+| Delay every `TRYAGAIN`, to slow the retries | It would suit this generator, whose retries have their own connections, and delay every slot of a multiplexed client |
 
 The backlog and the retries are load above the peak, and the client decides their rate. The generator lets them use
 25% of the connections. `--retry-percent 1` shows the server's own share of the delay.
@@ -70,4 +70,50 @@ The backlog and the retries are load above the peak, and the client decides thei
 
 On a machine with twice as many runnable threads as cores, the low-priority loader took 4 to 8 s for a 9 MB key. A
 script that had waited for it was then past `busy-reply-threshold`, and a read got `BUSY`, which clients do not retry.
-The promise check caught it. Waits for fetches no longer count. The slow load under CPU starvation remains.
+The promise check caught it. Waits for fetches no longer count. `takeover-load-window.md` covers the slow load.
+
+## Where the remaining delay is
+
+These runs have one event loop per node, on 12 to 16 cores of a busy machine (see `takeover-load-window.md`).
+
+The generator now also reports the p99 from the actual send. In a traced crash on tmpfs, reads of other slots had a p99
+of 2.3 to 4.1 ms once sent, while their wait for a connection grew from 10 to 106 ms, on one claimant only. In a profile with
+1 GB of ballast and timeouts, the event loops were 87% busy and shared their cores. With pinned threads and 20,000 operations per
+second on each surviving loop, five variants with that ballast had no timeout, and a read p90 of 0.6 to 5 ms during the backlog.
+
+So the queue is in the generator, but its cause is a claimant with less capacity than its new load. Refusing a command
+costs about as much as executing it. The reference cluster's loops are 75% busy, which becomes 90% after a crash and 112% after a
+zone loss. `pause`, `zone-loss` and `30M-members` were not profiled.
+
+The generator's retries were not changed. It makes about 9 attempts in 250 ms, between redis-py's 16 in 0.4 s and
+ioredis's 17 in 1.7 s.
+
+**Delayed refusals** (df155cc). `TRYAGAIN` for a loading key waits 5 ms, but ends with the connection's next command, which
+removes the objection above. At most 64 wait. With a board that loaded for the whole run, alternating:
+
+| | Refusals | Other slots' read p99, ms | Steal, % |
+|---|---|---|---|
+| At once | 17,888, 17,672, 17,727 | 12, 82, 10 | 1.7, 5.5, 4.6 |
+| Delayed | 7,465, 7,127, 7,074 | 0.5, 9.7, 6.6 | 0.1, 2.9, 4.6 |
+
+**One shared turn for claimed slots lost** (3ec90d1, removed in df42666). For 4 s, their unpipelined commands waited in a queue that
+released one per round of the event loop. With it on half of the nodes of the same run, those had the lower read p90 during the
+backlog in four of eight runs. Traces showed faster reads once sent, and a longer wait for connections.
+
+**Yielding in the generator's busy poll** gave 24, 3.7 and 3.5 ms against 4.6, 7.3 and 7.3, in the order of their steal. It was a
+patch of one line and was not committed.
+
+**Batched fetches** (3eaf0b8). In one pair of runs, other slots' read p90 during the backlog was 0.63 ms with them and 1.36 without,
+which is within the noise. They are meant for links that limit packets, where they were not measured by themselves.
+
+## First reads
+
+Microseconds (p50/p90) in a fetch for a 0.7 GB slot that was loading, on tmpfs, two runs each:
+
+| | Lock, for the ticket | Storage | Lock, to install | First reads' p99, ms |
+|---|---|---|---|---|
+| Scans contend for the slot's lock | 16/119, 30/312 | 903/2,576, 1,158/2,678 | 19/316, 39/304 | 7.9, 9.1 |
+| **They first take a lock of their own** (5e2244c) | 16/84, 27/118 | 866/2,382, 929/2,196 | 18/108, 29/159 | 6.7, 7.3 |
+
+A fetch wakes six threads in turn, and reads of resident keys had a p99 of 7 to 10 ms before the fault in these runs.
+On the real disk, first reads' p99 was at most 7.3 ms with all changes, against 15 and 17 before (two rounds each).
