@@ -183,11 +183,15 @@ impl<'a, W: Workload> Worker<'a, W> {
         }
         for index in (self.connect_cursor..connection_count).chain(0..self.connect_cursor) {
             let connection = &self.connections[index];
+            // A new node's requests must not wait until the pools of other new nodes are full.
+            let is_first = index % self.connections_per_node == 0;
             match connection.state {
                 _ if connection.deadline > now => {}
-                State::Disconnected if connect_budget > 0 => {
-                    connect_budget -= 1;
-                    self.connect_cursor = index + 1;
+                State::Disconnected if is_first || connect_budget > 0 => {
+                    if !is_first {
+                        connect_budget -= 1;
+                        self.connect_cursor = index + 1;
+                    }
                     if self.open_connection(index).is_err() {
                         self.close_connection(index, "disconnected");
                     }

@@ -9,7 +9,7 @@ use tercet_log::{NodeId, Slot, SlotRange};
 
 use crate::mock_cluster::{MILLISECOND, MockCluster, SECOND};
 
-const NODE_COUNT: usize = 60;
+const COMPUTE_NODE_COUNT: usize = 60;
 /// One slot in this many has requests.
 const SLOT_STRIDE: usize = 8;
 /// 25,000 operations per second and node.
@@ -30,7 +30,8 @@ struct LoadedCluster {
 
 impl LoadedCluster {
     fn start(link_capacity: f64) -> Self {
-        let (mut cluster, mut residency) = (MockCluster::start(NODE_COUNT, 30), BTreeMap::new());
+        let (mut cluster, mut residency) =
+            (MockCluster::start(COMPUTE_NODE_COUNT, 30), BTreeMap::new());
         for slot in SlotRange::ALL.iter().step_by(SLOT_STRIDE) {
             let load =
                 SlotLoad { slot, operations_per_second: SLOT_OPERATION_RATE, memory_bytes: 0 };
@@ -93,7 +94,7 @@ fn reverts_evacuation_that_overloads_links_of_targets() {
     model.run_for(60 * SECOND);
     let actual =
         (overloaded_count_during_delay, model.overloaded_node_count, model.evacuated_nodes.len());
-    assert_eq!(actual, (0, 0, NODE_COUNT / 3));
+    assert_eq!(actual, (0, 0, COMPUTE_NODE_COUNT / 3));
     assert!(find_degraded_nodes(&model.cluster).is_empty());
 }
 
@@ -130,7 +131,7 @@ fn returns_slots_of_saturated_targets_and_retries_with_backoff() {
 #[test]
 fn evacuates_few_slow_nodes_one_at_a_time_and_many_not_at_all() {
     for (slow_count, expected) in [(3, 3), (12, 0)] {
-        let mut cluster = MockCluster::start(NODE_COUNT, 30);
+        let mut cluster = MockCluster::start(COMPUTE_NODE_COUNT, 30);
         for &id in cluster.get_topology().compute_nodes.keys().take(slow_count) {
             cluster.get_node_mut(id).link_delay = 40 * MILLISECOND;
         }
@@ -160,7 +161,7 @@ fn does_not_evacuate_node_that_is_loading_or_has_recurring_spikes() {
 
 #[test]
 fn does_not_evacuate_recipient_of_slot_that_slows_each_owner() {
-    let (mut cluster, mut owners) = (MockCluster::start(NODE_COUNT, 30), BTreeSet::new());
+    let (mut cluster, mut owners) = (MockCluster::start(COMPUTE_NODE_COUNT, 30), BTreeSet::new());
     for _ in 0..100 {
         let owner = cluster.get_owner(HOT_SLOT);
         owners.insert(owner);
