@@ -29,3 +29,10 @@ Sending WAITAOF separately does not change the better peer's figure.
 
 Two biases remain, in opposite directions. The peers never rewrite their AOF, while Tercet's compaction is counted. And the
 WAIT that prevents WAITAOF stalls costs each durable primary 500 commands per second.
+
+## The node timeout
+
+All runs had `cluster-node-timeout 1000`, which gives the peers their fastest failover. With 25M players, the async
+peer's primaries ended with 23.0 GB and its replicas with 31.7 GB, and it gave three wrong replies. A failover during
+the preload is the probable cause; its logs were not kept. Runs without `--fault` now raise the timeout to 10 minutes
+once the cluster has formed.

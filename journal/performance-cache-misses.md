@@ -53,6 +53,42 @@ Two changes followed the profile and were not measured by themselves. A rank loo
 lines (72fe4e9). A table keeps the oldest LSN and a 64-bit key filter of its undo records (efd3b2f); reading those
 records was 2% of the profile on 8 threads.
 
+## Prefetching in bursts (a3d2ca9)
+
+Prefetch instructions themselves were 10% of the profile on 8 threads. The guess was that the slot locks between
+them serialized their page table walks. A C loop that prefetches and then reads four lines at each of several random
+addresses in 4 GiB showed that distance matters, and not locks (ns per address, one run, busy machine):
+
+| | 4 KiB pages | Huge pages |
+|---|---|---|
+| No prefetch | 910 | 719 |
+| 16 in a tight loop | 122 | 89 |
+| 16, each between two atomic instructions | 146 | 99 |
+| 64, with 250 other instructions between them | 619 | 329 |
+| 2,048 before the first read | 367 | 412 |
+
+So a prefetch that misses the TLB appears to block retirement, and walks overlap only within the reorder buffer.
+The writer and the replica had used the last form. Three versions followed:
+
+1. The writer queues runs of records; long batches are prefetched a few items ahead; a lookup skips a locked slot
+   until no other is left; the next slab block is prefetched; three undo histories per slot need no hash table.
+2. Each step queues its addresses, and they are issued in one loop.
+3. The `Option` around a slot's table kept its discriminant in a niche at byte 384, past the 256 bytes that a read
+   prefetched. The disassembly showed it, after a line with only `as_mut` had 2.4% of the profile.
+
+| Compute µs, busy machine, tmpfs | Before | 1 | 2 | 3 |
+|---|---|---|---|---|
+| SET, depth 16, alternately | 9.23, 9.25, 9.21 | 5.68, 5.50, 6.33 | 6.57 | |
+| GET and SET, 1 thread, simultaneously, sorted | 2.92, 4.29, 4.32 | 3.18, 3.87, 3.95 | 2.75, 3.97, 4.04 | 2.64, 2.93, 3.48 |
+
+**A quiet machine showed much less.** All three together took SET at depth 16 from 6.04-6.15 to 5.18-5.59 µs, and `game`
+at depth 16 from 4.13-4.56 to 4.05-4.23. In one run each they gained nothing on one thread (1.75, 1.74) or at depth 1
+(17.4, 17.8), and ZINCRBY fell from 342k to 314k per second. Idle times for keys were added between those commits.
+Huge pages for the whole heap again gained nothing in three cases.
+
+A hot slot is now unlocked while a burst is issued, and a branch is searched in two rounds of independent loads
+(b66ab13). Neither was measured by itself.
+
 ## Compression
 
 LZ4 was 16 to 24% of a storage node's profile just after the preload, so replacing it looked worthwhile. In

@@ -66,6 +66,10 @@ tmpfs, four alternating runs) compute CPU time fell from 36.2-37.2 to 27.8-32.3 
 
 - **At least 600 µs between batches while one is uncommitted** (e2cffe3, removed in edaa3f4). In the same four
   runs it cost 32.4-33.8 µs on compute, saved about 2 µs on storage, and added up to 0.5 ms to write p50.
+- **Holding the batch of a nearly saturated loop when it goes idle** (b66ab13, removed in 2bdd2c0). In closed-loop
+  `game` at depth 1, a loop is 94% busy but still sleeps 1,100 times a second, and sends a batch each time. With the
+  delay, storage used 3.32 and 3.07 µs per operation, against 3.22 and 2.97 without it (7 to 24% steal). Starting it
+  at 80% utilization gave 3.42 against 2.81. An unconditional delay would add its length to writes at peak load.
 - **Sending to the third replica late.** Not built. A saturated loop sends only 250 batches a second, so little is
   left to save there. Below saturation, a commit would wait for the slower of two replicas instead of the second
   of three.
