@@ -1,5 +1,6 @@
 //! Random fault schedules, and a connection that follows a slot without resending anything.
 
+use std::fmt::Debug;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -65,11 +66,20 @@ impl Drop for StopGuard<'_> {
     }
 }
 
-/// Injects each fault once in random order, `PROMISES_ROUNDS` times.
 pub fn inject_faults(cluster: &mut Cluster, generator: &mut ChaCha8Rng) {
+    run_schedule(cluster, generator, FAULTS, inject_fault);
+}
+
+/// Injects each of `faults` once in random order, `PROMISES_ROUNDS` times.
+pub fn run_schedule<F: Copy + Debug, const COUNT: usize>(
+    cluster: &mut Cluster,
+    generator: &mut ChaCha8Rng,
+    faults: [F; COUNT],
+    inject_fault: impl Fn(&mut Cluster, F, &mut ChaCha8Rng),
+) {
     let start = Instant::now();
     for _ in 0..read_variable("PROMISES_ROUNDS").unwrap_or(1) {
-        let mut faults = FAULTS;
+        let mut faults = faults;
         faults.shuffle(generator);
         for fault in faults {
             sleep(Duration::from_millis(generator.random_range(50..500)));
@@ -80,12 +90,17 @@ pub fn inject_faults(cluster: &mut Cluster, generator: &mut ChaCha8Rng) {
     }
 }
 
-fn inject_fault(cluster: &mut Cluster, fault: Fault, generator: &mut ChaCha8Rng) {
-    let [compute, storage] = [Role::Compute, Role::Storage].map(|role| {
+/// Returns the compute nodes and the storage nodes.
+pub fn shuffle_nodes(cluster: &Cluster, generator: &mut ChaCha8Rng) -> [Vec<NodeIndex>; 2] {
+    [Role::Compute, Role::Storage].map(|role| {
         let mut nodes = cluster.find_nodes(role);
         nodes.shuffle(generator);
         nodes
-    });
+    })
+}
+
+fn inject_fault(cluster: &mut Cluster, fault: Fault, generator: &mut ChaCha8Rng) {
+    let [compute, storage] = shuffle_nodes(cluster, generator);
     let zone = cluster.find_nodes_in_zone(&cluster.node(compute[0]).zone);
     let delay = Duration::from_millis(generator.random_range(0..1500));
     match fault {

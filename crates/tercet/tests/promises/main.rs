@@ -2,6 +2,7 @@
 
 mod applications;
 mod faults;
+mod interruptions;
 mod loading;
 mod replay;
 mod uncommitted_writes;

@@ -19,6 +19,7 @@ use self::workload::KeyGroup;
 use crate::faults::{
     StopGuard, create_generator, inject_faults, restart_nodes, split_command, wait_until_ready,
 };
+use crate::interruptions::inject_interruptions;
 
 const WRITER_COUNT: usize = 2;
 const READER_COUNT: usize = 2;
@@ -32,6 +33,18 @@ const MIN_WRITE_COUNT: usize = 200;
 /// `shapes` has the member count and the member length of each slot's collections. A slot is used in
 /// one of every `phase_count` phases, so that its keys can become cold in the others.
 fn record_and_check(builder: ClusterBuilder, shapes: &[(usize, usize)], phase_count: usize) {
+    record_with_faults(builder, shapes, phase_count, |cluster, generator, _| {
+        inject_faults(cluster, generator);
+    });
+}
+
+/// `inject_faults` gets one key of each slot that the workload does not use.
+fn record_with_faults(
+    builder: ClusterBuilder,
+    shapes: &[(usize, usize)],
+    phase_count: usize,
+    inject_faults: fn(&mut Cluster, &mut ChaCha8Rng, &[String]),
+) {
     let mut generator = create_generator();
     let mut cluster = builder.env("TERCET_MEMTABLE_SIZE", MEMTABLE_SIZE).start();
     let addresses = cluster.get_addresses(Role::Compute);
@@ -73,7 +86,8 @@ fn record_and_check(builder: ClusterBuilder, shapes: &[(usize, usize)], phase_co
                 (group, scope.spawn(move || run_client(group, id, recorder)))
             })
             .collect();
-        inject_faults(&mut cluster, &mut generator);
+        let probe_keys = Vec::from_iter(groups.iter().map(|group| format!("{}probe", group.tag)));
+        inject_faults(&mut cluster, &mut generator, &probe_keys);
         drop(stop_guard);
         for (group, thread) in threads {
             histories[group].merge(thread.join().unwrap());
@@ -132,6 +146,12 @@ fn large_keys_are_linearizable_while_they_are_evicted_and_reloaded() {
 fn evicted_keys_are_linearizable_under_faults() {
     let builder = Cluster::builder().env("TERCET_MAX_MEMORY", "1MB");
     record_and_check(builder, &[(12, 80), (150, 200), (300, 100), (20, 1500)].repeat(4), 8);
+}
+
+#[test]
+fn interrupted_catch_ups_and_handoffs_are_linearizable() {
+    let shapes = [(12, 8), (600, 80), (20, 1500), (20, 1500)];
+    record_with_faults(Cluster::builder(), &shapes, 1, inject_interruptions);
 }
 
 #[test]
