@@ -22,6 +22,13 @@ pub(crate) struct QueuedTransaction {
     pub has_error: bool,
 }
 
+impl QueuedTransaction {
+    /// The slot of the first command that has one.
+    pub fn find_slot(&self) -> Option<Slot> {
+        self.commands.iter().find_map(|command| command.slot)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Watches {
     flag: WatchFlag,
@@ -155,9 +162,8 @@ impl ServerContext<'_> {
         transaction: &QueuedTransaction,
         watches: Option<&mut Watches>,
     ) -> CommandResult<bool> {
-        let mut slots = transaction.commands.iter().filter_map(|command| command.slot);
-        let slot = slots.next();
-        if slots.any(|other| Some(other) != slot) {
+        let slot = transaction.find_slot();
+        if transaction.commands.iter().any(|command| command.slot.or(slot) != slot) {
             return Err(CommandError::CrossSlot);
         }
         if transaction.has_error {

@@ -139,8 +139,13 @@ impl Batch {
         if state.protocol == Protocol::Resp2 && state.client.is_subscribed() {
             check_subscriber_command(spec)?;
         }
-        if !spec.flags.contains(CommandFlags::ALLOW_BUSY) {
-            state.check_node_busy()?;
+        if !spec.flags.contains(CommandFlags::ALLOW_BUSY)
+            && let Err(error) = state.check_node_busy()
+        {
+            return Err(match slot.or_else(|| state.transaction.as_ref()?.find_slot()) {
+                Some(slot) => state.refuse_slot(slot, error),
+                None => error,
+            });
         }
         Ok(slot)
     }

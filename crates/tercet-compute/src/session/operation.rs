@@ -76,7 +76,7 @@ async fn run_command(
         } else if matches!(spec.handler, Handler::Server(Exec)) {
             context.execute_exec(spec, &arguments).await?;
             record_rollback(state, &execution, reply);
-            return execution.finish_without_stalling().await;
+            return finish_execution(state, &mut execution).await;
         }
         let block_request = context.execute_command(spec, &arguments).await;
         drop(arguments);
@@ -93,7 +93,7 @@ async fn run_command(
         let Some((request, duration)) = block_request else {
             // A shard channel needs the slot's lease, but none of its data.
             let uses_data = !spec.flags.contains(CommandFlags::PUBSUB);
-            return Ok(execution.finish_without_stalling().await?.filter(|_| uses_data));
+            return Ok(finish_execution(state, &mut execution).await?.filter(|_| uses_data));
         };
 
         let blocked =
@@ -117,6 +117,17 @@ async fn run_command(
         previous_block = Some(blocked);
         state.arrival = read_clocks();
     }
+}
+
+async fn finish_execution(
+    state: &SessionState,
+    execution: &mut Execution,
+) -> CommandResult<Option<CommitDependency>> {
+    // Between an unlock on another thread and the reply, an invalidation could overtake that reply.
+    if state.tracking.is_some() {
+        return execution.finish();
+    }
+    execution.finish_without_stalling().await
 }
 
 /// A client retries a command that was rolled back with TRYAGAIN, so that is a refusal too.

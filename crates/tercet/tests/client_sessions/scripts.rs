@@ -102,3 +102,17 @@ fn long_scripts_share_a_thread_even_if_one_waits_for_the_slot_of_another() {
     holder.assert_received("-ERR Script killed by user...");
     waiter.assert_received("1");
 }
+
+#[test]
+fn node_wide_busy_refuses_the_rest_of_a_pipeline() {
+    let cluster = start_single_node();
+    let [mut runner, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    other.assert_replies("CONFIG SET busy-reply-scope node busy-reply-threshold 1", "+OK");
+    runner.send("EVAL 'while true do end' 1 held");
+    other.wait_for_reply("PING", "BUSY");
+    // The script ends while the filler executes.
+    other.send(&format!("INCR k\nSCRIPT KILL\n{}INCR k", "UNWATCH\n".repeat(5000)));
+    other.assert_received("-BUSY... | +OK");
+    (0..5000).for_each(|_| other.assert_received("+OK"));
+    other.assert_received("-BUSY...");
+}

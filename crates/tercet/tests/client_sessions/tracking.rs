@@ -47,3 +47,20 @@ fn read_after_an_invalidation_sees_the_write() {
         cache.assert_replies("GET k", &format!("'{value}'"));
     }
 }
+
+#[test]
+fn invalidation_follows_the_reply_of_a_transaction_with_a_large_record() {
+    let cluster = start_single_node();
+    let mut cache = Client::connect_to_first(&cluster);
+    cache.call("HELLO 3");
+    cache.assert_replies(
+        "CLIENT TRACKING ON\nSET k 1\nSETRANGE {k}large 1100000 x",
+        "+OK | +OK | 1100001",
+    );
+    for _ in 0..30 {
+        cache.assert_replies(
+            "MULTI\nGET k\nSET k 1\nCOPY {k}large {k}copy REPLACE\nEXEC",
+            "+OK | +QUEUED | +QUEUED | +QUEUED | ['1', +OK, 1] | >['invalidate', ['k']]",
+        );
+    }
+}
