@@ -52,6 +52,9 @@ The next run, of 11.6M commands, had two differences:
 - A mutation removed `ANY` from `GEOSEARCHSTORE ... COUNT 2 ANY`, and two members tied for second. Redis does not specify
   which it keeps, so the test now omits that form on keys that can have ties.
 
+A run of 11.96M commands at 8c53878 (seeds 71,000,000 to 78,000,000) had one difference, again Redis's `errno` (seed 75001625). After
+`ZADD z 1e-320 1`, its first `SORT z` fails and its second succeeds: converting the listpack parses the subnormal score.
+
 ## Limits that Redis lacks
 
 Each member effect repeats its key, so SADD with a 1 MB key and 100,000 members would log 100 GB. Keys of

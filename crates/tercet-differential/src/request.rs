@@ -148,12 +148,17 @@ pub(crate) fn generate_requests(
 /// Precedes each SORT with a command that clears the server's `errno` and changes no key.
 ///
 /// Redis 7.2's SORT tests `errno` after `strtod` without clearing it first, so an earlier
-/// out-of-range argument such as `1e999`, from any client, makes it refuse valid numbers.
+/// out-of-range argument such as `1e999`, from any client, makes it refuse valid numbers. So does
+/// a subnormal score while SORT converts a listpack, which an extra ALPHA sort therefore does first.
 pub(crate) fn insert_errno_resets(requests: Vec<Request>, hash_tag: &str) -> Vec<Request> {
     let reset = Request::new(&["ZADD", &format!("{hash_tag}errno"), "XX", "0.5", "member"]);
     let expand_request = |request: Request| {
         let is_sort = matches!(request.get_name(), "sort" | "sort_ro");
-        is_sort.then(|| reset.clone()).into_iter().chain([request])
+        let key =
+            request.command.get(1).filter(|key| is_sort && key.starts_with(hash_tag.as_bytes()));
+        let conversion =
+            key.map(|key| Request::new(&[b"SORT_RO", &key[..], b"ALPHA", b"LIMIT", b"0", b"0"]));
+        conversion.into_iter().chain(is_sort.then(|| reset.clone())).chain([request])
     };
     requests.into_iter().flat_map(expand_request).collect()
 }
