@@ -40,7 +40,7 @@ per second. Microseconds per histogram, with AVX2:
 | 700 | 11.5 | 2.1 | 57 |
 | 100,000 | 5.2 | 5.6 | 105 |
 
-## Still slower
+## Still slower after the first round
 
 **RENAME** is O(N): 24 to 42 ms for 100,000 members and 271 to 468 ms for 1M, against Valkey's O(1). COPY of the same 1M takes
 237 to 335 ms, against 763 to 905. An effect must apply without any other key, because a takeover fetches keys one by one.
@@ -73,3 +73,62 @@ The same steps were then sent to a running node and to Valkey, on one core, and 
 runs). None is slow enough to explain the two minutes. LINSERT, LREM, XDEL, XAUTOCLAIM, XTRIM, ZDIFF and HKEYS were faster than
 Valkey's, and LCS and ZINTERSTORE within 25%. **GETRANGE of about 100 KB took 217 and 251 µs, against 38 and 46**, in pipelines of
 500. That is not profiled; the growth of the output buffer is the suspect.
+
+## Second round
+
+**The Pub/Sub deficit was partly an artefact.** With messages of 1 KB, Valkey's log showed that it closed the subscriber at its output
+limit, and it then published to nobody. The reactor, our suspect, was not changed. The suite now lifts that limit and fails a case that
+loses a subscriber. Valkey may still buffer messages that Tercet has to send.
+
+Thousand operations per second, with data on tmpfs, on a busy machine. A row marked * is one run of each binary, and the others are
+medians of three alternating runs. The binaries differ in several changes, but a row names all that its case uses.
+
+| Case | Before | After | Valkey | Cause and change |
+|---|---|---|---|---|
+| SINTER, 120 integers * | 16 | 113 | 160 | Each lookup scanned the packed set. It now gets a temporary hash table. Lowering its load factor from 0.5 to 0.12 gave 153 to 164, within the noise. |
+| ZINTER of those sets | 16 | 125 | 60 | The same table |
+| SDIFFSTORE of those sets | 9 | 66 | 74 | Insertion in numeric order was quadratic. A new set is sorted once. |
+| HRANDFIELD 30 of 120; SRANDMEMBER -30 | 53; 61 | 287; 290 | 67; 160 | Each draw scanned the value. It is listed once. |
+| PUBLISH with 1,000 patterns * | 26 | 375 | 12 | Patterns are indexed by literal prefix. |
+| PUBLISH of 1 KB on 8 channels * | 215 | 410 | 232 | It no longer becomes an operation with a copy of its arguments. |
+| SPUBLISH on 10,000 channels * | 140 | 437 | 216 | That, and one hash table with inline names in place of two B-trees. Not timed separately. |
+| SET with 10 BCAST clients | 70 | 88 | 214 | `memcmp` with the empty prefix took 12%. Its pointer dangles, and a masked load from it is probably slow. |
+| GETRANGE of 100 KB; GET in MULTI * | 16; 11 | 21; 19 | 11; 16 | A batch filled megabytes before its first send. It now ends at 128 KiB. |
+| GET of 1 MB | 1.8 | 2.9 | 2.2 | One send instead of four. Moving the unsent bytes less often had given only 1.4 to 1.5 *. |
+| SMEMBERS of 2,000 through Lua * | 1.0 | 1.8 | 1.1 | 14% was spinning on a lock whose holder was suspended on the same thread. Lua's string table also shrinks later. Not timed separately. |
+| SUNION of 2,000 through Lua | 0.5 | 0.6 | 0.5 | With 4 connections it was twice Valkey's, so 50 alternating scripts were evicting each other's heaps. They now continue one at a time for 2 ms. |
+| SCAN, one key per slot * | 242 | 328 | 325 | No future and no clock reading per slot. Not locking the slot after a page showed no gain above the noise. |
+| RANDOMKEY, 8 keys * | 124 | 365 | 472 | It selects by rank in the bitmap of empty slots. |
+| DBSIZE, 16,384 slots * | 0.39 | 0.44 | 15 | Prefetching. **No real gain.** |
+| Sparse PFADD | 60 | 68 | 218 | One reallocation less, within the noise. It beat durable Valkey once the disk was not shared. |
+
+Valkey has no persistence in this table. We expected the single send of 1 MB to delay other connections. Beside four such readers,
+the median of a small GET fell instead, from 0.94, 0.97 and 0.66 ms to 0.42, 0.34 and 0.37.
+
+Cached key counts would speed up DBSIZE only on an idle node: at 18 writes per slot and second, every count is stale. Not built.
+
+### RENAME of 1M members
+
+It did stall other slots. Their longest wait during each of four renames, in ms:
+
+| Version | GET | SET |
+|---|---|---|
+| Before | 26 to 64 | 57 to 98 |
+| The record is copied and checksummed on the offload thread | 10 to 46 | 61 to 101 |
+| The sender also yields between fragments | 3.5 to 5.5 | 37 to 70 |
+
+The sender had relied on a full socket to yield, and a fast replica never fills it. Writes still wait while storage checksums the
+35 MB record and writes it to its WAL as one piece.
+
+The first change had a bug, which the independent check found: the slot was unlocked before the reply was queued, so an invalidation
+could overtake the reply, and a client cached a stale value in 2 of 100 attempts. A tracking connection now logs on its event loop.
+
+An O(1) RENAME needs the members of a large value to be stored under an ID that does not change. That would take:
+
+- a new effect that maps a key to an ID, and new versions of the run and backup formats;
+- two dependent reads for each fetch, and a load that joins keys with members from another hash range;
+- compaction that keeps an ID's members until no committed or pinned version refers to them;
+- a rule for a rename of a key that is partly loaded, on the owner and on a handoff's target.
+
+It would not help BITOP or the STORE commands. Fields could instead share one effect, which saves the repeated key and hash, about 40%
+of the bytes, but leaves the ratio below 0.2. Neither was built.

@@ -154,6 +154,7 @@ pub(super) const FAMILIES: &[Family] = &[
         reads: &["FCALL_RO get 1 KEY"],
         writes: &["FCALL set 1 KEY <random>"],
     },
+    Family { name: "cjson", sizes: ELEMENT_SIZES, setup: &[], reads: &["FCALL_RO convert 1 KEY"], writes: &[] },
     Family {
         name: "pubsub",
         sizes: ELEMENT_SIZES,
