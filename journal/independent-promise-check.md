@@ -173,3 +173,76 @@ cost model were not read. The schedules with a slow zone do not verify that a fa
 41dec37 stopped counting a script's wait for a key towards `BUSY`. All 16 `promises` tests then passed at 168dd8a.
 238807b makes `scrubber_repairs_corrupt_block` skip runs that are too short to have a data block at the damaged offset.
 A reviewer who did not write it found it as strict: the test still requires a repair and the same data afterwards.
+
+## Repeat at 30792a4
+
+This covers the changes since 8301129, against the promises listed above. P5 is wider than before: followers relay
+sessions, so it no longer assumes that the controller leader reaches the replicas.
+
+The ten faults always waited for a catch-up or a handoff to end. `interruptions.rs` adds four that do not: a replica
+that is catching up loses a peer, with or without the owner, and a drain is cancelled, with or without the loss of a
+target. It is the first part of `replay` that asserts the 10 s limit. Its first version limited every node to 1 MB/s of
+catch-up under a much higher write rate, and timed out because a restarted node never became ready. Now only the lagging
+node is limited. The delay before the second fault is random, so not every drain is interrupted halfway.
+
+| Run | Product | Load average | Faults | Checked | Longest gap | Result |
+|---|---|---|---|---|---|---|
+| `tercet-chaos soak`, seeds 50000 to 50003, `--max-rate 20000` | About d6084a2 | Up to 300 | 61, and those of the aborted seed | 1,251,794 operations | 11.15 s | **2 of 4 failed** |
+| The same | Later, with starvation handling | 30 to 55 | 103 | 2,432,347 operations | 2.93 s | Passed |
+| The same, seeds 50000 and 50001 | The same | 50 | 49 | 1,300,454 operations | 2.67 s | Passed |
+| `tercet-chaos soak`, seeds 50000 to 50013 and 50100 to 50107 | 30792a4 | 50 to 95 | 567 | 24,205,836 operations | 5.22 s | Passed |
+| `promises`, 17 tests, development build | 30792a4 | Up to 95 | 64 | 273,821 reads, 85,809 writes, 146,811 application operations | 0.89 s in `interruptions` | Passed |
+| `tercet-sim --seed 5100000 --count 20000` | 30792a4 | | | | 2.70 s | Passed |
+
+The data directories were on tmpfs, or on loop devices backed by it.
+
+**The first soak failed, with no lost write and no wrong answer in the histories that were checked.** It shared as few
+as ten cores with several builds. In seed 50000 a claimant outside the fault took 3.0 s to serve and was replaced,
+which made a gap of 11.15 s, and 1,280 slots were not re-replicated within 60 s. In seed 50001 a drain exceeded 60 s,
+which aborted the run before its history was checked. CPU starvation is the probable cause: loading a few thousand nearly
+empty slots took up to 48 s. It is not proven, because the later runs differ in both load and code. Preloads still run only at low priority.
+
+### Findings
+
+All came from reading.
+
+| Finding | Evidence | State |
+|---|---|---|
+| A record of 1 MiB or more unlocked its slot on the offload thread before its reply was queued. An invalidation could overtake that reply, so the client cached the old value indefinitely | 2 of 100 attempts; 0 of 100 at 8301129 and after the fix | Fixed in 30792a4 |
+| With `busy-reply-scope node`, writes of a pipeline took effect after earlier ones got `BUSY` | 9 of 10 pipelines, then 0 | Fixed in 30792a4 |
+| Starvation handling moved the source of a catch-up back to low-priority threads, although commits can wait for it | Not reproduced | Fixed in 79312de |
+| One escalated scan with a slow first response made the queued scans time out, and they still ran | Not reproduced | Fixed in 79312de |
+| Install locks were shared between slots, so one long script could stop all loading on its node | Not reproduced | Fixed in 1c41935 |
+| A copy checks its urgency once per 512 KiB, so a `--catch-up-rate` near 50KB or below can delay commits by 10 s | Not reproduced | Open; the default is 200MB |
+
+Wrong guesses: a false digest mismatch cannot destroy data, because the replica keeps its state and its vote until it
+has a snapshot at or after its last LSN. A torn frame of a whole segment still has one checksum, and the salt keeps its
+payload from being read as a frame. Suspended compaction cannot block appends, because throttling steps run on a thread that
+is never suspended. Scan credits expire, so a stalled stream cannot keep them. Discarded held records were never
+acknowledged by that replica.
+
+### Data directories of 8301129
+
+A temporary script wrote 942 keys of every type, small and large, with key and field deadlines, consumer groups, an ACL
+user, a function and a setting. Some were in runs and some only in the WAL. 30792a4 read all of it back unchanged, after
+SIGTERM and after SIGKILL of the old cluster, and again after further writes and another SIGKILL.
+
+### Changes to fault tests
+
+No fault scenario, simulator check or model was weakened. Two planner tests were.
+
+| Change | As strict as before? |
+|---|---|
+| `moves_nothing_for_short_spike_or_when_all_zones_are_slow` and `moves_nothing_from_zone_with_jitter_and_stalls` allow a preload that is cancelled | **No.** A spike may now cost the owner a new epoch, at most once a minute. They still forbid a change of owner, and no promise forbids the epoch |
+| Two tests of leader isolation were removed with that mechanism | Yes. `leader-without-storage` and `leader-without-compute` are unchanged, and `leader-without-reports` is new |
+| `change_of_leader_does_not_restart_detection` | Yes. It requires a later step within the same limit |
+| `balances_once_membership_settles` has 12 nodes instead of 120 | Yes. The policy no longer depends on the size |
+| `zone_loss_needs_no_new_connection` | Stricter: four sizes |
+| In the controller's scale test, nodes without slots renew leases too | Yes. Real ones do, and the assertions are unchanged |
+| Peers get a long node timeout in benchmarks without faults | Yes. Fault runs and the checker's Valkey test keep 1 s |
+
+### Not checked
+
+The digest repair, write backpressure and the `unsafe` code were only read. No recorded run verifies that a fault fell inside
+an evacuation or a bounded scale-out, or that a session was relayed. The models, import, backup, TLS, clock faults, large
+clusters and the profile-guided build were not run.
