@@ -71,4 +71,5 @@ A whole cluster and a closed-loop generator on two cores took over an unflushed 
 
 We guessed twice that another starved thread was left. The profile instead had 57% in fetch workers: a bounded fetch
 sorted all unflushed members before it answered `LargeKey`, and it was hedged and repeated. It now sorts one member in 64.
-The two changes of the last row were not separated. Preload scans still do not move on the compute node.
+The two changes of the last row were not separated. Preloads move too, since a drain took over 60 s on an overloaded machine;
+that case was not measured again.

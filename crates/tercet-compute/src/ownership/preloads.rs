@@ -183,7 +183,7 @@ impl Preloads {
                 preload,
                 start_time: Instant::now(),
             };
-            self.residency.loader_runtime.spawn(task.run(tokens));
+            self.residency.spawn_load(task.run(tokens));
         }
     }
 

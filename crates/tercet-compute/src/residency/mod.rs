@@ -82,7 +82,6 @@ pub struct ResidencyManager {
     pub(crate) shedder: shedding::Shedder,
     /// Has its own thread, so that fetches do not queue behind bulk loading.
     pub(crate) fetch_runtime: Handle,
-    pub(crate) loader_runtime: Handle,
     loader_threads: Arc<LoaderThreads>,
     /// The limit on concurrent scans, and on the ranges of one large key.
     stream_count: usize,
@@ -131,7 +130,6 @@ impl ResidencyManager {
             pending_fetches: Mutex::default(),
             shedder: shedding::Shedder::new(),
             fetch_runtime,
-            loader_runtime: loader_threads.runtime.clone(),
             loader_threads,
             stream_count,
             scan_permits: Semaphore::new(stream_count),
@@ -155,6 +153,10 @@ impl ResidencyManager {
         round_trips.sort_unstable();
         let median_round_trip = round_trips.get(round_trips.len() / 2).copied();
         self.reader.window.adapt_size(commit_latency, median_round_trip);
+    }
+
+    pub(crate) fn spawn_load(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.fetch_runtime.spawn(self.loader_threads.clone().run_task(task));
     }
 
     pub(crate) fn count_loading_slots(&self) -> u32 {
