@@ -2,7 +2,6 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use bytesize::ByteSize;
 use tercet_net::{NodeConfig, parse_address};
@@ -18,10 +17,6 @@ pub struct ComputeConfig {
     /// Number of event loops [default: one per core]
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
-
-    /// How long an event loop keeps polling after a request, instead of sleeping
-    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
-    pub busy_poll: Duration,
 
     #[command(flatten)]
     pub ownership: OwnershipConfig,

@@ -103,10 +103,3 @@ async fn bind_bus(
     let port = listener.local_address()?.port();
     Ok((listener, replace_port(config.node.advertised_address(), port)))
 }
-
-fn read_variable(name: &str, default: f64) -> f64 {
-    let text = std::env::var("TK_FILE").ok().and_then(|path| std::fs::read_to_string(path).ok());
-    let text = text.unwrap_or_default();
-    let parse = |word: &str| word.strip_prefix(name)?.strip_prefix('=')?.parse().ok();
-    text.split_whitespace().find_map(parse).unwrap_or(default)
-}

@@ -22,8 +22,6 @@ struct PendingClaim {
     recovery_time: Duration,
     /// The previous owner handed the slot off, so it has had no outage.
     is_released: bool,
-    /// Clients have queued requests during an outage.
-    has_backlog: bool,
     /// Earlier leases have ended.
     is_ready: bool,
     /// The front end has the slot's table.
@@ -45,14 +43,12 @@ pub(super) struct Claims {
     queued_catch_ups: BTreeMap<(Epoch, ReplicaSet), CatchUp>,
     queued_loads: BTreeMap<ReplicaSet, Vec<Slot>>,
     catch_ups: JoinSet<(Epoch, CatchUp)>,
-    /// While slots with a backlog enter service in steps: the time and size of the next step.
-    pub next_step: Option<(Instant, usize)>,
 }
 
 impl Claims {
     pub fn new(residency: Arc<ResidencyManager>, slots: Arc<Slots>) -> Self {
         let (pending, queued_catch_ups, queued_loads, catch_ups) = Default::default();
-        Self { residency, slots, pending, queued_catch_ups, queued_loads, catch_ups, next_step: None }
+        Self { residency, slots, pending, queued_catch_ups, queued_loads, catch_ups }
     }
 
     pub fn add_claim(&mut self, claim: &Claim, log: Arc<SlotLog>, preloaded: PreloadedSlot) {
@@ -62,7 +58,6 @@ impl Claims {
             start_time: Instant::now(),
             recovery_time: Duration::ZERO,
             is_released: claim.released_epoch.is_some(),
-            has_backlog: false,
             is_ready: false,
             is_installed: false,
             preloaded,
@@ -118,7 +113,9 @@ impl Claims {
         claim.is_installed = true;
         if table.as_ref().is_some_and(|table| !table.is_loaded()) {
             self.queued_loads.entry(claim.replicas).or_default().push(slot);
-            claim.has_backlog = !claim.is_released && self.residency.expect_backlog(slot);
+            if !claim.is_released {
+                self.residency.expect_backlog(slot);
+            }
         }
         self.residency.install_table(table, claim.log.clone()).await;
     }
@@ -159,24 +156,8 @@ impl Claims {
 
     /// Removes the claims that may serve, and returns their logs.
     pub fn take_completed_logs(&mut self) -> Vec<Arc<SlotLog>> {
-        let now = Instant::now();
-        let waiting_count =
-            self.pending.values().filter(|claim| claim.is_ready && claim.has_backlog).count();
-        let total_count = self.pending.values().filter(|claim| claim.has_backlog).count();
-        let step_count = crate::read_variable("TK_STEPS", 1.0) as usize;
-        let (step_time, step_size) = self.next_step.unwrap_or((now, total_count.div_ceil(step_count)));
-        let mut quota = 0;
-        if now >= step_time {
-            quota = step_size;
-            let interval = Duration::from_millis(crate::read_variable("TK_STEP_MS", 25.0) as u64);
-            self.next_step = (waiting_count > 0).then_some((now + interval, step_size));
-        }
-        let may_serve = |_: &Slot, claim: &mut Box<PendingClaim>| {
-            let may_serve = claim.is_ready && claim.is_installed && (!claim.has_backlog || quota > 0);
-            quota -= usize::from(may_serve && claim.has_backlog);
-            may_serve
-        };
-        let completed: Vec<_> = self.pending.extract_if(.., may_serve).collect();
+        let completed: Vec<_> =
+            self.pending.extract_if(.., |_, claim| claim.is_ready && claim.is_installed).collect();
         if let Some((first_slot, claim)) = completed.first() {
             let (recovery_time, claim_time) = (claim.recovery_time, claim.start_time.elapsed());
             let slot_count = completed.len();

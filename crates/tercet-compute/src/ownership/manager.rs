@@ -69,9 +69,7 @@ impl Manager {
         topology.mark_changed();
         let mut events = Vec::new();
         loop {
-            let step_time = self.claims.next_step.map(|step| Instant::from(step.0));
             tokio::select! {
-                () = tokio::time::sleep_until(step_time.unwrap_or_else(Instant::now)), if step_time.is_some() => {}
                 _ = topology.changed() => {
                     let topology = topology.borrow_and_update().clone();
                     self.handle_topology(&topology);

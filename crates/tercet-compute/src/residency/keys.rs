@@ -60,13 +60,11 @@ fn acquire_ticket(table: &mut SlotTable, key: &[u8]) -> Option<FetchTicket> {
 
 impl ResidencyManager {
     /// Lets other slots take precedence over `slot` for a while, unless its move was planned.
-    pub(crate) fn expect_backlog(&self, slot: Slot) -> bool {
+    pub(crate) fn expect_backlog(&self, slot: Slot) {
         let topology = self.reader.controller.get_topology();
-        let has_backlog = !topology.slots.get(slot).is_some_and(Placement::is_change_planned);
-        if has_backlog {
+        if !topology.slots.get(slot).is_some_and(Placement::is_change_planned) {
             self.shedder.record_takeover(slot, read_time());
         }
-        has_backlog
     }
 
     /// Makes `key` resident, or only `members` of it if it is large. After `Ok` the caller checks

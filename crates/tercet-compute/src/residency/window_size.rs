@@ -94,7 +94,7 @@ impl WindowSize {
             return;
         }
         let min_size = match sample.is_urgent {
-            true => self.compute_floor_size(&Floor { bytes_per_second: crate::read_variable("TK_FLOOR", URGENT_FLOOR.bytes_per_second), max_size: crate::read_variable("TK_FMAX", URGENT_FLOOR.max_size) }, sample.responses_per_second),
+            true => self.compute_floor_size(&URGENT_FLOOR, sample.responses_per_second),
             false => floor_size,
         };
         let useful_size =

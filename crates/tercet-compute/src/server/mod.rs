@@ -1,6 +1,5 @@
 //! Accepts client connections and balances them over the event loops.
 
-mod busy_poll;
 mod connection;
 mod reactor;
 mod transport;

@@ -23,7 +23,6 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::AcceptedClient;
-use super::busy_poll::BusyPoller;
 use super::connection::{Connection, TurnEnd};
 use super::wake_queue::WakeQueue;
 use crate::event_loops::record_backlog;
@@ -120,14 +119,9 @@ impl Reactor {
     }
 
     pub async fn run(mut self) {
-        let busy_poller = BusyPoller::start(self.worker.node.config.busy_poll);
         loop {
             // The runtime's budget is per task, and this one polls the timers of many connections.
-            tokio::task::unconstrained(poll_fn(|context| {
-                busy_poller.iter().for_each(BusyPoller::record_activity);
-                self.poll_round(context)
-            }))
-            .await;
+            tokio::task::unconstrained(poll_fn(|context| self.poll_round(context))).await;
             // Unlike a wake-up, this lets the runtime poll its sockets before the next round.
             tokio::task::yield_now().await;
         }
