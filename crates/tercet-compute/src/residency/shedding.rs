@@ -3,7 +3,7 @@
 //! A command that waits for a fetch occupies its connection. The backlog that clients send when a
 //! takeover ends could occupy all of them, and so delay every other slot of the node (P5).
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use tercet_log::{SLOT_COUNT, Slot, Time};
 const SHEDDING_PERIOD: Duration = Duration::from_secs(4);
 const MIN_WAITER_COUNT: usize = 32;
 const MAX_WAIT: Duration = Duration::from_millis(3);
+/// A slot that has been refused for this long gets precedence again.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_millis(150);
 
 pub(crate) struct Shedder {
     /// By slot, the end of the period after its last takeover.
@@ -28,8 +30,8 @@ pub(crate) struct Shedder {
 struct Waiters {
     start_times: BTreeMap<u64, Time>,
     last_id: u64,
-    /// A slot's first answer ends its outage, so its first waiter has precedence.
-    unanswered_slots: HashSet<Slot>,
+    /// From when a slot's next waiter has precedence, because its answer ends an outage.
+    precedence_times: HashMap<Slot, Time>,
 }
 
 impl Shedder {
@@ -42,7 +44,7 @@ impl Shedder {
         let Time(end_time) = now + SHEDDING_PERIOD;
         self.end_times[usize::from(slot)].store(end_time, Relaxed);
         self.last_end_time.fetch_max(end_time, Relaxed);
-        self.waiters.lock().unanswered_slots.insert(slot);
+        self.waiters.lock().precedence_times.insert(slot, now);
     }
 
     /// Whether `slot` was taken over within [`SHEDDING_PERIOD`].
@@ -56,14 +58,16 @@ impl Shedder {
     /// must be refused instead.
     pub fn admit_waiter(&self, slot: Slot, now: Time) -> Option<impl Drop> {
         let mut waiters = self.waiters.lock();
-        let factor = if waiters.unanswered_slots.contains(&slot) { 2 } else { 1 };
+        let has_precedence = waiters.precedence_times.get(&slot).is_some_and(|&time| now >= time);
+        let factor = if has_precedence { 2 } else { 1 };
         if self.is_recent(slot, now)
             && waiters.start_times.len() >= factor * MIN_WAITER_COUNT
             && waiters.start_times.values().next().is_some_and(|&oldest| now > oldest + MAX_WAIT)
         {
+            waiters.precedence_times.entry(slot).or_insert(now + MAX_REFUSAL_DURATION);
             return None;
         }
-        waiters.unanswered_slots.remove(&slot);
+        waiters.precedence_times.remove(&slot);
         waiters.last_id += 1;
         let id = waiters.last_id;
         waiters.start_times.insert(id, now);
@@ -90,6 +94,9 @@ mod tests {
         shedder.record_takeover(3, start);
         assert!(is_admitted(3, later));
         assert!(!is_admitted(3, later));
+        assert!(!is_admitted(3, later + MAX_REFUSAL_DURATION / 2));
+        assert!(is_admitted(3, later + MAX_REFUSAL_DURATION));
+        assert!(!is_admitted(3, later + MAX_REFUSAL_DURATION));
         assert!(is_admitted(1, start + SHEDDING_PERIOD));
 
         drop(oldest);
