@@ -22,8 +22,7 @@ const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
 
 /// The most bytes of copied records that wait for the next WAL batch.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
-/// Urgency is checked again after the wait for this many bytes.
-const MAX_CHARGED_BYTES: usize = 512 << 10;
+const URGENCY_CHECKS_PER_SECOND: u64 = 16;
 
 /// See [`GapRate`].
 const GAP_BYTES_PER_STREAMED_BYTE: f64 = 3.0;
@@ -117,8 +116,9 @@ async fn receive_copy(
             }
         }
         while response_bytes > 0 && !is_urgent() {
-            let byte_count = response_bytes.min(MAX_CHARGED_BYTES);
-            server.copy_limiter.wait_for_budget_at_rate(byte_count, get_max_rate());
+            let rate = get_max_rate().min(server.copy_limiter.get_rate());
+            let byte_count = response_bytes.min((rate / URGENCY_CHECKS_PER_SECOND) as usize + 1);
+            server.copy_limiter.wait_for_budget_at_rate(byte_count, rate);
             response_bytes -= byte_count;
         }
         _suspension = (is_gap && is_urgent()).then(|| server.background.suspend_compaction());
