@@ -58,12 +58,41 @@ the first is a development build and the second a release build. With two sessio
 versions, the return now takes 2.2 to 2.5 s at 0.96 to 1.07 cores, so that change gained nothing here. [scale-rehearsals.md](scale-rehearsals.md) has
 the runs on separate machines.
 
+## Waking sessions
+
+Every version woke every session, most only to start a timer. Now it wakes the sessions of affected nodes, and the
+others get their deltas in answer to a report, in the packet that acknowledges it. With 5,000 mock nodes on six cores:
+
+| Variant | Runs | Idle, cores | The zone's return |
+|---|---|---|---|
+| Before (measured earlier) | 3 | 0.35 to 0.50 | 2.2 to 2.5 s, 0.96 to 1.07 cores |
+| Only affected sessions wake | 6 | 0.39 to 0.55 | 2.2 to 2.4 s, 0.86 to 0.99 cores |
+| Also one session thread in place of two, and a thread for handshakes | 2 | 0.39 | 2.7 to 3.0 s, 0.69 to 0.81 cores |
+| Also sleeping 1 ms before parking, to batch reports; dropped | 1 | 0.42 | 3.3 s, 0.79 cores |
+
+The profile is flat: four fifths are sessions, mostly in the kernel's socket and wake-up code. One thread lowers the
+peak, not the total. Loopback hides the saved packets. With 3,000 real processes, the phase after a slow zone fell
+from 0.71 cores to 0.29, but it also had 41 versions in place of 481.
+
+Three of these runs never reported a healthy cluster afterwards. The presumed cause is that mock nodes without slots
+renewed no lease. They now do; the test has not been repeated since.
+
 ## Takeover without new connections
 
-Bootstrap alternates the owners' zones, so every replica set has owners in all three. From 100 compute nodes, a
-failed node's slots go to nodes that already renew leases with its replicas, up to 1.5 times the mean load. A zone
-loss with 300 compute nodes then opens no connection for appends or leases. Smaller clusters keep the wider scatter,
-which loads large nodes faster.
+Bootstrap alternates the owners' zones, so every replica set has owners in all three. A failed node's slots go to
+nodes that already renew leases with its replicas. At first this applied from 100 compute nodes, which excluded the
+customer's 60. Candidates for one rule:
+
+| Add an unconnected recipient while | Result |
+|---|---|
+| The recipients exceed 1.5 times the mean load | By calculation, two of five survivors take all of a crashed node in a cluster of six |
+| The same, or each recipient gets 128 slots | 4.27 ranges per node after 100 replacements (limit 4): five recipients end near the tolerance, so the next failure starts balancing |
+| They exceed the mean by 32 slots, or by the balancing tolerance | Chosen: 1.70 ranges, against 1.67 with the wide scatter |
+
+A crash still spreads over five nodes of six, and a zone loss with even weights opens no connection at 6, 18, 60 or 300.
+
+Balancing now waits 2.5 s after a membership change at every size. That would have delayed `is_stable` after every
+start and failure, so the wait ends after 0.5 s if nothing needs to move.
 
 ## Healing a partition of all zones
 
