@@ -74,7 +74,7 @@ The profile is flat: four fifths are sessions, mostly in the kernel's socket and
 peak, not the total. Loopback hides the saved packets. With 3,000 real processes, the phase after a slow zone fell
 from 0.71 cores to 0.29, but it also had 41 versions in place of 481.
 
-Three of these runs never reported a healthy cluster afterwards. The presumed cause is that mock nodes without slots
+Two of the three runs with one thread never reported a healthy cluster afterwards. The presumed cause is that mock nodes without slots
 renewed no lease. They now do; the test has not been repeated since.
 
 ## Takeover without new connections

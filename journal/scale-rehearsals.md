@@ -1,7 +1,7 @@
 # What broke at each size
 
 The machines are VMs whose traffic passes through a single-threaded tunnel: idle round trip 2.1 to 3.5 ms, 184 MB/s
-in one stream, and up to 25% steal. Every figure is from one run of a build without LTO.
+in one stream, and up to 25% steal. Every figure is from one run.
 
 The fault sequence: kill 5% of the compute nodes, pause another 5% for 15 s, add 40 ms and 1% loss to one zone and
 remove them, cut off the leader's zone, separate all zones, heal. Servers have one core. A gap includes the time
@@ -13,9 +13,12 @@ between probes, about 0.8 s (1.1 s in the last two rows).
 | 100 | 288 | f7e5fe1 | 2.2M | 3.0 s | 0 | 0.07 (0.19) | 0.58 s |
 | 270 | 3,105 | 4e80e57 | 22M | **54 s** | **up to 14** | 0.77 (2.15) | 64 s |
 | 100 | 1,098 | 5efcbd9 | 5.8M | 8.5 s | 0 | 0.38 (0.71) | 2.6 s |
+| 112 | 2,988 | d6084a2, d82ab15 | 22M | 2.8 s | 0 | 0.64 (1.37) | 3.1 s |
+| 1,000 | 3,033 | 8c53878, a64db1e | 29M | 3.7 s | 0 before the heal | 0.62 (1.13) | 1.04 s |
+| 112 | 2,988 | 30792a4 | 22M | 2.7 s | 0 | 0.36 (1.33) | 2.4 s |
 
 The mean is that of the busiest phase. No history had a linearizability violation. In the second run the load
-started late, after the kill and the pause, and leader CPU and propagation were not evaluated after the heal. The last two put 12 processes on each
+started late, after the kill and the pause, and leader CPU and propagation were not evaluated after the heal. The runs with 1,098 to 3,105 processes on at most 270 machines put 11 or 12 processes on each
 core, four times the planned density, to get the leader's load of 1,000 machines from fewer.
 
 ## 12 machines: the recorder
@@ -48,10 +51,41 @@ violation. That does not prove the fix at 3,000 processes: the leader had a thir
 include fewer slow ones. Up to 85 of 735 nodes were still evacuated as degraded without an injected delay, and the 8.5 s gap
 coincides with a claim that timed out twice. All other gaps were under 3.9 s, or began in that same second.
 
-Not changed: catch-up reads run at low priority, so on a saturated core a replica can lag for long.
+In that gap, a claim served some slots of a range and not others, whose replica presumably lagged. Catch-up ran at
+low priority on both ends, handshake included, on a saturated core. It now runs at normal priority. Together with the
+new evacuation rules, that gave the first 112-machine row: exactly the slow zone's 631 nodes were evacuated.
 
 One option was dropped: no balancing for 60 s after a failure. It left nodes at 1.9 times the mean in the
 5,000-node test, whose limit is 1.2.
+
+## 112 and 1,000 machines: healing
+
+In the first 112-machine run, a controller without a quorum used 0.6 cores: its zone's nodes replaced their working
+connections every 2 s. Followers now send heartbeats to nodes without a leader, which cut that to 0.14. After a heal,
+each controller still spends about 1 ms of one thread on each of thousands of TLS handshakes. That is the worst second
+of leader CPU, and the slowest propagation. Session resumption was not tried.
+
+On 1,000 machines each network change took so long that the partitions came 45 s late, and the heal after the load.
+Allow for that next time. Links returned over 11 s, so replicas reported owners that they could not reach yet, and
+1,961 nodes lost slots or claims. The 2 s for reconnecting assume a heal that is simultaneous. Claims of 487 nodes
+timed out 2.4 s after the last link. The final reads succeeded, and slots were still moving 9 s after that link.
+The 14 gaps of up to 3.7 s began 8 s after the zone cut, with no takeover; their cause was not found.
+
+## Packets per operation
+
+Per compute machine, in a closed loop at Zipf 0.7 and depth 1. Storage packets are those counted on storage machines.
+
+| Compute nodes | Operations/s | Packets/s | Of these, storage | Compute process, cores |
+|---|---|---|---|---|
+| 6 | 40,000 | 21,200 | 3,500 | 0.63 |
+| 18 | 33,000 | 26,600 | 3,900 | 0.51 |
+| 60 | 21,000 | 29,300 | 4,100 | 0.37 |
+
+The guess was that appends spread over more storage nodes. But each compute node has three at every size, and so 60
+lease messages a second. Seven eighths of the increase per operation is client traffic. An operation needs two TCP
+segments, yet the count is below two, so the tunnel evidently merges segments for one peer. With 60 generators it finds
+fewer to merge. This was not isolated by running 6 nodes with 60 generators. A closed loop also runs at the pace of the
+slowest machine, and one of the 60 nodes held little but the 2 GB slot. Nothing was changed for this.
 
 ## `game` on 19 machines
 
@@ -88,7 +122,7 @@ nothing failed, but its other requests stalled for 0.24 to 0.28 s. Three quarter
 
 ## The customer's size: 154 machines, commit 935e21d
 
-The figures are in docs/performance.md. Two things broke, and neither is fixed.
+At 1.5M operations per second and pipeline depth 4, two things broke. Outages reached 49 s.
 
 **An unpaced preload.** At about 2.5M writes a second, replicas were dropped for lagging, commits timed out, and
 every generator's preload failed. The generator does not resend after UNKNOWNOUTCOME, so the next run counted 16,547
@@ -105,9 +139,14 @@ controller counted at least 99% of the slots as served in each sample read. The 
 3. Loading slows down when commits are slow, so those slots stayed non-resident. One load took 264 s.
 4. Overloaded nodes were then evacuated in turn, which discarded what they had loaded.
 
-To try next: no evacuation of a node that is itself busy, or while many slots are loading; a floor under the load
-rate; and takeover by replica set below 100 nodes too. Outages include queueing inside the generators, which have
-16 connections to each node; that share was not separated.
+[handoff-evacuation.md](handoff-evacuation.md) has the fixes. With the first of them (ad1e7ed), six nodes at 25,000
+operations per second each and depth 1 had an outage of 0.45 s and 0.06% timeouts, down from 13%. Their two-core storage
+machines were saturated, though, and a crash with a 2 GB slot was not loaded after 45 s, with 10% timeouts. Starved scans
+now move to normal priority; that case was not repeated.
+
+At 30792a4 the 60 nodes had an outage of 0.57 s and recovered. That run used depth 8, which leaves the tunnels more
+headroom, and 103 GB in place of 130, so it does not show the fixes' gain alone. A lost zone still caused timeouts for as
+long as it was lost. Its slots took 40 s to load, against about 15 s in the evacuation; that was not profiled. The slot map ended with 364 ranges, counting epoch boundaries.
 
 Saturation was measured right after the faults, to save machine time. That was a mistake: it gave no usable point.
 
