@@ -103,9 +103,3 @@ async fn bind_bus(
     let port = listener.local_address()?.port();
     Ok((listener, replace_port(config.node.advertised_address(), port)))
 }
-
-fn has_mode(bit: u64) -> bool {
-    static MODE: std::sync::LazyLock<u64> =
-        std::sync::LazyLock::new(|| std::env::var("MODE").map_or(0, |text| text.parse().unwrap()));
-    *MODE & bit != 0
-}

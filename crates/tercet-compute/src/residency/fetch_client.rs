@@ -150,7 +150,7 @@ async fn run_connection(
             }
             sender.flush().await?;
             let pending_count = pending.lock().len();
-            if !crate::has_mode(2) && pending_count >= MIN_PENDING_FOR_BATCHING {
+            if pending_count >= MIN_PENDING_FOR_BATCHING {
                 let delay = BATCH_DELAY_PER_PENDING_FETCH * pending_count as u32;
                 sleep(delay.min(MAX_BATCH_DELAY)).await;
             }

@@ -90,7 +90,7 @@ impl WindowSize {
                 | self.round_trip.add_sample(sample.round_trip, is_base, ROUND_TRIP_ALLOWANCE);
         if !sample.is_loading {
             let floor_bytes = FLOOR.bytes_per_second * round_trip.as_secs_f64();
-            self.size = FLOOR.max_size.min(if crate::has_mode(1) { 24.0 } else { INITIAL_SIZE } + floor_bytes / READ_RESPONSE_BYTES as f64);
+            self.size = FLOOR.max_size.min(INITIAL_SIZE + floor_bytes / READ_RESPONSE_BYTES as f64);
             return;
         }
         let min_size = match sample.is_urgent {

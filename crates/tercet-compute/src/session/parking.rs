@@ -172,7 +172,7 @@ impl SessionState {
         let Err(cause) = keys.fetch_all(self.node, slot).await else {
             return self.check_connected_after_delay();
         };
-        if !crate::has_mode(4) && cause == FetchError::Loading {
+        if cause == FetchError::Loading {
             self.delay_refusal().await;
         }
         let error = self.node.find_redirect(slot).unwrap_or(CommandError::NotResident);
