@@ -1,5 +1,5 @@
 use std::sync::mpsc::{self, TryRecvError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use tercet_bench::experiment::Experiment;
@@ -170,7 +170,13 @@ fn follows_a_source_failover_and_refuses_a_resharding() {
     let mut replica = Connection::open(&servers.get_nodes()[3].address).unwrap();
     assert!(replica.call(["CLUSTER", "FAILOVER"]).is_ok());
     let mut old_primary = Connection::open(&address).unwrap();
+    let mut request_time = Instant::now();
     wait_until("the failover", DEFAULT_TIMEOUT, || {
+        // Valkey abandons a manual failover after 5 s, and does not retry it.
+        if request_time.elapsed() > Duration::from_secs(10) {
+            request_time = Instant::now();
+            replica.call(["CLUSTER", "FAILOVER"]);
+        }
         old_primary.call(["ROLE"]).as_array().unwrap()[0] != "master".into()
     });
     call_all(&mut source, &["INCR a", "INCR b", "INCR c"]);
