@@ -117,3 +117,43 @@ Microseconds (p50/p90) in a fetch for a 0.7 GB slot that was loading, on tmpfs, 
 
 A fetch wakes six threads in turn, and reads of resident keys had a p99 of 7 to 10 ms before the fault in these runs.
 On the real disk, first reads' p99 was at most 7.3 ms with all changes, against 15 and 17 before (two rounds each).
+
+## On the whole reference cluster
+
+Eight generator threads run at 94% of their capacity, so they had none for a backlog. With `--threads 12 --pin-threads`,
+a crash has a read p99 of 0.3 to 1.1 ms on other slots in rounds with at most 0.6% steal, with the default retries.
+
+Commit 72772fe has two more designs, and 569bd5d removed them. One cluster alternated between the variants. Each entry is
+a crash's read p99 on other slots in ms, with the round's steal:
+
+| Variant | Rounds | Outage, s |
+|---|---|---|
+| All claimed slots at once | 17 (1.5%), 140 (3.6%), 135 (4.5%), 166 (4.5%) | 0.54 to 0.65 |
+| In 12 steps of 25 ms, to spread the backlog | 0.37 (0%), 0.66 (0.4%), 20 (2.2%), 13 (3.5%) | 0.87 to 0.96 |
+| Event loops sleep when idle | 0.32 (0%), 0.37 (0%), 0.28 (0.2%), 4.9 (0.7%) | 0.43 to 0.51 |
+| They poll for 200 µs first | 0.18 (0%), 0.28 (0%), 64 (0.5%), 1.7 (0.8%) | 0.49 to 0.61 |
+
+Steps seem to help under steal, but the outage ranks above tail latency, and they add 0.3 s to every one.
+
+Twenty spinning threads saw no steal, so we guessed that it arises when a halted vCPU wakes, and that polling would
+avoid it. Polling cost 40% more CPU time, and the bad rounds remained.
+
+**A regression that was not one.** Three alternating zone losses on a machine without steal (300,000 players) gave 0.7, 0.8 and
+2.2 ms at 8301129, against 8, 13 and 14 with the load window. Three more gave the reverse, and none of the suspects
+(351d98b) helped. The seed probably decides, through the number of hot slots and boards in the lost zone.
+
+| Variant | Other slots' read p99, ms |
+|---|---|
+| 8301129 | 38, 4.6, 8.3 |
+| **Current** | 1.6, 0.5, 1.0 |
+| An initial window of 24 responses | 0.5, 0.4, 45 |
+| No batching of fetches | 32, 1.0, 29 |
+| No delay of refusals | 3.7, 0.9, 3.2 |
+| All three | 17, 3.7, 49 |
+
+In those runs, write p99 during a drain was 2.2 to 2.6 ms, against 1.5, 1.8 and 4.8 at 8301129. That was not examined.
+
+**Shedding could starve a slot.** With 8 GB on the failed node, five outages were 0.57, 0.60, 0.82, 0.89 and 1.34 s. The long
+ones began after the takeover, on a few slots: presumably those had used their one admission with precedence, and then lost
+every later one. A slot now regains precedence after 150 ms of refusals (5a3381e). With 33 GB and far more steal, outages
+were then 0.61 to 0.80 s. The 8 GB case was not repeated.
