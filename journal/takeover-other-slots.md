@@ -157,3 +157,6 @@ In those runs, write p99 during a drain was 2.2 to 2.6 ms, against 1.5, 1.8 and 
 ones began after the takeover, on a few slots: presumably those had used their one admission with precedence, and then lost
 every later one. A slot now regains precedence after 150 ms of refusals (5a3381e). With 33 GB and far more steal, outages
 were then 0.61 to 0.80 s. The 8 GB case was not repeated.
+
+**Three event loops** did not absorb a zone loss either: other slots had 3,600 to 24,000 timeouts per round, against 11,000 to
+232,000 with two. Steal was 10%, and only six cores remained for storage and loading, so this does not settle it.
