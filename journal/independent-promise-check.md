@@ -200,7 +200,8 @@ The data directories were on tmpfs, or on loop devices backed by it.
 as ten cores with several builds. In seed 50000 a claimant outside the fault took 3.0 s to serve and was replaced,
 which made a gap of 11.15 s, and 1,280 slots were not re-replicated within 60 s. In seed 50001 a drain exceeded 60 s,
 which aborted the run before its history was checked. CPU starvation is the probable cause: loading a few thousand nearly
-empty slots took up to 48 s. It is not proven, because the later runs differ in both load and code. Preloads still run only at low priority.
+empty slots took up to 48 s. It is not proven, because the later runs differ in both load and code. Preloads then ran only at low priority;
+c906095 changed that after this check.
 
 ### Findings
 

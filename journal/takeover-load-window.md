@@ -73,3 +73,9 @@ We guessed twice that another starved thread was left. The profile instead had 5
 sorted all unflushed members before it answered `LargeKey`, and it was hedged and repeated. It now sorts one member in 64.
 The two changes of the last row were not separated. Preloads move too, since a drain took over 60 s on an overloaded machine;
 that case was not measured again.
+
+## On the reference cluster
+
+Both tails that were measured again loaded more slowly than at f635c2a, as medians of five rounds: distinct keys in 4.9 s
+instead of 4.2, and the sorted set in 3.0 s instead of 1.65. Steal was 7 to 8%, and the second build had no LTO. The
+distinct-key round without steal took 4.1 s. A regression for the sorted set is not excluded.
