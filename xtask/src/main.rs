@@ -1,5 +1,7 @@
 //! Build and test automation, run as `cargo xtask`.
 
+#![forbid(unsafe_code)]
+
 mod pgo;
 mod tools;
 

@@ -4,6 +4,8 @@
 //! and each later one has the records committed since. Data is read from storage nodes only, and
 //! restored through compute nodes, so the target may have another size, hash seed or release.
 
+#![forbid(unsafe_code)]
+
 mod backup;
 mod format;
 mod location;

@@ -1,5 +1,7 @@
 //! The `tercet-bench` command line.
 
+#![forbid(unsafe_code)]
+
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};

@@ -5,6 +5,8 @@
 //! - [`check`] compares a history with the promises.
 //! - [`scenario`] defines fault schedules, and [`runner`] runs one on a local cluster.
 
+#![forbid(unsafe_code)]
+
 pub mod check;
 pub mod history;
 pub mod merge;

@@ -1,5 +1,7 @@
 //! The `tercet-chaos` command line.
 
+#![forbid(unsafe_code)]
+
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -2,6 +2,8 @@
 //!
 //! Nothing here performs I/O or reads a clock, so a simulator can run it without Raft.
 
+#![forbid(unsafe_code)]
+
 mod command;
 mod delta;
 pub mod message;

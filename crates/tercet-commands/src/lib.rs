@@ -10,6 +10,8 @@
 //!
 //! Handlers validate before they mutate, so a command that fails has changed nothing.
 
+#![forbid(unsafe_code)]
+
 mod arguments;
 mod context;
 mod documentation;

@@ -1,5 +1,7 @@
 //! Client of the controller, for nodes and admin commands.
 
+#![forbid(unsafe_code)]
+
 mod discovery;
 mod session;
 

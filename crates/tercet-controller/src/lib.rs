@@ -2,6 +2,8 @@
 //!
 //! The decisions and the state machine are in `tercet-cluster`. This crate adds the I/O.
 
+#![forbid(unsafe_code)]
+
 pub mod admin;
 mod config;
 mod leader;

@@ -1,6 +1,8 @@
 //! Sends the same seeded random commands to Tercet and to a real Redis or Valkey, and compares the
 //! replies, the keyspace events and the resulting data. `docs/differential-test.md` describes it.
 
+#![forbid(unsafe_code)]
+
 mod comparison;
 mod grammar;
 mod request;

@@ -10,6 +10,8 @@
 //! [`Engine`], and all I/O goes through [`fs::FileSystem`], so a simulator can run it
 //! deterministically.
 
+#![forbid(unsafe_code)]
+
 mod background;
 mod catalog;
 mod config;

@@ -3,6 +3,8 @@
 //! One thread per file or source primary splits its input into per-slot batches, without decoding
 //! values. Writer tasks send each batch to the slot's owner as one transaction, exactly once.
 
+#![forbid(unsafe_code)]
+
 mod arguments;
 mod files;
 mod follow;

@@ -1,5 +1,7 @@
 //! Bulk access to a cluster through its compute nodes, in pipelines that survive failovers.
 
+#![forbid(unsafe_code)]
+
 mod cluster_client;
 mod connection;
 mod pipeline;

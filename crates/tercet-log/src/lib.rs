@@ -4,6 +4,8 @@
 //! three zones. [`message`] specifies the protocol. Nothing here performs I/O or reads a clock, so
 //! the servers and the simulator run the same code.
 
+#![forbid(unsafe_code)]
+
 pub mod durable;
 mod history;
 pub mod lease_holder;

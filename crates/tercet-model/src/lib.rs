@@ -7,6 +7,8 @@
 //! the sender is able to send it, any number of times, or never. That stands for delay,
 //! duplication and loss. A crash or a pause is a node that takes no steps.
 
+#![forbid(unsafe_code)]
+
 mod controller;
 mod lease;
 mod log;

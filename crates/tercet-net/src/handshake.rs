@@ -13,8 +13,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::connection::make_invalid_data_error;
 
 const MAGIC: [u8; 4] = *b"TRCT";
-const MIN_VERSION: u8 = 3;
-const MAX_VERSION: u8 = 3;
+const MIN_VERSION: u8 = 4;
+const MAX_VERSION: u8 = 4;
 pub(crate) const VERSION_HEADER: [u8; 6] =
     [MAGIC[0], MAGIC[1], MAGIC[2], MAGIC[3], MIN_VERSION, MAX_VERSION];
 

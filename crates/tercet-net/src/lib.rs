@@ -1,5 +1,7 @@
 //! Framed connections between nodes, and the threads, clocks and HTTP endpoints that every role has.
 
+#![forbid(unsafe_code)]
+
 pub mod clock;
 mod config;
 mod connection;

@@ -4,6 +4,8 @@
 //! Redis 6.2 to 8 and Valkey 7 to 9 write. It trusts no length in its input. The encoder writes
 //! the plain encodings of RDB version 11 (Redis 7.2), or version 12 for a hash with field deadlines.
 
+#![forbid(unsafe_code)]
+
 mod bytes;
 mod decoder;
 mod encoder;

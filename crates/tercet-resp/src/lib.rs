@@ -3,6 +3,8 @@
 //! A server uses [`RequestParser`] and [`ReplyWriter`]. A client uses [`encode_request`] and reads
 //! replies with [`ReplyScanner`] and [`parse_frame`], which do not allocate, or as a [`Value`].
 
+#![forbid(unsafe_code)]
+
 mod double;
 mod inline;
 mod integer;

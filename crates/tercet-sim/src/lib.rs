@@ -4,6 +4,8 @@
 //! on simulated clocks, connections and disks. A seed determines everything, and a violated
 //! invariant panics.
 
+#![forbid(unsafe_code)]
+
 mod checker;
 mod compute;
 mod config;

@@ -1,5 +1,7 @@
 //! The simulator's command line.
 
+#![forbid(unsafe_code)]
+
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};

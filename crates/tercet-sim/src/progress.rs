@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadTarget};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadTarget};
 use tercet_log::{HashRange, NodeId, Slot};
 use tercet_simdisk::SimulatedFileSystem;
 use tercet_storage::node::StorageNode;
@@ -20,7 +20,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 fn read_items(node: &StorageNode<SimulatedFileSystem>, operation: ReadOperation) -> Vec<ReadItem> {
     let mut items = Vec::new();
     node.serve_read(
-        &ReadRequest { request_id: 0, storage_node: node.id(), operation },
+        &ReadRequest {
+            request_id: 0,
+            storage_node: node.id(),
+            class: ReadClass::Demand,
+            operation,
+        },
         &mut |response| {
             items.extend(response.items);
             ControlFlow::Continue(())

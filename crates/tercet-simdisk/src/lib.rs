@@ -1,5 +1,7 @@
 //! A seeded in-memory disk that loses, tears and corrupts data, fails operations and fills up.
 
+#![forbid(unsafe_code)]
+
 mod file_system;
 mod state;
 

@@ -3,6 +3,8 @@
 //! [`node`] joins the replica state machine to the storage engine. It has no threads, sockets or
 //! clocks, so the simulator runs it too. `server` adds those.
 
+#![forbid(unsafe_code)]
+
 mod config;
 pub mod node;
 mod server;

@@ -11,6 +11,8 @@
 //! assert_eq!(client.call_until_success(["GET", "key"]).as_bytes(), Some(&b"value"[..]));
 //! ```
 
+#![forbid(unsafe_code)]
+
 mod client;
 mod cluster;
 mod process_group;

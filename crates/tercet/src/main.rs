@@ -1,5 +1,7 @@
 //! The `tercet` binary: every role, the development cluster and the admin commands.
 
+#![forbid(unsafe_code)]
+
 mod configuration;
 mod dev;
 mod logging;

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tercet_cluster::Topology;
 use tercet_controller_client::ControllerClient;
-use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_log::{Lsn, NodeId, QUORUM_SIZE, Slot};
 use tercet_net::{Connection, Network, Service};
 use tokio::time::timeout;
@@ -58,7 +58,14 @@ impl Source {
         let address = &topology.storage_nodes[&node].address;
         let connect = async {
             let mut connection = self.network.connect(address, Service::Read).await?;
-            connection.send(&ReadRequest { request_id: 0, storage_node: node, operation }).await?;
+            connection
+                .send(&ReadRequest {
+                    request_id: 0,
+                    storage_node: node,
+                    class: ReadClass::Maintenance,
+                    operation,
+                })
+                .await?;
             std::io::Result::Ok(connection)
         };
         let result =

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget};
+use tercet_log::message::{
+    ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
+};
 use tercet_log::{HashRange, NodeId, Slot};
 use tercet_net::{Connection, Service};
 use tokio::runtime::Handle;
@@ -145,7 +147,12 @@ async fn run_connection(
                 if pending.len() < MAX_PENDING_FETCHES && !reply.is_closed() {
                     request_id += 1;
                     pending.insert(request_id, (reply, Vec::new()));
-                    sender.enqueue(&ReadRequest { request_id, storage_node, operation })?;
+                    sender.enqueue(&ReadRequest {
+                        request_id,
+                        storage_node,
+                        class: ReadClass::Demand,
+                        operation,
+                    })?;
                 }
             }
             sender.flush().await?;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tercet_controller_client::ControllerClient;
 use tercet_data::KeyHasher;
-use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_log::{NodeId, REPLICA_COUNT, Slot};
 use tercet_net::{Connection, Network, Service};
 use tokio::time::{Instant, sleep, timeout};
@@ -142,7 +142,12 @@ pub(super) struct ReadStream {
 
 impl ReadStream {
     fn enqueue_request(&mut self, operation: ReadOperation) -> io::Result<()> {
-        let request = ReadRequest { request_id: 0, storage_node: self.storage_node, operation };
+        let request = ReadRequest {
+            request_id: 0,
+            storage_node: self.storage_node,
+            class: ReadClass::Recovery,
+            operation,
+        };
         self.connection.sender.enqueue(&request)
     }
 

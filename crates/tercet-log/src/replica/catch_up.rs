@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::slot::SlotReplica;
 use super::{DiskSpace, DiskWrite, Replica, ReplicaLimits, ReplicaRole};
 use crate::message::{
-    ReadError, ReadItem, ReadOperation, ReadRequest, ReadTarget, RejectionReason,
+    ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadTarget, RejectionReason,
 };
 use crate::{EpochHistory, HashRange, Lsn, NodeId, Record, RecordKind, Slot, Time};
 
@@ -199,7 +199,7 @@ impl Replica {
         self.catch_up.last_copy_id += 1;
         let (request_id, storage_node) = (self.catch_up.last_copy_id, copy.peer);
         self.catch_up.copies.insert(request_id, copy);
-        ReadRequest { request_id, storage_node, operation }
+        ReadRequest { request_id, storage_node, class: ReadClass::Recovery, operation }
     }
 
     /// False once the replica has cancelled the request; the driver may then stop reading.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tercet_data::SlotTable;
-use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadTarget};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadTarget};
 use tercet_log::{HashRange, Lsn, Slot, Time};
 
 use super::ComputeProcess;
@@ -52,7 +52,12 @@ impl ComputeProcess {
         };
         context.send(
             socket,
-            Packet::ReadRequest(Box::new(ReadRequest { request_id: 0, storage_node, operation })),
+            Packet::ReadRequest(Box::new(ReadRequest {
+                request_id: 0,
+                storage_node,
+                class: ReadClass::Demand,
+                operation,
+            })),
         );
         let deadline = context.now + READ_TIMEOUT;
         self.reads

@@ -12,7 +12,7 @@ use tercet_data::effect::{Effect, EffectClass, EffectEncoder, Opcode, decode_eff
 use tercet_data::stream::StreamId;
 use tercet_data::{EffectError, KeyHasher, SlotTable, ValueView};
 use tercet_engine::fs::FileSystem;
-use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadTarget};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadTarget};
 use tercet_log::{HashRange, Lsn, Slot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -132,7 +132,12 @@ impl<F: FileSystem> StorageNode<F> {
         operation: ReadOperation,
         mut visit_item: impl FnMut(ReadItem) -> Option<()>,
     ) {
-        let request = ReadRequest { request_id: 0, storage_node: self.id, operation };
+        let request = ReadRequest {
+            request_id: 0,
+            storage_node: self.id,
+            class: ReadClass::Maintenance,
+            operation,
+        };
         self.serve_read(&request, &mut |response| {
             let result = response.items.into_iter().try_for_each(&mut visit_item);
             result.map_or(ControlFlow::Break(()), ControlFlow::Continue)

@@ -1,0 +1,127 @@
+//! The messages of a read connection.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::RejectionReason;
+use crate::{Epoch, EpochHistory, HashRange, Lsn, NodeId, RecordBatch, Slot};
+
+/// The size from which a storage node sends the items that it has gathered as one response.
+pub const READ_RESPONSE_BYTES: usize = 128 << 10;
+
+/// A request on a read connection. `Fetch` requests may be pipelined and are answered in any
+/// order. Flow control applies to a whole connection, so each stream uses one by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRequest {
+    pub request_id: u64,
+    /// A node with another ID answers `Unavailable`.
+    pub storage_node: NodeId,
+    pub class: ReadClass,
+    pub operation: ReadOperation,
+}
+
+/// Why data is read. Disks and links give their capacity to the first class that has work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ReadClass {
+    /// A client's command waits for it.
+    Demand,
+    /// It restores what a failure took: a claimed slot's keys, or a copy that commits await.
+    Recovery,
+    /// It prepares a move or restores redundancy.
+    Planned,
+    /// Nothing waits for it: successors, backups, compaction and scrubbing.
+    Maintenance,
+}
+
+/// Which state of a slot a read needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadTarget {
+    pub slot: Slot,
+    /// An owner's read is rejected if a later epoch is promised (I3), and tells a replica that
+    /// holds this epoch's start that `min_lsn` is committed. Other readers pass `None`.
+    pub owner_epoch: Option<Epoch>,
+    /// The replica's committed prefix must reach this LSN.
+    pub min_lsn: Lsn,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadOperation {
+    /// One key's committed state: its key-level effects and its members in `member_range`.
+    /// Answered like a `Scan` of one slot.
+    Fetch { target: ReadTarget, key: Bytes, member_range: HashRange, max_key_bytes: Option<u64> },
+    /// A snapshot of each slot's committed keys in `hash_range`. For each target, in order: any
+    /// number of `Effects` and `LargeKey` items, then `SnapshotEnd` or `Failed`.
+    Scan { targets: Vec<ReadTarget>, hash_range: HashRange, max_key_bytes: Option<u64> },
+    /// Each slot's durable records from the given LSN on: `Records` items, in which slots may
+    /// interleave, and one `LogEnd` or `Failed` per slot after its records.
+    ReadLog { starts: Vec<(Slot, Lsn)>, committed_only: bool },
+    /// A hint that fetches of these slots will follow. It is answered with no item.
+    PrepareFetches { slots: Vec<Slot> },
+    /// Like `Scan`, but with only the `LargeKey` items of the keys that exceed `min_key_bytes`.
+    ListLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
+    /// Allows `count` more responses on this connection, and has none itself. Until the first
+    /// grant, only TCP limits them.
+    GrantResponses { count: u16 },
+}
+
+impl ReadOperation {
+    /// Whether this is a fetch whose whole result may be buffered.
+    pub fn is_bounded_fetch(&self) -> bool {
+        matches!(self, Self::Fetch { max_key_bytes: Some(_), .. })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadResponse {
+    pub request_id: u64,
+    pub items: Vec<ReadItem>,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadItem {
+    /// Whole effects in key hash order, to be applied in order. A key may span several items.
+    Effects {
+        slot: Slot,
+        effects: Bytes,
+    },
+    /// Stands for a key whose effects exceed `max_key_bytes`; none of them is sent.
+    LargeKey {
+        slot: Slot,
+        key: Bytes,
+        estimated_bytes: u64,
+    },
+    /// The slot's items were its state at `lsn`, whose history is `history`.
+    SnapshotEnd {
+        slot: Slot,
+        lsn: Lsn,
+        history: EpochHistory,
+    },
+    Records(RecordBatch),
+    LogEnd {
+        slot: Slot,
+        commit_lsn: Lsn,
+    },
+    /// The slot's snapshot items so far are void. Records already sent remain valid.
+    Failed {
+        slot: Slot,
+        error: ReadError,
+    },
+}
+
+/// Why a replica cannot answer a read. None of these means that the data is absent (I9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ReadError {
+    #[error(transparent)]
+    Rejected(#[from] RejectionReason),
+    #[error("the replica's commit_lsn {commit_lsn} is less than min_lsn")]
+    Behind { commit_lsn: Lsn },
+    /// The records are folded. The reader must replace its state with a snapshot.
+    #[error("the requested records are no longer in the log")]
+    TooOld,
+    #[error("the replica could not read the data from its disk")]
+    Unreadable,
+    /// Answered at once, in place of a fetch that would wait too long for the disk.
+    #[error("the replica's disk has too many reads waiting")]
+    Overloaded,
+}
