@@ -9,7 +9,7 @@ pub type CommandResult<T = ()> = Result<T, CommandError>;
 /// The most bytes of a client's input that an unknown-command error repeats.
 const MAX_QUOTED_BYTES: usize = 128;
 
-/// A failed command, which has changed nothing. `Display` gives the reply, including its code.
+/// A failed command. `Display` gives the reply, including its code.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommandError {
     #[error("ERR wrong number of arguments for '{0}' command")]
@@ -21,6 +21,21 @@ pub enum CommandError {
     /// The caller did not load what [`crate::CommandSpec::visit_requirements`] lists.
     #[error("TRYAGAIN Key is not loaded yet")]
     NotResident,
+    #[error("MOVED {slot} {host}:{port}")]
+    Moved { slot: u16, host: Box<str>, port: u16 },
+    #[error("TRYAGAIN {0}")]
+    TryAgain(Cow<'static, str>),
+    #[error("CLUSTERDOWN Slot {slot} cannot reach storage in two zones")]
+    ClusterDown { slot: u16 },
+    #[error("BUSY {0}")]
+    Busy(Cow<'static, str>),
+    /// The only error after which a write may take effect.
+    #[error("UNKNOWNOUTCOME {0}")]
+    UnknownOutcome(Cow<'static, str>),
+    #[error("OOM command not allowed when used memory > 'maxmemory'.")]
+    OutOfMemory,
+    #[error("DISKFULL Storage for slot {slot} is full; only reads and deletes work")]
+    DiskFull { slot: u16 },
     #[error("ERR syntax error")]
     Syntax,
     #[error("ERR value is not an integer or out of range")]
@@ -32,12 +47,19 @@ pub enum CommandError {
     /// Any other error with the code `ERR`.
     #[error("ERR {0}")]
     Generic(Cow<'static, str>),
-    /// An error whose message starts with its own code.
+    /// An error whose message starts with its own code, which clients must not retry.
     #[error("{0}")]
     Coded(Cow<'static, str>),
 }
 
 impl CommandError {
+    /// Whether clients may send the command again by themselves. Such an error promises that
+    /// neither the command nor a later one of its pipeline was executed on its slot.
+    pub fn is_retryable(&self) -> bool {
+        use CommandError::*;
+        matches!(self, NotResident | Moved { .. } | TryAgain(_) | ClusterDown { .. } | Busy(_))
+    }
+
     pub fn write_to(&self, reply: &mut ReplyWriter) {
         reply.write_error(self.to_string());
     }

@@ -28,7 +28,7 @@ pub(crate) use self::cluster::TopologyReplies;
 pub(crate) use self::context::{Origin, ServerContext};
 pub(crate) use self::scripting::RunningScripts;
 pub(crate) use self::transaction::{QueuedTransaction, Watches, make_abort_error, queue_command};
-use crate::execution::{Audience, OwnedCommand};
+use crate::execution::{OwnedCommand, PublishScope};
 use crate::pubsub::ChannelKind;
 use crate::replication::read_clocks;
 
@@ -154,8 +154,8 @@ impl ServerContext<'_> {
             Unsubscribe => self.execute_unsubscribe(Global, operands),
             Punsubscribe => self.execute_unsubscribe(Pattern, operands),
             Sunsubscribe => self.execute_unsubscribe(Shard, operands),
-            Publish => self.execute_publish(Audience::Cluster, operands[0], operands[1]),
-            Spublish => self.execute_publish(Audience::Shard, operands[0], operands[1]),
+            Publish => self.execute_publish(PublishScope::Cluster, operands[0], operands[1]),
+            Spublish => self.execute_publish(PublishScope::Shard, operands[0], operands[1]),
             PubsubChannels => self.execute_pubsub_channels(Global, arguments)?,
             PubsubShardChannels => self.execute_pubsub_channels(Shard, arguments)?,
             PubsubNumSub => self.execute_pubsub_numsub(Global, operands),

@@ -3,7 +3,7 @@
 use tercet_commands::{CommandError, CommandResult};
 
 use super::{Origin, ServerContext};
-use crate::execution::{Audience, Message};
+use crate::execution::{Message, PublishScope};
 use crate::pubsub::ChannelKind;
 
 impl ServerContext<'_> {
@@ -44,14 +44,14 @@ impl ServerContext<'_> {
         self.session.has_unsubscribed = true;
     }
 
-    pub(super) fn execute_publish(&mut self, audience: Audience, channel: &[u8], payload: &[u8]) {
+    pub(super) fn execute_publish(&mut self, scope: PublishScope, channel: &[u8], payload: &[u8]) {
         let subscriptions = &self.node.slots.subscriptions;
         let receiver_count = if self.origin == Origin::Client {
-            audience.publish(self.node, channel, payload)
+            scope.publish(self.node, channel, payload)
         } else {
-            self.execution.defer_message(Message::new(audience, channel, payload));
-            match audience {
-                Audience::Shard => subscriptions.count_subscribers(ChannelKind::Shard, channel),
+            self.execution.defer_message(Message::new(scope, channel, payload));
+            match scope {
+                PublishScope::Shard => subscriptions.count_subscribers(ChannelKind::Shard, channel),
                 _ => subscriptions.count_receivers(channel),
             }
         };

@@ -20,7 +20,7 @@ use tercet_data::effect::{Modification, decode_modified_keys};
 use tercet_log::{Lsn, Record, RecordKind, Slot};
 use tercet_resp::ReplyWriter;
 
-pub(crate) use self::outbox::{Audience, Message, Outbox};
+pub(crate) use self::outbox::{Message, Outbox, PublishScope};
 pub(crate) use self::owned_command::OwnedCommand;
 pub(crate) use self::residency::MissingKeys;
 pub(crate) use self::waiter::{Waiter, WaiterState};
@@ -54,28 +54,24 @@ impl CommitDependency {
     pub fn describe_failure(&self, node: &Node, error: CommitError) -> CommandError {
         let slot = self.log.slot();
         let message = match (self.is_write, error) {
-            (true, CommitError::Fenced) => format!(
-                "UNKNOWNOUTCOME Slot {slot} changed owner; the write may or may not take effect"
-            ),
+            (true, CommitError::Fenced) => {
+                format!("Slot {slot} changed owner; the write may or may not take effect")
+            }
             (true, CommitError::TimedOut) => format!(
-                "UNKNOWNOUTCOME Two zones did not confirm the write to slot {slot} in time; \
+                "Two zones did not confirm the write to slot {slot} in time; \
                  it may or may not take effect"
             ),
             (false, CommitError::Fenced) => {
                 return node.find_redirect(slot).unwrap_or_else(|| make_unserved_error(slot));
             }
-            (false, CommitError::TimedOut) => return make_no_quorum_error(slot),
+            (false, CommitError::TimedOut) => return CommandError::ClusterDown { slot },
         };
-        CommandError::Coded(message.into())
+        CommandError::UnknownOutcome(message.into())
     }
 }
 
 pub(crate) fn make_unserved_error(slot: Slot) -> CommandError {
-    CommandError::Coded(format!("TRYAGAIN Slot {slot} is changing owner").into())
-}
-
-pub(crate) fn make_no_quorum_error(slot: Slot) -> CommandError {
-    CommandError::Coded(format!("CLUSTERDOWN Slot {slot} cannot reach storage in two zones").into())
+    CommandError::TryAgain(format!("Slot {slot} is changing owner").into())
 }
 
 /// One command, transaction or script in progress. It locks at most one slot.

@@ -15,13 +15,13 @@ use crate::node::Node;
 use crate::replication::SlotLog;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Audience {
+pub(crate) enum PublishScope {
     Node,
     Cluster,
     Shard,
 }
 
-impl Audience {
+impl PublishScope {
     /// Returns the number of receivers on this node.
     pub fn publish(self, node: &Node, channel: &[u8], payload: &[u8]) -> usize {
         match self {
@@ -34,22 +34,22 @@ impl Audience {
 }
 
 pub(crate) struct Message {
-    audience: Audience,
+    scope: PublishScope,
     /// The channel, then the payload.
     bytes: Vec<u8>,
     channel_length: usize,
 }
 
 impl Message {
-    pub fn new(audience: Audience, channel: &[u8], payload: &[u8]) -> Self {
-        Self { audience, bytes: [channel, payload].concat(), channel_length: channel.len() }
+    pub fn new(scope: PublishScope, channel: &[u8], payload: &[u8]) -> Self {
+        Self { scope, bytes: [channel, payload].concat(), channel_length: channel.len() }
     }
 
     /// Moves the events of `sink` to `messages`.
     pub(super) fn convert_events(sink: &mut EventSink, messages: &mut Vec<Self>) {
         for event in sink.events.drain(..) {
             event.visit_messages(sink.setting, |channel, payload| {
-                messages.push(Self::new(Audience::Node, channel, payload));
+                messages.push(Self::new(PublishScope::Node, channel, payload));
             });
         }
     }
@@ -105,8 +105,8 @@ async fn drain_queue(node: &'static Node, slot: Slot) {
 }
 
 fn publish_messages(node: &Node, messages: &[Message]) {
-    for Message { audience, bytes, channel_length } in messages {
+    for Message { scope, bytes, channel_length } in messages {
         let (channel, payload) = bytes.split_at(*channel_length);
-        audience.publish(node, channel, payload);
+        scope.publish(node, channel, payload);
     }
 }

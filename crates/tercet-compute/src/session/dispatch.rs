@@ -13,7 +13,7 @@ use tercet_resp::Protocol;
 use super::SessionState;
 use super::replies::ReplyQueue;
 use crate::commands::{Origin, make_abort_error, queue_command};
-use crate::execution::{Audience, OwnedCommand};
+use crate::execution::{OwnedCommand, PublishScope};
 use crate::replication::ClockReading;
 use crate::slots::{Access, LockedSlot};
 
@@ -180,10 +180,10 @@ impl Batch {
         if matches!(admission, Some(Err(_))) || !self.can_execute_inline(state, true) {
             return false;
         }
-        let audience = if slot.is_some() { Audience::Shard } else { Audience::Cluster };
+        let scope = if slot.is_some() { PublishScope::Shard } else { PublishScope::Cluster };
         let offset = replies.get_offset();
         let mut reply = replies.get_writer(state.protocol);
-        reply.write_count(audience.publish(node, arguments[1], arguments[2]));
+        reply.write_count(scope.publish(node, arguments[1], arguments[2]));
         let (encoded, duration) = (&reply.buffer[offset..], self.end_command());
         state.record_call(slot, (spec, arguments), encoded, duration, Origin::Client);
         replies.finish_reply(offset, None, state.finish_command());

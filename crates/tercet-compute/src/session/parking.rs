@@ -15,12 +15,12 @@ use tercet_log::{Slot, Time};
 use tokio::sync::Semaphore;
 
 use super::SessionState;
-use crate::execution::{MissingKeys, make_no_quorum_error, make_unserved_error};
+use crate::execution::{MissingKeys, make_unserved_error};
 use crate::node::MemoryState;
 use crate::node::Node;
 use crate::replication::read_time;
 use crate::residency::FetchError;
-use crate::slots::{Access, LockedSlot, Obstacle};
+use crate::slots::{Access, AdmissionError, LockedSlot};
 
 /// Below the shortest default timeout of a client (250 ms).
 const PARK_TIMEOUT: Duration = Duration::from_millis(150);
@@ -117,52 +117,60 @@ impl SessionState {
         loop {
             // Read before the redirect check, which then sees the end of any handoff that this misses.
             let is_planned = start_time.is_some() && is_change_planned(node, slot);
-            let obstacle =
+            let admission_error =
                 match node.slots.try_admit(slot, access, self.arrival, &self.client.waker) {
                     Ok(locked) => return Ok(locked),
-                    Err(obstacle) => obstacle,
+                    Err(admission_error) => admission_error,
                 };
-            if matches!(obstacle, Obstacle::NotServed { .. })
+            if matches!(admission_error, AdmissionError::NotServed { .. })
                 && let Some(redirect) = node.find_redirect(slot)
             {
                 return Err(self.refuse_slot(slot, redirect));
             }
             let now = read_time();
-            let (timeout, interval) = match obstacle {
-                Obstacle::Locked if holds_other_slot => (Some(PARK_TIMEOUT), RETRY_INTERVAL),
-                Obstacle::Locked => {
+            let (timeout, interval) = match admission_error {
+                AdmissionError::Locked if holds_other_slot => (Some(PARK_TIMEOUT), RETRY_INTERVAL),
+                AdmissionError::Locked => {
                     let threshold = self.metadata.settings.busy_reply_threshold;
                     let result = node.running_scripts.check_busy(Some(slot), threshold);
                     result.map_err(|error| self.refuse_slot(slot, error))?;
                     (None, TIMEOUT_CHECK_INTERVAL)
                 }
-                Obstacle::Congested => (None, RETRY_INTERVAL),
-                Obstacle::NoLease => (Some(LEASE_TIMEOUT), TIMEOUT_CHECK_INTERVAL),
-                Obstacle::NotServed { since: Some(since) } if now > since + LONG_INTERRUPTION => {
+                AdmissionError::Congested => (None, RETRY_INTERVAL),
+                AdmissionError::NoLease => (Some(LEASE_TIMEOUT), TIMEOUT_CHECK_INTERVAL),
+                AdmissionError::NotServed { since: Some(since) }
+                    if now > since + LONG_INTERRUPTION =>
+                {
                     return Err(self.refuse_slot(slot, make_unserved_error(slot)));
                 }
-                Obstacle::NotServed { .. } if is_planned => {
+                AdmissionError::NotServed { .. } if is_planned => {
                     (Some(LONG_INTERRUPTION), RETRY_INTERVAL)
                 }
-                Obstacle::NotServed { .. } | Obstacle::NoQuorum => {
+                AdmissionError::NotServed { .. } | AdmissionError::NoQuorum => {
                     (Some(PARK_TIMEOUT), RETRY_INTERVAL)
                 }
-                Obstacle::Stalled => return Err(self.refuse_slot(slot, make_no_quorum_error(slot))),
-                Obstacle::DiskFull => return Err(make_disk_full_error(slot)),
+                AdmissionError::Stalled => {
+                    return Err(self.refuse_slot(slot, CommandError::ClusterDown { slot }));
+                }
+                AdmissionError::DiskFull => return Err(CommandError::DiskFull { slot }),
             };
             if let Some(timeout) = timeout
                 && (self.parking.has_timed_out || now >= *start_time.get_or_insert(now) + timeout)
             {
                 self.parking.has_timed_out = true;
-                let error = match obstacle {
-                    Obstacle::NoLease | Obstacle::NoQuorum => make_no_quorum_error(slot),
+                let error = match admission_error {
+                    AdmissionError::NoLease | AdmissionError::NoQuorum => {
+                        CommandError::ClusterDown { slot }
+                    }
                     _ => make_unserved_error(slot),
                 };
                 return Err(self.refuse_slot(slot, error));
             }
             wait_for_wakeup(interval).await;
-            match obstacle {
-                Obstacle::Locked | Obstacle::NoLease => self.check_connected_after_delay()?,
+            match admission_error {
+                AdmissionError::Locked | AdmissionError::NoLease => {
+                    self.check_connected_after_delay()?
+                }
                 _ => self.check_connected()?,
             }
         }
@@ -206,8 +214,8 @@ impl SessionState {
     pub fn check_connected(&self) -> CommandResult {
         if self.client.is_input_closed() {
             self.client.request_close();
-            let message = "TRYAGAIN The connection closed before the command was executed";
-            return Err(CommandError::Coded(message.into()));
+            let message = "The connection closed before the command was executed";
+            return Err(CommandError::TryAgain(message.into()));
         }
         Ok(())
     }
@@ -219,8 +227,7 @@ fn is_change_planned(node: &Node, slot: Slot) -> bool {
 }
 
 pub(crate) fn make_disk_full_error(slot: Slot) -> CommandError {
-    let message = format!("DISKFULL Storage for slot {slot} is full; only reads and deletes work");
-    CommandError::Coded(message.into())
+    CommandError::DiskFull { slot }
 }
 
 /// Completes when the task is next woken, for any reason, or after `timeout`.

@@ -151,8 +151,7 @@ impl SessionState {
     #[inline]
     pub fn check_memory(&self) -> CommandResult {
         if self.node.get_memory_state() == MemoryState::Exhausted {
-            let message = "OOM command not allowed when used memory > 'maxmemory'.";
-            return Err(CommandError::Coded(message.into()));
+            return Err(CommandError::OutOfMemory);
         }
         Ok(())
     }

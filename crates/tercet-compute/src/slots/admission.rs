@@ -39,7 +39,7 @@ impl Access {
 
 /// Why a command cannot execute now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Obstacle {
+pub(crate) enum AdmissionError {
     /// The waker is registered for the unlock.
     Locked,
     /// The waker is registered for the next renewal.
@@ -90,33 +90,37 @@ impl LockedSlot {
         access: Access,
         arrival: ClockReading,
         waker: &Waker,
-    ) -> Result<Self, Obstacle> {
+    ) -> Result<Self, AdmissionError> {
         self.check_status(access)?.check_lease(arrival, waker)
     }
 
     #[inline]
-    fn check_status(mut self, access: Access) -> Result<Self, Obstacle> {
+    fn check_status(mut self, access: Access) -> Result<Self, AdmissionError> {
         // A write may have been acknowledged, so committed reads must see it from now on.
         let OwnedSlot { table, log, .. } = &mut *self;
         table.advance_commit(log.commit_lsn());
         match self.log.status() {
-            SlotStatus::Recovering | SlotStatus::Fenced => Err(Obstacle::NotServed { since: None }),
-            SlotStatus::Stalled => Err(Obstacle::Stalled),
+            SlotStatus::Recovering | SlotStatus::Fenced => {
+                Err(AdmissionError::NotServed { since: None })
+            }
+            SlotStatus::Stalled => Err(AdmissionError::Stalled),
             _ if access == Access::Read => Ok(self),
-            SlotStatus::NoQuorum => Err(Obstacle::NoQuorum),
-            SlotStatus::DiskFull if access == Access::Insert => Err(Obstacle::DiskFull),
-            _ if self.log.is_congested() => Err(Obstacle::Congested),
+            SlotStatus::NoQuorum => Err(AdmissionError::NoQuorum),
+            SlotStatus::DiskFull if access == Access::Insert => Err(AdmissionError::DiskFull),
+            _ if self.log.is_congested() => Err(AdmissionError::Congested),
             _ => Ok(self),
         }
     }
 
     #[inline]
-    fn check_lease(self, arrival: ClockReading, waker: &Waker) -> Result<Self, Obstacle> {
+    fn check_lease(self, arrival: ClockReading, waker: &Waker) -> Result<Self, AdmissionError> {
         match self.log.poll_lease(arrival, waker) {
             Poll::Ready(Ok(())) => Ok(self),
-            Poll::Ready(Err(_)) => Err(Obstacle::NotServed { since: None }),
-            Poll::Pending if self.log.status() == SlotStatus::NoQuorum => Err(Obstacle::NoQuorum),
-            Poll::Pending => Err(Obstacle::NoLease),
+            Poll::Ready(Err(_)) => Err(AdmissionError::NotServed { since: None }),
+            Poll::Pending if self.log.status() == SlotStatus::NoQuorum => {
+                Err(AdmissionError::NoQuorum)
+            }
+            Poll::Pending => Err(AdmissionError::NoLease),
         }
     }
 }
@@ -132,7 +136,7 @@ impl Slots {
         access: Access,
         arrival: ClockReading,
         waker: &Waker,
-    ) -> Result<LockedSlot, Obstacle> {
+    ) -> Result<LockedSlot, AdmissionError> {
         self.try_admit_without_lease(slot, access, waker)?.check_lease(arrival, waker)
     }
 
@@ -143,13 +147,13 @@ impl Slots {
         slot: Slot,
         access: Access,
         waker: &Waker,
-    ) -> Result<LockedSlot, Obstacle> {
+    ) -> Result<LockedSlot, AdmissionError> {
         let cell = self.get_cell(slot);
         let Poll::Ready(state) = cell.state.poll_lock(waker) else {
-            return Err(Obstacle::Locked);
+            return Err(AdmissionError::Locked);
         };
         if !cell.is_served.load(Relaxed) {
-            return Err(Obstacle::NotServed { since: Some(state.interruption_time) });
+            return Err(AdmissionError::NotServed { since: Some(state.interruption_time) });
         }
         LockedSlot { state, slot }.check_status(access)
     }
