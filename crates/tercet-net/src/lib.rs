@@ -6,6 +6,7 @@ pub mod clock;
 mod config;
 mod connection;
 mod credentials;
+pub mod data_directory;
 mod handshake;
 pub mod monitoring;
 mod network;

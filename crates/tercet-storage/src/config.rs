@@ -18,6 +18,10 @@ pub struct StorageConfig {
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
 
+    /// Accept a --data-dir on tmpfs or ramfs, which a reboot erases; for tests only
+    #[arg(long)]
+    pub allow_volatile_data_dir: bool,
+
     /// Least log bytes since a slot's checkpoint that trigger the next one
     #[arg(long, value_name = "SIZE", default_value = "0B")]
     pub checkpoint_min_tail: ByteSize,

@@ -31,6 +31,7 @@ use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_log::{Incarnation, NodeId, Time};
+use tercet_net::data_directory::prepare_data_directory;
 use tercet_net::starvation::StarvationDetector;
 use tercet_net::threads::{spawn_configured_runtime, spawn_runtime};
 use tercet_net::{Listener, Network, Service, clock};
@@ -99,6 +100,7 @@ pub fn run(config: StorageConfig) -> anyhow::Result<()> {
 async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     let network = Network::for_node(&config.node)?;
     let open_disk = || {
+        prepare_data_directory(&config.data_dir, config.allow_volatile_data_dir)?;
         let mut fs = LocalFileSystem::new(&config.data_dir)?;
         let release_queue = fs.enable_release_queue();
         RecoveredDisk::open(fs, config.build_node_options(), rand::random())

@@ -78,6 +78,13 @@ impl Layout {
             ),
         ];
 
+        // All zones share one machine, so this cluster is for tests wherever its directory is.
+        let is_volatile = tercet_net::data_directory::is_volatile(&config.data_dir)
+            .with_context(|| format!("cannot open --data-dir {}", config.data_dir.display()))?;
+        if is_volatile {
+            tracing::warn!("--data-dir is in memory, so a reboot erases this cluster");
+        }
+
         let mut nodes = Vec::new();
         for (role, count, first_node_index, role_flags) in roles {
             for (index, zone) in (0..count).zip(ZONES.into_iter().cycle()) {
@@ -105,6 +112,9 @@ impl Layout {
                     Some(directory) => ["--data-dir", directory],
                     None => ["--bus-listen", &internal_address],
                 });
+                if is_volatile && role == "storage" {
+                    arguments.push("--allow-volatile-data-dir");
+                }
                 arguments.extend(role_flags);
                 let argv = build_argv(&arguments);
                 nodes.push(Node {

@@ -1,15 +1,20 @@
 //! Storage nodes that fall behind, lose data or fill up, in a real cluster.
 
+mod data_directory;
+mod fencing;
+mod wire;
+
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_testkit::{
-    Cluster, ClusterBuilder, ClusterClient, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until,
+    Cluster, ClusterBuilder, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until,
 };
 
 const TAG_COUNT: u64 = 40;
@@ -266,53 +271,6 @@ fn full_quorum_refuses_writes_until_data_is_deleted() {
 }
 
 #[test]
-fn second_process_cannot_open_data_directory() {
-    let (cluster, [a, ..]) = start_cluster(configure_cluster());
-    let arguments: Vec<&str> = cluster.node(a).argv[1..].iter().map(String::as_str).collect();
-    let output = cluster.build_command(&arguments).output().unwrap();
-    assert!(!output.status.success());
-    assert!(String::from_utf8_lossy(&output.stderr).contains("locked by another process"));
-}
-
-/// F1. The `remove_guards` example of `tercet-sim` also runs this with a compute node that ignores
-/// its lease, so that only the storage nodes' fence can refuse the late writes.
-#[test]
-fn deposed_owner_gets_no_write_acknowledged() {
-    let cluster = configure_cluster().start();
-    let owner = cluster.find_owner("counter");
-    let mut old_connection = cluster.connect().connect_to_owner("counter").unwrap();
-    assert_eq!(cluster.connect().call_until_success(["SET", "counter", "1"]).as_str(), Some("OK"));
-    assert_eq!(old_connection.call(["PING"]).as_str(), Some("PONG"));
-    cluster.pause(owner);
-
-    let mut addresses = cluster.get_addresses(Role::Compute);
-    addresses.retain(|address| *address != cluster.node(owner).address);
-    let mut client = ClusterClient::new(addresses);
-    wait_until("another node serves the slot", DEFAULT_TIMEOUT, || {
-        client.refresh_slot_map().is_ok()
-            && client
-                .find_owner_address("counter")
-                .is_ok_and(|address| address != cluster.node(owner).address)
-    });
-    assert!(client.call_until_success(["SET", "counter", "1000"]).is_ok());
-
-    // Without controllers, the old owner can learn of its successor only from storage.
-    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
-    (0..100).for_each(|_| old_connection.send(["INCR", "counter"]).unwrap());
-    cluster.resume(owner);
-    for _ in 0..100 {
-        let reply = old_connection.receive().unwrap();
-        assert!(reply.as_error().is_some(), "P3: a late write got the reply {reply:?}");
-    }
-    assert_eq!(client.call_until_success(["GET", "counter"]).as_str(), Some("1000"));
-    let counts = cluster
-        .find_nodes(Role::Storage)
-        .into_iter()
-        .flat_map(|node| read_metric(&cluster, node, "rejected_appends_total"));
-    println!("rejected appends: {}", counts.sum::<u64>());
-}
-
-#[test]
 fn two_damaged_zones_serve_only_after_operator_accepts_data_loss() {
     let (mut cluster, [a, b, c]) = start_cluster(configure_cluster());
     wait_for_metric(&cluster, c, "flushes_total", 1);
@@ -325,9 +283,19 @@ fn two_damaged_zones_serve_only_after_operator_accepts_data_loss() {
     nodes.into_iter().for_each(|node| cluster.restart(node));
     wait_for_metric(&cluster, a, "stale_slots", 16_384);
     wait_for_metric(&cluster, b, "stale_slots", 16_384);
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let reply = cluster.connect().try_call(["EXISTS", "{0}:0"]);
-    assert_eq!(reply.ok().and_then(|reply| reply.as_integer()), None);
+    // The slot is assigned to a running node, so only the missing quorum keeps it from serving.
+    let mut connection = wait_for_value("the slot has a running owner", DEFAULT_TIMEOUT, || {
+        let mut connection = cluster.connect().connect_to_owner("{0}:0").ok()?;
+        let reply = connection.try_call(["EXISTS", "{0}:0"]).ok()?;
+        assert!(reply.as_error().is_some(), "a slot without a quorum answered {reply:?}");
+        (!reply.as_error()?.starts_with("MOVED")).then_some(connection)
+    });
+    let start_time = Instant::now();
+    while start_time.elapsed() < Duration::from_secs(3) {
+        let reply = connection.call(["EXISTS", "{0}:0"]);
+        let code = reply.as_error().and_then(|error| error.split(' ').next());
+        assert!(matches!(code, Some("CLUSTERDOWN" | "TRYAGAIN" | "MOVED")), "reply {reply:?}");
+    }
 
     cluster.node_mut(a).argv.push("--accept-data-loss".to_owned());
     cluster.restart(a);

@@ -1,0 +1,41 @@
+//! The checks that every role applies to its `--data-dir`.
+
+use std::fs::{self, DirBuilder, Permissions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+
+/// `TMPFS_MAGIC` and `RAMFS_MAGIC` of statfs(2).
+const VOLATILE_FILE_SYSTEM_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+const GROUP_AND_OTHER_PERMISSIONS: u32 = 0o077;
+
+/// Whether `path`, or its nearest existing ancestor, is on a file system that a reboot erases.
+pub fn is_volatile(path: &Path) -> io::Result<bool> {
+    let path = std::path::absolute(path)?;
+    let existing_path = path.ancestors().find(|ancestor| ancestor.exists()).unwrap_or(&path);
+    Ok(VOLATILE_FILE_SYSTEM_TYPES.contains(&(rustix::fs::statfs(existing_path)?.f_type as u32)))
+}
+
+/// Creates the directory if necessary, and makes this user's files in it private. A copied or
+/// restored directory can have lost their permissions.
+pub fn prepare_data_directory(path: &Path, allows_volatile: bool) -> io::Result<()> {
+    if !allows_volatile && is_volatile(path)? {
+        return Err(io::Error::other(
+            "its file system is in memory, so a reboot would erase acknowledged writes; \
+             for a test, pass --allow-volatile-data-dir",
+        ));
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        let metadata = entry.metadata()?;
+        if metadata.is_file()
+            && metadata.uid() == rustix::process::geteuid().as_raw()
+            && metadata.mode() & GROUP_AND_OTHER_PERMISSIONS != 0
+        {
+            let mode = metadata.mode() & !GROUP_AND_OTHER_PERMISSIONS;
+            fs::set_permissions(entry.path(), Permissions::from_mode(mode))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,58 @@
+//! Which data directories a storage node accepts, and who can read them.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use super::*;
+
+#[test]
+fn second_process_cannot_open_data_directory() {
+    let (cluster, [a, ..]) = start_cluster(configure_cluster());
+    let arguments: Vec<&str> = cluster.node(a).argv[1..].iter().map(String::as_str).collect();
+    let output = cluster.build_command(&arguments).output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("locked by another process"));
+}
+
+#[test]
+fn directory_on_tmpfs_needs_the_flag() {
+    let mut cluster = configure_cluster().start();
+    let node = cluster.find_nodes(Role::Storage)[0];
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let path = directory.path().join("data");
+    cluster.kill(node);
+    cluster.node_mut(node).set_flag("--data-dir", path.display());
+    cluster.node_mut(node).argv.retain(|argument| argument != "--allow-volatile-data-dir");
+    cluster.restart(node);
+    wait_until("the node refuses the directory", DEFAULT_TIMEOUT, || {
+        cluster.read_log(node).contains("a reboot would erase acknowledged writes")
+    });
+    cluster.wait_for_exit(node);
+    assert!(!path.exists());
+
+    cluster.node_mut(node).argv.push("--allow-volatile-data-dir".to_owned());
+    cluster.restart(node);
+    wait_until("the node creates the directory", DEFAULT_TIMEOUT, || path.exists());
+}
+
+#[test]
+fn other_users_cannot_read_data_files() {
+    let (mut cluster, [a, ..]) = start_cluster(configure_cluster());
+    let directory = get_data_directory(&cluster, a);
+    // A file that the running node has removed meanwhile is not readable either.
+    let is_private = |path: &Path| {
+        fs::metadata(path).map_or(true, |metadata| metadata.permissions().mode() & 0o077 == 0)
+    };
+    wait_for_metric(&cluster, a, "flushes_total", 1);
+    cluster.kill(a);
+    assert!(is_private(&directory));
+    for path in list_files(&directory, "") {
+        assert!(is_private(&path), "{path:?}");
+        // As after a copy that does not preserve permissions.
+        fs::set_permissions(path, Permissions::from_mode(0o644)).unwrap();
+    }
+    cluster.restart(a);
+    wait_for_metric(&cluster, a, "member_slots", 1);
+    list_files(&directory, "").iter().for_each(|path| assert!(is_private(path), "{path:?}"));
+}
