@@ -43,3 +43,23 @@ One run, development profile, on a busy machine: `game` with 200,000 players and
 30,000 ops/s, with `tercet backup --continuous --archive-interval 300ms` started during the load. The restorable range had
 no gap. A restore to a cluster of another size took 5.5 s, and all 620,400 keys had equal values and deadlines. A
 plain backup of the same data (120 MiB) took 1.1 s.
+
+## Which backup a restore selects
+
+The first rule was "the greatest name". It restored nothing, and reported success, when the archiver of a replacement cluster
+had started before the restore. Preferring the target's own cluster ID would select that same empty backup, and refusing
+to back up into another cluster's location would leave the new cluster unprotected. So restore fails when several clusters match.
+The same rule had a second fault: a single backup taken during continuous archiving has the greater name and the older data.
+Backups are now ordered by their last manifest.
+
+## Certificates and stalls
+
+Admin commands load the certificates for each connection. Nodes do not: they would read files on their lease threads, and an
+operator who copies all new files ahead of a full restart would split the cluster. The archiver exits after
+`--progress-timeout`, since a process that only logs errors looks healthy to every supervisor. Progress is an uploaded object, not a
+finished increment, because a snapshot of 2 TB takes longer than any useful timeout.
+
+## File modes and core dumps
+
+One `umask` at the start covers files that libraries create (`object_store`, redb), which have no mode option. `RLIMIT_CORE` is ignored
+when `core_pattern` is a pipe, so the process is marked not dumpable instead. The cost is that `/proc/PID/io` and profilers need privileges.

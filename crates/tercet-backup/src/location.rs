@@ -40,8 +40,7 @@ impl Location {
             }
             ensure!(!name.contains("://"), "the only supported URL scheme is s3://");
             if creates_directory {
-                use std::os::unix::fs::DirBuilderExt;
-                std::fs::DirBuilder::new().recursive(true).mode(0o700).create(name)?;
+                std::fs::create_dir_all(name)?;
             }
             Ok(Arc::new(
                 LocalFileSystem::new_with_prefix(std::fs::canonicalize(name)?)?.with_fsync(true),

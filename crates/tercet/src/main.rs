@@ -11,7 +11,10 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{CommandFactory, FromArgMatches};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit, umask,
+};
 use tercet_controller::admin;
 
 #[global_allocator]
@@ -76,6 +79,7 @@ fn main() -> ExitCode {
 }
 
 fn run_command() -> anyhow::Result<()> {
+    restrict_data_access()?;
     let definition = configuration::add_environment_variables(Cli::command());
     let cli = configuration::parse_arguments(&definition, std::env::args_os().collect())
         .and_then(|matches| Cli::from_arg_matches(&matches))
@@ -109,6 +113,14 @@ fn abort_on_panic() {
         logging::flush_logs();
         std::process::abort();
     }));
+}
+
+/// Makes every new file private, and disables core dumps, which hold values and keys and keep the
+/// sockets open while they are written. `RLIMIT_CORE` would not stop a dump that is piped to a
+/// program such as systemd-coredump.
+fn restrict_data_access() -> anyhow::Result<()> {
+    umask(Mode::RWXG | Mode::RWXO);
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot disable core dumps")
 }
 
 /// The usual soft limit of 1,024 is far below a node's connection count.

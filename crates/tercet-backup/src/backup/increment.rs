@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tercet_cluster::Topology;
 use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Lsn, NodeId, QUORUM_SIZE, Slot, SlotRange};
 use tercet_net::clock::read_wall_clock_ms;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::object_writer::{Destination, ObjectWriter};
 use super::source::Source;
@@ -60,6 +60,7 @@ impl BackupWriter {
                 backup_name: name.clone(),
                 increment: 0,
                 next_object_index: Arc::default(),
+                upload_notifier: Arc::default(),
             },
             name,
             cluster_id: source.controller.get_topology().cluster_id.0,
@@ -71,6 +72,17 @@ impl BackupWriter {
 
     /// After an error or cancellation, the next call repeats the increment.
     pub async fn write_increment(&mut self) -> Result<Manifest> {
+        let notifier = self.destination.upload_notifier.clone();
+        let progress_timeout = self.source.progress_timeout;
+        let wait_for_stall =
+            async { while timeout(progress_timeout, notifier.notified()).await.is_ok() {} };
+        tokio::select! {
+            result = self.copy_increment() => result,
+            () = wait_for_stall => bail!("no upload completed within {progress_timeout:?}"),
+        }
+    }
+
+    async fn copy_increment(&mut self) -> Result<Manifest> {
         self.write_pending_manifest().await?;
         let mut manifest = Manifest {
             cluster_id: self.cluster_id,

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::io::Write;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use increment::BackupWriter;
 use source::Source;
@@ -40,6 +40,10 @@ pub struct BackupArgs {
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_interval)]
     storage_timeout: Duration,
 
+    /// Exit with an error after this long without progress, whatever the cause
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = parse_interval)]
+    progress_timeout: Duration,
+
     #[command(flatten)]
     network: NetworkConfig,
 }
@@ -52,12 +56,14 @@ fn parse_interval(text: &str) -> Result<Duration> {
 
 pub fn run_backup(args: BackupArgs) -> Result<()> {
     let location = Location::open(&args.location, true)?;
-    tokio::runtime::Runtime::new()?.block_on(async {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(async {
         let (network, controller) = connect_to_cluster(&args.network).await?;
         let source = Source {
             network,
             controller,
             retry_timeout: args.storage_timeout,
+            progress_timeout: args.progress_timeout,
             log_read_interval: args.continuous.then_some(args.archive_interval),
         };
         let backup = create_backup(&source, &location).await?;
@@ -65,7 +71,10 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             archive_continuously(&args, &source, &location, backup).await?;
         }
         Ok(())
-    })
+    });
+    // A write to an unresponsive file system must not delay the exit.
+    runtime.shutdown_background();
+    result
 }
 
 async fn create_backup(source: &Source, location: &Location) -> Result<BackupWriter> {
@@ -86,16 +95,16 @@ async fn archive_continuously(
     let archive = async {
         loop {
             let start = Instant::now();
-            archive_until(args, &mut backup, || start.elapsed() >= args.snapshot_interval).await;
+            archive_until(args, &mut backup, || start.elapsed() >= args.snapshot_interval).await?;
             // The old backup continues past the end of the new snapshot, which leaves no gap.
             let is_created = Cell::new(false);
             let create_next = async {
                 let result = create_backup(source, location).await;
                 is_created.set(true);
-                result
+                Ok(result)
             };
-            match tokio::join!(create_next, archive_until(args, &mut backup, || is_created.get())).0
-            {
+            let archive_meanwhile = archive_until(args, &mut backup, || is_created.get());
+            match tokio::try_join!(create_next, archive_meanwhile)?.0 {
                 Ok(next) => backup = next,
                 Err(error) => tracing::error!("cannot start a new backup: {error:#}"),
             }
@@ -103,21 +112,37 @@ async fn archive_continuously(
     };
     let mut wait_for_signal =
         async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
-    tokio::select! { () = archive => {}, () = wait_for_signal() => {} }
+    let result: Result<()> =
+        tokio::select! { result = archive => result, () = wait_for_signal() => Ok(()) };
+    result?;
     tokio::select! {
         result = backup.write_increment() => result.map(drop),
         () = wait_for_signal() => anyhow::bail!("stopped before the last increment was complete"),
     }
 }
 
-/// Returns after an increment that started while `is_done` held.
-async fn archive_until(args: &BackupArgs, backup: &mut BackupWriter, is_done: impl Fn() -> bool) {
+/// Returns after an increment that started while `is_done` held. Fails once the increments have
+/// failed for `--progress-timeout`, so that a running process means a current archive.
+async fn archive_until(
+    args: &BackupArgs,
+    backup: &mut BackupWriter,
+    is_done: impl Fn() -> bool,
+) -> Result<()> {
+    let mut first_failure_start = None;
     loop {
         let (is_last, start) = (is_done(), Instant::now());
         match backup.write_increment().await {
-            Ok(_) if is_last => return,
-            Ok(_) => {}
-            Err(error) => tracing::error!("cannot archive the log; retrying: {error:#}"),
+            Ok(_) if is_last => return Ok(()),
+            Ok(_) => first_failure_start = None,
+            Err(error) => {
+                let timeout = args.progress_timeout;
+                if first_failure_start.get_or_insert(start).elapsed() >= timeout {
+                    return Err(error).with_context(|| {
+                        format!("the log was not archived within --progress-timeout {timeout:?}")
+                    });
+                }
+                tracing::error!("cannot archive the log; retrying: {error:#}");
+            }
         }
         sleep(args.archive_interval.saturating_sub(start.elapsed())).await;
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::Result;
+use tokio::sync::Notify;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::format::{Frame, Item, SlotGroup, format_data_path, get_slot_group};
@@ -21,6 +22,8 @@ pub struct Destination {
     pub increment: usize,
     /// Never reset, so that a late upload of a failed attempt cannot replace a later object.
     pub next_object_index: Arc<AtomicU32>,
+    /// Notified after each upload.
+    pub upload_notifier: Arc<Notify>,
 }
 
 pub struct ObjectWriter {
@@ -99,5 +102,6 @@ async fn upload_object(
     let (frames, object) = spawn_blocking(compress).await??;
     let path = format_data_path(&destination.backup_name, destination.increment, object_index);
     destination.location.write_object(&path, object).await?;
+    destination.upload_notifier.notify_waiters();
     Ok(frames)
 }

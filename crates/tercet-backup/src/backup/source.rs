@@ -23,6 +23,8 @@ pub struct Source {
     pub network: Network,
     pub controller: ControllerClient,
     pub retry_timeout: Duration,
+    /// The longest time without progress, whatever the cause.
+    pub progress_timeout: Duration,
     /// Snapshots pause this often so that the logs of finished slots are read before they expire.
     pub log_read_interval: Option<Duration>,
 }

@@ -1,11 +1,15 @@
 //! Finds the backups in a location, and the increments that a point in time needs.
 
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tercet_cluster::ClusterId;
 
-use crate::format::{Manifest, format_manifest_path, format_time};
+use crate::format::{Manifest, format_backup_name, format_manifest_path, format_time};
 use crate::location::Location;
 
 const MAX_CONCURRENT_READS: usize = 32;
@@ -25,51 +29,122 @@ pub async fn list_backup_names(location: &Location) -> Result<Vec<String>> {
     Ok(names)
 }
 
+/// Which backups a restore may use. An absent field matches all.
+pub struct Selection<'a> {
+    pub name: Option<&'a str>,
+    pub cluster_id: Option<ClusterId>,
+    pub time_ms: Option<u64>,
+}
+
+impl Display for Selection<'_> {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        self.name.map_or(Ok(()), |name| write!(formatter, " named {name}"))?;
+        self.cluster_id.map_or(Ok(()), |id| write!(formatter, " of cluster {id}"))?;
+        self.time_ms.map_or(Ok(()), |time| write!(formatter, " that covers {}", format_time(time)))
+    }
+}
+
+/// Returns `None` if the snapshot was never completed.
+async fn find_last_increment(location: &Location, name: &str) -> Result<Option<usize>> {
+    let names = location.list_names(&format!("{name}/manifests")).await?;
+    Ok(names.iter().filter_map(|name| name.parse().ok()).max())
+}
+
+async fn read_manifest(location: &Location, name: &str, increment: usize) -> Result<Manifest> {
+    let path = format_manifest_path(name, increment);
+    let contents = location.read_object(&path).await?;
+    Manifest::decode(&contents).with_context(|| format!("cannot decode {}/{path}", location.name))
+}
+
+/// Returns the names of the complete backups that may match, by cluster, with the most recent
+/// writes first. A backup that started earlier can have the more recent writes, if it is continuous.
+async fn list_candidates(
+    location: &Location,
+    selection: &Selection<'_>,
+) -> Result<BTreeMap<u64, Vec<String>>> {
+    let mut names = list_backup_names(location).await?;
+    names.retain(|name| {
+        selection.name.is_none_or(|selected| selected == name)
+            && selection.time_ms.is_none_or(|time_ms| *name <= format_backup_name(time_ms))
+    });
+    let read_summary = async |name: String| {
+        let Some(increment) = find_last_increment(location, &name).await? else { return Ok(None) };
+        let manifest = read_manifest(location, &name, increment)
+            .await
+            .context("cannot compare the backups; select one with --backup-name")?;
+        anyhow::Ok(Some((manifest.start_ms, name, manifest.cluster_id)))
+    };
+    let reads = stream::iter(names).map(read_summary).buffered(MAX_CONCURRENT_READS);
+    let mut summaries: Vec<_> = reads.try_collect().await?;
+    summaries.sort_unstable();
+    let mut candidates = BTreeMap::<_, Vec<_>>::new();
+    for (start_ms, name, cluster_id) in summaries.into_iter().flatten().rev() {
+        if selection.cluster_id.is_none_or(|selected| selected.0 == cluster_id)
+            && selection.time_ms.is_none_or(|time_ms| time_ms <= start_ms)
+        {
+            candidates.entry(cluster_id).or_default().push(name);
+        }
+    }
+    Ok(candidates)
+}
+
 impl Backup {
     /// Returns `None` if the snapshot was never completed. A missing manifest is an error.
     pub async fn load(location: &Location, name: String) -> Result<Option<Self>> {
-        let names = location.list_names(&format!("{name}/manifests")).await?;
-        let Some(last_increment) = names.iter().filter_map(|name| name.parse::<usize>().ok()).max()
-        else {
+        let Some(last_increment) = find_last_increment(location, &name).await? else {
             return Ok(None);
         };
-        let read_manifest = async |increment| {
-            let path = format_manifest_path(&name, increment);
-            let contents = location.read_object(&path).await?;
-            Manifest::decode(&contents)
-                .with_context(|| format!("cannot decode {}/{path}", location.name))
-        };
-        let reads = stream::iter(0..=last_increment).map(read_manifest);
+        let reads = stream::iter(0..=last_increment)
+            .map(|increment| read_manifest(location, &name, increment));
         let manifests = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
         Ok(Some(Self { name, manifests }))
     }
 
-    /// Returns the newest matching backup, without the increments that `time_ms` does not need.
-    pub async fn find(
-        location: &Location,
-        name: Option<&str>,
-        time_ms: Option<u64>,
-    ) -> Result<Self> {
-        let mut names = list_backup_names(location).await?;
-        names.retain(|candidate| name.is_none_or(|name| name == candidate));
-        while let Some(name) = names.pop() {
-            let Some(mut backup) = Self::load(location, name).await? else { continue };
-            let Some(time_ms) = time_ms else { return Ok(backup) };
-            if let Some(increment) = (1..backup.manifests.len()).find(|&increment| {
-                backup.get_time_range(increment).is_some_and(|range| range.contains(&time_ms))
-            }) {
-                backup.manifests.truncate(increment + 1);
-                return Ok(backup);
+    /// Returns the matching backup with the most recent writes, without the increments that the
+    /// selected time does not need. Fails if backups of several clusters match: the most recent
+    /// one may be of the empty cluster that replaces the lost one.
+    pub async fn find(location: &Location, selection: &Selection<'_>) -> Result<Self> {
+        let mut matches = Vec::new();
+        for names in list_candidates(location, selection).await?.into_values() {
+            for name in names {
+                let backup = Self::load(location, name).await?;
+                if let Some(backup) = backup.and_then(|backup| backup.limit_to(selection.time_ms)) {
+                    matches.push(backup);
+                    break;
+                }
             }
         }
-        let name = name.map(|name| format!(" named {name}")).unwrap_or_default();
-        let time = time_ms
-            .map(|time_ms| format!(" that covers {}", format_time(time_ms)))
-            .unwrap_or_default();
-        bail!(
-            "{} has no complete backup{name}{time}; `tercet list-backups` shows what it has",
-            location.name
-        )
+        let describe = |backup: &Self| {
+            let cluster_id = ClusterId(backup.get_last_manifest().cluster_id);
+            format!("{cluster_id} ({}, {})", backup.name, backup.get_stored_size())
+        };
+        ensure!(
+            matches.len() <= 1,
+            "{} has backups of several clusters: {}; select one with --cluster-id or --backup-name",
+            location.name,
+            matches.iter().map(describe).collect::<Vec<_>>().join(", ")
+        );
+        matches.pop().with_context(|| {
+            format!(
+                "{} has no complete backup{selection}; `tercet list-backups` shows what it has",
+                location.name
+            )
+        })
+    }
+
+    /// Returns `None` if `time_ms` is not restorable.
+    fn limit_to(mut self, time_ms: Option<u64>) -> Option<Self> {
+        if let Some(time_ms) = time_ms {
+            let increment = (1..self.manifests.len()).find(|&increment| {
+                self.get_time_range(increment).is_some_and(|range| range.contains(&time_ms))
+            })?;
+            self.manifests.truncate(increment + 1);
+        }
+        Some(self)
+    }
+
+    pub fn get_stored_size(&self) -> ByteSize {
+        ByteSize(self.manifests.iter().map(Manifest::count_stored_bytes).sum())
     }
 
     pub fn get_last_manifest(&self) -> &Manifest {

@@ -10,8 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
-use catalog::{Backup, list_backup_names};
+use catalog::{Backup, Selection, list_backup_names};
 use rand::seq::SliceRandom;
 use replay::{plan_batches, replay_batch};
 use tercet_cluster::ClusterId;
@@ -35,9 +34,13 @@ pub struct RestoreArgs {
     #[command(flatten)]
     location: LocationArgs,
 
-    /// Backup to restore, as `tercet list-backups` shows it [default: the newest that covers --time]
+    /// Backup to restore, as `tercet list-backups` shows it [default: the one with the latest writes]
     #[arg(long, value_name = "NAME")]
     backup_name: Option<String>,
+
+    /// Cluster whose backups to use; required if the location has backups of several
+    #[arg(long, value_name = "ID", value_parser = parse_cluster_id)]
+    cluster_id: Option<ClusterId>,
 
     /// Restore the state at this UTC time, such as 2027-01-08T12:30:00.250Z [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -72,6 +75,11 @@ fn parse_time(text: &str) -> Result<u64> {
     Ok(humantime::parse_rfc3339(text)?.duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
 }
 
+fn parse_cluster_id(text: &str) -> Result<ClusterId> {
+    let id = u64::from_str_radix(text, 16);
+    id.map(ClusterId).context("expected 16 hexadecimal digits, as `tercet list-backups` shows them")
+}
+
 pub fn run_list_backups(args: ListBackupsArgs) -> Result<()> {
     let location = Location::open(&args.location, false)?;
     Runtime::new()?.block_on(async {
@@ -84,8 +92,7 @@ pub fn run_list_backups(args: ListBackupsArgs) -> Result<()> {
             write!(output, "{}  ", name.escape_debug())?;
             match Backup::load(&location, name).await {
                 Ok(Some(backup)) => {
-                    let size =
-                        ByteSize(backup.manifests.iter().map(Manifest::count_stored_bytes).sum());
+                    let size = backup.get_stored_size();
                     let Manifest { cluster_id, start_ms, .. } = *backup.get_last_manifest();
                     writeln!(
                         output,
@@ -113,8 +120,12 @@ pub fn run_list_backups(args: ListBackupsArgs) -> Result<()> {
 pub fn run_restore(args: RestoreArgs) -> Result<()> {
     let runtime = Runtime::new()?;
     let location = Location::open(&args.location, false)?;
-    let backup =
-        runtime.block_on(Backup::find(&location, args.backup_name.as_deref(), args.time))?;
+    let selection = Selection {
+        name: args.backup_name.as_deref(),
+        cluster_id: args.cluster_id,
+        time_ms: args.time,
+    };
+    let backup = runtime.block_on(Backup::find(&location, &selection))?;
     let (network, controller) = runtime.block_on(connect_to_cluster(&args.network))?;
     let connector = Connector::new(&args.client, &network)?;
     let client = ClusterClient::new(controller.clone(), connector);

@@ -1,3 +1,6 @@
+use std::fs;
+use std::process::ExitStatus;
+
 use rustix::process::{Pid, Signal, kill_process};
 use tercet_testkit::{
     Cluster, ClusterClient, Connection, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until,
@@ -14,9 +17,13 @@ struct Archiver {
 
 impl Archiver {
     fn start(cluster: &mut Cluster, snapshot_interval: &str) -> Self {
+        Self::start_with_flags(cluster, &["--snapshot-interval", snapshot_interval])
+    }
+
+    fn start_with_flags(cluster: &mut Cluster, flags: &[&str]) -> Self {
         let location = cluster.directory().join("backups").display().to_string();
         let mut command = cluster.build_command(&["backup", &location, "--continuous"]);
-        command.args(["--archive-interval", "200ms", "--snapshot-interval", snapshot_interval]);
+        command.args(["--archive-interval", "200ms"]).args(flags);
         let archiver =
             Self { pid: cluster.processes_mut().spawn(&mut command, "backup"), location };
         archiver.wait_for_time_ranges(cluster, 1);
@@ -37,11 +44,14 @@ impl Archiver {
 
     fn stop(&self, cluster: &mut Cluster) {
         self.send_signal(Signal::TERM);
-        let processes = cluster.processes_mut();
-        let status = wait_for_value("the archiver's exit", DEFAULT_TIMEOUT, || {
-            processes.get_exit_status(self.pid)
-        });
-        assert!(status.success(), "{}", processes.read_log("backup"));
+        let status = self.wait_for_exit(cluster);
+        assert!(status.success(), "{}", cluster.processes_mut().read_log("backup"));
+    }
+
+    fn wait_for_exit(&self, cluster: &mut Cluster) -> ExitStatus {
+        wait_for_value("the archiver's exit", DEFAULT_TIMEOUT, || {
+            cluster.processes_mut().get_exit_status(self.pid)
+        })
     }
 }
 
@@ -145,4 +155,43 @@ fn expired_log_causes_a_reported_gap_and_a_new_snapshot() {
     assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
     cluster.run_command(&restore[..3]);
     assert_counters_equal(&mut client, "1");
+}
+
+#[test]
+fn restore_prefers_the_backup_with_the_latest_writes() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    increment_counters(&mut client);
+    cluster.run_command(&["backup", &archiver.location]);
+    increment_counters(&mut client);
+    archiver.stop(&mut cluster);
+    cluster.run_command(&["restore", &archiver.location, "--overwrite"]);
+    assert_counters_equal(&mut client, "2");
+}
+
+#[test]
+fn archiver_exits_when_the_destination_keeps_failing() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let archiver = Archiver::start_with_flags(&mut cluster, &["--progress-timeout", "5s"]);
+    // A symbolic link to a file makes each write fail, also for root.
+    let moved_location = format!("{}.old", archiver.location);
+    wait_until("the replacement of the destination", DEFAULT_TIMEOUT, || {
+        _ = fs::remove_dir_all(&moved_location);
+        fs::rename(&archiver.location, &moved_location).unwrap();
+        std::os::unix::fs::symlink("cluster.json", &archiver.location).is_ok()
+    });
+    assert_eq!(archiver.wait_for_exit(&mut cluster).code(), Some(1));
+    let log = cluster.processes_mut().read_log("backup");
+    assert!(log.contains("not archived within --progress-timeout 5s: cannot write"), "{log}");
+}
+
+#[test]
+fn archiver_exits_when_storage_is_silent() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let archiver = Archiver::start_with_flags(&mut cluster, &["--progress-timeout", "5s"]);
+    cluster.find_nodes(Role::Storage).into_iter().for_each(|index| cluster.pause(index));
+    assert_eq!(archiver.wait_for_exit(&mut cluster).code(), Some(1));
+    let log = cluster.processes_mut().read_log("backup");
+    assert!(log.contains("not archived within --progress-timeout 5s: no upload"), "{log}");
 }

@@ -42,6 +42,28 @@ fn restores_every_type_to_another_cluster_despite_failures() {
 }
 
 #[test]
+fn backups_of_several_clusters_need_a_selection() {
+    let directory = tempfile::tempdir().unwrap();
+    let location = directory.path().to_str().unwrap();
+    let lost_cluster = Cluster::builder().compute_nodes(1).start();
+    call_all(&mut lost_cluster.connect(), &["SET key value"]);
+    lost_cluster.run_command(&["backup", location]);
+    let listing = lost_cluster.run_command(&["list-backups", location]);
+    let cluster_id = &listing.split_once("cluster ").unwrap().1[..16];
+    drop(lost_cluster);
+
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    cluster.run_command(&["backup", location]);
+    assert_fails_with(cluster.build_command(&["restore", location]), cluster_id);
+    assert_fails_with(
+        cluster.build_command(&["restore", location, "--cluster-id", "1"]),
+        "no complete backup of cluster 0000000000000001",
+    );
+    cluster.run_command(&["restore", location, "--cluster-id", cluster_id]);
+    assert_eq!(cluster.connect().call(["GET", "key"]).as_str(), Some("value"));
+}
+
+#[test]
 fn damaged_or_missing_backups_are_reported() {
     let cluster = Cluster::builder().compute_nodes(1).start();
     let directory = cluster.directory().join("backups");

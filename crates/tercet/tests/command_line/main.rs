@@ -1,6 +1,7 @@
 //! Flags, variables, the configuration file and `tercet dev`.
 
 mod configuration;
+mod data_access;
 mod dev;
 
 use std::process::Command;
