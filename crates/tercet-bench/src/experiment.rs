@@ -11,6 +11,7 @@ use crate::affinity::ThreadPinning;
 use crate::background::BackgroundLoad;
 use crate::generator::{LoadConfig, Run, WaitAof};
 use crate::phase::{PhaseStart, summarize_phases};
+use crate::recovery::measure_recovery;
 use crate::report::Report;
 use crate::resources::read_usage;
 use crate::takeover::{LogTail, WrittenTail, write_ballast};
@@ -19,6 +20,7 @@ use crate::testbed::{
     TercetConfig, Testbed, run_observed_schedule,
 };
 use crate::workload::WorkloadConfig;
+use crate::{cold, disk_usage, random_pauses};
 
 const FAULT_RUN_TIMEOUT: Duration = Duration::from_millis(250);
 const LOOP_DISK_BYTES: u64 = 32 << 30;
@@ -113,6 +115,21 @@ pub struct Experiment {
     #[arg(long, conflicts_with_all = ["ballast", "faults"])]
     pub measure_disk: bool,
 
+    /// Empty the page cache before each round, and also report Tercet's disk reads and its RAM
+    /// with the page cache
+    #[arg(long, conflicts_with_all = ["measure_disk", "log_tail"])]
+    pub measure_fetches: bool,
+
+    /// Restart Tercet's compute nodes before each round, so that no value is resident. A low
+    /// TERCET_MAX_LOAD_RATE keeps it so
+    #[arg(long)]
+    pub cold: bool,
+
+    /// Stop a random node of Tercet for this long about once a second, and count takeovers
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(conflicts_with_all = ["faults", "measure_disk", "measure_fetches"])]
+    pub random_pauses: Option<Duration>,
+
     /// Further data, in 1 KB strings, for the slots of Tercet's compute-0
     #[arg(long, value_name = "SIZE")]
     pub ballast: Option<ByteSize>,
@@ -165,15 +182,22 @@ impl Experiment {
         if let Some(size) = self.ballast {
             write_ballast(&testbed, size)?;
         }
-        if self.load.rate > 0 {
+        if self.load.rate > 0 || self.measure_fetches {
             testbed.wait_for_idle_storage();
         }
         let tail =
             self.log_tail.map(|kind| WrittenTail::write(self, &testbed, kind)).transpose()?;
-        self.run_rounds(&mut testbed, |testbed| match &tail {
-            Some(tail) => tail.measure_round(self, testbed),
-            None if self.measure_disk => crate::disk_usage::measure_round(self, testbed),
-            None => self.measure_round(system, testbed, |_| Ok(Vec::new())),
+        self.run_rounds(&mut testbed, |testbed| {
+            if self.cold {
+                cold::restart_compute_nodes(testbed)?;
+            }
+            match (&tail, self.random_pauses) {
+                (Some(tail), _) => tail.measure_round(self, testbed),
+                (_, Some(duration)) => random_pauses::measure_round(self, testbed, duration),
+                _ if self.measure_disk => disk_usage::measure_round(self, testbed),
+                _ if self.measure_fetches => cold::measure_round(self, testbed),
+                _ => self.measure_round(system, testbed, |_| Ok(Vec::new())),
+            }
         })
     }
 
@@ -186,7 +210,8 @@ impl Experiment {
         for round in 1..=self.rounds {
             let (report, schedule) = measure_round(testbed)?;
             reports.push(report);
-            if round < self.rounds {
+            // A cold round starts with a restart, so it need not wait for loading.
+            if round < self.rounds && !(self.cold && self.faults.is_empty()) {
                 for (kind, targets) in &schedule.active_faults {
                     testbed.end_fault(*kind, targets)?;
                 }
@@ -222,8 +247,8 @@ impl Experiment {
         if self.log_tail.is_some() {
             builder = builder.env("TERCET_CHECKPOINT_MIN_TAIL", 4 * self.log_tail_size.as_u64());
         }
-        if self.log_tail.is_some() || self.ballast.is_some() {
-            // Placement by load would move the data away before the fault.
+        if self.log_tail.is_some() || self.ballast.is_some() || self.random_pauses.is_some() {
+            // Placement by load would move the data away before the fault, or count as a takeover.
             builder = builder.env("TERCET_BALANCE_BY", "slots");
         }
         for variable in &self.environment {
@@ -269,7 +294,7 @@ impl Experiment {
         let mut load = self.load.clone();
         let is_durable_peer = matches!(system.get_peer(), Some((_, Replication::Durable)));
         load.waitaof = is_durable_peer.then_some(load.waitaof.unwrap_or(WaitAof::Pipelined));
-        if !self.faults.is_empty() {
+        if !self.faults.is_empty() || self.random_pauses.is_some() {
             load.timeout.get_or_insert(FAULT_RUN_TIMEOUT);
         }
         let endpoint = testbed.get_endpoint();
@@ -296,6 +321,7 @@ impl Experiment {
                 .collect();
             let mut survivors = endpoint.clone();
             let mut target_rss_bytes = 0;
+            let mut fault_offset = None;
             let schedule =
                 run_observed_schedule(testbed, &self.faults, start_time, |kind, nodes| {
                     if kind.needs_loop_disks() && kind != FaultKind::PowerLoss {
@@ -307,6 +333,7 @@ impl Experiment {
                     run.mark_affected(&survivors.read_slot_map()?, &addresses);
                     target_rss_bytes =
                         nodes.iter().filter_map(|node| Some(read_usage(node.pid)?.rss_bytes)).sum();
+                    fault_offset.get_or_insert(start_time.elapsed());
                     Ok(())
                 })?;
             let mut report = Report { label: system.get_name(), ..join_thread(generator)? };
@@ -323,8 +350,10 @@ impl Experiment {
             }
             let target_size =
                 self.ballast.map(|_| ("target RSS GB", ByteSize(target_rss_bytes).as_gb()));
-            let measurements = join_thread(observer)?.into_iter().chain(target_size);
-            report.measurements.extend(measurements.map(|(name, value)| (name.to_owned(), value)));
+            report.add_measurements(join_thread(observer)?.into_iter().chain(target_size));
+            if let Some(fault_offset) = fault_offset {
+                report.add_measurements(measure_recovery(&report, fault_offset));
+            }
             Ok((report, schedule))
         });
         testbed.check_for_crashes().and(result)

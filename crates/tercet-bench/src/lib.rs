@@ -7,6 +7,7 @@
 
 mod affinity;
 mod background;
+mod cold;
 mod disk_usage;
 pub mod experiment;
 pub mod generator;
@@ -14,6 +15,8 @@ pub mod part;
 pub mod phase;
 pub mod plot;
 mod poller;
+mod random_pauses;
+pub mod recovery;
 pub mod report;
 pub mod resources;
 pub mod statistics;

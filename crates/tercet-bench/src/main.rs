@@ -8,6 +8,8 @@ use anyhow::{Context, ensure};
 use clap::Parser;
 use tercet_bench::experiment::{Experiment, System};
 use tercet_bench::generator::{Endpoint, LoadConfig, Run};
+use tercet_bench::phase::{PhaseStart, summarize_phases};
+use tercet_bench::recovery::measure_recovery;
 use tercet_bench::report::{Report, format_reports, format_summary, read_reports, write_json};
 use tercet_bench::resources::{ProcessMonitor, raise_file_limit};
 use tercet_bench::suite::SuiteConfig;
@@ -66,6 +68,12 @@ enum Command {
     Merge {
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// Report the recovery from a fault at this UTC time, such as 2027-01-31T12:00:10.5Z
+        #[arg(long, value_name = "TIME")]
+        fault_at: Option<humantime::Timestamp>,
+        /// A part of the run that is also reported by itself, such as stalled@60s; repeatable
+        #[arg(long = "phase", value_name = "NAME@START")]
+        phases: Vec<PhaseStart>,
     },
 }
 
@@ -103,7 +111,7 @@ fn main() -> anyhow::Result<()> {
         Command::Preload(target) => return target.workload.preload(&target.endpoint, &target.load),
         Command::Run { skip_preload, pids, target: Target { endpoint, workload, load } } => {
             if !skip_preload {
-                workload.preload(&endpoint, &load)?;
+                workload.preload(&endpoint, &LoadConfig { start_at: None, ..load.clone() })?;
             }
             let monitor = ProcessMonitor::default();
             pids.into_iter().for_each(|pid| monitor.add_process("server", pid));
@@ -114,10 +122,15 @@ fn main() -> anyhow::Result<()> {
         Command::Plot { file, output } => {
             return tercet_bench::plot::draw_series(&read_reports(&file)?, &output);
         }
-        Command::Merge { files } => {
+        Command::Merge { files, fault_at, phases } => {
             let mut merged = Report { label: "merged".to_owned(), ..Report::default() };
             for path in &files {
-                read_reports(path)?.into_iter().for_each(|report| merged.merge(report));
+                read_reports(path)?.into_iter().try_for_each(|report| merged.merge(report))?;
+            }
+            merged.phases = summarize_phases(&phases, &merged);
+            if let Some(fault_time) = fault_at {
+                let fault_offset = merged.get_offset(fault_time.into()).context("--fault-at")?;
+                merged.add_measurements(measure_recovery(&merged, fault_offset));
             }
             add_report(merged);
         }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::phase::{Phase, format_phases};
+use crate::recovery::{Timeline, WINDOW_DURATION};
 use crate::resources::{UsageByRole, sum_usage};
 use crate::statistics::{Latencies, Outcomes, Summary};
 
@@ -14,11 +16,18 @@ use crate::statistics::{Latencies, Outcomes, Summary};
 pub struct Report {
     pub label: String,
     pub seed: u64,
+    /// The end of the warm-up, from which all other times are offsets.
+    #[serde(default)]
+    pub start_time_utc: Option<SystemTime>,
     pub duration_seconds: f64,
     pub summary: Summary,
     pub outcomes: Outcomes,
     /// The subset of `outcomes` on slots whose owner was not the target of a fault.
     pub unaffected_outcomes: Outcomes,
+    #[serde(default)]
+    pub affected_timeline: Timeline,
+    #[serde(default)]
+    pub unaffected_timeline: Timeline,
     /// How late the generator itself was for each intended send time.
     pub generator_lag: Latencies,
     /// Reads of unaffected slots, without their wait in the generator for a free connection.
@@ -49,6 +58,24 @@ pub struct Outage {
     pub duration_seconds: f64,
 }
 
+impl Outage {
+    pub fn get_end_seconds(&self) -> f64 {
+        self.start_seconds + self.duration_seconds
+    }
+
+    /// Adds an outage of the same slot that another generator saw. If they overlap, the slot's
+    /// outage ended with the first answer to either generator. Otherwise the longer one remains.
+    fn merge(&mut self, other: Self) {
+        let end_seconds = self.get_end_seconds().min(other.get_end_seconds());
+        if self.start_seconds.max(other.start_seconds) < end_seconds {
+            self.start_seconds = self.start_seconds.min(other.start_seconds);
+            self.duration_seconds = end_seconds - self.start_seconds;
+        } else if other.duration_seconds > self.duration_seconds {
+            *self = other;
+        }
+    }
+}
+
 /// The operations that completed during one second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
@@ -57,9 +84,9 @@ pub struct Second {
     pub cpu_seconds: f64,
     pub rss_bytes: u64,
     /// The histograms behind `all` and `unaffected`, from which phases are summarized.
-    #[serde(skip)]
+    #[serde(default)]
     pub outcomes: Outcomes,
-    #[serde(skip)]
+    #[serde(default)]
     pub unaffected_outcomes: Outcomes,
 }
 
@@ -72,41 +99,71 @@ impl Report {
         self.summary.success_count as f64 / sum_usage(&self.usage).cpu_seconds
     }
 
+    pub fn add_measurements(
+        &mut self,
+        measurements: impl IntoIterator<Item = (&'static str, f64)>,
+    ) {
+        let measurements = measurements.into_iter().map(|(name, value)| (name.to_owned(), value));
+        self.measurements.extend(measurements);
+    }
+
+    /// Returns the offset of `time` from the end of the warm-up.
+    pub fn get_offset(&self, time: SystemTime) -> anyhow::Result<Duration> {
+        let start_time = self.start_time_utc.context("the report has no start_time_utc")?;
+        let offset = time.duration_since(start_time).ok();
+        offset.filter(|offset| offset.as_secs_f64() < self.duration_seconds).with_context(|| {
+            let [time, start_time] = [time, start_time].map(humantime::format_rfc3339_millis);
+            format!("{time} is not within the {} s from {start_time}", self.duration_seconds)
+        })
+    }
+
     /// Returns the highest per-second `get_value` of the unaffected slots.
     fn get_worst_second(&self, get_value: fn(&Summary) -> f64) -> f64 {
         self.series.iter().map(|second| get_value(&second.unaffected)).fold(0.0, f64::max)
     }
 
-    /// Adds the report of a generator that ran at the same time. Totals are exact. In the series,
-    /// each percentile is the highest of any generator, which is an upper bound.
-    pub fn merge(&mut self, other: Self) {
+    /// Adds the report of a generator that started at the same time.
+    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+        self.start_time_utc = self.start_time_utc.or(other.start_time_utc);
+        if let Some((own_time, other_time)) = self.start_time_utc.zip(other.start_time_utc) {
+            let skew = own_time.duration_since(other_time).unwrap_or_else(|error| error.duration());
+            ensure!(
+                skew < WINDOW_DURATION,
+                "the generators started {skew:.1?} apart; give them the same --warmup, and a --start-at in the future"
+            );
+        }
+        self.affected_timeline.merge(&other.affected_timeline);
+        self.unaffected_timeline.merge(&other.unaffected_timeline);
         self.duration_seconds = self.duration_seconds.max(other.duration_seconds);
         self.outcomes.merge(&other.outcomes);
         self.unaffected_outcomes.merge(&other.unaffected_outcomes);
         self.summary = self.outcomes.summarize();
         self.generator_lag.merge(&other.generator_lag);
         self.unaffected_round_trips.merge(&other.unaffected_round_trips);
-        self.max_unavailability_seconds =
-            self.max_unavailability_seconds.max(other.max_unavailability_seconds);
-        self.outages.extend(other.outages);
-        self.outages.sort_by(|left, right| {
-            left.slot
-                .cmp(&right.slot)
-                .then(right.duration_seconds.total_cmp(&left.duration_seconds))
-        });
-        self.outages.dedup_by_key(|outage| outage.slot);
+        let mut outages = BTreeMap::<u16, Outage>::new();
+        for outage in self.outages.drain(..).chain(other.outages) {
+            outages.entry(outage.slot).and_modify(|known| known.merge(outage)).or_insert(outage);
+        }
+        self.outages = outages.into_values().collect();
+        // Short outages are not listed.
+        let durations = self.outages.iter().map(|outage| outage.duration_seconds);
+        self.max_unavailability_seconds = (durations.reduce(f64::max))
+            .unwrap_or(self.max_unavailability_seconds.max(other.max_unavailability_seconds));
         self.steal_percent = self.steal_percent.max(other.steal_percent);
         for (role, usage) in other.usage {
             self.usage.entry(role).or_default().add(&usage);
         }
         self.series.resize(self.series.len().max(other.series.len()), Second::default());
         for (second, other_second) in self.series.iter_mut().zip(other.series) {
-            second.all.merge_upper_bound(other_second.all);
-            second.unaffected.merge_upper_bound(other_second.unaffected);
+            second.outcomes.merge(&other_second.outcomes);
+            second.unaffected_outcomes.merge(&other_second.unaffected_outcomes);
+            second.all = second.outcomes.summarize();
+            second.unaffected = second.unaffected_outcomes.summarize();
             second.cpu_seconds += other_second.cpu_seconds;
             second.rss_bytes += other_second.rss_bytes;
         }
         self.error_samples.extend(other.error_samples);
+        Ok(())
     }
 
     /// Returns the figures that [`format_reports`] omits.
@@ -168,7 +225,20 @@ pub fn format_reports(reports: &[Report]) -> String {
     format_table(&header, reports.iter().map(format_row).collect())
 }
 
-/// Returns a table of `median (worst)` for each label, then the same for each measurement.
+/// A name, its decimal places, and its value, of which lower is better.
+type Figure = (&'static str, usize, fn(&Report) -> f64);
+
+const COMMON_FIGURES: [Figure; 7] = [
+    ("read p50 ms", 2, |report| report.summary.read.p50_ms),
+    ("read p99 ms", 2, |report| report.summary.read.p99_ms),
+    ("write p99 ms", 2, |report| report.summary.write.p99_ms),
+    ("failed", 0, |report| report.summary.failure_count as f64),
+    ("CPU us/op", 1, |report| 1e6 / report.get_operations_per_cpu_second()),
+    ("RSS GB", 2, |report| sum_usage(&report.usage).rss_bytes as f64 / 1e9),
+    ("steal %", 1, |report| report.steal_percent),
+];
+
+/// Returns a table of `median (worst)` for each label, then a line of all figures for each label.
 pub fn format_summary(reports: &[Report]) -> String {
     let mut rows = Vec::new();
     let mut measurement_lines = String::new();
@@ -213,10 +283,13 @@ pub fn format_summary(reports: &[Report]) -> String {
                     .unwrap_or(f64::NAN))
             )
         };
-        let measurements: Vec<_> = runs[0].measurements.keys().map(format_measurement).collect();
-        if !measurements.is_empty() {
-            measurement_lines += &format!("\n{label}: {}", measurements.join(", "));
-        }
+        let mut figures: Vec<_> = runs[0].measurements.keys().map(format_measurement).collect();
+        let throughput = summarize(1, true, &|report| report.get_throughput() / 1e3);
+        figures.push(format!("kops/s {throughput}"));
+        figures.extend(COMMON_FIGURES.iter().map(|(name, precision, get_value)| {
+            format!("{name} {}", summarize(*precision, false, get_value))
+        }));
+        measurement_lines += &format!("\n{label}: {}", figures.join(", "));
     }
     let header = [
         "median (worst)",
@@ -274,4 +347,35 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 pub fn read_reports(path: &Path) -> anyhow::Result<Vec<Report>> {
     let json = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     serde_json::from_slice(&json).with_context(|| format!("{path:?} is not a list of reports"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_outage_ends_with_the_first_answer_to_any_generator() {
+        let build_report = |outages: [(f64, f64); 2]| {
+            let build_outage = |(slot, (start_seconds, duration_seconds))| Outage {
+                slot,
+                start_seconds,
+                duration_seconds,
+            };
+            Report { outages: (0..).zip(outages).map(build_outage).collect(), ..Report::default() }
+        };
+        let mut report = build_report([(1.0, 4.0), (1.0, 0.5)]);
+        report.merge(build_report([(2.0, 1.0), (2.0, 1.5)])).unwrap();
+        let durations = Vec::from_iter(report.outages.iter().map(|outage| outage.duration_seconds));
+        assert_eq!((durations, report.max_unavailability_seconds), (vec![2.0, 1.5], 2.0));
+    }
+
+    #[test]
+    fn reports_with_different_start_times_are_not_merged() {
+        let build_report = |offset_ms| Report {
+            start_time_utc: Some(SystemTime::UNIX_EPOCH + Duration::from_millis(offset_ms)),
+            ..Report::default()
+        };
+        assert!(build_report(100).merge(build_report(101)).is_ok());
+        assert!(build_report(100).merge(build_report(0)).is_err());
+    }
 }

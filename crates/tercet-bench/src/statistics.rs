@@ -128,24 +128,6 @@ pub struct Summary {
     pub write: Percentiles,
 }
 
-impl Summary {
-    /// Adds the counts, and keeps the higher of each percentile.
-    pub fn merge_upper_bound(&mut self, other: Self) {
-        self.success_count += other.success_count;
-        self.failure_count += other.failure_count;
-        self.wrong_answer_count += other.wrong_answer_count;
-        for (own, other) in [(&mut self.read, other.read), (&mut self.write, other.write)] {
-            *own = Percentiles {
-                count: own.count + other.count,
-                p50_ms: own.p50_ms.max(other.p50_ms),
-                p99_ms: own.p99_ms.max(other.p99_ms),
-                p999_ms: own.p999_ms.max(other.p999_ms),
-                max_ms: own.max_ms.max(other.max_ms),
-            };
-        }
-    }
-}
-
 /// Adds `count` to `counts[name]`. Allocates only for a new `name`.
 pub fn add_count(counts: &mut BTreeMap<String, u64>, name: &str, count: u64) {
     match counts.get_mut(name) {

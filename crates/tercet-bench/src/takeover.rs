@@ -241,7 +241,7 @@ impl WrittenTail {
             );
             latencies.record(call_time.elapsed());
             if index == 0 {
-                measurements.push(("first answer s", fault_time.elapsed().as_secs_f64()));
+                measurements.push(("tail answer s", fault_time.elapsed().as_secs_f64()));
             }
         }
         wait_for(&mut || {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Barrier, OnceLock, mpsc};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use humantime::parse_duration;
@@ -134,6 +134,10 @@ pub struct LoadConfig {
     #[arg(long, value_parser = parse_duration)]
     pub timeout: Option<Duration>,
 
+    /// Latency above which a request is late; 100ms is usual on separate machines
+    #[arg(long, default_value = "50ms", value_parser = parse_duration)]
+    pub late_threshold: Duration,
+
     /// Sleep when idle instead of busy-polling. Frees cores on a small machine, but charges the
     /// servers for the generator's wake-ups (journal/bench-generator.md)
     #[arg(long)]
@@ -147,7 +151,7 @@ pub struct LoadConfig {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub affected_nodes: Vec<String>,
 
-    /// Start at this UTC time, such as 2027-01-31T12:00:00Z, together with other generators
+    /// Start the warm-up at this UTC time, such as 2027-01-31T12:00:00Z, together with other generators
     #[arg(long, value_name = "TIME")]
     pub start_at: Option<humantime::Timestamp>,
 
@@ -168,6 +172,15 @@ impl LoadConfig {
 
     fn get_timeout(&self) -> Duration {
         self.timeout.unwrap_or(Duration::from_secs(10))
+    }
+
+    /// Returns the end of the warm-up. A generator that is late for `start_at` shortens its
+    /// warm-up, so that its windows coincide with those of the others.
+    fn get_start_time(&self) -> Instant {
+        let get_delay = |start_at: &humantime::Timestamp| {
+            (**start_at + self.warmup).duration_since(SystemTime::now()).unwrap_or_default()
+        };
+        Instant::now() + self.start_at.as_ref().map_or(self.warmup, get_delay)
     }
 
     fn get_rounded_duration(&self) -> Duration {
@@ -217,9 +230,6 @@ impl<'a> Run<'a> {
 
     /// Sends `workload` until it is exhausted or the duration has passed.
     pub fn execute(&self, workload: &impl Workload) -> anyhow::Result<Report> {
-        if let Some(Err(remaining)) = self.config.start_at.as_ref().map(|time| time.elapsed()) {
-            std::thread::sleep(remaining.duration());
-        }
         let slot_map = self.endpoint.read_slot_map()?;
         if slot_map.is_empty() {
             bail!("CLUSTER SLOTS is empty on {:?}", self.endpoint.addresses);
@@ -263,7 +273,8 @@ impl<'a> Run<'a> {
         let initial_machine_time = MachineTime::read();
         let initial_usage = self.monitor.sample_usage();
         let (mut last_usage, mut peak_usage) = (initial_usage.clone(), initial_usage.clone());
-        let mut report = Report::default();
+        let start_time_utc = Some(SystemTime::now() - start_time.elapsed());
+        let mut report = Report { start_time_utc, ..Report::default() };
         let mut add_second = |interval: Interval| {
             let Interval { affected: mut all, unaffected, generator_lag, error_samples, .. } =
                 interval;
@@ -297,6 +308,8 @@ impl<'a> Run<'a> {
             report.series.push(second);
             report.outcomes.merge(&all);
             report.unaffected_outcomes.merge(&unaffected);
+            report.affected_timeline.merge(&interval.affected_timeline);
+            report.unaffected_timeline.merge(&interval.unaffected_timeline);
             report.generator_lag.merge(&generator_lag);
             report.unaffected_round_trips.merge(&interval.unaffected_round_trips);
             report.error_samples.extend(error_samples);

@@ -4,7 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
+use super::router::Request;
 use super::{MAX_ERROR_SAMPLE_COUNT, Shared};
+use crate::recovery::{Completion, Timeline};
 use crate::statistics::{Latencies, Outcomes, add_count};
 use crate::workload::Routing;
 
@@ -12,6 +14,8 @@ use crate::workload::Routing;
 pub(super) struct Interval {
     pub affected: Outcomes,
     pub unaffected: Outcomes,
+    pub affected_timeline: Timeline,
+    pub unaffected_timeline: Timeline,
     pub generator_lag: Latencies,
     pub unaffected_round_trips: Latencies,
     pub error_samples: Vec<String>,
@@ -21,6 +25,8 @@ impl Interval {
     pub fn merge(&mut self, other: Self) {
         self.affected.merge(&other.affected);
         self.unaffected.merge(&other.unaffected);
+        self.affected_timeline.merge(&other.affected_timeline);
+        self.unaffected_timeline.merge(&other.unaffected_timeline);
         self.generator_lag.merge(&other.generator_lag);
         self.unaffected_round_trips.merge(&other.unaffected_round_trips);
         self.error_samples.extend(other.error_samples);
@@ -80,8 +86,13 @@ impl<'a> Recorder<'a> {
         }
     }
 
-    pub fn record_success(&mut self, routing: Routing, intended_time: Instant, now: Instant) {
-        self.record_latency(routing, now - intended_time).success_count += 1;
+    pub fn record_success<T>(&mut self, request: &Request<T>, now: Instant) {
+        let &Request { routing, intended_time, was_refused, .. } = request;
+        let latency = now - intended_time;
+        self.record_latency(routing, latency).success_count += 1;
+        let is_late = was_refused || latency > self.shared.run.config.late_threshold;
+        let completion = if is_late { Completion::Late } else { Completion::OnTime };
+        self.record_completion(routing.slot, intended_time, completion);
         self.record_answer(routing.slot, intended_time, now);
     }
 
@@ -99,6 +110,7 @@ impl<'a> Recorder<'a> {
     ) -> bool {
         let latency = intended_time.elapsed().max(self.shared.run.config.get_timeout());
         add_count(&mut self.record_latency(routing, latency).failure_counts, cause, 1);
+        self.record_completion(routing.slot, intended_time, Completion::Failed);
         self.shared.availability.record_failure(routing.slot, self.get_offset_ms(intended_time))
     }
 
@@ -118,6 +130,16 @@ impl<'a> Recorder<'a> {
             self.get_offset_ms(intended_time),
             self.get_offset_ms(now),
         );
+    }
+
+    fn record_completion(&mut self, slot: u16, intended_time: Instant, completion: Completion) {
+        let Some(offset) = intended_time.checked_duration_since(self.start_time) else { return };
+        let timeline = if self.is_affected(slot) {
+            &mut self.interval.affected_timeline
+        } else {
+            &mut self.interval.unaffected_timeline
+        };
+        timeline.record(offset, completion);
     }
 
     fn record_latency(&mut self, routing: Routing, latency: Duration) -> &mut Outcomes {

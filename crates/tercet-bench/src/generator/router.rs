@@ -19,6 +19,8 @@ pub(super) struct Request<T> {
     pub routing: Routing,
     pub intended_time: Instant,
     pub retry_count: u32,
+    /// Whether a node has answered TRYAGAIN or CLUSTERDOWN, which makes the request late.
+    pub was_refused: bool,
 }
 
 pub(super) struct Node<T> {

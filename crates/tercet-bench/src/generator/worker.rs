@@ -110,8 +110,10 @@ impl<'a, W: Workload> Worker<'a, W> {
     pub fn run(mut self) {
         self.open_initial_connections();
         self.shared.connected.wait();
-        let start_time =
-            *self.shared.run.start_time.get_or_init(|| Instant::now() + self.config.warmup);
+        let start_time = *self.shared.run.start_time.get_or_init(|| self.config.get_start_time());
+        std::thread::sleep(
+            start_time.saturating_duration_since(Instant::now() + self.config.warmup),
+        );
         self.recorder.start_time = start_time;
         let end_time = start_time + self.config.get_rounded_duration();
         let mean_interval_seconds = self.config.get_thread_count() as f64 / self.config.rate as f64;
@@ -171,6 +173,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             routing,
             intended_time,
             retry_count: 0,
+            was_refused: false,
         });
     }
 
@@ -357,7 +360,7 @@ impl<'a, W: Workload> Worker<'a, W> {
                 State::Syncing if check_waitaof_reply(bytes).is_some() => {
                     for request in connection.unsynced.drain(..) {
                         self.outstanding_count -= 1;
-                        self.recorder.record_success(request.routing, request.intended_time, now);
+                        self.recorder.record_success(&request, now);
                     }
                 }
                 state => {
@@ -439,7 +442,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             connection.unsynced.push(request);
         } else {
             self.outstanding_count -= 1;
-            self.recorder.record_success(routing, request.intended_time, now);
+            self.recorder.record_success(&request, now);
         }
     }
 
@@ -466,6 +469,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         if request.operation.is_some() {
             self.recorder.record_retry(request.routing.slot, code);
         }
+        request.was_refused |= matches!(code, "TRYAGAIN" | "CLUSTERDOWN");
         if request.routing.round == Round::Second {
             request.routing.round = Round::First;
         }

@@ -12,6 +12,36 @@ const WITH_DURABLE: &[System] = &[Tercet, ValkeyDurable, RedisDurable];
 const WITH_MEMORY: &[System] = &[Tercet, ValkeyMemory, RedisMemory];
 const WITH_REPLICATED: &[System] = &[Tercet, ValkeyDurable, RedisDurable, ValkeyAsync, RedisAsync];
 
+/// Each rate puts the surviving nodes at peak load. Slot 10845 holds `leaderboard:0`.
+#[rustfmt::skip]
+pub(super) const RECOVERY_CASES: &[Case] = &[
+    ("crash", WITH_ASYNC, "--fault kill:owner-0@5s"),
+    ("silent-machine", WITH_ASYNC, "--fault pause:owner-0@5s"),
+    ("silent-zone", ALONE, "--fault pause:leader-zone@5s --rate 200000"),
+    ("board-owner", ALONE, "--fault kill:owner-10845@5s --env TERCET_MAX_LOAD_RATE=1MB"),
+    ("random-pauses", ALONE, "--random-pauses 100ms --rate 300000 --duration 30m"),
+];
+
+macro_rules! with_string_reads {
+    ($flags:literal) => {
+        concat!(
+            "--compute-nodes 1 --storage-nodes 3 --compute-threads 4 --duration 4s --keys 12000000 \
+             --setup 'SET key:<key> <value>' --command 'GET key:<key> => <value>' ",
+            $flags
+        )
+    };
+}
+
+#[rustfmt::skip]
+pub(super) const COLD_CASES: &[Case] = &[
+    ("cold-node", ALONE, "--compute-nodes 1 --storage-nodes 3 --compute-threads 4 --players 6000000 --zipf 0 --leaderboard-members 100 \
+        --rate 25000 --threads 2 --cold --env TERCET_MAX_LOAD_RATE=1MB"),
+    ("cold-get", ALONE, with_string_reads!("--cold --env TERCET_MAX_LOAD_RATE=1MB")),
+    ("resident-get", ALONE, with_string_reads!("")),
+    // The data takes 15.7 GB when all of it is resident.
+    ("quarter-memory", WITH_ASYNC, "--players 15000000 --rate 300000 --warmup 20s --duration 20s --env TERCET_MAX_MEMORY=655MB"),
+];
+
 #[rustfmt::skip]
 pub(super) const TAKEOVER_CASES: &[Case] = &[
     ("crash", WITH_ASYNC, "--fault kill:owner-0@2s"),

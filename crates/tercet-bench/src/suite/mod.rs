@@ -8,7 +8,9 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::ValueEnum;
 
-use self::cases::{Case, LATENCY_CASES, MEMORY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES};
+use self::cases::{
+    COLD_CASES, Case, LATENCY_CASES, MEMORY_CASES, RECOVERY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES,
+};
 use crate::experiment::{Experiment, System};
 use crate::plot::{draw_bars, draw_series};
 use crate::report::{Report, format_reports, format_summary, group_by_label, write_json};
@@ -16,6 +18,10 @@ use crate::resources::sum_usage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum Suite {
+    /// Recovery time and collateral after a crash or a silent failure, and stability without one
+    Recovery,
+    /// Latency, disk reads and CPU time while data is not resident
+    Cold,
     /// Unavailability after each kind of failure, by data size and log tail
     Takeover,
     /// Tail latency with a 1 ms round trip between zones, healthy and degraded
@@ -76,6 +82,16 @@ impl SuiteConfig {
         };
         for _ in 0..self.repeat {
             match self.suite {
+                Suite::Recovery => self.run_cases(
+                    "--rate 250000 --duration 65s --threads 8 --pin-threads",
+                    RECOVERY_CASES,
+                    &mut add_result,
+                ),
+                Suite::Cold => self.run_cases(
+                    "--measure-fetches --threads 8 --warmup 1s",
+                    COLD_CASES,
+                    &mut add_result,
+                ),
                 Suite::Takeover => {
                     self.run_cases("--rate 300000 --duration 8s", TAKEOVER_CASES, &mut add_result)
                 }
@@ -155,13 +171,19 @@ impl SuiteConfig {
         let path = self.output_directory.join(format!("{:?}.svg", self.suite).to_lowercase());
         write_json(&path.with_extension("json"), &reports)?;
         match self.suite {
+            Suite::Recovery => draw_bars(
+                reports,
+                "recovery time, seconds",
+                |report| report.measurements.get("recovery s").copied().unwrap_or(0.0),
+                &path,
+            ),
             Suite::Takeover => draw_bars(
                 reports,
                 "longest outage of a slot, seconds",
                 |report| report.max_unavailability_seconds,
                 &path,
             ),
-            Suite::Latency => {
+            Suite::Latency | Suite::Cold => {
                 let first_runs: Vec<_> =
                     group_by_label(reports).iter().map(|(_, runs)| runs[0].clone()).collect();
                 draw_series(&first_runs, &path)

@@ -3,6 +3,7 @@
 mod disk;
 mod fault;
 mod peer;
+mod process_tree;
 mod proxy;
 mod tercet;
 
@@ -14,6 +15,7 @@ use tercet_testkit::{Node, NodeIndex};
 
 pub use self::fault::{Fault, FaultKind, FaultTargets};
 pub use self::peer::{PeerCluster, PeerConfig, Replication};
+pub(crate) use self::process_tree::signal_process_trees;
 pub use self::tercet::{TercetCluster, TercetConfig, sum_metric};
 use crate::generator::Endpoint;
 use crate::resources::ProcessMonitor;

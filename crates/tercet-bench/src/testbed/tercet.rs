@@ -3,17 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rustix::process::Signal;
 use tercet_testkit::{Cluster, ClusterBuilder, DEFAULT_TIMEOUT, Node, NodeIndex, Role};
 
 use super::disk::{LoopDisk, damage_files, empty_directory, list_files, replace_directory};
 use super::proxy::{Proxy, ProxyConfig};
-use super::{Fault, FaultKind, FaultTargets, PRIVATE_HOST, PUBLIC_HOST, Testbed};
-use crate::generator::Endpoint;
+use super::{
+    Fault, FaultKind, FaultTargets, PRIVATE_HOST, PUBLIC_HOST, Testbed, signal_process_trees,
+};
+use crate::generator::{Endpoint, get_slot_tag};
 use crate::resources::ProcessMonitor;
 
 /// Long enough to move tens of gigabytes back to a restarted node.
@@ -140,6 +144,15 @@ impl TercetCluster {
         self.wait_for_status("stable", timeout, |status| status["is_stable"] == true)
     }
 
+    /// Waits until every slot has answered a request, and the cluster is stable.
+    pub fn wait_until_serving(&self) -> anyhow::Result<()> {
+        let mut client = self.cluster.connect();
+        for slot in 0..tercet_resp::SLOT_COUNT {
+            client.call_until_success(["EXISTS", get_slot_tag(slot)]);
+        }
+        self.wait_until_stable(DEFAULT_TIMEOUT)
+    }
+
     fn wait_for_status(
         &self,
         description: &str,
@@ -204,14 +217,23 @@ impl TercetCluster {
 
     /// Removes the storage nodes' files from the page cache.
     pub fn evict_page_cache(&self) -> anyhow::Result<()> {
-        for (_, directory) in self.get_data_directories(&self.cluster.find_nodes(Role::Storage)) {
-            // Compaction may delete a file meanwhile.
-            for file in list_files(&directory).iter().flat_map(std::fs::File::open) {
-                file.sync_data()?;
-                rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
-            }
+        // Compaction may delete a file meanwhile.
+        for file in self.list_storage_files().iter().flat_map(std::fs::File::open) {
+            file.sync_data()?;
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
         }
         Ok(())
+    }
+
+    /// Returns how much of the storage nodes' files is in the page cache.
+    pub fn count_cached_bytes(&self) -> anyhow::Result<u64> {
+        let mut command = Command::new("fincore");
+        command.args(["--bytes", "--noheadings", "--output=RES"]).args(self.list_storage_files());
+        // The exit status is ignored, because compaction may delete a file meanwhile.
+        let output = command.output().context("cannot run fincore, of util-linux")?;
+        let sizes = String::from_utf8(output.stdout)?;
+        ensure!(!sizes.is_empty(), "fincore failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(sizes.split_whitespace().map(str::parse::<u64>).sum::<Result<_, _>>()?)
     }
 
     fn register_processes(&self) {
@@ -222,6 +244,16 @@ impl TercetCluster {
 
     fn filter_running(&self, indexes: &[NodeIndex]) -> Vec<NodeIndex> {
         indexes.iter().copied().filter(|&index| self.cluster.node(index).is_running()).collect()
+    }
+
+    fn signal_nodes(&self, indexes: &[NodeIndex], signal: Signal) {
+        let running_nodes = self.filter_running(indexes).into_iter();
+        signal_process_trees(running_nodes.map(|index| self.cluster.node(index).pid), signal);
+    }
+
+    fn list_storage_files(&self) -> Vec<PathBuf> {
+        let directories = self.get_data_directories(&self.cluster.find_nodes(Role::Storage));
+        directories.iter().flat_map(|(_, directory)| list_files(directory)).collect()
     }
 
     fn get_data_directories(&self, indexes: &[NodeIndex]) -> Vec<(NodeIndex, PathBuf)> {
@@ -409,6 +441,8 @@ impl Testbed for TercetCluster {
                 .into_iter()
                 .for_each(|index| self.cluster.terminate(index)),
             Pause => {
+                self.signal_nodes(nodes, Signal::STOP);
+                // Waits until every thread has stopped.
                 self.filter_running(nodes).into_iter().for_each(|index| self.cluster.pause(index))
             }
             Partition | OneWay | Delay | LossyDelay | Reset => {
@@ -436,9 +470,7 @@ impl Testbed for TercetCluster {
         let nodes = &targets.nodes;
         match kind {
             Kill | Terminate | Wipe | Rollback | Truncate | Corrupt => self.start_nodes(nodes),
-            Pause => {
-                self.filter_running(nodes).into_iter().for_each(|index| self.cluster.resume(index))
-            }
+            Pause => self.signal_nodes(nodes, Signal::CONT),
             Partition | OneWay | Delay | LossyDelay | Reset => {
                 self.change_links(kind, targets, -1)?
             }

@@ -1,7 +1,10 @@
 //! Tests of the generator against real Valkey servers.
 
+use std::time::{Duration, SystemTime};
+
 use tercet_bench::experiment::{Experiment, System};
 use tercet_bench::generator::{Endpoint, Run};
+use tercet_bench::recovery::sum_late_seconds_before;
 use tercet_bench::report::Report;
 use tercet_testkit::{ClusterClient, ReferenceServer};
 
@@ -55,16 +58,25 @@ fn durable_peer_writes_wait_for_the_zone_round_trip() {
 fn each_kind_of_damage_is_a_wrong_answer() {
     let (server, endpoint) = start_server(&[]);
     let experiment = parse_experiment("--players 2 --rate 5000");
-    for damage in [
-        "COPY {p0}:balance {p0}:session REPLACE",
-        "HINCRBY {p0}:inventory item:007 1",
-        "DECRBY {p1}:balance 5",
-        "ZADD leaderboard:0 99999999999.5 player:000000001",
+    let mut connection = server.connect();
+    let mut execute = |command: &str| {
+        assert_eq!(connection.call(command.split(' ').collect::<Vec<_>>()).as_error(), None);
+    };
+    let count_wrong_answers =
+        || measure_endpoint(&experiment, &endpoint).unwrap().summary.wrong_answer_count;
+    // The ACL rule denies the command that could overwrite the damage before a read finds it.
+    for (damage, acl_rule) in [
+        ("COPY {p0}:balance {p0}:session REPLACE", "-set"),
+        ("HINCRBY {p0}:inventory item:007 1", "-hset"),
+        ("DECRBY {p1}:balance 5", "+@all"),
+        ("ZADD leaderboard:0 99999999999.5 player:000000001", "+@all"),
     ] {
+        execute("ACL SETUSER default +@all");
         experiment.workload.preload(&endpoint, &experiment.load).unwrap();
-        assert_eq!(server.connect().call(damage.split(' ').collect::<Vec<_>>()).as_error(), None);
-        let report = measure_endpoint(&experiment, &endpoint).unwrap();
-        assert!(report.summary.wrong_answer_count > 0, "{damage} was not detected");
+        execute(&format!("ACL SETUSER default {acl_rule}"));
+        assert_eq!(count_wrong_answers(), 0, "an answer was wrong before {damage}");
+        execute(damage);
+        assert!(count_wrong_answers() > 0, "{damage} was not detected");
     }
 }
 
@@ -112,9 +124,53 @@ fn pause_is_reported_as_an_outage_and_no_write_is_sent_twice() {
     let report = experiment.measure(System::ValkeyMemory, &mut *testbed).unwrap();
 
     assert!(report.max_unavailability_seconds >= 1.0, "{}", report.max_unavailability_seconds);
+    // Requests of the pause's last 50 ms can be on time.
+    assert!(report.measurements["recovery s"] >= 1.0, "{:?}", report.measurements);
+    assert!(report.measurements["first answer s"] >= 1.0, "{:?}", report.measurements);
     let mut client = ClusterClient::new(testbed.get_endpoint().addresses);
     let counter = client.call_until_success(["GET", "counter"]).as_integer().unwrap() as u64;
     let success_count = report.summary.success_count;
     assert!((success_count..=success_count + report.summary.failure_count).contains(&counter));
     assert!(report.summary.failure_count > 100 && report.summary.write.p99_ms >= 250.0);
+}
+
+#[test]
+fn refused_request_is_late_although_its_retry_succeeds() {
+    let (server, endpoint) = start_server(&[]);
+    let experiment = parse_experiment(
+        r#"--rate 200 --late-threshold 1h --command 'EVALSHA "
+        if redis.call(\"SET\", KEYS[1], 1, \"NX\") then return {err = \"TRYAGAIN later\"} end return 1
+        " 1 key:<key> => 1'"#,
+    );
+    let measure_late_seconds = || {
+        let report = measure_endpoint(&experiment, &endpoint).unwrap();
+        assert_no_failures(&report);
+        sum_late_seconds_before(&report, experiment.load.duration)
+    };
+    assert!(measure_late_seconds() > 0.0);
+    for index in 0..100 {
+        server.connect().call(["SET", &format!("key:{index:012}"), "1"]);
+    }
+    assert_eq!(measure_late_seconds(), 0.0);
+}
+
+#[test]
+fn generators_with_one_start_time_are_merged() {
+    let (_server, endpoint) = start_server(&[]);
+    let start_time = SystemTime::now() + Duration::from_secs(1);
+    let experiment = parse_experiment(&format!(
+        "--command 'INCR counter' --rate 200 --warmup 2s --start-at {}",
+        humantime::format_rfc3339_nanos(start_time)
+    ));
+    let measure_after = |delay| {
+        std::thread::sleep(delay);
+        measure_endpoint(&experiment, &endpoint).unwrap()
+    };
+    let (mut report, late_report) = std::thread::scope(|scope| {
+        let thread = scope.spawn(|| measure_after(Duration::from_millis(1200)));
+        (measure_after(Duration::ZERO), thread.join().unwrap())
+    });
+    let expected_count = report.summary.success_count + late_report.summary.success_count;
+    report.merge(late_report).unwrap();
+    assert_eq!(report.series[0].all.success_count, expected_count);
 }
