@@ -35,6 +35,41 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
     ("lstrlib.c", "ms.src_end = s+l1;", "$0 ms.depth = 0;"),
     ("lstrlib.c", "ms.src_end = s+ls;", "$0 ms.depth = 0;"),
     ("lstrlib.c", "ms.src_end = src+srcl;", "$0 ms.depth = 0;"),
+    // The Rust binding pins the strings that it borrows. `lua_close` has no white bit in `deadmask`.
+    ("lobject.h", "lu_byte reserved;", "$0 lu_byte pin_count;"),
+    ("lstring.c", "ts->tsv.reserved = 0;", "$0 ts->tsv.pin_count = 0;"),
+    ("lstring.c", "void luaS_resize (lua_State *L, int newsize) {",
+        "lu_byte *lua_getpincount (const char *bytes) { return &((TString *)bytes - 1)->tsv.pin_count; }\n$0"),
+    ("lgc.c", "if ((curr->gch.marked ^ WHITEBITS) & deadmask) {",
+        "if (((curr->gch.marked ^ WHITEBITS) & deadmask) ||
+             (curr->gch.tt == LUA_TSTRING && curr->ts.tsv.pin_count && (deadmask & WHITEBITS))) {"),
+    // A safe Rust function can return any result count.
+    ("ldo.c", "n = (*curr_func(L)->c.f)(L);",
+        "$0 if (L->status != LUA_YIELD && (n < 0 || n > L->top - L->base)) luaG_runerror(L, \"invalid result count\");"),
+
+    // Serial numbers replace addresses, which `tostring` shows and the order of `pairs` reveals.
+    ("lobject.h", "int sizearray;", "$0 unsigned int serial;"),
+    ("lobject.h", "lu_byte nupvalues; GCObject *gclist;", "lu_byte nupvalues; unsigned int serial; GCObject *gclist;"),
+    ("lstate.h", "struct lua_longjmp *errorJmp;", "unsigned int serial; $0"),
+    ("lstate.h", "#define G(L)",
+        "#define getserial(o) (ttistable(o) ? hvalue(o)->serial : ttisfunction(o) ? clvalue(o)->c.serial : ttisthread(o) ? thvalue(o)->serial : 0)\n$0"),
+    ("lstate.c", "L->errorJmp = NULL;", "$0 L->serial = 0;"),
+    ("lstate.c", "preinit_state(L1, G(L));", "$0 L1->serial = tercet_next_serial(L);"),
+    ("ltable.c", "luaC_link(L, obj2gco(t), LUA_TTABLE);", "$0 t->serial = tercet_next_serial(L);"),
+    ("lfunc.c", "c->c.isC = 1;", "$0 c->c.serial = tercet_next_serial(L);"),
+    ("lfunc.c", "c->l.isC = 0;", "$0 c->l.serial = tercet_next_serial(L);"),
+    ("ltable.c", "hashpointer(t, gcvalue(key))", "hashmod(t, getserial(key))"),
+    ("lapi.c", "case LUA_TTABLE: return hvalue(o);\n    case LUA_TFUNCTION: return clvalue(o);\n    case LUA_TTHREAD: return thvalue(o);",
+        "case LUA_TTABLE: case LUA_TFUNCTION: case LUA_TTHREAD: return (void *)(size_t)getserial(o);"),
+
+    // The collector's settings are restored when the script ends.
+    ("lapi.c", "LUA_API int lua_gc (lua_State *L, int what, int data) {",
+        "void lua_resetcollector (lua_State *L) {
+           G(L)->gcpause = LUAI_GCPAUSE;
+           G(L)->gcstepmul = LUAI_GCMUL;
+           G(L)->GCthreshold = G(L)->totalbytes;
+         }
+         $0 if (what != LUA_GCCOUNT && what != LUA_GCCOUNTB) tercet_hooks(L)->is_collector_changed = 1;"),
 
     // Read-only tables, which keep one script from changing the environment of the next.
     ("lobject.h", "lu_byte lsizenode;", "lu_byte readonly; $0"),

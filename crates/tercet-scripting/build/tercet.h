@@ -10,12 +10,15 @@ struct lua_State;
 /* The start of the allocator's user data. Mirrors `Hooks` in src/lua/runtime.rs. */
 typedef struct TercetHooks {
   ptrdiff_t budget;
+  unsigned int last_serial;
+  unsigned char is_collector_changed;
   int (*should_abort)(struct lua_State *L);
   void (*throw_error)(void);
   void (*catch_error)(void (*body)(struct lua_State *, void *), struct lua_State *L, void *data);
 } TercetHooks;
 
 #define tercet_hooks(L) ((TercetHooks *)G(L)->ud)
+#define tercet_next_serial(L) (++tercet_hooks(L)->last_serial)
 
 #undef LUAI_THROW
 #undef LUAI_TRY

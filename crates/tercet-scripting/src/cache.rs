@@ -1,10 +1,11 @@
 //! The sources of a node's EVAL scripts, by SHA-1 digest.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 use sha1::{Digest as _, Sha1};
 
 const CAPACITY_BYTES: usize = 64 << 20;
@@ -12,41 +13,51 @@ const CAPACITY_BYTES: usize = 64 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 160;
 
 /// A SHA-1 digest in lowercase hexadecimal.
-pub(crate) type Digest = [u8; 40];
+pub type Digest = [u8; 40];
 
-pub(crate) fn compute_digest(bytes: &[u8]) -> Digest {
+pub fn compute_digest(bytes: &[u8]) -> Digest {
     let hash = Sha1::digest(bytes);
     std::array::from_fn(|index| {
         b"0123456789abcdef"[usize::from(hash[index / 2] >> (4 - index % 2 * 4) & 15)]
     })
 }
 
-pub(crate) fn parse_digest(text: &[u8]) -> Option<Digest> {
+pub fn parse_digest(text: &[u8]) -> Option<Digest> {
     Digest::try_from(text).ok().map(|digest| digest.map(|byte| byte.to_ascii_lowercase()))
 }
 
-/// The scripts that EVALSHA can run. Past 64 MiB the oldest are evicted, those from EVAL before
-/// those from SCRIPT LOAD.
+/// How a script is known. Scripts of a lower retention are evicted first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Retention {
+    /// Only EVAL has used it. An application can generate any number of these.
+    Evaluated,
+    /// SCRIPT LOAD added it, or a client has referred to it by its digest.
+    Loaded,
+}
+
+/// The scripts that EVALSHA can run. Past 64 MiB the oldest of the lowest retention are evicted.
 #[derive(Debug, Default)]
 pub struct ScriptCache {
     entries: RwLock<Entries>,
     /// Changes when a script is removed, so interpreters validate compiled code without the lock.
     generation: AtomicU64,
+    has_changes: AtomicBool,
 }
 
 #[derive(Debug, Default)]
 struct Entries {
     scripts: HashMap<Digest, Entry>,
-    /// Insertion order. A script that was later loaded explicitly is in both queues.
-    evaluated: VecDeque<Digest>,
-    loaded: VecDeque<Digest>,
+    /// Insertion order for each retention. A script whose retention was raised is in both queues.
+    queues: [VecDeque<Digest>; 2],
+    /// The scripts that [`ScriptCache::take_change`] has yet to return.
+    changes: BTreeSet<(Retention, Digest)>,
     size_bytes: usize,
 }
 
 #[derive(Debug)]
 struct Entry {
     source: Arc<[u8]>,
-    is_loaded: bool,
+    retention: Retention,
 }
 
 impl ScriptCache {
@@ -62,30 +73,51 @@ impl ScriptCache {
         self.generation.load(Ordering::Acquire)
     }
 
-    pub(crate) fn get_source(&self, digest: &Digest) -> Option<Arc<[u8]>> {
+    /// The script is not evicted while the result exists.
+    pub fn get_source(&self, digest: &Digest) -> Option<Arc<[u8]>> {
         self.entries.read().scripts.get(digest).map(|entry| Arc::clone(&entry.source))
     }
 
-    /// Adds a script. `is_loaded` is true for SCRIPT LOAD and false for EVAL.
-    pub(crate) fn insert(&self, digest: Digest, source: &[u8], is_loaded: bool) {
+    /// Adds a script or raises its retention, and records it for [`Self::take_change`].
+    pub fn insert(&self, digest: Digest, source: &[u8], retention: Retention) -> Arc<[u8]> {
         let entries = &mut *self.entries.write();
-        if let Some(entry) = entries.scripts.get_mut(&digest) {
-            if is_loaded && !std::mem::replace(&mut entry.is_loaded, true) {
-                entries.loaded.push_back(digest);
+        if !entries.scripts.contains_key(&digest) {
+            if entries.size_bytes + source.len() > CAPACITY_BYTES {
+                // Every eviction makes interpreters recompile, so evict in large batches.
+                entries.shrink_to((CAPACITY_BYTES * 7 / 8).saturating_sub(source.len()));
+                self.generation.fetch_add(1, Ordering::Release);
             }
-            return;
+            entries.size_bytes += source.len() + ENTRY_OVERHEAD_BYTES;
+            entries.queues[retention as usize].push_back(digest);
         }
-        if entries.size_bytes + source.len() > CAPACITY_BYTES {
-            // Every eviction makes interpreters recompile, so evict in large batches.
-            entries.shrink_to((CAPACITY_BYTES * 7 / 8).saturating_sub(source.len()));
-            self.generation.fetch_add(1, Ordering::Release);
+        let entry = (entries.scripts.entry(digest))
+            .or_insert_with(|| Entry { source: source.into(), retention });
+        if entry.retention < retention {
+            entries.changes.remove(&(entry.retention, digest));
+            entry.retention = retention;
+            entries.queues[retention as usize].push_back(digest);
         }
-        entries.size_bytes += source.len() + ENTRY_OVERHEAD_BYTES;
-        entries.scripts.insert(digest, Entry { source: source.into(), is_loaded });
-        if is_loaded { &mut entries.loaded } else { &mut entries.evaluated }.push_back(digest);
+        entries.changes.insert((entry.retention, digest));
+        self.has_changes.store(true, Ordering::Relaxed);
+        Arc::clone(&entry.source)
     }
 
-    pub(crate) fn clear(&self) {
+    /// Whether a script was inserted since [`Self::take_change`] last returned `None`.
+    #[inline]
+    pub fn has_changes(&self) -> bool {
+        self.has_changes.load(Ordering::Relaxed)
+    }
+
+    /// Returns one of the inserted scripts that it has not returned yet, highest retention first.
+    pub fn take_change(&self) -> Option<(Digest, Retention, Arc<[u8]>)> {
+        let entries = &mut *self.entries.write();
+        let change = entries.changes.pop_last();
+        self.has_changes.store(change.is_some(), Ordering::Relaxed);
+        change
+            .map(|(retention, digest)| (digest, retention, entries.scripts[&digest].source.clone()))
+    }
+
+    pub fn clear(&self) {
         let _entries = std::mem::take(&mut *self.entries.write());
         self.generation.fetch_add(1, Ordering::Release);
     }
@@ -93,13 +125,20 @@ impl ScriptCache {
 
 impl Entries {
     fn shrink_to(&mut self, target_bytes: usize) {
-        self.evaluated.retain(|digest| !self.scripts[digest].is_loaded);
-        while self.size_bytes > target_bytes {
-            let digest = self.evaluated.pop_front().or_else(|| self.loaded.pop_front());
-            let entry = digest
-                .and_then(|digest| self.scripts.remove(&digest))
-                .expect("every script is in one queue");
-            self.size_bytes -= entry.source.len() + ENTRY_OVERHEAD_BYTES;
+        for retention in [Retention::Evaluated, Retention::Loaded] {
+            self.queues[retention as usize].retain(|digest| {
+                let entry = &self.scripts[digest];
+                if entry.retention != retention {
+                    return false;
+                }
+                if self.size_bytes <= target_bytes || Arc::strong_count(&entry.source) > 1 {
+                    return true;
+                }
+                self.size_bytes -= entry.source.len() + ENTRY_OVERHEAD_BYTES;
+                self.scripts.remove(digest);
+                self.changes.remove(&(retention, *digest));
+                false
+            });
         }
     }
 }
@@ -109,19 +148,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn evicts_evaluated_scripts_before_loaded_scripts() {
+    fn evicts_evaluated_scripts_first_and_keeps_borrowed_ones() {
         let cache = ScriptCache::default();
         let source = vec![b' '; 1 << 20];
-        cache.insert([0; 40], &source, false);
-        cache.insert([0; 40], &source, true);
-        for index in 1..200 {
-            cache.insert([index; 40], &source, false);
+        cache.insert([0; 40], &source, Retention::Evaluated);
+        cache.insert([0; 40], &source, Retention::Loaded);
+        let _borrowed_source = cache.insert([1; 40], &source, Retention::Evaluated);
+        for index in 2..200 {
+            cache.insert([index; 40], &source, Retention::Evaluated);
         }
         assert!(cache.get_size_bytes() <= CAPACITY_BYTES);
         assert_eq!(
-            [0, 1, 199].map(|index| cache.get_source(&[index; 40]).is_some()),
-            [true, false, true]
+            [0, 1, 2, 199].map(|index| cache.get_source(&[index; 40]).is_some()),
+            [true, true, false, true]
         );
         assert_ne!(cache.get_generation(), 0);
+
+        let changes: Vec<_> = std::iter::from_fn(|| cache.take_change()).collect();
+        assert_eq!((changes[0].0, changes.len()), ([0; 40], cache.get_script_count()));
+        assert!(!cache.has_changes());
     }
 }

@@ -110,7 +110,7 @@ impl ReplyEncoder<'_, '_> {
             is_match
         };
         if push_typed_field(table, "err", Type::String) {
-            return self.reply.write_error(trim_line_ending(lua.check_string(-1)));
+            return self.reply.write_error(trim_line_ending(&lua.check_string(-1)));
         }
         if push_typed_field(table, "ok", Type::String) {
             return self.reply.write_simple(lua.check_string(-1));
@@ -119,10 +119,9 @@ impl ReplyEncoder<'_, '_> {
             return self.reply.write_double(lua.get_number(-1));
         }
         if push_typed_field(table, "big_number", Type::String) {
-            let digits = lua
-                .check_string(-1)
-                .iter()
-                .map(|&byte| if b"\r\n".contains(&byte) { b' ' } else { byte });
+            let digits = lua.check_string(-1);
+            let digits =
+                digits.iter().map(|&byte| if b"\r\n".contains(&byte) { b' ' } else { byte });
             return self.reply.write_big_number(&digits.collect::<Vec<_>>());
         }
         if push_typed_field(table, "verbatim_string", Type::Table)

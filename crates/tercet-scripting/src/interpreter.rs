@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use corosensei::on_stack;
+use corosensei::stack::DefaultStack;
 use tercet_commands::CommandError;
 use tercet_resp::{Protocol, ReplyWriter, parse_integer};
 
@@ -12,7 +14,10 @@ use crate::library_loader::load_library;
 use crate::lua::{GLOBALS, Lua, REGISTRY, State};
 use crate::sandbox::{call_user_function, initialize_globals};
 use crate::shebang::parse_script;
-use crate::{Abort, Libraries, ScriptCache, ScriptError, ScriptFlags, ScriptHost};
+use crate::{
+    Abort, Libraries, REQUIRED_STACK_BYTES, Retention, ScriptCache, ScriptError, ScriptFlags,
+    ScriptHost,
+};
 
 /// The number of compiled scripts and libraries at which the state is replaced.
 const MAX_COMPILED_COUNT: usize = 4096;
@@ -70,6 +75,8 @@ struct CompiledScript {
     code: CompiledCode,
     /// The cache generation in which the script was last known to be in the cache.
     generation: u64,
+    /// The least retention that the script has in the cache.
+    retention: Retention,
 }
 
 struct CompiledLibrary {
@@ -80,6 +87,8 @@ struct CompiledLibrary {
 /// Runs one script at a time.
 pub struct Interpreter {
     state: State,
+    /// For the parser and for libraries' top-level code, so that they need no stack of the caller.
+    compiler_stack: DefaultStack,
     memory_limit_bytes: usize,
     scripts: HashMap<Digest, CompiledScript>,
     libraries: HashMap<Digest, CompiledLibrary>,
@@ -93,6 +102,7 @@ impl Interpreter {
         state.enter(initialize_globals).expect("the global environment fits in 1 MiB");
         Self {
             state,
+            compiler_stack: DefaultStack::new(REQUIRED_STACK_BYTES).expect("memory is available"),
             memory_limit_bytes,
             scripts: HashMap::new(),
             libraries: HashMap::new(),
@@ -144,6 +154,7 @@ impl Interpreter {
     }
 
     /// Runs `script` and writes its result or its error. If the host aborts it, writes nothing.
+    /// The caller provides a stack of [`REQUIRED_STACK_BYTES`].
     pub fn run(
         &mut self,
         script: PreparedScript,
@@ -156,6 +167,10 @@ impl Interpreter {
             self.state.enter_with_host(host, |lua| execute_script(lua, &script, arguments, reply));
         if result != Ok(Ok(())) {
             reply.buffer.truncate(start_offset);
+        }
+        if result.is_err() && script.digest.is_none() {
+            // The function may have left the local variables of its library half updated.
+            *self = Self::new(self.memory_limit_bytes);
         }
         // Lua 5.1 does not collect when an allocation fails, so garbage must not be left to count
         // against the next script.
@@ -178,7 +193,7 @@ impl Interpreter {
                 let digest = compute_digest(source);
                 match self.find_script(digest, Some(source), cache) {
                     Ok(_) => {
-                        cache.insert(digest, source, true);
+                        cache.insert(digest, source, Retention::Loaded);
                         reply.write_bulk(digest);
                     }
                     Err(error) => reply.write_error(error.0),
@@ -217,7 +232,12 @@ impl Interpreter {
     ) -> Result<CompiledCode, ScriptError> {
         let generation = cache.get_generation();
         let compiled = self.scripts.get(&digest);
-        if let Some(script) = compiled.filter(|script| script.generation == generation) {
+        // A client that knows a script only by its digest may be unable to send the source again.
+        let retention = if source.is_some() { Retention::Evaluated } else { Retention::Loaded };
+        if let Some(script) = compiled
+            && script.generation == generation
+            && script.retention >= retention
+        {
             return Ok(script.code);
         }
         let cached_source = cache.get_source(&digest);
@@ -226,10 +246,8 @@ impl Interpreter {
             Some(script) => script.code,
             None => self.compile_script(source)?,
         };
-        if cached_source.is_none() {
-            cache.insert(digest, source, false);
-        }
-        self.scripts.insert(digest, CompiledScript { code, generation });
+        cache.insert(digest, source, retention);
+        self.scripts.insert(digest, CompiledScript { code, generation, retention });
         Ok(code)
     }
 
@@ -237,9 +255,11 @@ impl Interpreter {
         let (flags, code) = parse_script(source)?;
         self.recycle_state();
         let registry_index = self.next_registry_index;
-        let result = self.state.enter(|lua| {
-            lua.compile(code, c"@user_script");
-            lua.set_element(REGISTRY, registry_index);
+        let result = on_stack(&mut self.compiler_stack, || {
+            self.state.enter(|lua| {
+                lua.compile(code, c"@user_script");
+                lua.set_element(REGISTRY, registry_index);
+            })
         });
         result.map_err(|message| {
             ScriptError::new(format!("Error compiling script (new function): {message}"))
@@ -277,7 +297,9 @@ impl Interpreter {
     }
 
     pub(crate) fn compile_library(&mut self, source: &[u8]) -> Result<Vec<Function>, ScriptError> {
-        let functions = load_library(&mut self.state, source, self.next_registry_index)?;
+        let functions = on_stack(&mut self.compiler_stack, || {
+            load_library(&mut self.state, source, self.next_registry_index)
+        })?;
         self.next_registry_index += functions.len();
         Ok(functions)
     }
@@ -288,6 +310,7 @@ fn execute_script(lua: Lua, script: &PreparedScript, arguments: &[&[u8]], reply:
     state.protocol.set(Protocol::Resp2);
     state.is_read_only.set(script.is_read_only);
     state.has_json_settings.set(false);
+    state.seeded_random_state.set(None);
 
     lua.push_element(REGISTRY, script.registry_index);
     let (keys, values) = arguments[3..].split_at(script.key_count);
@@ -334,7 +357,8 @@ fn create_missing_script_error() -> ScriptError {
     ScriptError("NOSCRIPT No matching script. Please use EVAL.".to_owned())
 }
 
-pub(crate) fn is_flush_mode(options: &[&[u8]]) -> bool {
+/// Whether `options` are valid for SCRIPT FLUSH or FUNCTION FLUSH.
+pub fn is_flush_mode(options: &[&[u8]]) -> bool {
     options.len() <= 1
         && options
             .iter()

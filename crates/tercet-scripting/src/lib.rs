@@ -17,9 +17,9 @@ mod sandbox;
 mod shebang;
 mod stdlib;
 
-pub use cache::ScriptCache;
+pub use cache::{Digest, Retention, ScriptCache, compute_digest, parse_digest};
 pub use host::{Abort, ScriptHost};
-pub use interpreter::{Interpreter, Invocation, PreparedScript};
+pub use interpreter::{Interpreter, Invocation, PreparedScript, is_flush_mode};
 pub use libraries::Libraries;
 pub use shebang::ScriptFlags;
 

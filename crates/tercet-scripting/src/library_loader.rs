@@ -7,7 +7,7 @@ use tercet_commands::CommandSpec;
 use tercet_resp::ReplyWriter;
 
 use crate::libraries::Function;
-use crate::lua::{GLOBALS, Lua, REGISTRY, State, Type};
+use crate::lua::{GLOBALS, Lua, LuaString, REGISTRY, State, Type};
 use crate::redis_api::{push_common_api_table, raise_error};
 use crate::sandbox::{
     call_user_function, forbid_undefined_names, freeze_recursively, set_api_names,
@@ -132,15 +132,15 @@ fn parse_registration(lua: Lua) -> Result<Function, &'static str> {
         (2, _) => return Err("first argument to redis.register_function must be a string"),
         _ => return Err("wrong number of arguments to redis.register_function"),
     };
-    function.name = validate_name(name)?.to_owned();
+    function.name = validate_name(&name)?.to_owned();
     Ok(function)
 }
 
-/// Returns the name, whose bytes the argument table keeps alive.
+/// Returns the name.
 fn parse_named_arguments<'a>(
     lua: Lua<'a>,
     function: &mut Function,
-) -> Result<&'a [u8], &'static str> {
+) -> Result<LuaString<'a>, &'static str> {
     let mut name = None;
     lua.push_nil();
     while lua.push_next_entry(1) {
@@ -190,8 +190,11 @@ fn parse_flags(lua: Lua) -> Result<ScriptFlags, &'static str> {
     }
     let (mut flags, mut index) = (ScriptFlags::empty(), 1);
     while lua.push_element(-1, index) != Type::Nil {
-        flags |=
-            lua.get_string(-1).and_then(ScriptFlags::parse_name).ok_or("unknown flag given")?;
+        flags |= lua
+            .get_string(-1)
+            .as_deref()
+            .and_then(ScriptFlags::parse_name)
+            .ok_or("unknown flag given")?;
         lua.pop(1);
         index += 1;
     }

@@ -2,12 +2,13 @@
 
 use std::ffi::c_int;
 
-use tercet_commands::{CommandError, CommandFlags, CommandSpec, resolve_command};
+use smallvec::SmallVec;
+use tercet_commands::{CommandError, CommandFlags, resolve_command};
 use tercet_resp::{Arguments, DoubleBuffer, Protocol, ReplyWriter};
 
 use crate::cache::compute_digest;
 use crate::conversion::{push_reply, push_tagged_string, trim_line_ending};
-use crate::lua::{Lua, Type};
+use crate::lua::{Lua, LuaString, Type};
 
 const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 10;
 const MAX_LOG_MESSAGE_BYTES: usize = 1024;
@@ -72,11 +73,11 @@ pub(crate) fn raise_error(lua: Lua, message: &str) -> ! {
     lua.raise_value()
 }
 
-fn parse_command(lua: Lua<'_>) -> Result<(CommandResult, Arguments<'_>), &'static str> {
+fn parse_arguments(lua: Lua<'_>) -> Result<SmallVec<[LuaString<'_>; 8]>, &'static str> {
     if lua.get_top() == 0 {
         return Err("Please specify at least one argument for this redis lib call");
     }
-    let mut arguments = Arguments::new();
+    let mut arguments = SmallVec::new();
     for index in 1..=lua.get_top() {
         match lua.get_type(index) {
             Type::String => {}
@@ -89,16 +90,15 @@ fn parse_command(lua: Lua<'_>) -> Result<(CommandResult, Arguments<'_>), &'stati
         }
         arguments.push(lua.check_string(index));
     }
-    Ok((resolve_command(&arguments), arguments))
+    Ok(arguments)
 }
-
-type CommandResult = Result<&'static CommandSpec, CommandError>;
 
 /// Executes the command in the arguments and pushes its reply. Returns whether it succeeded.
 fn execute_command(lua: Lua) -> Result<bool, &'static str> {
     let state = lua.get_script_state();
-    let (command, arguments) = parse_command(lua)?;
-    let command = command.map_err(|error| match error {
+    let strings = parse_arguments(lua)?;
+    let arguments: Arguments = strings.iter().map(AsRef::as_ref).collect();
+    let command = resolve_command(&arguments).map_err(|error| match error {
         CommandError::WrongArity(_) => "Wrong number of args calling Redis command from script",
         _ => "Unknown Redis command called from script",
     })?;
@@ -143,9 +143,9 @@ extern "C-unwind" fn call_command_protected(lua: Lua) -> c_int {
 }
 
 extern "C-unwind" fn check_permission(lua: Lua) -> c_int {
-    let (command, arguments) =
-        parse_command(lua).unwrap_or_else(|message| raise_error(lua, message));
-    let command = command.unwrap_or_else(|error| match error {
+    let strings = parse_arguments(lua).unwrap_or_else(|message| raise_error(lua, message));
+    let arguments: Arguments = strings.iter().map(AsRef::as_ref).collect();
+    let command = resolve_command(&arguments).unwrap_or_else(|error| match error {
         CommandError::WrongArity(_) => {
             raise_error(lua, "Wrong number of args for redis.acl_check_cmd()")
         }
@@ -155,7 +155,7 @@ extern "C-unwind" fn check_permission(lua: Lua) -> c_int {
     1
 }
 
-fn get_only_string(lua: Lua<'_>) -> Option<&[u8]> {
+fn get_only_string(lua: Lua<'_>) -> Option<LuaString<'_>> {
     let text = lua.get_string(1).filter(|_| lua.get_top() == 1);
     if text.is_none() {
         push_error(lua, "wrong number or type of arguments");
@@ -165,7 +165,7 @@ fn get_only_string(lua: Lua<'_>) -> Option<&[u8]> {
 
 extern "C-unwind" fn create_error_reply(lua: Lua) -> c_int {
     if let Some(text) = get_only_string(lua) {
-        let text = trim_line_ending(text.strip_prefix(b"-").unwrap_or(text));
+        let text = trim_line_ending(text.strip_prefix(b"-").unwrap_or(&text));
         let code: &[u8] = if text.contains(&b' ') { b"" } else { b"ERR " };
         push_tagged_string(lua, "err", &[code, text].concat());
     }
@@ -183,11 +183,9 @@ extern "C-unwind" fn compute_sha1(lua: Lua) -> c_int {
     if lua.get_top() != 1 {
         raise_error(lua, "wrong number of arguments");
     }
-    let bytes = if matches!(lua.get_type(1), Type::String | Type::Number) {
-        lua.check_string(1)
-    } else {
-        b""
-    };
+    let string =
+        matches!(lua.get_type(1), Type::String | Type::Number).then(|| lua.check_string(1));
+    let bytes = string.as_deref().unwrap_or_default();
     lua.poll_interrupt(bytes.len());
     lua.push_string(compute_digest(bytes));
     1
@@ -231,9 +229,13 @@ extern "C-unwind" fn write_log(lua: Lua) -> c_int {
     if lua.get_type(1) != Type::Number {
         raise_error(lua, "First argument must be a number");
     }
-    let bytes: Vec<u8> = (2..=lua.get_top())
+    let strings: Vec<_> = (2..=lua.get_top())
         .filter(|&index| matches!(lua.get_type(index), Type::String | Type::Number))
-        .flat_map(|index| b" ".iter().chain(lua.check_string(index)))
+        .map(|index| lua.check_string(index))
+        .collect();
+    let bytes: Vec<u8> = strings
+        .iter()
+        .flat_map(|string| b" ".iter().chain(string.iter()))
         .skip(1)
         .take(MAX_LOG_MESSAGE_BYTES)
         .copied()

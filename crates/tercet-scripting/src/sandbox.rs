@@ -21,6 +21,8 @@ pub(crate) struct ScriptState {
     pub(crate) is_read_only: Cell<bool>,
     pub(crate) has_json_settings: Cell<bool>,
     pub(crate) random_state: Cell<u64>,
+    /// Replaces `random_state` from `math.randomseed` until the script ends.
+    pub(crate) seeded_random_state: Cell<Option<u64>>,
     pub(crate) reply_buffer: Cell<Vec<u8>>,
     /// Where the last uncaught error was raised.
     pub(crate) error_location: Cell<Option<String>>,
@@ -58,7 +60,7 @@ pub(crate) fn set_api_names(lua: Lua, environment: c_int) {
 /// Makes reading an absent field of the table at the top an error.
 pub(crate) fn forbid_undefined_names(lua: Lua) {
     extern "C-unwind" fn raise_undefined_name(lua: Lua) -> c_int {
-        let name = String::from_utf8_lossy(lua.check_string(2));
+        let name = String::from_utf8_lossy(&lua.check_string(2)).into_owned();
         lua.raise(format!("Script attempted to access nonexistent global variable '{name}'"))
     }
     lua.push_closure(raise_undefined_name, 0);
@@ -71,7 +73,7 @@ pub(crate) fn forbid_undefined_names(lua: Lua) {
 pub(crate) fn freeze_recursively(lua: Lua) {
     lua.set_read_only(-1, true);
     lua.for_each_entry(-1, |key, value| {
-        if lua.get_type(value) == Type::Table && lua.get_string(key) != Some(b"_G") {
+        if lua.get_type(value) == Type::Table && lua.get_string(key).as_deref() != Some(b"_G") {
             freeze_recursively(lua);
         }
     });
@@ -114,7 +116,7 @@ pub(crate) fn call_user_function(lua: Lua, argument_count: c_int) -> Result<(), 
     if lua.get_type(-1) == Type::Table && lua.push_field(-1, "err") == Type::String {
         return Err(lua.check_string(-1).to_vec());
     }
-    Err(match lua.get_string(-1) {
+    Err(match lua.get_string(-1).as_deref() {
         Some(b"not enough memory") => format!("ERR {}", lua.describe_memory_error()).into(),
         message => [b"ERR ", message.unwrap_or(b"unknown error")].concat(),
     })

@@ -7,6 +7,8 @@ compile_error!("Lua errors need panic = \"unwind\"; abort from a panic hook inst
 
 mod runtime;
 mod stack;
+mod string;
 
 pub(crate) use runtime::State;
 pub(crate) use stack::{GLOBALS, Lua, NativeFunction, REGISTRY, Type};
+pub(crate) use string::LuaString;

@@ -2,7 +2,7 @@
 
 use std::alloc::{self, Layout};
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_int, c_uint, c_void};
 use std::panic::{self, AssertUnwindSafe};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
@@ -22,10 +22,16 @@ const ALLOCATION_ALIGNMENT: usize = 8;
 
 type ProtectedBody = unsafe extern "C-unwind" fn(Lua, *mut c_void);
 
+unsafe extern "C" {
+    fn lua_resetcollector(state: *mut ffi::lua_State);
+}
+
 /// Mirrors `TercetHooks` in build/tercet.h.
 #[repr(C)]
 struct Hooks {
     budget: Cell<isize>,
+    last_serial: Cell<c_uint>,
+    is_collector_changed: Cell<bool>,
     should_abort: extern "C-unwind" fn(Lua) -> c_int,
     throw_error: extern "C-unwind" fn(),
     catch_error: unsafe extern "C-unwind" fn(ProtectedBody, Lua, *mut c_void),
@@ -56,7 +62,14 @@ pub(crate) struct State {
 impl State {
     pub(crate) fn new(limit_bytes: usize) -> Self {
         let runtime = Rc::new(Runtime {
-            hooks: Hooks { budget: Cell::new(POLL_BUDGET), should_abort, throw_error, catch_error },
+            hooks: Hooks {
+                budget: Cell::new(POLL_BUDGET),
+                last_serial: Cell::new(0),
+                is_collector_changed: Cell::new(false),
+                should_abort,
+                throw_error,
+                catch_error,
+            },
             used_bytes: Cell::new(0),
             limit_bytes,
             host: Cell::new(None),
@@ -98,11 +111,17 @@ impl State {
                 Lua::from_raw(self.main_thread),
             )
         };
+        if self.runtime.hooks.is_collector_changed.take() {
+            // SAFETY: the state is valid.
+            unsafe { lua_resetcollector(self.main_thread) };
+        }
         result.ok_or_else(|| {
             let message = match status {
                 ffi::LUA_ERRMEM => lua.describe_memory_error(),
-                _ => String::from_utf8_lossy(lua.get_string(-1).unwrap_or(b"unknown error"))
-                    .into_owned(),
+                _ => String::from_utf8_lossy(
+                    lua.get_string(-1).as_deref().unwrap_or(b"unknown error"),
+                )
+                .into_owned(),
             };
             lua.set_top(0);
             message

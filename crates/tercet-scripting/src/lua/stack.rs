@@ -5,6 +5,8 @@ use std::marker::PhantomData;
 
 use mlua_sys as ffi;
 
+use super::LuaString;
+
 pub(crate) const GLOBALS: c_int = ffi::LUA_GLOBALSINDEX;
 pub(crate) const REGISTRY: c_int = ffi::LUA_REGISTRYINDEX;
 
@@ -34,9 +36,8 @@ pub(crate) enum Type {
 
 /// The stack of a native function, valid for the duration `'a` of its call.
 ///
-/// Pushes grow the stack, and any method may raise a Lua error. As in the C API, the caller must
-/// pass indexes of existing values, check that the operand of a table operation is a table, and
-/// keep a string on the stack while it uses the string's bytes. Debug builds assert the first two.
+/// Pushes grow the stack, and any method may raise a Lua error. A method panics where the C API
+/// would have undefined behaviour: on an invalid index, a missing operand or one of the wrong type.
 #[derive(Clone, Copy)]
 #[repr(transparent)]
 pub(crate) struct Lua<'a>(*mut ffi::lua_State, PhantomData<&'a ()>);
@@ -44,7 +45,7 @@ pub(crate) struct Lua<'a>(*mut ffi::lua_State, PhantomData<&'a ()>);
 /// Calls a C API function on the state.
 macro_rules! call_api {
     ($lua:ident, $function:path $(, $argument:expr)*) => {
-        // SAFETY: the state is valid for `'a`, and callers follow the contract of `Lua`.
+        // SAFETY: the state is valid for `'a`, and each method checks its indexes and operands.
         unsafe { $function($lua.0 $(, $argument)*) }
     };
 }
@@ -72,26 +73,55 @@ impl<'a> Lua<'a> {
         call_api!(self, ffi::lua_gettop)
     }
 
-    pub(crate) fn set_top(self, index: c_int) {
-        call_api!(self, ffi::lua_settop, index);
+    fn require_operands(self, count: c_int) {
+        assert!((0..=self.get_top()).contains(&count), "the stack lacks {count} operands");
+    }
+
+    /// Returns `index` if it can be read. A positive index above the top reads as nil.
+    fn validate_index(self, index: c_int) -> c_int {
+        if index > 0 || index == REGISTRY || index == GLOBALS {
+            index
+        } else {
+            self.validate_position(index)
+        }
+    }
+
+    /// Returns `index` if it names a value on the stack.
+    fn validate_position(self, index: c_int) -> c_int {
+        let is_valid = (1..=self.get_top().unsigned_abs()).contains(&index.unsigned_abs());
+        assert!(is_valid, "index {index} is not on the stack");
+        index
+    }
+
+    /// Returns `index` if it names a table.
+    fn validate_table(self, index: c_int) -> c_int {
+        assert!(self.get_type(index) == Type::Table, "index {index} is not a table");
+        index
+    }
+
+    pub(crate) fn set_top(self, length: c_int) {
+        assert!(length >= 0, "length {length} is negative");
+        (self.get_top()..length).for_each(|_| self.push_nil());
+        call_api!(self, ffi::lua_settop, length);
     }
 
     pub(crate) fn pop(self, count: c_int) {
-        self.set_top(-count - 1);
+        self.require_operands(count);
+        call_api!(self, ffi::lua_settop, -count - 1);
     }
 
     /// Moves the top value to `index`.
     pub(crate) fn insert(self, index: c_int) {
-        call_api!(self, ffi::lua_insert, index);
+        call_api!(self, ffi::lua_insert, self.validate_position(index));
     }
 
     /// Pops the top value into `index`.
     pub(crate) fn replace(self, index: c_int) {
-        call_api!(self, ffi::lua_replace, index);
+        call_api!(self, ffi::lua_replace, self.validate_position(index));
     }
 
     pub(crate) fn get_type(self, index: c_int) -> Type {
-        match call_api!(self, ffi::lua_type, index) {
+        match call_api!(self, ffi::lua_type, self.validate_index(index)) {
             ffi::LUA_TNONE | ffi::LUA_TNIL => Type::Nil,
             ffi::LUA_TBOOLEAN => Type::Boolean,
             ffi::LUA_TNUMBER => Type::Number,
@@ -105,35 +135,36 @@ impl<'a> Lua<'a> {
 
     pub(crate) fn get_type_name(self, index: c_int) -> &'static str {
         // SAFETY: type names are static C strings.
-        unsafe { CStr::from_ptr(ffi::luaL_typename(self.0, index)) }
+        unsafe { CStr::from_ptr(ffi::luaL_typename(self.0, self.validate_index(index))) }
             .to_str()
             .expect("type names are ASCII")
     }
 
     pub(crate) fn is_truthy(self, index: c_int) -> bool {
-        call_api!(self, ffi::lua_toboolean, index) != 0
+        call_api!(self, ffi::lua_toboolean, self.validate_index(index)) != 0
     }
 
     /// Returns a number or the value of a numeric string, and otherwise 0.
     pub(crate) fn get_number(self, index: c_int) -> f64 {
-        call_api!(self, ffi::lua_tonumber, index)
+        call_api!(self, ffi::lua_tonumber, self.validate_index(index))
     }
 
     /// Returns the bytes of a string. Numbers are not converted.
-    pub(crate) fn get_string(self, index: c_int) -> Option<&'a [u8]> {
+    pub(crate) fn get_string(self, index: c_int) -> Option<LuaString<'a>> {
         (self.get_type(index) == Type::String).then(|| self.check_string(index))
     }
 
     /// Returns a string argument. A number is converted in place.
-    pub(crate) fn check_string(self, index: c_int) -> &'a [u8] {
+    pub(crate) fn check_string(self, index: c_int) -> LuaString<'a> {
         let mut length = 0;
-        let bytes = call_api!(self, ffi::luaL_checklstring, index, &mut length);
-        // SAFETY: Lua strings are immutable and do not move, and the caller keeps this one alive.
-        unsafe { std::slice::from_raw_parts(bytes.cast(), length) }
+        let bytes =
+            call_api!(self, ffi::luaL_checklstring, self.validate_index(index), &mut length);
+        // SAFETY: `luaL_checklstring` returns the result of `lua_tolstring`, or raises an error.
+        unsafe { LuaString::pin(bytes, length) }
     }
 
     pub(crate) fn check_number(self, index: c_int) -> f64 {
-        call_api!(self, ffi::luaL_checknumber, index)
+        call_api!(self, ffi::luaL_checknumber, self.validate_index(index))
     }
 
     pub(crate) fn check_optional_integer(self, index: c_int) -> Option<i64> {
@@ -168,7 +199,7 @@ impl<'a> Lua<'a> {
     }
 
     pub(crate) fn push_copy(self, index: c_int) {
-        push_value!(self, ffi::lua_pushvalue, index);
+        push_value!(self, ffi::lua_pushvalue, self.validate_index(index));
     }
 
     pub(crate) fn push_table(self, array_capacity: usize) {
@@ -176,32 +207,34 @@ impl<'a> Lua<'a> {
     }
 
     /// Pops `upvalue_count` values and pushes a closure over them.
-    pub(crate) fn push_closure(self, function: NativeFunction, upvalue_count: c_int) {
+    pub(crate) fn push_closure(self, function: NativeFunction, upvalue_count: u8) {
+        self.require_operands(upvalue_count.into());
         // SAFETY: `Lua` is a transparent wrapper of the state pointer, so the ABIs are equal.
         let function =
             unsafe { std::mem::transmute::<NativeFunction, ffi::lua_CFunction>(function) };
-        push_value!(self, ffi::lua_pushcclosure, function, upvalue_count);
+        push_value!(self, ffi::lua_pushcclosure, function, upvalue_count.into());
     }
 
     /// Pushes the running closure's first upvalue.
     pub(crate) fn push_upvalue(self) {
-        self.push_copy(ffi::lua_upvalueindex(1));
+        push_value!(self, ffi::lua_pushvalue, ffi::lua_upvalueindex(1));
     }
 
     /// Returns `#table`, which is at least the number of elements before the first nil.
     pub(crate) fn get_length(self, table: c_int) -> usize {
-        call_api!(self, ffi::lua_objlen, table)
+        call_api!(self, ffi::lua_objlen, self.validate_index(table))
     }
 
     /// Pushes `table[index]`, without metamethods.
     pub(crate) fn push_element(self, table: c_int, index: usize) -> Type {
-        push_value!(self, ffi::lua_rawgeti_, table, index as c_int);
+        push_value!(self, ffi::lua_rawgeti_, self.validate_table(table), index as c_int);
         self.get_type(-1)
     }
 
     /// Replaces the key at the top with `table[key]`, without metamethods.
     pub(crate) fn look_up_key(self, table: c_int) -> Type {
-        call_api!(self, ffi::lua_rawget_, table);
+        self.require_operands(1);
+        call_api!(self, ffi::lua_rawget_, self.validate_table(table));
         self.get_type(-1)
     }
 
@@ -213,7 +246,8 @@ impl<'a> Lua<'a> {
 
     /// Replaces the key at the top with the next key and value of `table`, or pops it at the end.
     pub(crate) fn push_next_entry(self, table: c_int) -> bool {
-        push_value!(self, ffi::lua_next, table) != 0
+        self.require_operands(1);
+        push_value!(self, ffi::lua_next, self.validate_table(table)) != 0
     }
 
     /// Calls `visit` with the stack indexes of each key and value in `table`.
@@ -229,12 +263,14 @@ impl<'a> Lua<'a> {
 
     /// Pops a value into `table[index]`.
     pub(crate) fn set_element(self, table: c_int, index: usize) {
-        call_api!(self, ffi::lua_rawseti_, table, index as c_int);
+        self.require_operands(1);
+        call_api!(self, ffi::lua_rawseti_, self.validate_table(table), index as c_int);
     }
 
     /// Pops a value and the key below it into `table`.
     pub(crate) fn set_entry(self, table: c_int) {
-        call_api!(self, ffi::lua_rawset, table);
+        self.require_operands(2);
+        call_api!(self, ffi::lua_rawset, self.validate_table(table));
     }
 
     /// Pops a value into `table[name]`.
@@ -261,21 +297,23 @@ impl<'a> Lua<'a> {
 
     /// Pushes the metatable of the value at `index`, if it has one.
     pub(crate) fn push_metatable(self, index: c_int) -> bool {
-        push_value!(self, ffi::lua_getmetatable, index) != 0
+        push_value!(self, ffi::lua_getmetatable, self.validate_index(index)) != 0
     }
 
     /// Pops a table and makes it the metatable of `table`.
     pub(crate) fn set_metatable(self, table: c_int) {
-        call_api!(self, ffi::lua_setmetatable, table);
+        self.validate_table(-1);
+        call_api!(self, ffi::lua_setmetatable, self.validate_table(table));
     }
 
     /// Pops a table and makes it the environment of `function`.
     pub(crate) fn set_environment(self, function: c_int) {
-        call_api!(self, ffi::lua_setfenv, function);
+        self.validate_table(-1);
+        call_api!(self, ffi::lua_setfenv, self.validate_position(function));
     }
 
     pub(crate) fn set_read_only(self, table: c_int, is_read_only: bool) {
-        call_api!(self, lua_setreadonly, table, is_read_only.into());
+        call_api!(self, lua_setreadonly, self.validate_table(table), is_read_only.into());
     }
 
     /// Pops a value into `table[name]`, where `table` is the absolute index of a read-only table.
@@ -315,7 +353,17 @@ impl<'a> Lua<'a> {
         }
     }
 
+    /// The function's own position has room for one result.
+    fn validate_call(self, argument_count: c_int, result_count: c_int) {
+        assert!(
+            (0..self.get_top()).contains(&argument_count),
+            "argument_count is {argument_count}"
+        );
+        assert!((0..=1).contains(&result_count), "result_count is {result_count}");
+    }
+
     pub(crate) fn call(self, argument_count: c_int, result_count: c_int) {
+        self.validate_call(argument_count, result_count);
         call_api!(self, ffi::lua_call, argument_count, result_count);
     }
 
@@ -327,12 +375,13 @@ impl<'a> Lua<'a> {
         result_count: Option<c_int>,
         handler: Option<c_int>,
     ) -> bool {
+        self.validate_call(argument_count, result_count.unwrap_or(0));
         call_api!(
             self,
             ffi::lua_pcall,
             argument_count,
             result_count.unwrap_or(ffi::LUA_MULTRET),
-            handler.unwrap_or(0)
+            handler.map_or(0, |handler| self.validate_position(handler))
         ) == 0
     }
 
@@ -352,6 +401,7 @@ impl<'a> Lua<'a> {
 
     /// Raises the top value as an error.
     pub(crate) fn raise_value(self) -> ! {
+        self.require_operands(1);
         call_api!(self, ffi::lua_error)
     }
 
@@ -372,4 +422,51 @@ impl<'a> Lua<'a> {
 /// Returns the index that names the same value after one push.
 fn shift_index(index: c_int) -> c_int {
     if index < 0 && index > REGISTRY { index - 1 } else { index }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::catch_unwind;
+
+    use super::*;
+    use crate::lua::State;
+
+    #[test]
+    fn invalid_indexes_and_operands_panic() {
+        let operations: [fn(Lua); 12] = [
+            |lua| lua.pop(2),
+            |lua| lua.pop(-1),
+            |lua| lua.insert(REGISTRY),
+            |lua| lua.replace(GLOBALS),
+            |lua| lua.push_copy(-2),
+            |lua| _ = lua.get_type(0),
+            |lua| _ = lua.push_element(1, 1),
+            |lua| _ = lua.push_next_entry(2),
+            |lua| lua.set_entry(GLOBALS),
+            |lua| lua.set_metatable(GLOBALS),
+            |lua| lua.call(1, 0),
+            |lua| lua.call(0, 1000),
+        ];
+        for (index, operation) in operations.into_iter().enumerate() {
+            let result = catch_unwind(|| {
+                State::new(1 << 20).enter(|lua| {
+                    lua.push_number(1.0);
+                    operation(lua);
+                })
+            });
+            assert!(result.is_err(), "operation {index} returned {result:?}");
+        }
+    }
+
+    #[test]
+    fn excessive_result_count_is_an_error() {
+        extern "C-unwind" fn return_absent_results(_: Lua) -> c_int {
+            1000
+        }
+        let result = State::new(1 << 20).enter(|lua| {
+            lua.push_closure(return_absent_results, 0);
+            lua.call(0, 1);
+        });
+        assert_eq!(result, Err("invalid result count".to_owned()));
+    }
 }

@@ -88,7 +88,7 @@ impl Setting {
         }
         let names = &SWITCH_NAMES[..if self == Self::EncodeInvalidNumbers { 3 } else { 2 }];
         let name = lua.check_string(index);
-        let value = names.iter().position(|candidate| candidate.as_bytes() == name);
+        let value = names.iter().position(|candidate| candidate.as_bytes() == &*name);
         value.unwrap_or_else(|| {
             lua.raise(format!("bad argument #{index} (invalid option '{}')", name.escape_ascii()))
         })

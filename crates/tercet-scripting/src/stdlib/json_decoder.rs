@@ -9,7 +9,7 @@ use crate::lua::Lua;
 
 pub(super) extern "C-unwind" fn decode_json(lua: Lua) -> c_int {
     lua.check_argument(lua.get_top() == 1, 1, c"expected 1 argument");
-    let input = lua.check_string(1);
+    let input = &*lua.check_string(1);
     if matches!(input, [0, _, ..] | [_, 0, ..]) {
         lua.raise("JSON parser does not support UTF-16 or UTF-32");
     }

@@ -34,7 +34,7 @@ fn encode_value(lua: Lua, index: c_int, depth: usize, output: &mut ByteBuf) {
     match lua.get_type(index) {
         Type::Boolean => _ = encode::write_bool(output, lua.is_truthy(index)),
         Type::String => {
-            let bytes = lua.check_string(index);
+            let bytes = &*lua.check_string(index);
             _ = encode::write_str_len(output, bytes.len() as u32);
             output.as_mut_vec().extend_from_slice(bytes);
         }

@@ -36,13 +36,8 @@ struct Format<'a> {
 }
 
 impl<'a> Format<'a> {
-    fn new(lua: Lua<'a>) -> Self {
-        Self {
-            lua,
-            remaining: lua.check_string(1),
-            is_big_endian: cfg!(target_endian = "big"),
-            max_alignment: 1,
-        }
+    fn new(lua: Lua<'a>, text: &'a [u8]) -> Self {
+        Self { lua, remaining: text, is_big_endian: cfg!(target_endian = "big"), max_alignment: 1 }
     }
 
     fn parse_size(&mut self, default: usize) -> usize {
@@ -115,7 +110,8 @@ impl<'a> Format<'a> {
 }
 
 extern "C-unwind" fn pack_values(lua: Lua) -> c_int {
-    let mut format = Format::new(lua);
+    let text = lua.check_string(1);
+    let mut format = Format::new(lua, &text);
     let mut output = Vec::new();
     let mut index = 1;
     while let Some(Field { kind, size, offset }) = format.parse_field(output.len()) {
@@ -124,7 +120,7 @@ extern "C-unwind" fn pack_values(lua: Lua) -> c_int {
         match kind {
             Kind::Padding => output.push(0),
             Kind::FixedString | Kind::TerminatedString => {
-                let bytes = lua.check_string(index);
+                let bytes = &*lua.check_string(index);
                 lua.check_argument(bytes.len() >= size, index, c"string too short");
                 output.extend_from_slice(if size == 0 { bytes } else { &bytes[..size] });
                 output.extend((kind == Kind::TerminatedString).then_some(0));
@@ -149,7 +145,8 @@ extern "C-unwind" fn pack_values(lua: Lua) -> c_int {
 }
 
 extern "C-unwind" fn unpack_values(lua: Lua) -> c_int {
-    let mut format = Format::new(lua);
+    let text = lua.check_string(1);
+    let mut format = Format::new(lua, &text);
     let input = lua.check_string(2);
     let position = lua.check_optional_integer(3).unwrap_or(1);
     lua.check_argument(position >= 1, 3, c"offset must be 1 or greater");
@@ -199,7 +196,8 @@ extern "C-unwind" fn unpack_values(lua: Lua) -> c_int {
 }
 
 extern "C-unwind" fn compute_size(lua: Lua) -> c_int {
-    let mut format = Format::new(lua);
+    let text = lua.check_string(1);
+    let mut format = Format::new(lua, &text);
     let mut end = 0;
     while let Some(Field { kind, size, offset }) = format.parse_field(end) {
         lua.check_argument(kind != Kind::TerminatedString, 1, c"option 's' has no fixed size");
