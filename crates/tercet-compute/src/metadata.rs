@@ -164,9 +164,8 @@ impl Node {
                 Ok(Err(ControllerError::RevisionMismatch)) => {}
                 Ok(Err(error)) => return Err(error.to_string().into()),
                 Err(_) => {
-                    let message =
-                        "UNKNOWNOUTCOME The controllers did not confirm the change in time";
-                    return Err(CommandError::Coded(message.into()));
+                    let message = "The controllers did not confirm the change in time";
+                    return Err(CommandError::UnknownOutcome(message.into()));
                 }
             }
         }

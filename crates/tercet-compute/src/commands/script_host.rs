@@ -17,7 +17,7 @@ use super::scripting::RunningScript;
 use super::{Origin, ServerContext};
 use crate::execution::{Execution, make_unserved_error};
 use crate::replication::SlotStatus;
-use crate::session::{SessionState, make_disk_full_error};
+use crate::session::SessionState;
 use crate::slots::Access;
 use crate::worker::TimeSlice;
 
@@ -25,6 +25,12 @@ use crate::worker::TimeSlice;
 const HANDOFF_TIME_LIMIT: Duration = Duration::from_millis(100);
 /// A script keeps the thread's `script_turn` for this many time slices.
 const TURN_SLICE_COUNT: u32 = 10;
+
+/// The right to run long scripts on this thread.
+struct Turn {
+    _guard: MutexGuard<'static, ()>,
+    remaining_slice_count: u32,
+}
 
 pub(super) struct Host<'a> {
     session: &'a mut SessionState,
@@ -36,8 +42,9 @@ pub(super) struct Host<'a> {
     function_call: Option<&'a [&'a [u8]]>,
     start: Instant,
     time_slice: TimeSlice,
-    /// With the number of time slices that remain.
-    turn: Option<(MutexGuard<'static, ()>, u32)>,
+    turn: Option<Turn>,
+    /// Whether a write command was admitted, even one that changed nothing.
+    has_called_write: bool,
     registration: Option<Arc<RunningScript>>,
     pub abort_error: Option<CommandError>,
     /// The last error reply of a command, which the statistics do not include yet.
@@ -62,6 +69,7 @@ impl<'a> Host<'a> {
             start: Instant::now(),
             time_slice: TimeSlice::start(),
             turn: None,
+            has_called_write: false,
             registration: None,
             abort_error: None,
             uncounted_error: None,
@@ -122,14 +130,15 @@ impl<'a> Host<'a> {
         }
         let adds_data = spec.flags.contains(CommandFlags::DENYOOM);
         let allows_oom = self.script.flags.contains(ScriptFlags::ALLOW_OOM);
-        if adds_data && !allows_oom {
+        if adds_data && !allows_oom && !self.has_called_write {
             self.session.check_memory()?;
         }
         // A full disk would refuse the whole record, and a deletion may be followed by insertions.
         let locked = self.execution.get_locked_slot();
         if (adds_data || !allows_oom) && locked.log.status() == SlotStatus::DiskFull {
-            return Err(make_disk_full_error(locked.slot));
+            return Err(CommandError::DiskFull { slot: locked.slot });
         }
+        self.has_called_write = true;
         Ok(())
     }
 
@@ -149,15 +158,14 @@ impl<'a> Host<'a> {
         registration.slot.store(self.execution.get_slot());
         self.execution.prepare_suspension();
         let suspend = || self.yielder.suspend(());
-        let turn = self.turn.take().filter(|&(_, slice_count)| slice_count > 0);
+        let turn = self.turn.take().filter(|turn| turn.remaining_slice_count > 0);
         block_on(&self.waker, tokio::task::yield_now(), suspend);
-        let (guard, slice_count) = turn.unwrap_or_else(|| {
-            (
-                block_on(&self.waker, self.session.worker.script_turn.lock(), suspend),
-                TURN_SLICE_COUNT,
-            )
+        let mut turn = turn.unwrap_or_else(|| Turn {
+            _guard: block_on(&self.waker, self.session.worker.script_turn.lock(), suspend),
+            remaining_slice_count: TURN_SLICE_COUNT,
         });
-        (self.turn, self.time_slice) = (Some((guard, slice_count - 1)), TimeSlice::start());
+        turn.remaining_slice_count -= 1;
+        (self.turn, self.time_slice) = (Some(turn), TimeSlice::start());
 
         if registration.is_killed.load(Relaxed) {
             let family = registration.get_family();

@@ -16,7 +16,7 @@ use corosensei::{Coroutine, CoroutineResult, Yielder};
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use quanta::Instant;
-use tercet_commands::{CommandFlags, CommandResult, CommandSpec};
+use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec};
 use tercet_log::Slot;
 use tercet_resp::ReplyWriter;
 use tercet_scripting::{
@@ -71,9 +71,8 @@ impl RunningScripts {
         let Some(script) = scripts.iter().find(is_busy) else { return Ok(()) };
         let subject = slot.map_or("Redis".to_owned(), |slot| format!("Slot {slot}"));
         let family = script.get_family();
-        Err(make_coded_error(format!(
-            "BUSY {subject} is busy running a script. You can call {family} KILL."
-        )))
+        let message = format!("{subject} is busy running a script. You can call {family} KILL.");
+        Err(CommandError::Busy(message.into()))
     }
 }
 
@@ -86,8 +85,8 @@ impl ServerContext<'_> {
         let interpreter = match pool.borrow_mut().pop() {
             Some(interpreter) => interpreter,
             None if self.node.running_scripts.0.lock().len() >= MAX_SUSPENDED_SCRIPTS => {
-                let message = format!("BUSY {MAX_SUSPENDED_SCRIPTS} scripts are already running");
-                return Err(make_coded_error(message));
+                let message = format!("{MAX_SUSPENDED_SCRIPTS} scripts are already running");
+                return Err(CommandError::Busy(message.into()));
             }
             None => {
                 let stack = DefaultStack::new(REQUIRED_STACK_BYTES)
@@ -159,7 +158,8 @@ impl ServerContext<'_> {
         let script = result.map_err(make_coded_error)?;
         let exempt_flags =
             ScriptFlags::NO_SHEBANG | ScriptFlags::NO_WRITES | ScriptFlags::ALLOW_OOM;
-        if !script.flags.intersects(exempt_flags) {
+        // A transaction that has written is never stopped halfway for lack of memory.
+        if !script.flags.intersects(exempt_flags) && !self.execution.has_written() {
             self.session.check_memory()?;
         }
         Ok(script)

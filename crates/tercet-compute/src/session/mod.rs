@@ -22,7 +22,6 @@ use tercet_resp::{Limits, Protocol, RequestParser};
 
 use self::dispatch::{Batch, Dispatch};
 use self::operation::{Completion, Operation};
-pub(crate) use self::parking::make_disk_full_error;
 use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::clients::{Client, Endpoints};

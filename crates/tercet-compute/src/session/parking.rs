@@ -226,10 +226,6 @@ fn is_change_planned(node: &Node, slot: Slot) -> bool {
     node.controller.get_topology().slots.get(slot).is_some_and(Placement::is_change_planned)
 }
 
-pub(crate) fn make_disk_full_error(slot: Slot) -> CommandError {
-    CommandError::DiskFull { slot }
-}
-
 /// Completes when the task is next woken, for any reason, or after `timeout`.
 async fn wait_for_wakeup(timeout: Duration) {
     let mut timer = pin!(tokio::time::sleep(timeout));
