@@ -41,10 +41,14 @@ pub(crate) fn measure_round(
         })?;
     let usage = sum_usage(&report.usage);
     let page_cache_bytes = testbed.count_cached_bytes()?;
-    let disk_read_kb = usage.disk_read_bytes as f64 / 1e3;
+    let operation_count = report.summary.success_count as f64;
+    report.add_measurements(
+        usage
+            .get_disk_bytes()
+            .map(|(read_bytes, _)| ("disk KB/op", read_bytes / 1e3 / operation_count)),
+    );
     report.add_measurements([
         ("disk reads/op", report.measurements["disk reads/s"] / report.get_throughput()),
-        ("disk KB/op", disk_read_kb / report.summary.success_count as f64),
         ("page cache GB", ByteSize(page_cache_bytes).as_gb()),
         ("cluster RAM GB", ByteSize(usage.rss_bytes + page_cache_bytes).as_gb()),
     ]);

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use tercet_testkit::{Node, Role};
 
 use crate::experiment::{Experiment, System};
@@ -50,11 +51,12 @@ pub(crate) fn measure_round(
 
 /// Returns the bytes logged, written and read by all storage nodes, and their checkpoint steps.
 fn read_counters(nodes: &[Node], monitor: &ProcessMonitor) -> anyhow::Result<[f64; 4]> {
-    let usage = monitor.sample_usage()["storage"];
+    let (read_bytes, written_bytes) = (monitor.sample_usage()["storage"].get_disk_bytes())
+        .context("--measure-disk requires root, to read /proc/PID/io and /proc/PID/fd")?;
     Ok([
         sum_metric(nodes, Role::Storage, "tercet_storage_appended_bytes_total")?,
-        usage.disk_write_bytes as f64,
-        usage.disk_read_bytes as f64,
+        written_bytes,
+        read_bytes,
         sum_metric(nodes, Role::Storage, "tercet_storage_checkpoints_total")?,
     ])
 }

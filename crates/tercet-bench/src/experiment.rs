@@ -125,6 +125,10 @@ pub struct Experiment {
     #[arg(long)]
     pub cold: bool,
 
+    /// Before each round, wait until Tercet's successors hold their large keys
+    #[arg(long)]
+    pub wait_for_successors: bool,
+
     /// Stop a random node of Tercet for this long about once a second, and count takeovers
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(conflicts_with_all = ["faults", "measure_disk", "measure_fetches"])]
@@ -191,13 +195,19 @@ impl Experiment {
             if self.cold {
                 cold::restart_compute_nodes(testbed)?;
             }
-            match (&tail, self.random_pauses) {
+            let successor_wait =
+                self.wait_for_successors.then(|| testbed.wait_for_successors()).transpose()?;
+            let (mut report, schedule) = match (&tail, self.random_pauses) {
                 (Some(tail), _) => tail.measure_round(self, testbed),
                 (_, Some(duration)) => random_pauses::measure_round(self, testbed, duration),
                 _ if self.measure_disk => disk_usage::measure_round(self, testbed),
                 _ if self.measure_fetches => cold::measure_round(self, testbed),
                 _ => self.measure_round(system, testbed, |_| Ok(Vec::new())),
-            }
+            }?;
+            report.add_measurements(
+                successor_wait.map(|duration| ("successor wait s", duration.as_secs_f64())),
+            );
+            Ok((report, schedule))
         })
     }
 

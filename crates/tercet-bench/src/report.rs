@@ -178,11 +178,14 @@ impl Report {
             self.outages.len(),
         )];
         lines.extend(self.usage.iter().map(|(role, usage)| {
+            let disk_writes =
+                usage.get_disk_bytes().map_or("unavailable".to_owned(), |(_, bytes)| {
+                    format!("{:.1} MB/s", bytes / 1e6 / self.duration_seconds)
+                });
             format!(
-                "  {role}: {:.2} cores, RSS {:.2} GB, disk writes {:.1} MB/s",
+                "  {role}: {:.2} cores, RSS {:.2} GB, disk writes {disk_writes}",
                 usage.cpu_seconds / self.duration_seconds,
                 usage.rss_bytes as f64 / 1e9,
-                usage.disk_write_bytes as f64 / 1e6 / self.duration_seconds,
             )
         }));
         lines.extend(self.error_samples.iter().map(|sample| format!("  error: {sample}")));

@@ -12,6 +12,9 @@ pub struct Usage {
     pub rss_bytes: u64,
     pub disk_read_bytes: u64,
     pub disk_write_bytes: u64,
+    /// Whether the disk counters omit a process. Only root can read those of a Tercet node.
+    #[serde(default)]
+    pub is_disk_unavailable: bool,
 }
 
 impl Usage {
@@ -20,6 +23,13 @@ impl Usage {
         self.rss_bytes += other.rss_bytes;
         self.disk_read_bytes += other.disk_read_bytes;
         self.disk_write_bytes += other.disk_write_bytes;
+        self.is_disk_unavailable |= other.is_disk_unavailable;
+    }
+
+    /// Returns the bytes read from and written to disk, if they are known.
+    pub fn get_disk_bytes(&self) -> Option<(f64, f64)> {
+        (!self.is_disk_unavailable)
+            .then_some((self.disk_read_bytes as f64, self.disk_write_bytes as f64))
     }
 
     /// Subtracts the cumulative counters of `earlier`, and keeps `rss_bytes`.
@@ -75,6 +85,7 @@ pub(crate) fn read_usage(pid: u32) -> Option<Usage> {
         rss_bytes: get_field(24)? * rustix::param::page_size() as u64,
         disk_read_bytes: get_io_counter("read_bytes: ").unwrap_or(0),
         disk_write_bytes: get_io_counter("write_bytes: ").unwrap_or(0),
+        is_disk_unavailable: io.is_empty(),
     })
 }
 

@@ -174,8 +174,9 @@ impl WrittenTail {
             experiment.measure_round(System::Tercet, testbed, |start_time| {
                 self.observe_takeover(&survivors, start_time + fault_offset)
             })?;
-        let disk_read_bytes = report.usage["storage"].disk_read_bytes as f64;
-        report.measurements.insert("disk read GB".to_owned(), disk_read_bytes / 1e9);
+        let disk_bytes = report.usage["storage"].get_disk_bytes();
+        report
+            .add_measurements(disk_bytes.map(|(read_bytes, _)| ("disk read GB", read_bytes / 1e9)));
         let claimants = Endpoint {
             addresses: survivors.into_iter().map(|node| node.address).collect(),
             ..Endpoint::default()

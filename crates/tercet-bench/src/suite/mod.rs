@@ -83,7 +83,7 @@ impl SuiteConfig {
         for _ in 0..self.repeat {
             match self.suite {
                 Suite::Recovery => self.run_cases(
-                    "--rate 250000 --duration 65s --threads 8 --pin-threads",
+                    "--rate 250000 --duration 65s --threads 8 --pin-threads --wait-for-successors",
                     RECOVERY_CASES,
                     &mut add_result,
                 ),

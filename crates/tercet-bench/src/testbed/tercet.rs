@@ -26,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_STORAGE_TIMEOUT: Duration = Duration::from_mins(1);
 /// Longer than the interval at which a storage node looks for background work.
 const IDLE_STORAGE_INTERVAL: Duration = Duration::from_millis(1200);
+/// Longer than a successor takes to learn of a large key.
+const WARM_SUCCESSOR_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct TercetConfig<'a> {
     pub builder: ClusterBuilder,
@@ -215,6 +217,29 @@ impl TercetCluster {
         eprintln!("tercet: waited {:.1?} for compaction", start_time.elapsed());
     }
 
+    /// Waits until each slot's successor holds the slot's large keys, and returns how long it took.
+    pub fn wait_for_successors(&self) -> anyhow::Result<Duration> {
+        let start_time = Instant::now();
+        let mut last_cold_time = start_time;
+        while last_cold_time.elapsed() < WARM_SUCCESSOR_INTERVAL {
+            let mut cold_key_count = 0.0;
+            for node in self.get_nodes().iter().filter(|node| node.role == Role::Compute) {
+                // A `--binary` without successors lacks the metric.
+                cold_key_count +=
+                    read_metric(node, "tercet_compute_cold_large_keys")?.unwrap_or(0.0);
+            }
+            if cold_key_count > 0.0 {
+                ensure!(
+                    start_time.elapsed() < RECOVERY_TIMEOUT,
+                    "successors lack {cold_key_count} large keys after {RECOVERY_TIMEOUT:?}"
+                );
+                last_cold_time = Instant::now();
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(last_cold_time - start_time)
+    }
+
     /// Removes the storage nodes' files from the page cache.
     pub fn evict_page_cache(&self) -> anyhow::Result<()> {
         // Compaction may delete a file meanwhile.
@@ -352,12 +377,18 @@ impl TercetCluster {
 pub fn sum_metric(nodes: &[Node], role: Role, prefix: &str) -> anyhow::Result<f64> {
     let mut sum = 0.0;
     for node in nodes.iter().filter(|node| node.role == role && node.is_running()) {
-        let response = request_http(node, "/metrics")?;
-        let samples = response.lines().filter(|line| line.starts_with(prefix));
-        ensure!(samples.clone().next().is_some(), "{} exports no metric {prefix}", node.address);
-        sum += samples.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok()).sum::<f64>();
+        sum += read_metric(node, prefix)?
+            .with_context(|| format!("{} exports no metric {prefix}", node.address))?;
     }
     Ok(sum)
+}
+
+/// Returns the sum of the node's samples that start with `prefix`, if it has any.
+fn read_metric(node: &Node, prefix: &str) -> anyhow::Result<Option<f64>> {
+    let response = request_http(node, "/metrics")?;
+    let samples = response.lines().filter(|line| line.starts_with(prefix));
+    let values = samples.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok());
+    Ok(values.reduce(|sum, value| sum + value))
 }
 
 /// Returns the whole response of the node's monitoring endpoint.
