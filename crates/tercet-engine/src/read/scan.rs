@@ -179,6 +179,11 @@ impl<F: FileSystem> Scanner<F> {
                     self.read_snapshot(&snapshot, selection, &mut output)?;
                 }
             }
+            let sections = snapshot.sections.iter();
+            let estimated_bytes = snapshot.memtable.count_bytes(snapshot.lsn)
+                + sections.map(|section| section.contents().uncompressed_bytes).sum::<u64>();
+            output.emit_effects();
+            output.emit_item(ReadItem::SlotSize { slot, estimated_bytes });
         } else if !self.report_large_key(&snapshot, selection, &mut output)? {
             self.read_snapshot(&snapshot, selection, &mut output)?;
         }

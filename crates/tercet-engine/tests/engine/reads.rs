@@ -295,4 +295,6 @@ fn large_key_scan_finds_flushed_and_unflushed_large_keys() {
     let mut expected = node.read_keyspace(1).unwrap();
     expected.retain(|key, _| key == b"board" || key == b"unflushed");
     assert!(build_keyspace(&output.effects) == expected);
+    let exact_bytes = node.scan(request).unwrap().effects.len() as u64;
+    assert!((exact_bytes..exact_bytes * 11 / 10).contains(&output.slot_bytes));
 }

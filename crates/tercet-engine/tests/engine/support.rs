@@ -85,6 +85,7 @@ pub fn select_key(key: &str, member_range: HashRange) -> Selection<'_> {
 pub struct ScanOutput {
     pub effects: Vec<u8>,
     pub large_keys: Vec<(Vec<u8>, u64)>,
+    pub slot_bytes: u64,
     pub lsn: Option<Lsn>,
 }
 
@@ -97,6 +98,7 @@ impl ScanOutput {
                 self.large_keys.push((key.to_vec(), estimated_bytes))
             }
             ReadItem::SnapshotEnd { lsn, .. } => self.lsn = Some(lsn),
+            ReadItem::SlotSize { estimated_bytes, .. } => self.slot_bytes = estimated_bytes,
             _ => panic!("unexpected {item:?}"),
         }
         ControlFlow::Continue(())

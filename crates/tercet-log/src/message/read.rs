@@ -107,6 +107,12 @@ pub enum ReadItem {
         slot: Slot,
         error: ReadError,
     },
+    /// Precedes `SnapshotEnd` in the answer to `ListLargeKeys`. It estimates the size of the slot's
+    /// effects from above, large keys included.
+    SlotSize {
+        slot: Slot,
+        estimated_bytes: u64,
+    },
 }
 
 /// Why a replica cannot answer a read. None of these means that the data is absent (I9).
