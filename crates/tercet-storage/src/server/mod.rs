@@ -156,13 +156,18 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     server.append_runtime.spawn(append::write_batches(server.clone(), writer));
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
-    tokio::spawn(maintain_registration(server.clone(), registration));
     tokio::spawn(control::watch_peers(server.clone()));
     tokio::spawn(send_reports(server.clone()));
     tracing::info!(node = %server.node.id(), address = server.config.node.listen, "storage node started");
 
-    let error = fatal_error_receiver.recv().await.expect("the server holds a sender");
-    Err(error).context("stopping, because the state of the disk is unknown")
+    tokio::select! {
+        Some(error) = fatal_error_receiver.recv() => {
+            Err(error).context("stopping, because the state of the disk is unknown")
+        }
+        result = maintain_registration(&server, registration) => {
+            result.context("stopping, because the controllers refuse this node")
+        }
+    }
 }
 
 /// Returns the node's ID and the registration of this boot.
@@ -180,15 +185,20 @@ async fn register_disk(
     Ok((id, registration))
 }
 
-async fn maintain_registration(server: Arc<Server>, registration: StorageRegistration) {
+/// Returns only if the controllers refuse the node.
+async fn maintain_registration(
+    server: &Server,
+    registration: StorageRegistration,
+) -> anyhow::Result<()> {
     loop {
         sleep(REGISTRATION_CHECK_INTERVAL).await;
-        if server.node.needs_registration(&server.controller.get_topology()) {
-            let result = server.controller.register_storage(registration.clone()).await;
-            tracing::warn!(
-                ?result,
-                "registered again, because this node was removed or superseded"
-            );
+        let topology = server.controller.get_topology();
+        // A copy of this disk can have registered at another address.
+        let has_other_address = (topology.storage_nodes.get(&server.node.id()))
+            .is_some_and(|node| node.address != server.config.node.advertised_address());
+        if has_other_address || server.node.needs_registration(&topology) {
+            server.controller.register_storage(registration.clone()).await?;
+            tracing::warn!("registered again, because this node was removed or superseded");
         }
     }
 }
