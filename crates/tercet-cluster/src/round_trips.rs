@@ -6,8 +6,6 @@ use tercet_log::{LEASE_RENEWAL_INTERVAL, QUORUM_SIZE};
 
 pub const ROUND_TRIP_SAMPLE_INTERVAL: Duration = LEASE_RENEWAL_INTERVAL;
 const WINDOW_SAMPLE_COUNT: usize = 8;
-/// Fewer samples suffice for a cross-zone delay, which by itself only starts a preload.
-const CROSS_ZONE_SAMPLE_COUNT: usize = 2;
 /// A minimum that changes by more than this is reported at once.
 const URGENT_CHANGE: Duration = Duration::from_millis(5);
 
@@ -25,25 +23,23 @@ pub struct RoundTripWindow([Sample; WINDOW_SAMPLE_COUNT]);
 impl RoundTripWindow {
     /// Call it every [`ROUND_TRIP_SAMPLE_INTERVAL`]. Returns whether a report is due at once.
     pub fn add_sample(&mut self, zone_round_trips: &[(String, Duration)]) -> bool {
-        let (old_minimum, old_delay) = (self.get_minimum(), self.get_cross_zone_delay());
+        let old_minimum = self.get_minimum();
         let quorum_round_trip = find_quorum_round_trip(zone_round_trips).unwrap_or_default();
         let nearest = zone_round_trips.iter().map(|&(_, time)| time).min().unwrap_or_default();
         let cross_zone_delay = quorum_round_trip.saturating_sub(nearest);
         self.0.rotate_right(1);
         self.0[0] = Sample { quorum_round_trip, cross_zone_delay };
         self.get_minimum().abs_diff(old_minimum) > URGENT_CHANGE
-            || self.get_cross_zone_delay() > 2 * old_delay + URGENT_CHANGE
     }
 
     pub fn get_minimum(&self) -> Duration {
         self.0.iter().map(|sample| sample.quorum_round_trip).min().unwrap_or_default()
     }
 
-    /// By how much the quorum round trip has lately exceeded that to the nearest zone. A queue on
+    /// By how much the quorum round trip has at least exceeded that to the nearest zone. A queue on
     /// the node's own link delays both alike, so its load does not raise this.
     pub fn get_cross_zone_delay(&self) -> Duration {
-        let samples = self.0[..CROSS_ZONE_SAMPLE_COUNT].iter();
-        samples.map(|sample| sample.cross_zone_delay).min().unwrap_or_default()
+        self.0.iter().map(|sample| sample.cross_zone_delay).min().unwrap_or_default()
     }
 }
 
@@ -72,12 +68,12 @@ mod tests {
 
     #[test]
     fn cross_zone_delay_excludes_queueing_on_own_link() {
-        let mut window = RoundTripWindow::default();
-        let add_sample = |milliseconds: [u64; 3]| {
+        let measure_delay = |milliseconds: [u64; 3]| {
             let sample = milliseconds.map(|ms| (String::new(), Duration::from_millis(ms)));
-            (window.add_sample(&sample), window.get_cross_zone_delay().as_millis())
+            let mut window = RoundTripWindow::default();
+            (0..WINDOW_SAMPLE_COUNT).for_each(|_| _ = window.add_sample(&sample));
+            window.get_cross_zone_delay().as_millis()
         };
-        let actual = [[30, 31, 31], [30, 31, 31], [70, 30, 75], [41, 1, 45]].map(add_sample);
-        assert_eq!(actual, [(false, 0), (false, 1), (false, 1), (true, 40)]);
+        assert_eq!([[30, 31, 31], [70, 30, 75], [41, 1, 45]].map(measure_delay), [1, 40, 40]);
     }
 }

@@ -20,8 +20,6 @@ const DETECTION_DELAY: Duration = Duration::from_millis(250);
 const EXTENDED_DETECTION_DELAY: Duration = Duration::from_secs(10);
 /// For this long after a slowdown that ended by itself, the next one is expected to do so too.
 const SPIKE_RETENTION: Duration = Duration::from_secs(60);
-/// The longest that slots are preloaded for a zone that does not become degraded.
-const MAX_SUSPICION_DURATION: Duration = Duration::from_secs(2);
 /// How long a degraded node must be fast before it recovers. It doubles with each recurrence.
 const RECOVERY_DELAY: Duration = Duration::from_secs(10);
 /// How long the targets are overloaded before an evacuation is reverted.
@@ -46,12 +44,11 @@ pub struct DegradationDetector {
     overloading_nodes: ConditionTimers<NodeId>,
     histories: BTreeMap<NodeId, History>,
     last_spike_time: Option<Time>,
-    suspicion_start_times: BTreeMap<String, Time>,
     evacuating_nodes: BTreeSet<NodeId>,
 }
 
 impl DegradationDetector {
-    /// Whether `node` is degraded and still slow, or its zone is about to become degraded.
+    /// Whether `node` is degraded and still slow.
     pub fn is_evacuating(&self, node: NodeId) -> bool {
         self.evacuating_nodes.contains(&node)
     }
@@ -86,7 +83,6 @@ impl DegradationDetector {
         self.fast_nodes.finish_round(now);
         self.overloading_nodes.finish_round(now);
         self.histories.retain(|_, history| now < history.exemption_end_time + HISTORY_RETENTION);
-        self.suspicion_start_times.retain(|_, time| now < *time + SPIKE_RETENTION);
         self.last_spike_time.take_if(|time| now >= *time + SPIKE_RETENTION);
     }
 
@@ -142,22 +138,11 @@ impl DegradationDetector {
             slowdowns.iter().filter(|(sample, _)| survey.has_slow_path(sample)).count();
         let evacuating_count =
             samples.iter().filter(|sample| self.is_evacuating(sample.id)).count();
-        let suspected_count =
-            candidates.iter().filter(|sample| survey.has_cross_zone_delay(sample)).count();
-        let is_zone_selected = |count| {
-            count > 0
-                && survey.is_zone_majority(count + evacuating_count, zone)
-                && survey.can_absorb(zone)
-        };
-        if is_zone_selected(slow_path_count) {
+        if slow_path_count > 0
+            && survey.is_zone_majority(slow_path_count + evacuating_count, zone)
+            && survey.can_absorb(zone)
+        {
             return candidates.iter().map(|sample| sample.id).collect();
-        }
-        if is_zone_selected(suspected_count) {
-            let start_time = *self.suspicion_start_times.entry(zone.to_owned()).or_insert(now);
-            if now < start_time + MAX_SUSPICION_DURATION {
-                self.evacuating_nodes.extend(candidates.iter().map(|sample| sample.id));
-            }
-            return Vec::new();
         }
         if slowdowns.is_empty() || !survey.can_absorb_node() {
             return Vec::new();

@@ -85,10 +85,6 @@ impl<'a> LatencySurvey<'a> {
         sample.report.min_quorum_round_trip > self.threshold
     }
 
-    pub fn has_cross_zone_delay(&self, sample: &NodeSample) -> bool {
-        sample.report.cross_zone_delay > self.threshold
-    }
-
     /// Whether the node's own traffic may be what slows it. That would follow its slots.
     pub fn is_busy(&self, sample: &NodeSample) -> bool {
         let limit = MIN_BUSY_OPERATION_RATE.max(self.median_operation_rate * 3 / 2);
@@ -102,7 +98,7 @@ impl<'a> LatencySurvey<'a> {
 
     /// Whether something other than its own load explains why the node is slow.
     pub fn has_slow_path(&self, sample: &NodeSample) -> bool {
-        self.has_cross_zone_delay(sample) || !self.is_busy(sample)
+        sample.report.cross_zone_delay > self.threshold || !self.is_busy(sample)
     }
 
     /// Whether the cause is likely to be in the node's slots or their replicas: it has them from a

@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tercet_cluster::status::NodeState;
@@ -9,17 +7,6 @@ use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES}
 
 fn set_round_trip(cluster: &mut MockCluster, zone: &str, milliseconds: u32) {
     cluster.iter_zone_mut(zone).for_each(|node| node.round_trip = milliseconds * MILLISECOND);
-}
-
-/// Unlike `assert_no_slot_moves`, this allows a preload that is cancelled.
-fn assert_no_owner_changes(cluster: &mut MockCluster, duration: Duration) {
-    let (expected, end_time) =
-        (cluster.get_topology().get_advertised_ranges(), cluster.now + duration);
-    cluster.run_until(|cluster| {
-        assert_eq!(cluster.get_topology().get_advertised_ranges(), expected);
-        assert!(cluster.get_topology().compute_nodes.values().all(|node| !node.is_degraded));
-        cluster.now >= end_time
-    });
 }
 
 #[test]
@@ -74,26 +61,22 @@ fn doubles_recovery_delay_after_each_recurrence() {
 fn moves_nothing_for_short_spike_or_when_all_zones_are_slow() {
     let mut cluster = MockCluster::start(6, 6);
     set_round_trip(&mut cluster, "a", 200);
-    assert_no_owner_changes(&mut cluster, SECOND);
+    cluster.assert_no_slot_moves(SECOND);
     for (zone, milliseconds) in ZONES.into_iter().zip([80, 40, 50]) {
         set_round_trip(&mut cluster, zone, milliseconds);
     }
-    assert_no_owner_changes(&mut cluster, 2 * SECOND);
     cluster.assert_no_slot_moves(60 * SECOND);
 }
 
 #[test]
 fn moves_nothing_from_zone_with_jitter_and_stalls() {
     let (mut cluster, mut rng) = (MockCluster::start(6, 6), SmallRng::seed_from_u64(1));
-    let initial_version = cluster.get_topology().version;
     for _ in 0..500 {
         for (round_trips_ms, duration_ms) in [(3..=10, 100..=300), (20..=400, 100..=900)] {
             set_round_trip(&mut cluster, "a", rng.random_range(round_trips_ms));
-            assert_no_owner_changes(&mut cluster, rng.random_range(duration_ms) * MILLISECOND);
+            cluster.assert_no_slot_moves(rng.random_range(duration_ms) * MILLISECOND);
         }
     }
-    // A preload that is started and cancelled takes three versions, at most once a minute.
-    assert!(cluster.get_topology().version <= initial_version + 3 * 7);
 }
 
 #[test]
@@ -101,11 +84,8 @@ fn change_of_leader_does_not_restart_detection() {
     let mut cluster = MockCluster::start(6, 6);
     set_round_trip(&mut cluster, "a", 40);
     cluster.run_for(SECOND);
-    let expected = cluster.get_placement(0);
-    assert!(expected.handoff.is_some(), "the preload starts before the detection ends");
     cluster.replace_leader();
-    assert!(cluster.run_until(|cluster| cluster.get_placement(0) != expected) <= SECOND / 2);
-    assert_eq!(cluster.get_owner(0), expected.get_next_owner());
+    assert!(cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some()) <= SECOND / 2);
 }
 
 #[test]
