@@ -156,6 +156,10 @@ pub enum ControllerError {
     ZoneChanged { zone: String, registered_zone: String },
     #[error("zone {zone} is not one of the three storage zones {}", zones.join(", "))]
     UnknownZone { zone: String, zones: Vec<String> },
+    #[error("another running node has the address {0}: give each node its own --advertise")]
+    AddressInUse(String),
+    #[error("the storage node at {0} is running with a copy of this --data-dir")]
+    DiskInUse(String),
     #[error("node {0} is not registered")]
     UnknownNode(NodeId),
     #[error("storage node {node} cannot be drained: zone {zone} has no other usable storage node")]

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Incarnation, NodeId, REPLICA_COUNT, SLOT_COUNT, Slot, SlotRange};
 
-use crate::{Owner, SlotMap};
+use crate::{ControllerError, Owner, SlotMap};
 
 /// Chosen at random when a cluster is created. 0 means "not created yet".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,6 +120,17 @@ impl Topology {
     /// The zone of each index of a replica set. Bootstrap fixes them.
     pub fn get_storage_zones(&self) -> Option<[&str; REPLICA_COUNT]> {
         Some(self.slots.get(0)?.replicas.map(|node| self.storage_nodes[&node].zone.as_str()))
+    }
+
+    /// Once the storage zones are fixed, every node must be in one of them.
+    pub(crate) fn check_zone(&self, zone: &str) -> Result<(), ControllerError> {
+        match self.get_storage_zones() {
+            Some(zones) if !zones.contains(&zone) => Err(ControllerError::UnknownZone {
+                zone: zone.to_owned(),
+                zones: zones.map(str::to_owned).into(),
+            }),
+            _ => Ok(()),
+        }
     }
 
     /// Whether `owner` is the current incarnation of a node that is not recorded as down.

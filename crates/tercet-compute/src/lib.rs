@@ -85,7 +85,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     maintenance_thread.spawn(async move {
         maintenance::spawn_tasks(node, client_listener, bus_listener, event_loops);
     });
-    std::future::pending().await
+    Err(node.controller.wait_for_refusal().await.into())
 }
 
 /// Returns the Pub/Sub listener, registered with `runtime`, and its advertised address.

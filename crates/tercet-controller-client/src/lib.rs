@@ -32,6 +32,7 @@ pub struct ControllerClient {
     report: watch::Sender<Option<Report>>,
     topology: watch::Receiver<Arc<Topology>>,
     leader_message_count: Arc<AtomicU64>,
+    refusal: watch::Sender<Option<ControllerError>>,
 }
 
 impl ControllerClient {
@@ -48,8 +49,9 @@ impl ControllerClient {
             topology_sender,
         );
         let leader_message_count = driver.leader_message_count.clone();
+        let refusal = driver.refusal.clone();
         tokio::spawn(driver.run());
-        Self { requests, report, topology, leader_message_count }
+        Self { requests, report, topology, leader_message_count, refusal }
     }
 
     /// Includes heartbeats, so it increases while the client has a session with a leader.
@@ -74,6 +76,13 @@ impl ControllerClient {
     ) -> Result<NodeId, ControllerError> {
         let command = ClientCommand::RegisterCompute { registration, previous_node: None };
         Ok(self.register_node(command).await?.0)
+    }
+
+    /// Returns once a compute node has lost its registration and cannot renew it. It must then exit.
+    pub async fn wait_for_refusal(&self) -> ControllerError {
+        let mut receiver = self.refusal.subscribe();
+        let refusal = receiver.wait_for(Option::is_some).await.expect("`self` has a sender");
+        refusal.clone().expect("the condition holds")
     }
 
     /// Returns the node's ID and the highest mark recorded before, or `None` for a new disk.

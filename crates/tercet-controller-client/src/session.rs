@@ -11,7 +11,7 @@ use tercet_cluster::message::{
 };
 use tercet_cluster::{
     COMPUTE_REPORT_INTERVAL, ClientCommand, CommandOutput, ComputeRegistration, ComputeReport,
-    STORAGE_REPORT_INTERVAL, StorageReport, Topology,
+    ControllerError, STORAGE_REPORT_INTERVAL, StorageReport, Topology,
 };
 use tercet_log::NodeId;
 use tercet_net::{Connection, Network, Sender};
@@ -67,6 +67,8 @@ pub struct SessionDriver {
     next_request_id: u64,
     identity: Identity,
     pub leader_message_count: Arc<AtomicU64>,
+    /// Why the controller refused to register this compute node again.
+    pub refusal: watch::Sender<Option<ControllerError>>,
 }
 
 impl SessionDriver {
@@ -89,6 +91,7 @@ impl SessionDriver {
             next_request_id: 0,
             identity: Identity::Unregistered,
             leader_message_count: Arc::default(),
+            refusal: watch::Sender::default(),
         }
     }
 
@@ -266,6 +269,11 @@ impl SessionDriver {
                 let Some(pending) = self.pending_requests.remove(&request_id) else {
                     return Ok(());
                 };
+                if let Request::Execute(ClientCommand::RegisterCompute { .. }) = pending.request
+                    && let Response::Executed(Err(error)) = &response
+                {
+                    self.refusal.send_replace(Some(error.clone()));
+                }
                 if let Response::Executed(Ok(CommandOutput::Registered { node, .. })) = response {
                     self.identity = match pending.request {
                         Request::Execute(ClientCommand::RegisterCompute {

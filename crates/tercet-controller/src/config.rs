@@ -1,5 +1,6 @@
 //! The flags of `tercet controller`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,6 +16,10 @@ pub struct ControllerConfig {
     /// Directory for the Raft log
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
+
+    /// Accept a --data-dir on tmpfs or ramfs, which a reboot erases; for tests only
+    #[arg(long)]
+    pub allow_volatile_data_dir: bool,
 
     /// Compute nodes that a new cluster waits for before it assigns slots
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
@@ -52,6 +57,12 @@ impl ControllerConfig {
         ensure!(
             self.node.network.controllers.iter().any(|member| member == address),
             "--controllers must include {address}, the advertised address of this controller"
+        );
+        let members = &self.node.network.controllers;
+        ensure!(
+            BTreeSet::from_iter(members).len() == members.len(),
+            "--controllers {} repeats an address",
+            members.join(",")
         );
         Ok(())
     }

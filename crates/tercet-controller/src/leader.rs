@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Controller;
 use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, compute_member_id};
+use crate::registration::find_refusal;
 
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROPOSAL_QUEUE_CAPACITY: usize = 16_384;
@@ -261,9 +262,10 @@ impl Leader {
     pub async fn handle_request(&self, request: Request) -> anyhow::Result<Response> {
         let result = match request {
             Request::GetStatus => return Ok(Response::Status(Box::new(self.get_status()))),
-            Request::Execute(command) => {
-                self.commit_command(Some(Command::Client(command))).await?
-            }
+            Request::Execute(command) => match find_refusal(&self.node, self, &command).await? {
+                Some(error) => Err(error),
+                None => self.commit_command(Some(Command::Client(command))).await?,
+            },
             Request::Synchronize => self.commit_command(None).await?,
             Request::Rebalance => {
                 self.planner.lock().request_rebalance();

@@ -9,11 +9,14 @@ mod config;
 mod leader;
 mod monitoring;
 mod raft;
+mod registration;
 mod relay;
 mod session;
 
 use std::sync::Arc;
 
+use anyhow::Context;
+use tercet_net::data_directory::prepare_data_directory;
 use tercet_net::threads::spawn_runtime;
 use tercet_net::{Listener, Network, Service};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -55,7 +58,12 @@ async fn run_controller(config: ControllerConfig) -> anyhow::Result<()> {
         handshake_runtime.spawn(async move { listener_network.bind(&address).await }).await??;
     listener.set_runtime(Service::Raft, Handle::current());
     listener.set_runtime(Service::Controller, session_runtime.clone());
-    let node = Arc::new(RaftNode::open(&config.node, &config.data_dir, network.clone())?);
+    let open_node = || {
+        prepare_data_directory(&config.data_dir, config.allow_volatile_data_dir)?;
+        RaftNode::open(&config.node, &config.data_dir, network.clone())
+    };
+    let describe_error = || format!("cannot open --data-dir {}", config.data_dir.display());
+    let node = Arc::new(open_node().with_context(describe_error)?);
     let (relays, leader) = (RelayFactory::new(network.clone()), watch::Sender::new(None));
     let controller = Arc::new(Controller { config, node, relays, session_runtime, leader });
     monitoring::spawn_server(&controller, network).await?;

@@ -1,5 +1,7 @@
 //! Flags that roles and admin commands share.
 
+use std::io;
+use std::net::{IpAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 /// How to reach a cluster.
@@ -25,7 +27,7 @@ pub struct NodeConfig {
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub listen: String,
 
-    /// Address at which others reach this node [default: --listen]
+    /// Address at which others reach this node; required if --listen is a wildcard [default: --listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise: Option<String>,
 
@@ -40,6 +42,25 @@ pub struct NodeConfig {
 impl NodeConfig {
     pub fn advertised_address(&self) -> &str {
         self.advertise.as_deref().unwrap_or(&self.listen)
+    }
+
+    /// The advertised address identifies the node, so it must name one host and one port.
+    pub(crate) fn check_advertised_address(&self) -> io::Result<()> {
+        let address = self.advertised_address();
+        let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
+        let is_wildcard = |ip: IpAddr| ip.to_canonical().is_unspecified();
+        let has_wildcard_host = match self.advertise {
+            // The name may not resolve yet, or not on this host.
+            Some(_) => host.trim_matches(['[', ']']).parse().is_ok_and(is_wildcard),
+            None => address.to_socket_addrs()?.any(|address| is_wildcard(address.ip())),
+        };
+        if has_wildcard_host || port.parse() == Ok(0_u16) {
+            return Err(io::Error::other(format!(
+                "other nodes and clients cannot connect to {address}: \
+                 set --advertise to the host and port at which they reach this node"
+            )));
+        }
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, split};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
@@ -23,9 +24,11 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The kernel repeats a SYN after 1 s and then backs off, so this sends one about every second.
 const TCP_CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(1900);
 const MAX_PENDING_HANDSHAKES: usize = 1024;
+/// The unauthenticated connections of one port get at most one in this many of the open files.
+const FILES_PER_UNAUTHENTICATED_CONNECTION: u64 = 8;
 /// Every node reconnects at once when the controller leader fails, and a dropped SYN costs 1 s.
 const LISTEN_BACKLOG: u32 = 4096;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// After a long partition, a new connection works sooner than TCP's retransmission backoff allows.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,13 +44,15 @@ pub struct Network {
 }
 
 impl Network {
-    /// Fails if a listening address is beyond loopback and there are no credentials.
+    /// Fails if a listening address is beyond loopback and there are no credentials, or if the
+    /// advertised address is a wildcard.
     pub fn for_node(config: &NodeConfig) -> io::Result<Self> {
         let (zone, address) = (config.zone.as_str().into(), config.advertised_address().into());
         let network = Self { zone, address, ..Self::for_admin(&config.network)? };
         for address in config.metrics_listen.iter().chain([&config.listen]) {
             network.check_listen_address(address)?;
         }
+        config.check_advertised_address()?;
         Ok(network)
     }
 
@@ -107,8 +112,8 @@ impl Network {
         result.inspect_err(|error| self.warn_if_incompatible(error))
     }
 
-    /// Callers retry silently, but only an operator can fix mismatched credentials or versions.
-    fn warn_if_incompatible(&self, error: &io::Error) {
+    /// Callers retry silently, but only an operator can fix mismatched credentials, versions or names.
+    pub fn warn_if_incompatible(&self, error: &io::Error) {
         let period = read_wall_clock_ms() / WARNING_INTERVAL_MS;
         if error.kind() == io::ErrorKind::InvalidData
             && self.last_warning_period.swap(period, Ordering::Relaxed) != period
@@ -123,6 +128,7 @@ impl Network {
             credentials: self.credentials.clone(),
             socket: bind_socket(address).await?,
             handshakes: JoinSet::new(),
+            max_handshake_count: compute_connection_limit(MAX_PENDING_HANDSHAKES),
             runtimes: Vec::new(),
         })
     }
@@ -132,6 +138,7 @@ pub struct Listener {
     socket: TcpListener,
     credentials: Option<Arc<Credentials>>,
     handshakes: JoinSet<io::Result<(Preamble, Connection)>>,
+    max_handshake_count: usize,
     runtimes: Vec<(Service, Handle)>,
 }
 
@@ -150,7 +157,7 @@ impl Listener {
     pub async fn accept(&mut self) -> (Preamble, Connection) {
         loop {
             tokio::select! {
-                accepted = self.socket.accept(), if self.handshakes.len() < MAX_PENDING_HANDSHAKES => {
+                accepted = self.socket.accept(), if self.handshakes.len() < self.max_handshake_count => {
                     match accepted {
                         Ok((stream, _)) => {
                             let credentials = self.credentials.clone();
@@ -192,6 +199,12 @@ async fn answer_handshake(
         None => Connection::new(stream.into_split()),
     };
     Ok((preamble, connection))
+}
+
+/// Lowers `max_count` so that unauthenticated connections leave files for the node's own work.
+pub(crate) fn compute_connection_limit(max_count: usize) -> usize {
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (file_limit / FILES_PER_UNAUTHENTICATED_CONNECTION).clamp(1, max_count as u64) as usize
 }
 
 fn configure_socket(stream: &TcpStream) -> io::Result<()> {

@@ -10,7 +10,8 @@ use tokio::net::TcpStream;
 
 fn create_network(listen: &str, credentials: Option<PathBuf>) -> io::Result<Network> {
     let network = NetworkConfig { credentials, ..NetworkConfig::default() };
-    Network::for_node(&NodeConfig { listen: listen.to_owned(), network, ..NodeConfig::default() })
+    let (listen, advertise) = (listen.to_owned(), Some("127.0.0.1:1".to_owned()));
+    Network::for_node(&NodeConfig { listen, advertise, network, ..NodeConfig::default() })
 }
 
 fn create_secured_network() -> Network {
@@ -71,4 +72,32 @@ async fn rejects_oversized_frame_before_reading_it() {
     stream.write_all(&[preamble.encode(), vec![0xff; 4]].concat()).await.unwrap();
     let error = listener.accept().await.1.receive::<()>().await.unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+}
+
+#[test]
+fn refuses_wildcard_as_identity() {
+    let parent = TempDir::new().unwrap();
+    let credentials = parent.path().join("credentials");
+    create_credentials(&credentials).unwrap();
+    for (listen, advertise, is_valid) in [
+        ("0.0.0.0:7000", None, false),
+        ("0:7000", None, false),
+        ("[::]:7000", None, false),
+        ("[::ffff:0.0.0.0]:7000", None, false),
+        ("127.0.0.1:0", None, false),
+        ("127.0.0.1:7000", Some("0.0.0.0:7000"), false),
+        ("127.0.0.1:7000", Some("[::]:7000"), false),
+        ("127.0.0.1:7000", Some("node.example.com:0"), false),
+        ("127.0.0.1:7000", None, true),
+        ("[::]:7000", Some("node.example.com:7000"), true),
+    ] {
+        let result = Network::for_node(&NodeConfig {
+            listen: listen.to_owned(),
+            advertise: advertise.map(str::to_owned),
+            network: NetworkConfig { credentials: Some(credentials.clone()), ..Default::default() },
+            ..NodeConfig::default()
+        });
+        let is_refused = result.err().map(|error| error.to_string().contains("set --advertise"));
+        assert_eq!(is_refused, (!is_valid).then_some(true), "{listen}, {advertise:?}");
+    }
 }

@@ -17,15 +17,28 @@ pub fn plan_bootstrap(
     for (&id, node) in topology.storage_nodes.iter().filter(|(_, node)| node.is_active()) {
         zones.entry(&node.zone).or_default().push((&node.address, id));
     }
-    let compute_nodes = topology.compute_nodes.iter().filter(|(_, node)| node.is_active());
-    let mut owners: Vec<_> = compute_nodes.map(|(&id, node)| (node.address.as_str(), id)).collect();
+    // Two replicas would be in one zone.
+    if let Some(zone) = zones
+        .keys()
+        .find(|&zone| zones.keys().any(|other| other != zone && other.eq_ignore_ascii_case(zone)))
+    {
+        return Err(format!("storage zone {zone} differs from another only in case"));
+    }
+    let mut owners: Vec<_> = (topology.compute_nodes.iter())
+        .filter(|(_, node)| node.is_active() && zones.contains_key(node.zone.as_str()))
+        .map(|(&id, node)| (node.address.as_str(), id))
+        .collect();
 
     for (role, node_count, expected_count) in [
-        ("storage", zones.values().map(Vec::len).sum(), config.initial_storage_node_count),
-        ("compute", owners.len(), config.initial_compute_node_count.max(1)),
+        ("storage nodes", zones.values().map(Vec::len).sum(), config.initial_storage_node_count),
+        (
+            "compute nodes in the storage zones",
+            owners.len(),
+            config.initial_compute_node_count.max(1),
+        ),
     ] {
         if node_count < expected_count {
-            return Err(format!("{node_count} of {expected_count} {role} nodes have registered"));
+            return Err(format!("{node_count} of {expected_count} {role} have registered"));
         }
     }
     let mut zones: [_; REPLICA_COUNT] =

@@ -43,6 +43,7 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
             |node| node.digest_mismatch_count > 0,
         ),
         list_storage_nodes(status, "Storage nodes with a full disk", |node| node.is_disk_full),
+        list_addresses("Controllers that share a zone", find_colocated_controllers(status)),
         list_addresses("Controllers down", down_controllers.map(|node| &node.address)),
         list_storage_nodes(status, "Storage nodes down", |node| node.state == NodeState::Down),
         list_compute_nodes(status, "Compute nodes down", |node| node.state == NodeState::Down),
@@ -87,6 +88,14 @@ fn find_activities(status: &ClusterStatus) -> Vec<String> {
         }),
     ];
     activities.into_iter().flatten().collect()
+}
+
+/// The loss of their zone would leave no quorum to replace its compute nodes.
+fn find_colocated_controllers(status: &ClusterStatus) -> impl Iterator<Item = &String> {
+    let controllers = status.controllers.iter().filter(|node| !node.zone.is_empty());
+    let count_peers =
+        |zone: &str| status.controllers.iter().filter(|node| node.zone == zone).count();
+    controllers.filter(move |node| count_peers(&node.zone) > 1).map(|node| &node.address)
 }
 
 fn find_down_zones(status: &ClusterStatus) -> impl Iterator<Item = &String> {

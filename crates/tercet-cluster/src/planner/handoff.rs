@@ -12,9 +12,8 @@ use super::Round;
 use super::degradation::DegradationDetector;
 use super::distribution::{Holder, Tolerance, balance_ranges};
 use super::liveness::Process;
-use super::takeover::scatter_over_compute_nodes;
+use super::recipients::{Fallback, select_recipients};
 use super::timers::ConditionTimers;
-use super::weights::SlotWeights;
 use crate::{ComputeNode, HandoffPhase, LeaderCommand, Preload, Topology};
 
 /// After this the target fences the old owner and waits for its lease, as in a takeover.
@@ -70,15 +69,10 @@ impl HandoffPlanner {
         self.membership_change_time.is_some() || self.active_nodes != find_active_nodes(topology)
     }
 
-    pub fn plan_commands(
-        &mut self,
-        round: &mut Round,
-        weights: &SlotWeights,
-        degradation: &DegradationDetector,
-    ) {
+    pub fn plan_commands(&mut self, round: &mut Round, degradation: &DegradationDetector) {
         self.supervise_handoffs(round, degradation);
-        evacuate_nodes(round, weights, degradation);
-        if !self.balance_nodes(round, weights) {
+        evacuate_nodes(round, degradation);
+        if !self.balance_nodes(round) {
             self.return_slots(round, degradation);
         }
     }
@@ -129,8 +123,8 @@ impl HandoffPlanner {
     }
 
     /// Returns whether any preferred node changes.
-    fn balance_nodes(&mut self, round: &mut Round, weights: &SlotWeights) -> bool {
-        let Round { now, topology, tolerance, .. } = *round;
+    fn balance_nodes(&mut self, round: &mut Round) -> bool {
+        let Round { now, topology, weights, tolerance, .. } = *round;
         let active_nodes = find_active_nodes(topology);
         if active_nodes != self.active_nodes {
             if self.membership_change_time.replace(now).is_none() && !self.active_nodes.is_empty() {
@@ -259,7 +253,7 @@ fn accepts_drained_slots(node: &ComputeNode) -> bool {
 }
 
 /// Hands off all slots of draining and slow nodes at once.
-fn evacuate_nodes(round: &mut Round, weights: &SlotWeights, degradation: &DegradationDetector) {
+fn evacuate_nodes(round: &mut Round, degradation: &DegradationDetector) {
     let nodes = &round.topology.compute_nodes;
     let is_leaving = |id, node: &ComputeNode| {
         !node.is_down && (node.is_draining || degradation.is_evacuating(id))
@@ -272,11 +266,10 @@ fn evacuate_nodes(round: &mut Round, weights: &SlotWeights, degradation: &Degrad
         (is_leaving(owner, &nodes[&owner]) && placement.is_claimed() && placement.handoff.is_none())
             .then_some(owner)
     });
-    let mut assignments =
-        scatter_over_compute_nodes(round, &ranges, weights, ComputeNode::is_active);
+    let mut assignments = select_recipients(round, &ranges, Fallback::None);
     if assignments.is_empty() {
         ranges.retain(|(_, owner)| nodes[owner].is_draining);
-        assignments = scatter_over_compute_nodes(round, &ranges, weights, accepts_drained_slots);
+        assignments = select_recipients(round, &ranges, Fallback::Degraded);
     }
     let select_preload = |owner| {
         if degradation.is_evacuating(owner) { Preload::Evacuation } else { Preload::AllKeys }

@@ -49,6 +49,14 @@ impl Reports {
         self.compute.remove(&process);
     }
 
+    pub fn is_compute_connected(&self, process: Process) -> bool {
+        self.compute.contains_key(&process)
+    }
+
+    pub fn has_storage_report(&self, node: NodeId) -> bool {
+        self.storage.contains_key(&node)
+    }
+
     pub fn remove_expired(&mut self, now: Time) {
         self.storage.retain(|_, (time, _)| now < *time + STORAGE_REPORT_TIMEOUT);
         self.compute.retain(|_, (time, _)| now < *time + COMPUTE_REPORT_TIMEOUT);

@@ -110,7 +110,9 @@ impl MembershipPlanner {
         let mut is_expired = |node| self.down_nodes.observe_key(node, now) >= REMOVAL_DELAY;
         let mut removable = BTreeSet::new();
         for (&node, entry) in &topology.compute_nodes {
-            if entry.is_down && is_expired(node) {
+            // It registered before the zones were fixed. Its next registration is refused.
+            let has_unknown_zone = topology.check_zone(&entry.zone).is_err();
+            if has_unknown_zone || (entry.is_down && is_expired(node)) {
                 removable.insert(node);
             }
         }
@@ -129,6 +131,7 @@ impl MembershipPlanner {
         }
         for node in removable.into_iter().take(MAX_REMOVALS_PER_ROUND) {
             self.highest_marks.remove(&node);
+            round.push_command(LeaderCommand::SetDown { node, is_down: true });
             round.push_command(LeaderCommand::RemoveNode(node));
         }
     }

@@ -11,6 +11,8 @@ mod handoff;
 mod latency_survey;
 mod liveness;
 mod membership;
+mod recipients;
+mod registration;
 mod replicas;
 mod status;
 mod takeover;
@@ -29,7 +31,7 @@ use self::liveness::{Liveness, Reports};
 use self::membership::MembershipPlanner;
 use self::replicas::ReplicaPlanner;
 use self::takeover::TakeoverPlanner;
-use self::weights::LoadTracker;
+use self::weights::{LoadTracker, SlotWeights};
 use crate::{Command, ComputeReport, LeaderCommand, StorageReport, Topology};
 
 /// The longest time between calls of [`Planner::plan_commands`].
@@ -84,6 +86,7 @@ struct Round<'a> {
     config: &'a PlannerConfig,
     topology: &'a Topology,
     liveness: &'a Liveness<'a>,
+    weights: &'a SlotWeights,
     tolerance: Tolerance,
     commands: Vec<Command>,
 }
@@ -158,7 +161,11 @@ impl Planner {
         let liveness = &Liveness::new(&self.reports, topology);
         let tolerance = std::mem::replace(&mut self.tolerance, Tolerance::Automatic);
         let config = &self.config;
-        let mut round = Round { now, config, topology, liveness, tolerance, commands: Vec::new() };
+        if config.is_weighted_by_load {
+            self.load.update_weights(now, topology, liveness);
+        }
+        let (weights, commands) = (self.load.weights(), Vec::new());
+        let mut round = Round { now, config, topology, liveness, weights, tolerance, commands };
 
         self.membership.plan_commands(&mut round);
         if topology.slots.is_empty() {
@@ -167,12 +174,9 @@ impl Planner {
             }
             return round.commands;
         }
-        if config.is_weighted_by_load {
-            self.load.update_weights(&round);
-        }
         self.degradation.plan_commands(&mut round);
-        self.takeovers.plan_commands(&mut round, self.load.weights());
-        self.handoffs.plan_commands(&mut round, self.load.weights(), &self.degradation);
+        self.takeovers.plan_commands(&mut round);
+        self.handoffs.plan_commands(&mut round, &self.degradation);
         self.replicas.plan_commands(&mut round, &self.takeovers);
         round.commands
     }

@@ -1,16 +1,15 @@
-//! Moves slots away from owners that have failed or do not complete their claim.
+//! Decides when an owner has failed or does not complete its claim, and moves its slots.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tercet_log::{Epoch, NodeId, SLOT_COUNT, SlotRange, Time};
 
 use super::Round;
-use super::distribution::{MAX_RECIPIENTS_PER_SOURCE, Tolerance, scatter_ranges};
-use super::liveness::{Process, ZoneSet};
+use super::liveness::Process;
+use super::recipients::{Fallback, select_recipients};
 use super::timers::ConditionTimers;
-use super::weights::SlotWeights;
-use crate::{ComputeNode, LeaderCommand, Placement, ReplicaSet, push_range};
+use crate::{LeaderCommand, Placement, ReplicaSet};
 
 /// How long an owner is missing from the reports before it loses its slots. With
 /// `HEALTH_TIMEOUT` this makes 1.5 s of silence.
@@ -21,9 +20,6 @@ const ELECTION_CREDIT: Duration = Duration::from_millis(600);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slot's backoff is reset after this long without a takeover.
 const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(10);
-/// The nodes that are connected to a range's replicas may exceed the mean load by this many average
-/// slots. A further recipient would get fewer, which does not justify its connections.
-const MAX_EXCESS_SLOT_COUNT: f64 = 32.0;
 
 /// Both timeouts are at most 4 s, which keeps a takeover within the 10 s of P5.
 #[derive(Clone, Copy, Default)]
@@ -81,7 +77,7 @@ impl TakeoverPlanner {
         if now < reset_time { backoff } else { Backoff::default() }
     }
 
-    pub fn plan_commands(&mut self, round: &mut Round, weights: &SlotWeights) {
+    pub fn plan_commands(&mut self, round: &mut Round) {
         let (mut failed, mut silent, mut timed_out) = (Vec::new(), Vec::new(), Vec::new());
         let mut claiming_slot_count = 0;
         self.first_round_time.get_or_insert(round.now);
@@ -109,13 +105,8 @@ impl TakeoverPlanner {
                 is_within_limit
             }));
         }
-        self.reassign_ranges(
-            round,
-            &failed,
-            weights,
-            &[ComputeNode::is_active, |node| !node.is_draining, |_| true],
-        );
-        if !self.reassign_ranges(round, &timed_out, weights, &[ComputeNode::is_active]) {
+        self.reassign_ranges(round, &failed, Fallback::Draining);
+        if !self.reassign_ranges(round, &timed_out, Fallback::None) {
             // The claimant may have adopted a tail whose only copy is lost. Only a new epoch ends that.
             for (range, node) in timed_out {
                 self.assign_range(round, range, node);
@@ -186,23 +177,18 @@ impl TakeoverPlanner {
         if is_zone_silent && is_new_leader { ELECTION_CREDIT } else { Duration::ZERO }
     }
 
-    /// Scatters `ranges` over the available nodes of the first of `filters` that matches any.
-    /// Returns whether there was one.
+    /// Returns whether any node could take `ranges`.
     fn reassign_ranges(
         &mut self,
         round: &mut Round,
         ranges: &[(SlotRange, NodeId)],
-        weights: &SlotWeights,
-        filters: &[fn(&ComputeNode) -> bool],
+        fallback: Fallback,
     ) -> bool {
-        let assignments = filters
-            .iter()
-            .map(|&filter| scatter_over_compute_nodes(round, ranges, weights, filter))
-            .find(|assignments| !assignments.is_empty());
-        for &(range, node) in assignments.iter().flatten() {
+        let assignments = select_recipients(round, ranges, fallback);
+        for &(range, node) in &assignments {
             self.assign_range(round, range, node);
         }
-        assignments.is_some()
+        !assignments.is_empty()
     }
 
     fn assign_range(&mut self, round: &mut Round, range: SlotRange, node: NodeId) {
@@ -224,106 +210,6 @@ fn can_other_node_commit(round: &Round, placement: &Placement) -> bool {
             && node.is_active()
             && round.liveness.get_compute_health(id).can_commit(writable_zones)
     })
-}
-
-/// Scatters `ranges` over the available nodes that match `filter` and are not their sources.
-/// If any of them can commit to all of `ranges`, only those are used.
-pub fn scatter_over_compute_nodes(
-    round: &Round,
-    ranges: &[(SlotRange, NodeId)],
-    weights: &SlotWeights,
-    filter: fn(&ComputeNode) -> bool,
-) -> Vec<(SlotRange, NodeId)> {
-    if ranges.is_empty() {
-        return Vec::new();
-    }
-    let sources: BTreeSet<_> = ranges.iter().map(|&(_, node)| node).collect();
-    let mut loads = BTreeMap::new();
-    for (&id, node) in &round.topology.compute_nodes {
-        if filter(node)
-            && !sources.contains(&id)
-            && round.liveness.get_compute_health(id).is_available()
-        {
-            loads.insert(id, 0.0);
-        }
-    }
-    let writable_zones = (ranges.iter())
-        .flat_map(|&(range, _)| round.topology.slots.iter_range(range))
-        .map(|(_, placement)| round.liveness.find_writable_zones(placement))
-        .reduce(ZoneSet::intersect)
-        .unwrap_or_default();
-    let can_commit =
-        |&id: &NodeId| round.liveness.get_compute_health(id).can_commit(writable_zones);
-    if loads.keys().any(can_commit) {
-        loads.retain(|id, _| can_commit(id));
-    }
-    for (range, placement) in round.topology.slots.ranges() {
-        if let Some(load) = loads.get_mut(&placement.get_next_owner()) {
-            *load += weights.get_weight(*range);
-        }
-    }
-    scatter_by_replica_set(round, ranges, loads, weights)
-}
-
-/// Prefers recipients that need no new connection (journal/controller-scale.md).
-fn scatter_by_replica_set(
-    round: &Round,
-    ranges: &[(SlotRange, NodeId)],
-    mut loads: BTreeMap<NodeId, f64>,
-    weights: &SlotWeights,
-) -> Vec<(SlotRange, NodeId)> {
-    let compute_mean_load = |ranges: &[(SlotRange, NodeId)], loads: &BTreeMap<NodeId, f64>| {
-        let added_load: f64 = ranges.iter().map(|&(range, _)| weights.get_weight(range)).sum();
-        (added_load + loads.values().sum::<f64>()) / loads.len() as f64
-    };
-    let mean_load = compute_mean_load(ranges, &loads);
-    let mean_slot_weight = weights.get_weight(SlotRange::ALL) / SLOT_COUNT as f64;
-    // Beyond the tolerance, balancing would move the slots again.
-    let max_deviation = mean_load * Tolerance::Automatic.get_fraction();
-    let max_load = mean_load + max_deviation.min(MAX_EXCESS_SLOT_COUNT * mean_slot_weight);
-    let mut groups = BTreeMap::<ReplicaSet, Vec<_>>::new();
-    for &(range, source) in ranges {
-        for (part, placement) in round.topology.slots.iter_range(range) {
-            push_range(groups.entry(placement.replicas).or_default(), part, source);
-        }
-    }
-    // A node that is about to get its own slots back only appears to be lightly loaded.
-    for (range, placement) in round.topology.slots.ranges() {
-        if placement.preferred_node != placement.get_next_owner() {
-            loads
-                .entry(placement.preferred_node)
-                .and_modify(|load| *load += weights.get_weight(*range));
-        }
-    }
-    let get_local_loads = |replicas, loads: &BTreeMap<NodeId, f64>| -> BTreeMap<_, _> {
-        let nodes = round.liveness.find_connected_nodes(replicas).into_iter();
-        nodes.filter_map(|node| Some((node, *loads.get(&node)?))).collect()
-    };
-    let mut expected_loads = loads.clone();
-    for (&replicas, group) in &groups {
-        let local_loads = get_local_loads(replicas, &expected_loads);
-        let local_mean = compute_mean_load(group, &local_loads);
-        expected_loads.extend(local_loads.iter().map(|(&node, load)| (node, load.max(local_mean))));
-    }
-    let mut other_nodes = Vec::from_iter(loads.keys().copied());
-    other_nodes.sort_by(|left, right| expected_loads[left].total_cmp(&expected_loads[right]));
-    let mut other_nodes = other_nodes.into_iter().cycle();
-    let mut assignments = Vec::new();
-    for (replicas, group) in groups {
-        let mut local_loads = get_local_loads(replicas, &loads);
-        let max_count =
-            loads.len().min(local_loads.len() + group.len() * MAX_RECIPIENTS_PER_SOURCE);
-        // Each further recipient adds lease renewals to the replicas, which may be overloaded.
-        while local_loads.len() < max_count && compute_mean_load(&group, &local_loads) > max_load {
-            let node = other_nodes.next().expect("`loads` is not empty");
-            local_loads.entry(node).or_insert(loads[&node].max(expected_loads[&node]));
-        }
-        for (range, node) in scatter_ranges(&group, local_loads, weights) {
-            loads.entry(node).and_modify(|load| *load += weights.get_weight(range));
-            assignments.push((range, node));
-        }
-    }
-    assignments
 }
 
 fn count_largest_zone_slots(round: &Round) -> usize {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tercet_log::{SLOT_COUNT, SlotRange, Time};
 
-use super::Round;
+use super::liveness::Liveness;
+use crate::Topology;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The weight of an even share of the slots when they are empty and idle.
@@ -51,13 +52,12 @@ impl LoadTracker {
         &self.weights
     }
 
-    pub fn update_weights(&mut self, round: &Round) {
-        if round.now < self.next_update_time {
+    pub fn update_weights(&mut self, now: Time, topology: &Topology, liveness: &Liveness) {
+        if now < self.next_update_time {
             return;
         }
-        self.next_update_time = round.now + UPDATE_INTERVAL;
-        let reports: Vec<_> =
-            round.liveness.iter_compute_reports().map(|(_, report)| report).collect();
+        self.next_update_time = now + UPDATE_INTERVAL;
+        let reports: Vec<_> = liveness.iter_compute_reports().map(|(_, report)| report).collect();
         if reports.is_empty()
             || (self.usage.is_empty() && reports.iter().all(|report| report.slots.is_empty()))
         {
@@ -81,7 +81,7 @@ impl LoadTracker {
         let operation_capacity = compute_capacity(thread_counts) * OPERATIONS_PER_THREAD_SECOND;
         let memory_capacity =
             compute_capacity(reports.iter().map(|report| report.max_memory_bytes));
-        let node_count = round.topology.compute_nodes.values().filter(|node| !node.is_down).count();
+        let node_count = topology.compute_nodes.values().filter(|node| !node.is_down).count();
         let idle_weight = IDLE_NODE_WEIGHT * node_count.max(1) as f64 / SLOT_COUNT as f64;
         let sums = self.usage.iter().scan(0.0, |sum, usage| {
             *sum += idle_weight

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tercet_log::{DiskMark, Incarnation, NodeId, SlotRange};
 
-use super::{Batch, Registry};
+use super::{Batch, ClusterState, Registry};
 use crate::{
     CommandOutput, CommandResult, ComputeNode, ComputeRegistration, ControllerError, StorageNode,
     StorageRegistration,
@@ -18,6 +18,14 @@ pub(super) struct DiskRecord {
     /// The last process that registered the disk, and the answer that it got.
     incarnation: Incarnation,
     previous_mark: Option<DiskMark>,
+}
+
+impl ClusterState {
+    /// The disk's node, and the last process that registered it.
+    pub(crate) fn find_disk(&self, disk_uuid: u128) -> Option<(NodeId, Incarnation)> {
+        let node = *self.registry.nodes_by_disk_uuid.get(&disk_uuid)?;
+        Some((node, self.registry.disks[&node].incarnation))
+    }
 }
 
 impl Registry {
@@ -108,15 +116,7 @@ impl Batch<'_> {
         if let Some(disk) = disk.filter(|disk| disk.zone != zone) {
             return Err(ControllerError::ZoneChanged { zone, registered_zone: disk.zone.clone() });
         }
-        if let Some(zones) = self.topology.get_storage_zones()
-            && !zones.contains(&zone.as_str())
-        {
-            return Err(ControllerError::UnknownZone {
-                zone,
-                zones: zones.map(str::to_owned).into(),
-            });
-        }
-        Ok(())
+        self.topology.check_zone(&zone)
     }
 
     /// A storage node that returns catches up faster than a learner copies.

@@ -60,7 +60,7 @@ pub struct MockCluster {
 }
 
 impl MockCluster {
-    pub fn start(compute_node_count: usize, storage_node_count: usize) -> Self {
+    pub fn create() -> Self {
         let now = Time(1);
         let mut cluster = Self {
             now,
@@ -77,6 +77,11 @@ impl MockCluster {
             cluster_id: ClusterId(1),
             hash_seed: 2,
         });
+        cluster
+    }
+
+    pub fn start(compute_node_count: usize, storage_node_count: usize) -> Self {
+        let mut cluster = Self::create();
         for index in 0..storage_node_count {
             cluster.add_storage_node(ZONES[index % 3]);
         }

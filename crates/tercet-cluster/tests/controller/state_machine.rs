@@ -1,7 +1,7 @@
 use tercet_cluster::*;
 use tercet_log::{DiskMark, Incarnation, SlotRange};
 
-use crate::mock_cluster::{MockCluster, build_storage_registration};
+use crate::mock_cluster::{MockCluster, SECOND, ZONES, build_storage_registration};
 
 #[test]
 fn returns_same_previous_mark_to_repeated_registration() {
@@ -114,4 +114,23 @@ fn rejects_slot_map_with_gap_or_overlap() {
         let bytes = postcard::to_stdvec(&ranges).unwrap();
         assert_eq!(postcard::from_bytes::<SlotMap>(&bytes).is_ok(), is_valid);
     }
+}
+
+#[test]
+fn bootstrap_omits_and_removes_compute_node_outside_storage_zones() {
+    let mut cluster = MockCluster::create();
+    let [unknown_node, node] = ["A", "a"].map(|zone| cluster.add_compute_node(zone));
+    ZONES.into_iter().for_each(|zone| _ = cluster.add_storage_node(zone));
+    cluster.run_until_stable();
+    assert_eq!(cluster.get_topology().get_advertised_ranges(), [(SlotRange::ALL, node)]);
+    assert!(!cluster.get_topology().compute_nodes.contains_key(&unknown_node));
+}
+
+#[test]
+fn bootstrap_refuses_zones_that_differ_only_in_case() {
+    let mut cluster = MockCluster::create();
+    cluster.add_compute_node("a");
+    ["a", "A", "b"].into_iter().for_each(|zone| _ = cluster.add_storage_node(zone));
+    cluster.assert_no_slot_moves(SECOND);
+    assert!(cluster.get_status().problems[0].contains("zone A differs from another only in case"));
 }

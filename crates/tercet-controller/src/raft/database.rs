@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -55,8 +54,6 @@ pub struct DatabaseWriter {
 
 impl DatabaseWriter {
     pub fn open(directory: &Path) -> anyhow::Result<(Self, Contents)> {
-        // The state includes the key hash seed and password hashes.
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
         let database = open_database(&directory.join(FILE_NAME))?;
         let contents = load_contents(&database)?;
         File::open(directory)?.sync_all()?;

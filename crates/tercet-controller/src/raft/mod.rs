@@ -11,6 +11,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::future::ready;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -83,8 +84,7 @@ struct Member {
 
 impl RaftNode {
     pub fn open(config: &NodeConfig, directory: &Path, network: Network) -> anyhow::Result<Self> {
-        let store = LogStore::open(directory)
-            .with_context(|| format!("cannot open --data-dir {}", directory.display()))?;
+        let store = LogStore::open(directory)?;
         Ok(Self {
             address: config.advertised_address().to_owned(),
             zone: config.zone.clone(),
@@ -147,6 +147,7 @@ impl RaftNode {
 
     /// Answers another controller. An error closes the connection, which the caller retries.
     pub async fn serve_peer(&self, mut connection: Connection) -> anyhow::Result<()> {
+        connection.send(&self.address).await?;
         loop {
             match connection.receive().await? {
                 PeerRequest::GetLogSummary => {
@@ -217,6 +218,12 @@ impl RaftNode {
             metrics.current_leader.filter(|_| is_in_contact)?
         };
         self.get_peer_addresses().into_iter().find(|address| compute_member_id(address) == id)
+    }
+
+    /// The applied state, which includes what the topology omits.
+    pub async fn read_state(&self) -> anyhow::Result<SnapshotData> {
+        let raft = self.get_raft()?;
+        Ok(raft.with_state_machine(|machine| Box::pin(ready(machine.get_state()))).await?)
     }
 
     pub fn get_raft(&self) -> anyhow::Result<&Raft> {

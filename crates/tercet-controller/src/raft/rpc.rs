@@ -1,4 +1,7 @@
 //! Requests between controllers, one at a time per connection.
+//!
+//! The called controller first sends its advertised address. Raft counts an answer for the member
+//! that was called, so a controller that two names resolve to would otherwise count twice.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -16,6 +19,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tercet_net::{Connection, Network, Service};
+use tokio::time::timeout;
 
 use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, TypeConfig, Vote};
 
@@ -52,10 +56,22 @@ impl ConnectionPool {
     /// Opens one more connection to `address` if too few are idle.
     pub async fn add_spare_connection(&self, address: &str) {
         if self.with_connections(address, |idle| idle.len()) < SPARE_CONNECTION_COUNT
-            && let Ok(connection) = self.network.connect(address, Service::Raft).await
+            && let Ok(connection) = self.connect_peer(address).await
         {
             self.return_connection(address, connection);
         }
+    }
+
+    async fn connect_peer(&self, address: &str) -> io::Result<Connection> {
+        let mut connection = self.network.connect(address, Service::Raft).await?;
+        let actual: String = timeout(RPC_TIMEOUT, connection.receive()).await??;
+        if actual != address {
+            let message = format!("the controller at {address} advertises itself as {actual}");
+            let error = io::Error::new(io::ErrorKind::InvalidData, message);
+            self.network.warn_if_incompatible(&error);
+            return Err(error);
+        }
+        Ok(connection)
     }
 
     fn return_connection(&self, address: &str, connection: Connection) {
@@ -77,20 +93,20 @@ impl ConnectionPool {
         &self,
         address: &str,
         request: PeerRequest,
-        timeout: Duration,
+        call_timeout: Duration,
     ) -> Result<T, Unreachable<TypeConfig>> {
         // A failed or cancelled call drops the connection, so no later call reads its response.
         let call = async {
             let mut connection = match self.with_connections(address, VecDeque::pop_front) {
                 Some(connection) => connection,
-                None => self.network.connect(address, Service::Raft).await?,
+                None => self.connect_peer(address).await?,
             };
             connection.send(&request).await?;
             let response = connection.receive().await?;
             self.return_connection(address, connection);
             Ok(response)
         };
-        let result = tokio::time::timeout(timeout, call).await.map_err(io::Error::from).flatten();
+        let result = timeout(call_timeout, call).await.map_err(io::Error::from).flatten();
         result.map_err(|error| {
             self.with_connections(address, VecDeque::clear);
             Unreachable::new(&error)

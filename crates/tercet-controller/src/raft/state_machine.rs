@@ -86,6 +86,10 @@ impl StateMachine {
         state_machine
     }
 
+    pub fn get_state(&self) -> Arc<ClusterState> {
+        self.state.clone()
+    }
+
     fn publish_topology(&self) {
         self.history.send_if_modified(|history| history.record_topology(self.state.topology()));
     }

@@ -120,9 +120,11 @@ fn admits_member_only_with_enough_witnesses() {
 async fn spawn_mock_peer(summary: LogSummary) -> String {
     let mut listener = Network::default().bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_address().unwrap().to_string();
+    let own_address = address.clone();
     tokio::spawn(async move {
         loop {
             let (_, mut connection) = listener.accept().await;
+            _ = connection.send(&own_address).await;
             let summary = summary.clone();
             tokio::spawn(async move {
                 while let Ok(request) = connection.receive().await {
@@ -187,5 +189,35 @@ async fn rolled_back_member_supports_no_candidate_with_older_log() {
         let is_granted =
             response.is_ok_and(|response: VoteResponse<TypeConfig>| response.vote_granted);
         assert_eq!(is_granted, expected, "term {term}, index {index}");
+    }
+}
+
+#[tokio::test]
+async fn does_not_count_itself_for_other_members() {
+    let mut listener = Network::default().bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_address().unwrap().port();
+    // All three names resolve to the listener.
+    let controllers = ["127.0.0.1", "127.1", "127.0.1"].map(|host| format!("{host}:{port}"));
+    let directory = TempDir::new().unwrap();
+    let network = NetworkConfig { controllers: controllers.to_vec(), ..Default::default() };
+    let config = NodeConfig { listen: controllers[0].clone(), network, ..Default::default() };
+    let node = Arc::new(RaftNode::open(&config, directory.path(), Network::default()).unwrap());
+    let server = node.clone();
+    tokio::spawn(async move {
+        loop {
+            let (server, (_, connection)) = (server.clone(), listener.accept().await);
+            tokio::spawn(async move { server.serve_peer(connection).await });
+        }
+    });
+
+    let admission = tokio::time::timeout(Duration::from_secs(2), node.start_raft()).await;
+    assert!(admission.is_err(), "the member took its own log for those of its peers");
+    for (address, is_answered) in controllers.iter().zip([true, false, false]) {
+        let result: Result<LogSummary, _> =
+            node.pool.call_peer(address, PeerRequest::GetLogSummary, Duration::from_secs(30)).await;
+        match result {
+            Ok(_) => assert!(is_answered, "{address}"),
+            Err(error) => assert!(!is_answered && error.to_string().contains("advertises itself")),
+        }
     }
 }

@@ -112,7 +112,7 @@ impl Layout {
                     Some(directory) => ["--data-dir", directory],
                     None => ["--bus-listen", &internal_address],
                 });
-                if is_volatile && role == "storage" {
+                if is_volatile && data_directory.is_some() {
                     arguments.push("--allow-volatile-data-dir");
                 }
                 arguments.extend(role_flags);

@@ -1,6 +1,7 @@
 //! The controllers and the admin commands, on real processes.
 
 mod capacity;
+mod misconfiguration;
 mod recovery;
 mod scale;
 mod scale_out;

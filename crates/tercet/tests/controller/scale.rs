@@ -210,6 +210,7 @@ async fn measures_leader_with_5000_nodes() {
     let pids = [0, 1, 2].map(|index| {
         let mut command = Command::new(find_tercet_binary());
         command.args(["controller", "--zone", ZONES[index], "--listen", &addresses[index]]);
+        command.arg("--allow-volatile-data-dir");
         command.args(["--controllers", &addresses.join(",")]);
         command.args(["--initial-compute-nodes", &COMPUTE_NODE_COUNT.to_string()]);
         command.args(["--initial-storage-nodes", &STORAGE_NODE_COUNT.to_string()]);

@@ -1,6 +1,7 @@
 //! What the operations manual relies on.
 
 mod documented_commands;
+mod idle_connections;
 mod monitoring;
 mod rolling_restart;
 mod secrets;
