@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -40,6 +41,8 @@ pub struct Network {
     zone: Arc<str>,
     address: Arc<str>,
     credentials: Option<Arc<Credentials>>,
+    /// Where an admin command reads the certificates for each new connection.
+    reload_directory: Option<Arc<Path>>,
     last_warning_period: Arc<AtomicU64>,
 }
 
@@ -48,7 +51,8 @@ impl Network {
     /// advertised address is a wildcard.
     pub fn for_node(config: &NodeConfig) -> io::Result<Self> {
         let (zone, address) = (config.zone.as_str().into(), config.advertised_address().into());
-        let network = Self { zone, address, ..Self::for_admin(&config.network)? };
+        let network =
+            Self { zone, address, reload_directory: None, ..Self::for_admin(&config.network)? };
         for address in config.metrics_listen.iter().chain([&config.listen]) {
             network.check_listen_address(address)?;
         }
@@ -56,9 +60,24 @@ impl Network {
         Ok(network)
     }
 
+    /// A rolling restart does not include long-running commands, such as a continuous backup, so
+    /// these follow a replacement of the certificates by themselves.
     pub fn for_admin(config: &NetworkConfig) -> io::Result<Self> {
         let credentials = config.credentials.as_deref().map(Credentials::load).transpose()?;
-        Ok(Self { credentials: credentials.map(Arc::new), ..Self::default() })
+        Ok(Self {
+            credentials: credentials.map(Arc::new),
+            reload_directory: config.credentials.as_deref().map(Arc::from),
+            ..Self::default()
+        })
+    }
+
+    /// While the files are absent or half replaced, the credentials of the start remain in use.
+    fn get_current_credentials(&self) -> Option<Arc<Credentials>> {
+        let reload = |directory| {
+            let result = Credentials::load(directory);
+            result.inspect_err(|error| tracing::debug!("{error}")).ok().map(Arc::new)
+        };
+        self.reload_directory.as_deref().and_then(reload).or_else(|| self.credentials.clone())
     }
 
     /// The initial password of the Redis user `default`, if the cluster has credentials.
@@ -95,7 +114,7 @@ impl Network {
             SockRef::from(&stream).set_tcp_user_timeout(Some(DELIVERY_TIMEOUT))?;
             stream.write_all(&preamble.encode()).await?;
             read_version_header(&mut stream).await?;
-            match (stream.read_u8().await? != 0, &self.credentials) {
+            match (stream.read_u8().await? != 0, self.get_current_credentials()) {
                 (false, None) => Ok(Connection::new(stream.into_split())),
                 (true, Some(credentials)) => {
                     let name = NODE_NAME.try_into().expect("NODE_NAME is a valid DNS name");

@@ -1,4 +1,5 @@
 use std::fs;
+use std::path::Path;
 use std::process::ExitStatus;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -168,6 +169,36 @@ fn restore_prefers_the_backup_with_the_latest_writes() {
     archiver.stop(&mut cluster);
     cluster.run_command(&["restore", &archiver.location, "--overwrite"]);
     assert_counters_equal(&mut client, "2");
+}
+
+#[test]
+fn archiving_continues_after_the_certificates_are_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let [current, new] = ["current", "new"].map(|name| directory.path().join(name));
+    tercet_net::create_credentials(&current).unwrap();
+    tercet_net::create_credentials(&new).unwrap();
+    let mut cluster =
+        Cluster::builder().compute_nodes(1).env("TERCET_CREDENTIALS", current.display()).start();
+    let archiver = Archiver::start(&mut cluster, "1h");
+
+    let read_file = |directory: &Path, name| fs::read(directory.join(name)).unwrap();
+    let steps = [
+        vec![("ca.pem", [read_file(&current, "ca.pem"), read_file(&new, "ca.pem")].concat())],
+        Vec::from(["node.pem", "node-key.pem"].map(|name| (name, read_file(&new, name)))),
+        vec![("ca.pem", read_file(&new, "ca.pem"))],
+    ];
+    for files in steps {
+        for (name, contents) in files {
+            fs::write(current.join(name), contents).unwrap();
+        }
+        (0..cluster.nodes().len()).for_each(|index| cluster.restart(index));
+        let time = capture_time();
+        wait_until("an increment after the restart", DEFAULT_TIMEOUT, || {
+            let listing = cluster.run_command(&["list-backups", &archiver.location]);
+            listing.lines().last().unwrap().split_once(" to ").unwrap().1 > time.as_str()
+        });
+    }
+    archiver.stop(&mut cluster);
 }
 
 #[test]
