@@ -2,6 +2,8 @@
 
 mod admission;
 mod database;
+#[cfg(test)]
+mod fixture_tests;
 mod log_store;
 mod peers;
 mod rpc;
