@@ -60,6 +60,7 @@ pub struct Operation {
     pub connection_id: u32,
     /// The position among the connection's operations.
     pub sequence: u32,
+    /// The same for all operations of one pipeline.
     pub call_time: Timestamp,
     pub return_time: Timestamp,
     pub outcome: Outcome,

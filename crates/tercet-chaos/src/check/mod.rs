@@ -1,6 +1,7 @@
 //! Compares a history with the promises.
 
 mod linearizability;
+mod retry_order;
 mod search;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use rayon::prelude::*;
 use tercet_bench::statistics::add_count;
 
 use self::linearizability::{GroupResult, SearchConfig, check_group};
+use self::retry_order::find_overtaken_refusals;
 use crate::history::{GroupId, History, Operation, Outcome, Timestamp};
 use crate::model::{Command, SNAPSHOT};
 
@@ -69,6 +71,8 @@ pub enum ViolationKind {
     NotLinearizable,
     /// Linearizable only if one connection's operations are reordered.
     PipelineReordered,
+    /// A reply that clients retry was followed by an executed operation of its pipeline and slot.
+    RefusalOvertaken,
     CurrencyNotConserved,
     WriteWithoutQuorum,
     InvalidReply,
@@ -146,6 +150,10 @@ pub fn check_history(history: &History, config: &CheckConfig) -> Verdict {
             check_operation(operation, config)
                 .map(|kind| describe_violation(history, kind, operation)),
         );
+    }
+    for operation in find_overtaken_refusals(&history.operations) {
+        let violation = describe_violation(history, ViolationKind::RefusalOvertaken, operation);
+        verdict.violations.push(violation);
     }
     for (slot, times) in write_times {
         let gaps = find_gaps(times, &config.outages);

@@ -11,7 +11,7 @@ use tercet_testkit::Connection;
 
 use super::Recorder;
 use super::wire::{decode_outcome, encode_operation};
-use crate::history::{Commands, GroupId, Method, Operation, Outcome};
+use crate::history::{Commands, GroupId, Method, Operation, Outcome, Timestamp};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long [`Session::receive_replies`] waits for a silent server.
@@ -26,6 +26,8 @@ pub(super) struct Session<'a> {
     timeout: Duration,
     next_sequence: u32,
     output: Vec<u8>,
+    /// When the first operation in `output` was queued.
+    pipeline_time: Timestamp,
     /// Each operation without an outcome, with its reply count.
     pending: VecDeque<(Operation, usize)>,
     replies: Vec<Value>,
@@ -49,6 +51,7 @@ impl<'a> Session<'a> {
             timeout,
             next_sequence: 0,
             output: Vec::new(),
+            pipeline_time: 0,
             pending: VecDeque::new(),
             replies: Vec::new(),
             completed: Vec::new(),
@@ -93,6 +96,9 @@ impl<'a> Session<'a> {
     }
 
     pub fn enqueue(&mut self, group: GroupId, method: Method, commands: Commands) {
+        if self.output.is_empty() {
+            self.pipeline_time = self.recorder.get_time();
+        }
         let reply_count =
             encode_operation(self.recorder.run_id, group, method, &commands, &mut self.output);
         self.next_sequence += 1;
@@ -103,7 +109,7 @@ impl<'a> Session<'a> {
             node_index: self.node_index as u16,
             connection_id: self.connection_id,
             sequence: self.next_sequence,
-            call_time: self.recorder.get_time(),
+            call_time: self.pipeline_time,
             return_time: 0,
             outcome: Outcome::Unanswered,
         };

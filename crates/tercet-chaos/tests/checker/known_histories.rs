@@ -251,3 +251,20 @@ fn history_file_round_trips_and_a_truncated_one_is_refused() {
         assert!(History::read_file(file.path()).is_err());
     }
 }
+
+#[test]
+fn retryable_refusal_must_not_be_overtaken_within_its_pipeline() {
+    let find_after_refusal = |code: &str, later: Operation| {
+        let outcome = Outcome::Refused(code.to_owned());
+        let refused = build_operation(0..10, &[SetRegisterIfAbsent(1)], outcome);
+        find_violations(&[refused, Operation { connection_id: 0, sequence: 2, ..later }])
+    };
+    let take = build_success(0..10, TakeRegister, &[None]);
+    let unconfirmed = Operation { outcome: Outcome::Undetermined, ..take.clone() };
+    assert_eq!(find_after_refusal("CLUSTERDOWN", take.clone()), [RefusalOvertaken]);
+    assert_eq!(find_after_refusal("MOVED", unconfirmed), [RefusalOvertaken]);
+    assert_eq!(find_after_refusal("OOM", take.clone()), []);
+    let other_slot = Operation { group: GroupId { slot: 1, generation: 0 }, ..take };
+    assert_eq!(find_after_refusal("MOVED", other_slot), []);
+    assert_eq!(find_after_refusal("MOVED", build_success(11..12, TakeRegister, &[None])), []);
+}

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quanta::Instant;
-use tercet_commands::{BlockRequest, CommandError, CommandResult, CommandSpec, Handler, Outcome};
+use tercet_commands::{
+    BlockRequest, CommandError, CommandResult, CommandSpec, Handler, Outcome, find_command,
+};
 use tercet_log::Slot;
 use tercet_resp::ReplyWriter;
 
 use super::cross_slot::Aggregation;
-use crate::execution::{Execution, MissingKeys, OwnedCommand};
+use crate::execution::{Execution, MissingKeys, OwnedCommand, check_waiter_requirements};
 use crate::metadata::{Metadata, MetadataKey};
 use crate::node::Node;
 use crate::replication::read_clocks;
@@ -61,11 +63,16 @@ impl ServerContext<'_> {
         commands: &[&[OwnedCommand]],
     ) -> CommandResult<LockedSlot> {
         let slot = locked.slot;
+        let whole_key_read = find_command(b"dump").expect("DUMP is in the command table");
         for _ in 0..MAX_FETCH_ROUNDS {
             let mut missing_keys = MissingKeys::default();
             for command in commands.iter().copied().flatten() {
                 if command.slot == Some(slot) {
-                    missing_keys.add_command(&locked.table, command.spec, &command.get_arguments());
+                    let (spec, arguments) = (command.spec, command.get_arguments());
+                    missing_keys.add_command(&locked.table, spec, &arguments);
+                    check_waiter_requirements(&locked, spec, &arguments, |key| {
+                        missing_keys.add_command(&locked.table, whole_key_read, &[b"dump", key]);
+                    });
                 }
             }
             if missing_keys.is_empty() {
@@ -97,7 +104,7 @@ impl ServerContext<'_> {
         };
         let block_request = result.unwrap_or_else(|error| {
             self.reply.buffer.truncate(offset);
-            error.write_to(&mut self.reply);
+            self.write_error(error);
             None
         });
         if let (Some(request), Origin::Client) = (block_request, self.origin) {
@@ -105,6 +112,19 @@ impl ServerContext<'_> {
         }
         self.record_call(spec, arguments, offset, start);
         None
+    }
+
+    #[cold]
+    fn write_error(&mut self, mut error: CommandError) {
+        match self.origin {
+            Origin::Script => {}
+            // The rest of the transaction executes, so the client must not retry it (I7).
+            Origin::Transaction if error.is_retryable() && !self.execution.is_rolled_back() => {
+                error = format!("the command was not executed: {error}").into();
+            }
+            _ => self.session.record_operation_error(&error),
+        }
+        error.write_to(&mut self.reply);
     }
 
     /// Executes a command that has no keys, or keys in several slots.

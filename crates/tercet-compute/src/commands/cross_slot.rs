@@ -11,14 +11,14 @@ use tercet_log::Slot;
 use tercet_resp::hash_slot;
 
 use super::{ServerContext, make_coded_error, parse_integer};
-use crate::execution::{CommitDependency, OwnedCommand, make_unserved_error};
+use crate::execution::{CommitDependency, OwnedCommand};
 use crate::session::SessionState;
 use crate::slots::Access;
 use crate::worker::TimeSlice;
 
 /// How the replies for single keys combine into the command's reply.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Aggregation {
+pub(crate) enum Aggregation {
     Array,
     Sum,
     Ok,
@@ -26,7 +26,7 @@ pub(super) enum Aggregation {
 
 impl Aggregation {
     /// Returns `None` if the command cannot be split by key.
-    pub(super) fn from_command(spec: &CommandSpec) -> Option<Self> {
+    pub fn from_command(spec: &CommandSpec) -> Option<Self> {
         match spec.name {
             "mget" => Some(Self::Array),
             "del" | "unlink" | "exists" | "touch" => Some(Self::Sum),
@@ -118,10 +118,17 @@ impl ServerContext<'_> {
                 result = Err(dependency.describe_failure(self.node, error));
             }
         }
-        if let Err(error) = result {
-            return Err(self.convert_failure(error, results.has_written, slots.into_keys()));
+        match result {
+            Ok(()) => self.aggregate_replies(offset, results.reply_ranges, aggregation),
+            // The client must not retry by itself (I7).
+            Err(error) if results.has_written => {
+                self.session.has_unknown_outcome = true;
+                let message =
+                    format!("The write may take effect in only some of its slots: {error}");
+                Err(CommandError::UnknownOutcome(message.into()))
+            }
+            Err(error) => Err(error),
         }
-        self.aggregate_replies(offset, results.reply_ranges, aggregation)
     }
 
     async fn execute_slot_commands(
@@ -150,29 +157,6 @@ impl ServerContext<'_> {
         results.has_written |= self.execution.has_written();
         results.dependencies.extend(self.execution.finish()?);
         result
-    }
-
-    /// Returns the reply to a command that `error` interrupted.
-    fn convert_failure(
-        &mut self,
-        error: CommandError,
-        has_written: bool,
-        slots: impl Iterator<Item = Slot>,
-    ) -> CommandError {
-        let message = error.to_string();
-        if has_written {
-            // The client must not retry by itself (I7).
-            self.session.has_unknown_outcome = true;
-            return make_coded_error(format!(
-                "UNKNOWNOUTCOME The write may take effect in only some of its slots: {message}"
-            ));
-        }
-        if ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "BUSY"].iter().any(|code| message.starts_with(code))
-        {
-            // The client retries after the rest of its pipeline, which must not execute first.
-            slots.for_each(|slot| _ = self.session.refuse_slot(slot, make_unserved_error(slot)));
-        }
-        error
     }
 
     /// Replaces the single-key replies, which start at `offset`, with the command's reply.

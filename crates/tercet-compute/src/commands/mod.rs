@@ -26,6 +26,7 @@ use tercet_scripting::Invocation;
 pub(crate) use self::client::describe_client;
 pub(crate) use self::cluster::TopologyReplies;
 pub(crate) use self::context::{Origin, ServerContext};
+pub(crate) use self::cross_slot::Aggregation;
 pub(crate) use self::scripting::RunningScripts;
 pub(crate) use self::transaction::{QueuedTransaction, Watches, make_abort_error, queue_command};
 use crate::execution::{OwnedCommand, PublishScope};

@@ -9,7 +9,7 @@ use tercet_log::Slot;
 
 use super::{Origin, ServerContext, make_coded_error};
 use crate::execution::OwnedCommand;
-use crate::session::SessionState;
+use crate::session::{SessionState, SlotScope};
 use crate::slots::{Access, Slots, WatchFlag};
 use crate::worker::TimeSlice;
 
@@ -18,15 +18,9 @@ pub(crate) struct QueuedTransaction {
     pub(super) commands: Vec<OwnedCommand>,
     size_bytes: u64,
     pub access: Access,
+    pub scope: Option<SlotScope>,
     /// A command was rejected, so EXEC must fail.
     pub has_error: bool,
-}
-
-impl QueuedTransaction {
-    /// The slot of the first command that has one.
-    pub fn find_slot(&self) -> Option<Slot> {
-        self.commands.iter().find_map(|command| command.slot)
-    }
 }
 
 #[derive(Default)]
@@ -70,6 +64,7 @@ pub(crate) fn queue_command(state: &mut SessionState, command: OwnedCommand) -> 
         return Err(format!("transaction exceeds --max-request-buffer of {limit} bytes").into());
     }
     transaction.access = transaction.access.max(Access::from_command(command.spec));
+    transaction.scope = transaction.scope.max(SlotScope::from_command(command.spec, command.slot));
     transaction.commands.push(command);
     state.client.activity.transaction_length.add(1);
     state.client.activity.transaction_bytes.set(transaction.size_bytes);
@@ -162,7 +157,7 @@ impl ServerContext<'_> {
         transaction: &QueuedTransaction,
         watches: Option<&mut Watches>,
     ) -> CommandResult<bool> {
-        let slot = transaction.find_slot();
+        let slot = transaction.commands.iter().find_map(|command| command.slot);
         if transaction.commands.iter().any(|command| command.slot.or(slot) != slot) {
             return Err(CommandError::CrossSlot);
         }

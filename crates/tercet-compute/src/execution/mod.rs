@@ -23,7 +23,7 @@ use tercet_resp::ReplyWriter;
 pub(crate) use self::outbox::{Message, Outbox, PublishScope};
 pub(crate) use self::owned_command::OwnedCommand;
 pub(crate) use self::residency::MissingKeys;
-pub(crate) use self::waiter::{Waiter, WaiterState};
+pub(crate) use self::waiter::{Waiter, WaiterState, check_waiter_requirements};
 use crate::clients::ClientId;
 use crate::node::Node;
 use crate::replication::{ClockReading, CommitError, SlotLog};
@@ -96,7 +96,6 @@ pub(crate) struct Execution {
     pub is_no_touch: bool,
     is_serving_waiters: bool,
     is_rolled_back: bool,
-    pub rolled_back_slot: Option<Slot>,
     /// Set by FLUSHALL. The message is sent last, so that it follows the replies of earlier reads.
     pub invalidates_all_caches: bool,
     /// The undeclared key that the last command found not to be resident.
@@ -132,7 +131,6 @@ impl Execution {
             is_no_touch: false,
             is_serving_waiters: false,
             is_rolled_back: false,
-            rolled_back_slot: None,
             invalidates_all_caches: false,
             missed_key: None,
             keys_for_restart: None,
@@ -182,8 +180,14 @@ impl Execution {
         arguments: &[&[u8]],
         reply: &mut ReplyWriter,
     ) -> Outcome {
-        let table = &self.locked_slot.as_ref().expect("a slot is attached").table;
+        let locked = self.locked_slot.as_ref().expect("a slot is attached");
+        let table = &locked.table;
         let mut is_resident = true;
+        if !table.is_fully_resident() && !self.is_serving_waiters {
+            check_waiter_requirements(locked, spec, arguments, |key| {
+                (is_resident, self.missed_key) = (false, Some(key.to_vec()));
+            });
+        }
         let uses_partial_key = !table.is_fully_resident()
             && residency::check_requirements(table, spec, arguments, |_, _| is_resident = false);
         if !is_resident {
@@ -318,7 +322,6 @@ impl Execution {
     /// Undoes the writes, which costs a reload of the slot, and drops the deferred messages.
     pub fn roll_back(&mut self) {
         self.is_rolled_back = true;
-        self.rolled_back_slot = self.rolled_back_slot.or(self.get_slot());
         self.messages.clear();
         if self.has_written() || self.is_record_too_large() {
             self.effects.clear();

@@ -1,5 +1,6 @@
 //! Blocked commands. The connection that makes a key ready executes them under the slot lock that
 //! it already holds, so they are served in order and no other command takes their element.
+//! They cannot wait for a fetch then, so the keys that they need are fetched before the write.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,11 +8,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use tercet_commands::{AclCategories, Outcome};
+use tercet_commands::{AclCategories, CommandSpec, Outcome};
+use tercet_data::Residency;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::{CommitDependency, Execution, OwnedCommand};
 use crate::clients::{BlockState, Client};
+use crate::slots::{Access, LockedSlot};
 
 pub(crate) enum WaiterState {
     Waiting,
@@ -19,8 +22,8 @@ pub(crate) enum WaiterState {
         reply: Vec<u8>,
         dependency: Option<CommitDependency>,
     },
-    /// The connection must execute the command again itself, because the slot has moved or a key
-    /// is not resident.
+    /// The connection must execute the command again itself, because the slot has moved, or a stream
+    /// has expired while another is not resident.
     RetryRequested,
     Finished,
 }
@@ -48,6 +51,18 @@ impl Waiter {
         Arc::new(Self { sequence_number, keys, command, protocol, client, state })
     }
 
+    /// Calls `visit` for each key of the command, if it has several.
+    pub fn visit_linked_keys(&self, visit: impl FnMut(&[u8])) {
+        let (spec, arguments) = (self.command.spec, self.command.get_arguments());
+        if spec.get_keys(&arguments).nth(1).is_some() {
+            spec.get_keys(&arguments).for_each(visit);
+        }
+    }
+
+    fn is_stream_read(&self) -> bool {
+        self.command.spec.categories.contains(AclCategories::STREAM)
+    }
+
     pub fn is_waiting(&self) -> bool {
         matches!(*self.state.lock(), WaiterState::Waiting)
     }
@@ -66,6 +81,25 @@ impl Waiter {
     }
 }
 
+/// Calls `visit_missing` for each key that is not resident, and that a blocked command may need once
+/// the given command has executed.
+pub(crate) fn check_waiter_requirements(
+    locked: &LockedSlot,
+    spec: &CommandSpec,
+    arguments: &[&[u8]],
+    mut visit_missing: impl FnMut(&[u8]),
+) {
+    if let Some(observers) = &locked.observers
+        && Access::from_command(spec) != Access::Read
+    {
+        observers.visit_waiter_requirements(spec.get_keys(arguments), |key| {
+            if locked.table.get_residency(key) != Residency::Resident {
+                visit_missing(key);
+            }
+        });
+    }
+}
+
 impl Execution {
     /// Each command served gets its own record, which may add to `ready_keys`.
     pub(super) fn serve_waiters(&mut self, key: &[u8], ready_keys: &mut VecDeque<Vec<u8>>) {
@@ -74,7 +108,7 @@ impl Execution {
             min_sequence_number = waiter.sequence_number + 1;
             if self.retry_waiter(&waiter, ready_keys) {
                 self.get_observers().remove_waiter(&waiter);
-            } else if !waiter.command.spec.categories.contains(AclCategories::STREAM)
+            } else if !waiter.is_stream_read()
                 && self.with_transaction(|transaction| transaction.contains_key(key)) == Ok(false)
             {
                 // The other pops would fail too. Stopping makes a push cost O(elements), not
@@ -99,6 +133,8 @@ impl Execution {
         let dependency = self.append_record(ready_keys);
         *state = match outcome {
             Outcome::WouldBlock(_) => return false,
+            // Only an expiry skips the fetch, and it enables no pop.
+            Outcome::NotResident if !waiter.is_stream_read() => return false,
             Outcome::NotResident => WaiterState::RetryRequested,
             Outcome::Succeeded | Outcome::Failed => WaiterState::Served { reply, dependency },
         };

@@ -10,8 +10,8 @@ use tercet_commands::{
 use tercet_log::Slot;
 use tercet_resp::Protocol;
 
-use super::SessionState;
 use super::replies::ReplyQueue;
+use super::{SessionState, SlotScope};
 use crate::commands::{Origin, make_abort_error, queue_command};
 use crate::execution::{OwnedCommand, PublishScope};
 use crate::replication::ClockReading;
@@ -129,23 +129,14 @@ impl Batch {
         }
         let slot = spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?;
         if let Some(slot) = slot {
-            state.parking.check_refusal(slot)?;
+            state.refusals.check_slot(slot)?;
         }
-        if spec.flags.contains(CommandFlags::DENYOOM)
-            && let Err(error) = state.check_memory()
-        {
-            return Err(slot.and_then(|slot| state.node.find_redirect(slot)).unwrap_or(error));
-        }
-        if state.protocol == Protocol::Resp2 && state.client.is_subscribed() {
-            check_subscriber_command(spec)?;
-        }
-        if !spec.flags.contains(CommandFlags::ALLOW_BUSY)
-            && let Err(error) = state.check_node_busy()
-        {
-            return Err(match slot.or_else(|| state.transaction.as_ref()?.find_slot()) {
-                Some(slot) => state.refuse_slot(slot, error),
-                None => error,
-            });
+        if let Err(error) = check_node_state(state, spec, slot) {
+            let queued_scope = state.transaction.as_ref().and_then(|transaction| transaction.scope);
+            if let Some(scope) = SlotScope::from_command(spec, slot).or(queued_scope) {
+                state.refusals.record_error(scope, &error);
+            }
+            return Err(error);
         }
         Ok(slot)
     }
@@ -238,9 +229,26 @@ impl Batch {
             state.write_rejection(None, &error, &mut reply);
             None
         });
+        // A read that waits for a commit can still be refused together with an earlier one.
+        if dependency.as_ref().is_none_or(|dependency| dependency.is_write) {
+            replies.record_execution(SlotScope::One(slot));
+        }
         replies.finish_reply(offset, dependency, state.finish_command());
         true
     }
+}
+
+#[inline]
+fn check_node_state(state: &SessionState, spec: &CommandSpec, slot: Option<Slot>) -> CommandResult {
+    if spec.flags.contains(CommandFlags::DENYOOM)
+        && let Err(error) = state.check_memory()
+    {
+        return Err(slot.and_then(|slot| state.node.find_redirect(slot)).unwrap_or(error));
+    }
+    if state.protocol == Protocol::Resp2 && state.client.is_subscribed() {
+        check_subscriber_command(spec)?;
+    }
+    if spec.flags.contains(CommandFlags::ALLOW_BUSY) { Ok(()) } else { state.check_node_busy() }
 }
 
 fn check_subscriber_command(spec: &CommandSpec) -> CommandResult {

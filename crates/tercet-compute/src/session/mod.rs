@@ -10,6 +10,7 @@ mod blocking;
 mod dispatch;
 mod operation;
 mod parking;
+mod refusals;
 mod replies;
 mod state;
 
@@ -22,6 +23,7 @@ use tercet_resp::{Limits, Protocol, RequestParser};
 
 use self::dispatch::{Batch, Dispatch};
 use self::operation::{Completion, Operation};
+pub(crate) use self::refusals::SlotScope;
 use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::clients::{Client, Endpoints};
@@ -144,6 +146,7 @@ impl Session {
             self.replies.append_buffer(self.client.take_messages());
         }
         self.replies.poll_commits(&self.client.waker);
+        self.apply_late_refusals();
         if self.replies.is_empty() {
             self.replies.consume_output(0);
         }
@@ -216,6 +219,8 @@ impl Session {
                     state.arrival = self.arrival;
                     state.has_unknown_outcome |=
                         std::mem::take(&mut self.replies.has_unknown_outcome);
+                    state.operation_scope = state.find_scope(command.spec, command.slot);
+                    state.operation_scope.inspect(|&scope| self.replies.record_execution(scope));
                     self.operation = Some(operation::start(state, command, now));
                     self.poll_operation();
                     batch.command_start = Instant::now();
@@ -250,6 +255,19 @@ impl Session {
         self.replies.finish_reply(offset, dependency, is_suppressed);
         self.parser.set_limits(get_request_limits(&state));
         self.state = Some(state);
+        self.apply_late_refusals();
+    }
+
+    /// A running operation cannot be affected, since it would have prevented the refusal.
+    #[inline]
+    fn apply_late_refusals(&mut self) {
+        if !self.replies.late_refusals.is_empty()
+            && let Some(state) = &mut self.state
+        {
+            for (slot, error) in std::mem::take(&mut self.replies.late_refusals) {
+                state.refuse_slot(slot, error);
+            }
+        }
     }
 
     /// The client will send nothing more. Commands that need no waiting still execute.
@@ -320,14 +338,14 @@ impl Session {
     #[inline]
     pub fn handle_input_drained(&mut self) {
         if let Some(state) = &mut self.state
-            && state.parking.is_active()
-            && self.batch_end == BatchEnd::InputExhausted
+            && state.refusals.is_active()
+            && self.input.is_empty()
         {
-            if self.input.is_empty() && self.replies.is_empty() {
-                state.parking = Default::default();
+            if self.replies.is_empty() {
+                state.refusals = Default::default();
             } else {
                 let unsent_bytes = self.replies.get_unsent_length() as u64;
-                state.parking.expire_refusals(
+                state.refusals.expire_errors(
                     self.sent_bytes,
                     unsent_bytes,
                     read_clocks().monotonic,

@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 
-use tercet_commands::{CommandError, CommandFlags, CommandResult, Handler, ServerCommand};
+use tercet_commands::{CommandFlags, CommandResult, Handler, ServerCommand};
 use tercet_resp::ReplyWriter;
 
 use super::SessionState;
@@ -36,6 +36,7 @@ pub(super) fn start(
         let result = run_command(&mut state, command, now, &mut reply).await;
         let dependency = result.unwrap_or_else(|error| {
             reply.clear();
+            state.record_operation_error(&error);
             let writer = &mut ReplyWriter::new(&mut reply, state.protocol);
             state.write_rejection(Some(spec), &error, writer);
             None
@@ -75,7 +76,6 @@ async fn run_command(
             context.attach_slot(slot, access, &[std::slice::from_ref(&command)]).await?;
         } else if matches!(spec.handler, Handler::Server(Exec)) {
             context.execute_exec(spec, &arguments).await?;
-            record_rollback(state, &execution, reply);
             return finish_execution(state, &mut execution).await;
         }
         let block_request = context.execute_command(spec, &arguments).await;
@@ -89,7 +89,6 @@ async fn run_command(
             Box::pin(state.fetch_keys(slot, *keys)).await?;
             continue;
         }
-        record_rollback(state, &execution, reply);
         let Some((request, duration)) = block_request else {
             // A shard channel needs the slot's lease, but none of its data.
             let uses_data = !spec.flags.contains(CommandFlags::PUBSUB);
@@ -128,14 +127,4 @@ async fn finish_execution(
         return execution.finish();
     }
     execution.finish_without_stalling().await
-}
-
-/// A client retries a command that was rolled back with TRYAGAIN, so that is a refusal too.
-fn record_rollback(state: &mut SessionState, execution: &Execution, reply: &[u8]) {
-    if let Some(slot) = execution.rolled_back_slot
-        && reply.starts_with(b"-TRYAGAIN")
-    {
-        let message = String::from_utf8_lossy(reply[1..].trim_ascii_end()).into_owned();
-        state.refuse_slot(slot, CommandError::Coded(message.into()));
-    }
 }

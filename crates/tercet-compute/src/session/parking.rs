@@ -3,7 +3,6 @@
 //! Replies are ordered, so a parked command delays every later one on its connection. Waits are
 //! therefore short, and the commands of one pipeline share one timeout.
 
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
@@ -11,7 +10,7 @@ use std::time::Duration;
 
 use tercet_cluster::Placement;
 use tercet_commands::{CommandError, CommandResult};
-use tercet_log::{Slot, Time};
+use tercet_log::Slot;
 use tokio::sync::Semaphore;
 
 use super::SessionState;
@@ -28,8 +27,6 @@ const PARK_TIMEOUT: Duration = Duration::from_millis(150);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A slot that has been unserved for this long is not in a handoff, so its commands do not park.
 const LONG_INTERRUPTION: Duration = Duration::from_secs(1);
-/// A multiplexed connection may never be idle, so a refusal ends this long after it was sent.
-const MAX_PIPELINE_DURATION: Duration = Duration::from_millis(500);
 const REFUSAL_DELAY: Duration = Duration::from_millis(5);
 /// Each occupies a connection of its client's pool, which other slots need too.
 const MAX_DELAYED_REFUSALS: usize = 64;
@@ -37,65 +34,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// For waits that a wake-up ends, this only bounds how late a timeout is noticed.
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-type Refusals = BTreeMap<Slot, CommandError>;
-
-/// The waits and refusals of a connection's current pipeline.
-///
-/// Clients retry a refused command after the rest of its pipeline. Executing that rest, once the
-/// slot is served, would reorder their writes.
-#[derive(Default)]
-pub(super) struct Parking {
-    has_timed_out: bool,
-    refusals: Refusals,
-    expiring: Option<Box<ExpiringRefusals>>,
-}
-
-struct ExpiringRefusals {
-    refusals: Refusals,
-    /// The length of the connection's output that includes their errors.
-    output_end: u64,
-    send_time: Option<Time>,
-}
-
-impl Parking {
-    #[inline]
-    pub fn is_active(&self) -> bool {
-        !self.refusals.is_empty() || self.expiring.is_some()
-    }
-
-    #[inline]
-    pub fn check_refusal(&self, slot: Slot) -> CommandResult {
-        let refusal =
-            self.refusals.get(&slot).or_else(|| self.expiring.as_ref()?.refusals.get(&slot));
-        refusal.cloned().map_or(Ok(()), Err)
-    }
-
-    /// Call only when every received request has been dispatched, so that a slow command does not
-    /// end its own pipeline. `sent_bytes` counts from the start of the connection.
-    pub fn expire_refusals(&mut self, sent_bytes: u64, unsent_bytes: u64, now: Time) {
-        let expiring = self.expiring.get_or_insert_with(|| {
-            let refusals = std::mem::take(&mut self.refusals);
-            Box::new(ExpiringRefusals {
-                refusals,
-                output_end: sent_bytes + unsent_bytes,
-                send_time: None,
-            })
-        });
-        if sent_bytes >= expiring.output_end
-            && now > *expiring.send_time.get_or_insert(now) + MAX_PIPELINE_DURATION
-        {
-            (self.expiring, self.has_timed_out) = (None, false);
-        }
-    }
-}
-
 impl SessionState {
-    /// Refuses the rest of the pipeline's commands for `slot` with `error`, which it returns.
-    pub fn refuse_slot(&mut self, slot: Slot, error: CommandError) -> CommandError {
-        self.parking.refusals.insert(slot, error.clone());
-        error
-    }
-
     /// Waits until a command may execute on `slot`. If the caller `holds_other_slot`, the wait for
     /// the lock times out too, which resolves deadlocks.
     pub async fn acquire_slot(
@@ -105,7 +44,7 @@ impl SessionState {
         holds_other_slot: bool,
     ) -> CommandResult<LockedSlot> {
         let node = self.node;
-        self.parking.check_refusal(slot)?;
+        self.refusals.check_slot(slot)?;
         while access != Access::Read && node.get_memory_state() == MemoryState::Evicting {
             wait_for_wakeup(RETRY_INTERVAL).await;
             self.check_connected_after_delay()?;
@@ -155,9 +94,9 @@ impl SessionState {
                 AdmissionError::DiskFull => return Err(CommandError::DiskFull { slot }),
             };
             if let Some(timeout) = timeout
-                && (self.parking.has_timed_out || now >= *start_time.get_or_insert(now) + timeout)
+                && (self.refusals.has_timed_out || now >= *start_time.get_or_insert(now) + timeout)
             {
-                self.parking.has_timed_out = true;
+                self.refusals.has_timed_out = true;
                 let error = match admission_error {
                     AdmissionError::NoLease | AdmissionError::NoQuorum => {
                         CommandError::ClusterDown { slot }
@@ -235,28 +174,4 @@ async fn wait_for_wakeup(timeout: Duration) {
         false => timer.as_mut().poll(context),
     })
     .await;
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_refusal_expires_only_after_its_error_was_sent() {
-        let time = |milliseconds| Time(0) + Duration::from_millis(milliseconds);
-        let get_refused =
-            |parking: &Parking| [1, 2].map(|slot| parking.check_refusal(slot).is_err());
-        let mut parking = Parking::default();
-        parking.refusals.insert(1, make_unserved_error(1));
-        parking.expire_refusals(0, 100, time(0));
-        parking.expire_refusals(50, 50, time(5000));
-        parking.expire_refusals(100, 0, time(6000));
-        parking.refusals.insert(2, make_unserved_error(2));
-        assert_eq!(get_refused(&parking), [true, true]);
-        parking.expire_refusals(200, 0, time(6501));
-        parking.expire_refusals(200, 0, time(6502));
-        assert_eq!(get_refused(&parking), [false, true]);
-        parking.expire_refusals(200, 0, time(7003));
-        assert!(!parking.is_active());
-    }
 }

@@ -1,13 +1,17 @@
 //! A connection's output: encoded replies, released in order as the records they depend on commit.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::task::{Poll, Waker};
 
+use tercet_commands::CommandError;
+use tercet_log::Slot;
 use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Protocol, ReplyWriter};
 
+use super::SlotScope;
 use crate::execution::CommitDependency;
+use crate::replication::CommitError;
 use crate::statistics::Total;
 use crate::worker::Worker;
 
@@ -28,6 +32,7 @@ struct PendingReply {
     /// The offset of the first reply of the same batch.
     batch_offset: usize,
     dependency: CommitDependency,
+    sequence_number: u64,
 }
 
 pub(super) struct ReplyQueue {
@@ -37,6 +42,13 @@ pub(super) struct ReplyQueue {
     sent_length: usize,
     batch_offset: usize,
     pending: VecDeque<PendingReply>,
+    next_sequence_number: u64,
+    /// The pending replies of commands that wrote nothing.
+    pending_read_count: usize,
+    /// While there are such replies, `next_sequence_number` at the latest execution in each scope.
+    last_executions: BTreeMap<SlotScope, u64>,
+    /// The retryable errors that have replaced replies. They must refuse the next commands.
+    pub late_refusals: BTreeMap<Slot, CommandError>,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
 }
@@ -49,6 +61,10 @@ impl ReplyQueue {
             sent_length: 0,
             batch_offset: 0,
             pending: VecDeque::new(),
+            next_sequence_number: 0,
+            pending_read_count: 0,
+            last_executions: BTreeMap::new(),
+            late_refusals: BTreeMap::new(),
             has_unknown_outcome: false,
         }
     }
@@ -100,8 +116,23 @@ impl ReplyQueue {
         if let Some(dependency) = dependency {
             self.worker.statistics.add(Total::DelayedReads, (!dependency.is_write).into());
             let range = offset..self.buffer.len();
-            let batch_offset = self.batch_offset;
-            self.pending.push_back(PendingReply { range, batch_offset, dependency });
+            let (batch_offset, sequence_number) = (self.batch_offset, self.next_sequence_number);
+            self.next_sequence_number += 1;
+            self.pending_read_count += usize::from(!dependency.is_write);
+            self.pending.push_back(PendingReply {
+                range,
+                batch_offset,
+                dependency,
+                sequence_number,
+            });
+        }
+    }
+
+    /// Call before the reply of a command that a retry of an earlier one in `scope` must not follow.
+    #[inline]
+    pub fn record_execution(&mut self, scope: SlotScope) {
+        if self.pending_read_count > 0 {
+            self.last_executions.insert(scope, self.next_sequence_number);
         }
     }
 
@@ -136,12 +167,17 @@ impl ReplyQueue {
                 Poll::Ready(Ok(())) => {
                     if dependency.is_write {
                         prefetcher.add_committed_slot(slots, dependency.log.slot());
+                    } else {
+                        self.pending_read_count -= 1;
                     }
                     self.pending.pop_front();
                 }
                 Poll::Ready(Err(_)) => self.replace_failed_replies(waker),
                 Poll::Pending => break,
             }
+        }
+        if self.pending_read_count == 0 && !self.last_executions.is_empty() {
+            self.last_executions.clear();
         }
     }
 
@@ -151,24 +187,51 @@ impl ReplyQueue {
         let old_buffer = std::mem::take(&mut self.buffer);
         let mut copied_length = std::mem::take(&mut self.sent_length);
         self.batch_offset = 0;
-        for PendingReply { range, dependency, .. } in std::mem::take(&mut self.pending) {
+        let mut refusals = BTreeMap::new();
+        for reply in std::mem::take(&mut self.pending) {
+            let PendingReply { range, dependency, .. } = &reply;
             self.buffer.extend_from_slice(&old_buffer[copied_length..range.start]);
             copied_length = range.end;
-            let offset = self.buffer.len();
-            if let Poll::Ready(Err(error)) = dependency.poll_commit(waker) {
-                self.has_unknown_outcome |= dependency.is_write;
-                if !range.is_empty() {
-                    let error = dependency.describe_failure(self.worker.node, error);
-                    error.write_to(&mut self.get_writer(Protocol::Resp2));
-                    self.worker.statistics.record_error(&self.buffer[offset..]);
+            let (offset, slot) = (self.buffer.len(), dependency.log.slot());
+            let error = match (refusals.get(&slot), dependency.poll_commit(waker)) {
+                (Some(refusal), _) => CommandError::clone(refusal),
+                (None, Poll::Ready(Err(error))) => self.describe_failure(&reply, error),
+                (None, _) => {
+                    self.buffer.extend_from_slice(&old_buffer[range.clone()]);
+                    let range = offset..self.buffer.len();
+                    self.pending.push_back(PendingReply { range, batch_offset: offset, ..reply });
+                    continue;
                 }
-            } else {
-                self.buffer.extend_from_slice(&old_buffer[range]);
-                let range = offset..self.buffer.len();
-                self.pending.push_back(PendingReply { range, batch_offset: offset, dependency });
+            };
+            self.has_unknown_outcome |= dependency.is_write;
+            self.pending_read_count -= usize::from(!dependency.is_write);
+            if !range.is_empty() {
+                error.write_to(&mut self.get_writer(Protocol::Resp2));
+                self.worker.statistics.record_error(&self.buffer[offset..]);
+            }
+            if error.is_retryable() {
+                refusals.insert(slot, error);
             }
         }
         self.buffer.extend_from_slice(&old_buffer[copied_length..]);
+        self.late_refusals.append(&mut refusals);
+    }
+
+    /// The error is retryable only if every later command on the slot can still be refused.
+    fn describe_failure(&self, reply: &PendingReply, error: CommitError) -> CommandError {
+        let error = reply.dependency.describe_failure(self.worker.node, error);
+        let slot = reply.dependency.log.slot();
+        let has_later_execution = [SlotScope::One(slot), SlotScope::All].iter().any(|scope| {
+            self.last_executions.get(scope).is_some_and(|&number| number > reply.sequence_number)
+        });
+        if !error.is_retryable() || !has_later_execution {
+            return error;
+        }
+        let message = format!(
+            "The command changed nothing, but its result depends on an unconfirmed write to slot \
+             {slot}, and later commands of its pipeline may take effect"
+        );
+        CommandError::UnknownOutcome(message.into())
     }
 
     /// The bytes that may be sent now.

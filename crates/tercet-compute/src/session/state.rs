@@ -7,7 +7,7 @@ use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Ha
 use tercet_log::Slot;
 use tercet_resp::{Protocol, ReplyWriter};
 
-use super::parking::Parking;
+use super::refusals::{Refusals, SlotScope};
 use crate::acl::User;
 use crate::clients::Client;
 use crate::commands::{Origin, QueuedTransaction, Watches};
@@ -50,7 +50,8 @@ pub(crate) struct SessionState {
     pub caching_command_count: u8,
     /// A clock reading taken after the current operation's request arrived.
     pub arrival: ClockReading,
-    pub(super) parking: Parking,
+    pub(super) refusals: Refusals,
+    pub(super) operation_scope: Option<SlotScope>,
     /// When the current command was dispatched, an earlier reply was waiting for a commit.
     pub(super) has_pending_commits: bool,
     /// The current operation has ended a subscription.
@@ -77,7 +78,8 @@ impl SessionState {
             tracking: None,
             caching_command_count: 0,
             arrival: read_clocks(),
-            parking: Parking::default(),
+            refusals: Refusals::default(),
+            operation_scope: None,
             has_pending_commits: false,
             has_unsubscribed: false,
             has_unknown_outcome: false,
@@ -168,7 +170,7 @@ impl SessionState {
     /// The case of [`Self::acquire_slot`] that needs no wait and no error.
     #[inline]
     pub fn try_acquire_for_read(&self, slot: Slot) -> Option<LockedSlot> {
-        self.parking.check_refusal(slot).ok()?;
+        self.refusals.check_slot(slot).ok()?;
         self.node.slots.try_admit(slot, Access::Read, self.arrival, &self.client.waker).ok()
     }
 

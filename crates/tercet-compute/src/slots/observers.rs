@@ -19,6 +19,8 @@ pub(crate) struct Observers {
     watches: HashMap<Vec<u8>, SmallVec<[WatchFlag; 2]>>,
     /// Each key's blocked commands, by the sequence number of their registration.
     waiters: HashMap<Vec<u8>, BTreeMap<u64, Arc<Waiter>>>,
+    /// The keys of the blocked commands that have several, each with the number of its uses.
+    linked_keys: HashMap<Vec<u8>, usize>,
     pub tracked_keys: TrackedKeys,
 }
 
@@ -50,15 +52,41 @@ impl Observers {
             let waiters = self.waiters.entry(key.clone()).or_default();
             waiters.insert(waiter.sequence_number, waiter.clone());
         }
+        waiter.visit_linked_keys(|key| *self.linked_keys.entry(key.to_vec()).or_default() += 1);
     }
 
+    /// Does nothing if `waiter` is not registered.
     pub fn remove_waiter(&mut self, waiter: &Waiter) {
+        let mut was_registered = false;
         for key in &waiter.keys {
             let Some(waiters) = self.waiters.get_mut(key) else { continue };
-            waiters.remove(&waiter.sequence_number);
+            was_registered |= waiters.remove(&waiter.sequence_number).is_some();
             if waiters.is_empty() {
                 self.waiters.remove(key);
             }
+        }
+        if was_registered {
+            waiter.visit_linked_keys(|key| match self.linked_keys.get_mut(key) {
+                Some(use_count @ 2..) => *use_count -= 1,
+                _ => _ = self.linked_keys.remove(key),
+            });
+        }
+    }
+
+    /// Calls `visit` for each key that blocked commands may need after a write to `keys`. Serving
+    /// one can enable another, so this includes all linked keys of the slot.
+    pub fn visit_waiter_requirements<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        mut visit: impl FnMut(&[u8]),
+    ) {
+        let mut has_waiters = false;
+        for key in keys.filter(|&key| self.waiters.contains_key(key)) {
+            has_waiters = true;
+            visit(key);
+        }
+        if has_waiters {
+            self.linked_keys.keys().for_each(|key| visit(key));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tercet_testkit::Cluster;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
 
 use crate::support::{Client, drain_owner, start_single_node};
 
@@ -104,4 +104,64 @@ fn record_that_is_logged_on_the_offload_thread_serves_waiters_and_publishes_even
     subscriber.assert_received(
         "['message', '__keyspace@0__:q', 'rpush'] | ['message', '__keyspace@0__:q', 'lpop']",
     );
+}
+
+#[test]
+fn waiter_keeps_its_turn_when_its_other_keys_are_evicted() {
+    let cluster = start_single_node();
+    let mut writer = Client::connect_to_first(&cluster);
+    let value = "x".repeat(20_000);
+    let script = "redis.call(\"RPUSH\", \"{q}a\", 1) return redis.call(\"LLEN\", \"{q}a\")";
+    // Each case has blocked commands, and a pipeline whose last command must find nothing.
+    let cases: [(&[&str], &str, &str); 5] = [
+        (&["BLMOVE {q}a {q}list LEFT LEFT 0"], "RPUSH {q}a 1\nLPOP {q}a", "1 | null"),
+        (
+            &["BLMOVE {q}a {q}list LEFT LEFT 0"],
+            &format!("EVAL '{script}' 0\nLPOP {{q}}a"),
+            "1 | null",
+        ),
+        (
+            &["BRPOPLPUSH {q}a {q}list 0"],
+            "MULTI\nRPUSH {q}a 1\nEXEC\nLPOP {q}a",
+            "+OK | +QUEUED | [1] | null",
+        ),
+        (
+            &["BRPOPLPUSH {q}a {q}b 0", "BRPOPLPUSH {q}b {q}list 0"],
+            "RPUSH {q}a 1\nLPOP {q}b",
+            "1 | null",
+        ),
+        (
+            &["XREADGROUP GROUP g first BLOCK 0 STREAMS {q}stream {q}s > >"],
+            "XADD {q}s 1-1 f v\nXREADGROUP GROUP g second STREAMS {q}s >",
+            "'1-1' | null",
+        ),
+    ];
+    writer.assert_replies(
+        &format!("RPUSH {{q}}list {value}\nXADD {{q}}stream 1-1 f {value}"),
+        "1 | '1-1'",
+    );
+    writer.assert_replies(
+        "XGROUP CREATE {q}stream g $\nXGROUP CREATE {q}s g $ MKSTREAM",
+        "+OK | +OK",
+    );
+    for (blocked_commands, pipeline, expected) in cases {
+        let start_waiter = |command: &&str| {
+            let mut waiter = Client::connect_to_first(&cluster);
+            waiter.send(command);
+            waiter
+        };
+        let waiters = Vec::from_iter(blocked_commands.iter().map(start_waiter));
+        writer.wait_for_blocked_clients(waiters.len());
+        writer.assert_replies("CONFIG SET maxmemory 1", "+OK");
+        wait_until("the values are evicted", DEFAULT_TIMEOUT, || {
+            writer.read_info_counter("used_memory_dataset") < 10_000
+        });
+        writer.assert_replies("CONFIG SET maxmemory 0", "+OK");
+        // The first key is resident again, so that the pipeline itself waits for no fetch.
+        writer.call("XLEN {q}s");
+        writer.assert_replies(pipeline, expected);
+        for mut waiter in waiters {
+            assert_eq!(waiter.receive().as_error(), None);
+        }
+    }
 }

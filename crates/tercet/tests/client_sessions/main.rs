@@ -7,6 +7,7 @@ mod keyspace;
 mod protocol;
 mod pubsub;
 mod residency;
+mod retry_order;
 mod scripts;
 mod security;
 mod support;

@@ -24,7 +24,7 @@ fn start_uncommitted_increment(cluster: &Cluster) -> Client {
 }
 
 /// SIGSTOP takes effect asynchronously, which on a loaded machine leaves time for a commit.
-fn pause_all_threads(cluster: &Cluster, index: NodeIndex) {
+pub fn pause_all_threads(cluster: &Cluster, index: NodeIndex) {
     cluster.pause(index);
     wait_until("every thread is stopped", DEFAULT_TIMEOUT, || {
         let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.node(index).pid)).unwrap();
@@ -35,7 +35,7 @@ fn pause_all_threads(cluster: &Cluster, index: NodeIndex) {
     });
 }
 
-fn resume_storage(cluster: &Cluster) {
+pub fn resume_storage(cluster: &Cluster) {
     cluster.find_nodes(Role::Storage).into_iter().for_each(|index| cluster.resume(index));
 }
 

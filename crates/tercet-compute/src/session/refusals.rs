@@ -1,0 +1,166 @@
+//! Keeps a client's retry from reordering its pipeline.
+//!
+//! Clients retry a refused command after the rest of its pipeline. So a retryable error is sent only
+//! if no later command has started on its slot, and it then refuses the later ones too.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
+use tercet_log::{Slot, Time};
+
+use super::SessionState;
+use crate::commands::Aggregation;
+use crate::slots::Access;
+
+/// A multiplexed connection may never be idle, so a refusal ends this long after it was sent.
+const MAX_PIPELINE_DURATION: Duration = Duration::from_millis(500);
+
+/// The slots on which a command is ordered with the rest of its pipeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SlotScope {
+    One(Slot),
+    All,
+}
+
+impl SlotScope {
+    /// Returns `None` for a command that has no keys and changes none.
+    pub fn from_command(spec: &CommandSpec, slot: Option<Slot>) -> Option<Self> {
+        slot.map(Self::One).or_else(|| {
+            let may_write = Access::from_command(spec) != Access::Read;
+            (may_write || Aggregation::from_command(spec).is_some()).then_some(Self::All)
+        })
+    }
+}
+
+type Errors = BTreeMap<SlotScope, CommandError>;
+
+/// The refusals of a connection's current pipeline.
+#[derive(Default)]
+pub(super) struct Refusals {
+    /// A command of the pipeline has waited for its whole timeout, so the others do not wait.
+    pub has_timed_out: bool,
+    errors: Errors,
+    expiring: Option<Box<ExpiringRefusals>>,
+}
+
+struct ExpiringRefusals {
+    errors: Errors,
+    /// The length of the connection's output that includes `errors`.
+    output_end: u64,
+    send_time: Option<Time>,
+}
+
+impl Refusals {
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        !self.errors.is_empty() || self.expiring.is_some()
+    }
+
+    #[inline]
+    pub fn check_slot(&self, slot: Slot) -> CommandResult {
+        if !self.is_active() {
+            return Ok(());
+        }
+        self.find_error(SlotScope::One(slot)).cloned().map_or(Ok(()), Err)
+    }
+
+    fn find_error(&self, scope: SlotScope) -> Option<&CommandError> {
+        let mut maps = std::iter::once(&self.errors)
+            .chain(self.expiring.as_ref().map(|expiring| &expiring.errors));
+        maps.find_map(|errors| errors.get(&scope).or_else(|| errors.get(&SlotScope::All)))
+    }
+
+    /// Refuses the rest of the pipeline's commands in `scope`, if clients retry `error`.
+    pub fn record_error(&mut self, scope: SlotScope, error: &CommandError) {
+        // A refusal that renewed itself would never end on a multiplexed connection.
+        if !error.is_retryable() || self.find_error(scope).is_some() {
+            return;
+        }
+        let error = match (scope, error) {
+            (SlotScope::All, CommandError::Moved { .. } | CommandError::ClusterDown { .. }) => {
+                CommandError::TryAgain("An earlier command of the pipeline was refused".into())
+            }
+            _ => error.clone(),
+        };
+        self.errors.insert(scope, error);
+    }
+
+    /// Call only when all received input has been dispatched, so that a slow command does not end
+    /// its own pipeline. `sent_bytes` counts from the start of the connection.
+    pub fn expire_errors(&mut self, sent_bytes: u64, unsent_bytes: u64, now: Time) {
+        let expiring = self.expiring.get_or_insert_with(|| {
+            let errors = std::mem::take(&mut self.errors);
+            let output_end = sent_bytes + unsent_bytes;
+            Box::new(ExpiringRefusals { errors, output_end, send_time: None })
+        });
+        if sent_bytes >= expiring.output_end
+            && now > *expiring.send_time.get_or_insert(now) + MAX_PIPELINE_DURATION
+        {
+            (self.expiring, self.has_timed_out) = (None, false);
+        }
+    }
+}
+
+impl SessionState {
+    /// Refuses the rest of the pipeline's commands for `slot` with `error`, which it returns.
+    pub fn refuse_slot(&mut self, slot: Slot, error: CommandError) -> CommandError {
+        self.refusals.record_error(SlotScope::One(slot), &error);
+        error
+    }
+
+    /// The scope of a request, which for EXEC is that of the queued commands.
+    pub(super) fn find_scope(&self, spec: &CommandSpec, slot: Option<Slot>) -> Option<SlotScope> {
+        match (spec.handler, &self.transaction) {
+            (Handler::Server(ServerCommand::Exec), Some(transaction)) => transaction.scope,
+            _ => SlotScope::from_command(spec, slot),
+        }
+    }
+
+    /// Call for each error that becomes the reply to the current operation.
+    pub fn record_operation_error(&mut self, error: &CommandError) {
+        if let Some(scope) = self.operation_scope {
+            self.refusals.record_error(scope, error);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_refused(refusals: &Refusals) -> [bool; 2] {
+        [1, 2].map(|slot| refusals.check_slot(slot).is_err())
+    }
+
+    #[test]
+    fn each_refusal_expires_only_after_its_error_was_sent() {
+        let time = |milliseconds| Time(0) + Duration::from_millis(milliseconds);
+        let mut refusals = Refusals::default();
+        refusals.record_error(SlotScope::One(1), &CommandError::NotResident);
+        refusals.expire_errors(0, 100, time(0));
+        refusals.expire_errors(50, 50, time(5000));
+        refusals.expire_errors(100, 0, time(6000));
+        for slot in [1, 2] {
+            refusals.record_error(SlotScope::One(slot), &CommandError::NotResident);
+        }
+        assert_eq!(get_refused(&refusals), [true, true]);
+        refusals.expire_errors(200, 0, time(6501));
+        refusals.expire_errors(200, 0, time(6502));
+        assert_eq!(get_refused(&refusals), [false, true]);
+        refusals.expire_errors(200, 0, time(7003));
+        assert!(!refusals.is_active());
+    }
+
+    #[test]
+    fn only_retryable_errors_refuse_and_a_redirect_stays_with_its_slot() {
+        let mut refusals = Refusals::default();
+        refusals.record_error(SlotScope::All, &CommandError::OutOfMemory);
+        assert_eq!(get_refused(&refusals), [false, false]);
+        let redirect = CommandError::Moved { slot: 1, host: "host".into(), port: 1 };
+        refusals.record_error(SlotScope::One(1), &redirect);
+        refusals.record_error(SlotScope::All, &redirect);
+        assert_eq!(refusals.check_slot(1), Err(redirect));
+        assert!(matches!(refusals.check_slot(2), Err(CommandError::TryAgain(_))));
+    }
+}
