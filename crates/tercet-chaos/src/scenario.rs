@@ -60,6 +60,7 @@ pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("late-appends", Available, "one-way:compute-0@0s+15s pause:compute-0@200ms+15s"),
     ("kill-all", NoQuorum, "kill:all@0s+1s"),
     ("kill-two-zones", NoQuorum, "kill:zone-a@0s kill:zone-b@0s+11s"),
+    ("pause-storage-quorum", NoQuorum, "pause:storage-0@0s+5s pause:storage-1@0s+5s"),
     ("pause-zone", Available, "pause:leader-zone@0s"),
     ("repeated-takeover", Available, "pause:compute-0@0s kill:compute-1@1600ms"),
     ("restart-during-zone-loss", MayBeUnavailable, "kill:zone-a@0s kill:storage-1@4s+200ms"),

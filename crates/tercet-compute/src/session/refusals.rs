@@ -77,11 +77,12 @@ impl Refusals {
         if !error.is_retryable() || self.find_error(scope).is_some() {
             return;
         }
-        let error = match (scope, error) {
-            (SlotScope::All, CommandError::Moved { .. } | CommandError::ClusterDown { .. }) => {
+        // `error` may name a slot, and MOVED would redirect the others.
+        let error = match scope {
+            SlotScope::One(_) => error.clone(),
+            SlotScope::All => {
                 CommandError::TryAgain("An earlier command of the pipeline was refused".into())
             }
-            _ => error.clone(),
         };
         self.errors.insert(scope, error);
     }

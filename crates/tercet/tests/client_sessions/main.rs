@@ -4,6 +4,7 @@ mod blocking;
 mod cross_slot;
 mod introspection;
 mod keyspace;
+mod owner_change;
 mod protocol;
 mod pubsub;
 mod residency;

@@ -68,7 +68,7 @@ fn refused_command_on_all_slots_refuses_the_rest_of_its_pipeline() {
     client.send(&format!("FLUSHALL\nSCRIPT KILL\n{padding}SET k 1"));
     client.assert_received("-BUSY... | +OK");
     (0..5000).for_each(|_| drop(client.receive()));
-    client.assert_received("-BUSY...");
+    client.assert_received("-TRYAGAIN...");
     script_client.assert_received("-ERR...");
     client.assert_replies("SET k 1", "+OK");
 }
