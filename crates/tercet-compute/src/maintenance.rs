@@ -16,7 +16,7 @@ use crate::node::Node;
 use crate::pubsub::Bus;
 use crate::replication::{read_clocks, read_time};
 use crate::server::ClientListener;
-use crate::slots::{Access, Obstacle};
+use crate::slots::{Access, AdmissionError};
 use crate::statistics::Total;
 use crate::worker::{TimeSlice, Worker};
 
@@ -137,7 +137,12 @@ async fn close_connections_without_leases(node: &'static Node) {
         let has_no_lease = served_slots.peek().is_some()
             && served_slots.all(|slot| {
                 let result = node.slots.try_admit(slot, Access::Read, check_start, Waker::noop());
-                matches!(result, Err(Obstacle::NoLease | Obstacle::NoQuorum | Obstacle::Stalled))
+                matches!(
+                    result,
+                    Err(AdmissionError::NoLease
+                        | AdmissionError::NoQuorum
+                        | AdmissionError::Stalled)
+                )
             });
         failed_check_count = if has_no_lease { failed_check_count + 1 } else { 0 };
         if failed_check_count == MAX_FAILED_LEASE_CHECKS {

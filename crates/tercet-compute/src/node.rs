@@ -127,8 +127,11 @@ impl Node {
         let topology = self.controller.get_topology();
         let id = self.ownership.served_epochs.find_owner(slot, topology.slots.get(slot)?)?.node;
         let (host, port) = split_address(&topology.compute_nodes.get(&id)?.address);
-        (id != self.ownership.node_id)
-            .then(|| CommandError::Coded(format!("MOVED {slot} {host}:{port}").into()))
+        (id != self.ownership.node_id).then(|| CommandError::Moved {
+            slot,
+            host: host.into(),
+            port,
+        })
     }
 }
 

@@ -135,8 +135,8 @@ impl ServerContext<'_> {
             }
         }
         result.map_err(|error| match (self.origin, access) {
-            (Origin::Client, Access::Read) if error.to_string().starts_with("MOVED") => {
-                CommandError::Coded("TRYAGAIN A slot moved during the command".into())
+            (Origin::Client, Access::Read) if matches!(error, CommandError::Moved { .. }) => {
+                CommandError::TryAgain("A slot moved during the command".into())
             }
             (Origin::Client, Access::Read) => error,
             // Something may have been written, so the client must not retry by itself (I7).

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use tercet_data::SlotTable;
 use tercet_log::{SLOT_COUNT, Slot, Time};
 
-pub(crate) use self::admission::{Access, AdmissionError, AdmissionError as Obstacle, LockedSlot};
+pub(crate) use self::admission::{Access, AdmissionError, LockedSlot};
 use self::empty::EmptySlots;
 pub(crate) use self::lock::TaskLock;
 use self::lock::TaskLockGuard;
