@@ -107,3 +107,34 @@ Not built:
 For sizing, the game workload ran for 4 s at 150,000 operations per second, with 200,000 players, at a load
 average above 60. The servers did 26,800 operations per CPU-second without credentials, and 27,000 with
 mutual TLS between nodes. That is one run each, and too noisy to give the cost of TLS.
+
+## The importer as a replica
+
+**Problem.** A primary counts any replica that has sent an acknowledgement lately for
+`min-replicas-to-write`, whatever the offset. The importer thus kept an isolated primary writable. A
+shutdown also waited 10 s for its offset, which stayed at 0.
+
+| Option | Verdict |
+|---|---|
+| Acknowledge what Tercet has committed | Ends the wait at shutdown. But the importer still counts, now for `WAIT` too, and a failover of the source discards what only the importer has |
+| Acknowledge rarely | It counts for 10 s after each acknowledgement, and is dropped after 60 s without one |
+| `SYNC`, which needs no acknowledgement | Cannot resume, and has no offset for the cut-over |
+| Disconnect when the real replicas are too few | Lets writes through until the next poll |
+| **Follow a replica of such a primary, and disconnect from a node that shuts down** | Offsets are the same along the chain. Both conditions are in `INFO`, so no new permission is needed |
+
+A replica cannot insert `SELECT` into its stream, so the importer now reads `repl-stream-db` from the snapshot.
+
+## Delivery times
+
+The stopped clock was also the clock of consumer groups, and `XCLAIM` replaces a time in the future by the
+present. Every delivery during an import thus got the time of the import's start less 60 s, and so did every
+consumer. Groups now use the running clock. `--verify` had left these times out, in the belief that Redis does
+not replicate them. It omits only a consumer's second read of its own pending entries.
+
+## The failover test
+
+The test of a source failover repeated its `CLUSTER FAILOVER`, since Valkey sometimes ignored it. Without the
+repetition, 4 of 34 runs failed. In their logs the primary never saw a request. The test had waited until
+every node listed three replicas, but gossip carries only a node's role; the replica's primary comes in the
+replica's own next ping, 3.8 s after the request in one run. The test now waits for that, and asks once: 42 of 42
+runs passed. Epoch collisions, the first guess, played no part.

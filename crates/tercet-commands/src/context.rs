@@ -17,6 +17,8 @@ pub struct Context<'a, 't> {
     pub is_retry: bool,
     /// The setting of CLIENT NO-TOUCH.
     pub is_no_touch: bool,
+    /// The actual time, if an import has stopped the transaction's clock.
+    pub wall_clock_ms: Option<u64>,
     pub(crate) block_request: Option<Box<BlockRequest>>,
 }
 
@@ -55,6 +57,7 @@ impl<'a, 't> Context<'a, 't> {
             events: None,
             is_retry: false,
             is_no_touch: false,
+            wall_clock_ms: None,
             block_request: None,
         }
     }
@@ -62,6 +65,11 @@ impl<'a, 't> Context<'a, 't> {
     #[inline]
     pub(crate) fn get_now_ms(&mut self) -> i64 {
         self.transaction.now_ms() as i64
+    }
+
+    /// The time for what is not a deadline, such as a delivery to a stream's consumer.
+    pub(crate) fn get_activity_time_ms(&self) -> u64 {
+        self.wall_clock_ms.unwrap_or(self.transaction.now_ms())
     }
 
     /// Records the event of a change that has just been made.

@@ -44,11 +44,11 @@ pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()
             .context("nothing was written")?;
     }
     let total_bytes = args.rdb.iter().flat_map(std::fs::metadata).map(|file| file.len()).sum();
-    let session = Session::start(args, client.clone(), read_wall_clock_ms())?;
+    let session = Session::start(args, client.clone(), read_wall_clock_ms()).await?;
     let (sink, reader_sink) = (session.sink.clone(), session.sink.clone());
     let import = async {
         let thread_count = if args.overwrite { 1 } else { MAX_CONCURRENT_FILES };
-        let import_file = move |input| import_snapshot(input, None, &reader_sink);
+        let import_file = move |input| import_snapshot(input, None, &reader_sink).map(drop);
         read_files(&args.rdb, thread_count, import_file).await?;
         sink.queue.wait_until_empty().await;
         let libraries = sink.libraries.lock().clone();

@@ -10,12 +10,13 @@ use futures_util::future::try_join_all;
 use tercet_loader::ClusterClient;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::clock::{release_import_clock, set_import_clock};
 use crate::libraries::Libraries;
 use crate::session::{POLL_INTERVAL, Session, Sink, run_with_progress};
 use crate::source::follower::{Follower, Progress};
 use crate::source::replication::Position;
-use crate::source::topology::Shard;
-use crate::target::set_import_clock;
+use crate::source::topology::{Info, Shard};
+use crate::source::upstream::Upstream;
 use crate::{ImportArgs, print_line};
 
 /// A cut-over is refused unless the source has taken no write for this long.
@@ -32,9 +33,10 @@ struct Migration {
 pub async fn follow_source(args: &ImportArgs, client: ClusterClient) -> Result<()> {
     let cut_over_requests = signal(SignalKind::user_defined1())?;
     let shards = Shard::discover_all(args).await?;
+    try_join_all(shards.iter().map(Upstream::select)).await?;
     let times_ms = try_join_all(shards.iter().map(Shard::read_time_ms)).await?;
     let clock_ms = times_ms.into_iter().min().expect("a shard exists") - CLOCK_MARGIN_MS;
-    let session = Session::start(args, client.clone(), clock_ms.try_into()?)?;
+    let session = Session::start(args, client.clone(), clock_ms.try_into()?).await?;
     let sink = session.sink.clone();
     let followers = shards.into_iter().map(|shard| Follower::new(shard, sink.clone())).collect();
     let migration = Migration { followers, sink, client };
@@ -49,7 +51,7 @@ pub async fn follow_source(args: &ImportArgs, client: ClusterClient) -> Result<(
     };
     let result =
         session.run(run_with_progress(import, async || migration.format_progress().await)).await;
-    let release_result = set_import_clock(&migration.client, 0).await;
+    let release_result = release_import_clock(&migration.client, clock_ms).await;
     if let Err(error) = &release_result {
         tracing::error!("keys do not expire until this is done by hand: {error:#}");
     }
@@ -80,7 +82,7 @@ fn count_unread_bytes(follower: &Follower, end: &Position) -> Result<u64> {
 }
 
 async fn read_end_position(follower: &Follower) -> Result<Position> {
-    Position::read_from_primary(&mut follower.shard.connect_to_primary().await?).await
+    Info::read(&mut follower.shard.connect_to_primary().await?).await?.get_position()
 }
 
 /// Waits until `follower` has queued everything that its primary executed before this call.

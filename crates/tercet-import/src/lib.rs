@@ -6,12 +6,12 @@
 #![forbid(unsafe_code)]
 
 mod arguments;
+mod clock;
 mod files;
 mod follow;
 mod libraries;
 mod session;
 mod source;
-mod target;
 mod verify;
 
 use anyhow::{Context, Result, ensure};
@@ -42,26 +42,11 @@ async fn select_mode(args: &ImportArgs) -> Result<()> {
     if args.verify {
         return verify::verify_target(args, client).await;
     }
-    if !args.overwrite {
-        let key_count = client.count_keys().await?;
-        let alternative = if args.rdb.is_empty() { "" } else { ", or pass --overwrite" };
-        ensure!(
-            key_count == 0,
-            "the cluster has {key_count} keys; import into an empty cluster{alternative}"
-        );
-    }
     if args.rdb.is_empty() {
         follow::follow_source(args, client).await
     } else {
         files::import_files(args, client).await
     }
-}
-
-/// Quotes untrusted bytes for a message.
-fn quote_bytes(bytes: &[u8]) -> String {
-    const MAX_BYTES: usize = 200;
-    let suffix = if bytes.len() > MAX_BYTES { "..." } else { "" };
-    format!("\"{}\"{suffix}", bytes[..bytes.len().min(MAX_BYTES)].escape_ascii())
 }
 
 /// Unlike `println!`, this does not end a migration because the reader of its output has exited.

@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use tercet_loader::ClusterClient;
+use tercet_loader::{ClusterClient, quote_bytes};
 use tercet_resp::Value;
-
-use crate::quote_bytes;
 
 /// Source code by its first line, which names the library.
 #[derive(Clone, Default)]
@@ -41,7 +39,7 @@ impl Libraries {
     pub async fn load_into(&self, client: &ClusterClient) -> Result<usize> {
         for (header, code) in &self.0 {
             client
-                .call_each_node(&[&b"FUNCTION"[..], b"LOAD", b"REPLACE", code])
+                .change_metadata(&[&b"FUNCTION"[..], b"LOAD", b"REPLACE", code])
                 .await
                 .with_context(|| format!("cannot load function library {}", quote_bytes(header)))?;
         }

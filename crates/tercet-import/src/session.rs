@@ -6,14 +6,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tercet_loader::ClusterClient;
-use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::task::JoinSet;
+use tercet_loader::{ClusterClient, Loader, LoaderConfig, WriteQueue};
+use tercet_resp::SLOT_COUNT;
 
 use crate::libraries::Libraries;
-use crate::target::{Markers, SlotWriter, WriteQueue};
 use crate::{ImportArgs, print_line};
 
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,7 +19,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Where reader threads put their results.
 pub struct Sink {
-    pub queue: WriteQueue,
+    pub queue: Arc<WriteQueue>,
     pub libraries: Mutex<Libraries>,
     /// Keys whose deadline is at most this are counted instead of written.
     pub expiry_time_ms: u64,
@@ -42,59 +40,54 @@ impl Sink {
 
 pub struct Session {
     pub sink: Arc<Sink>,
-    client: ClusterClient,
-    markers: Arc<Markers>,
-    writers: JoinSet<Result<()>>,
-    stop_signals: [Signal; 2],
+    loader: Loader,
 }
 
 impl Session {
-    pub fn start(args: &ImportArgs, client: ClusterClient, expiry_time_ms: u64) -> Result<Self> {
+    pub async fn start(
+        args: &ImportArgs,
+        client: ClusterClient,
+        expiry_time_ms: u64,
+    ) -> Result<Self> {
+        let advice = if args.rdb.is_empty() {
+            "import into an empty cluster"
+        } else {
+            "import into an empty cluster, or pass --overwrite"
+        };
+        let config = LoaderConfig {
+            slots: (0..SLOT_COUNT).collect(),
+            writer_count: args.writers.into(),
+            queue_bytes: args.queue_size.as_u64() as usize,
+            overwrites: args.overwrite,
+            nonempty_cluster_advice: advice,
+        };
+        let loader = Loader::start(client, config).await?;
         let sink = Arc::new(Sink {
-            queue: WriteQueue::new(args.queue_size.as_u64() as usize),
+            queue: loader.get_queue(),
             libraries: Mutex::default(),
             expiry_time_ms,
             key_count: AtomicU64::new(0),
             expired_key_count: AtomicU64::new(0),
             snapshot_bytes: AtomicU64::new(0),
         });
-        let (markers, mut writers) = (Arc::new(Markers::generate()), JoinSet::new());
-        for _ in 0..args.writers {
-            let (client, markers, sink) = (client.clone(), markers.clone(), sink.clone());
-            let writer = SlotWriter { client, markers, overwrites: args.overwrite };
-            writers.spawn(async move { writer.write_batches(&sink.queue).await });
-        }
-        let stop_signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
-        Ok(Self { sink, client, markers, writers, stop_signals })
+        Ok(Self { sink, loader })
     }
 
-    /// Runs `import` until it ends, a writer fails or a signal arrives. Then stops the writers and
-    /// deletes their markers.
+    /// See [`Loader::run`].
     pub async fn run<T>(mut self, import: impl Future<Output = Result<T>>) -> Result<T> {
-        let [interrupt, terminate] = &mut self.stop_signals;
-        let result = tokio::select! {
-            result = import => result,
-            Some(result) = self.writers.join_next() => {
-                Err(result?.expect_err("a writer returns only an error"))
-            }
-            _ = interrupt.recv() => Err(anyhow!("received SIGINT")),
-            _ = terminate.recv() => Err(anyhow!("received SIGTERM")),
-        };
-        self.writers.shutdown().await;
-        let cleanup = self.markers.delete_all(&self.client).await;
+        let result = self.loader.run(import).await;
         let expired_key_count = self.sink.expired_key_count.load(Relaxed);
         if expired_key_count > 0 {
             print_line(format_args!("{expired_key_count} keys had expired and were not written."));
         }
-        let lost_reply_count = self.markers.lost_reply_count.load(Relaxed);
+        let lost_reply_count = self.loader.count_lost_replies();
         if lost_reply_count > 0 {
             print_line(format_args!(
                 "{lost_reply_count} transactions committed without a reply. Only --verify can show \
                  whether Tercet refused a command in them."
             ));
         }
-        let value = result.map_err(|error| error.context("the import is incomplete"))?;
-        cleanup.map(|()| value)
+        result.context("the import is incomplete")
     }
 }
 

@@ -17,8 +17,8 @@ use crate::{Connection, Connector, Pipeline};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
-const TRANSIENT_ERRORS: [&str; 5] =
-    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "UNKNOWNOUTCOME"];
+const TRANSIENT_ERRORS: [&str; 6] =
+    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "UNKNOWNOUTCOME", "FENCED"];
 pub const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn connect_to_cluster(config: &NetworkConfig) -> Result<(Network, ControllerClient)> {
@@ -132,7 +132,7 @@ impl ClusterClient {
     }
 
     /// Returns the replies of each pipeline. One that gets a transient error is repeated from its
-    /// start, so it must be idempotent.
+    /// start, and an abandoned attempt can execute at any later time, so neither may do harm.
     pub async fn execute_pipelines(&self, pipelines: &[Pipeline]) -> Result<Vec<Vec<Value>>> {
         let (mut replies, mut retry) = (vec![None; pipelines.len()], Retry::default());
         while let Err(error) = self.execute_unanswered(pipelines, &mut replies).await {
@@ -155,7 +155,7 @@ impl ClusterClient {
         for (address, indexes) in indexes_by_address {
             let requests: Vec<_> =
                 indexes.iter().map(|&index| &*pipelines[index].requests).collect();
-            let reply_count = indexes.iter().map(|&index| pipelines[index].command_count).sum();
+            let reply_count = indexes.iter().map(|&index| pipelines[index].count_commands()).sum();
             exchanges.push(async move {
                 let mut connection = self.take_connection_to(&address).await?;
                 let result = connection.exchange(&requests, reply_count).await.map_err(Into::into);
@@ -168,7 +168,7 @@ impl ClusterClient {
             match exchange {
                 Ok((indexes, mut node_replies)) => {
                     for index in indexes {
-                        let count = pipelines[index].command_count;
+                        let count = pipelines[index].count_commands();
                         let pipeline_replies: Vec<_> = node_replies.by_ref().take(count).collect();
                         match check_transient_errors(&pipeline_replies) {
                             Ok(()) => replies[index] = Some(pipeline_replies),
@@ -182,18 +182,36 @@ impl ClusterClient {
         result
     }
 
-    /// Sends an idempotent command to every live compute node. An error reply is an error.
-    pub async fn call_each_node(&self, arguments: &[impl AsRef<[u8]>]) -> Result<Vec<Value>> {
+    /// Sends a read-only command to every live compute node. An error reply is an error.
+    pub async fn query_each_node(&self, arguments: &[impl AsRef<[u8]>]) -> Result<Vec<Value>> {
+        self.call_each_node(arguments, false).await
+    }
+
+    /// Makes an idempotent change of the settings or functions through every live compute node.
+    /// After a success, the cluster refuses the abandoned attempts.
+    pub async fn change_metadata(&self, arguments: &[impl AsRef<[u8]>]) -> Result<()> {
+        self.call_each_node(arguments, true).await.map(drop)
+    }
+
+    async fn call_each_node(
+        &self,
+        arguments: &[impl AsRef<[u8]>],
+        is_change: bool,
+    ) -> Result<Vec<Value>> {
         let mut retry = Retry::default();
         loop {
-            match self.try_call_each_node(arguments).await {
+            match self.try_call_each_node(arguments, is_change).await {
                 Ok(replies) => return Ok(replies),
                 Err(error) => retry.wait_after(error).await?,
             }
         }
     }
 
-    async fn try_call_each_node(&self, arguments: &[impl AsRef<[u8]>]) -> Result<Vec<Value>> {
+    async fn try_call_each_node(
+        &self,
+        arguments: &[impl AsRef<[u8]>],
+        is_change: bool,
+    ) -> Result<Vec<Value>> {
         let topology = self.controller.get_topology();
         ensure!(topology.is_fully_claimed(), io::Error::other("some slots have no owner"));
         let mut replies = Vec::new();
@@ -201,11 +219,17 @@ impl ClusterClient {
             if node.is_down {
                 continue;
             }
-            let reply = self.connector.connect(&node.address).await?.call(arguments).await?;
-            check_transient_errors(std::slice::from_ref(&reply))?;
-            let name = arguments[0].as_ref().escape_ascii();
-            ensure!(reply.as_error().is_none(), "{} answered {name} with {reply:?}", node.address);
-            replies.push(reply);
+            let mut connection = self.connector.connect(&node.address).await?;
+            let check_reply = |name: &[u8], reply: Value| {
+                check_transient_errors(std::slice::from_ref(&reply))?;
+                let (name, address) = (name.escape_ascii(), &node.address);
+                ensure!(reply.as_error().is_none(), "{address} answered {name} with {reply:?}");
+                Ok(reply)
+            };
+            if is_change {
+                check_reply(b"CLIENT FENCE", connection.call(&["CLIENT", "FENCE"]).await?)?;
+            }
+            replies.push(check_reply(arguments[0].as_ref(), connection.call(arguments).await?)?);
         }
         ensure!(!replies.is_empty(), io::Error::other("every compute node is down"));
         Ok(replies)
@@ -213,7 +237,7 @@ impl ClusterClient {
 
     /// Returns the sum of the slot owners' `DBSIZE`.
     pub async fn count_keys(&self) -> Result<u64> {
-        let replies = self.call_each_node(&["DBSIZE"]).await?;
+        let replies = self.query_each_node(&["DBSIZE"]).await?;
         Ok(replies.iter().filter_map(Value::as_integer).map(i64::unsigned_abs).sum())
     }
 }

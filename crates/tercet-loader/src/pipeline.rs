@@ -13,7 +13,8 @@ const ELEMENT_OVERHEAD_BYTES: usize = 16;
 pub struct Pipeline {
     pub slot: u16,
     pub requests: Vec<u8>,
-    pub command_count: usize,
+    /// The offset in `requests` after each command.
+    end_offsets: Vec<usize>,
 }
 
 /// Returns how many of the leading elements, given by their lengths, make one part.
@@ -45,7 +46,7 @@ fn is_large_collection(value: &RdbValue) -> bool {
 
 impl Pipeline {
     pub fn new(slot: u16) -> Self {
-        Self { slot, requests: Vec::new(), command_count: 0 }
+        Self { slot, requests: Vec::new(), end_offsets: Vec::new() }
     }
 
     pub fn from_command(slot: u16, arguments: &[&[u8]]) -> Self {
@@ -56,7 +57,23 @@ impl Pipeline {
 
     pub fn add_command(&mut self, arguments: &[&[u8]]) {
         encode_request(&mut self.requests, arguments);
-        self.command_count += 1;
+        self.end_offsets.push(self.requests.len());
+    }
+
+    /// Adds one encoded command.
+    pub fn add_request(&mut self, request: &[u8]) {
+        self.requests.extend_from_slice(request);
+        self.end_offsets.push(self.requests.len());
+    }
+
+    pub fn count_commands(&self) -> usize {
+        self.end_offsets.len()
+    }
+
+    /// Returns the encoding of each command.
+    pub fn iter_requests(&self) -> impl Iterator<Item = &[u8]> {
+        let start_offsets = std::iter::once(&0).chain(&self.end_offsets);
+        start_offsets.zip(&self.end_offsets).map(|(&start, &end)| &self.requests[start..end])
     }
 
     /// Adds commands that replace `key`.
@@ -136,7 +153,7 @@ impl Pipeline {
             name_and_key.iter().for_each(|argument| writer.write_bulk(argument));
             elements[..count].iter().for_each(|element| write_element(&mut writer, element));
             elements = &elements[count..];
-            self.command_count += 1;
+            self.end_offsets.push(writer.get_offset());
         }
     }
 }

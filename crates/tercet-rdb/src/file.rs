@@ -74,6 +74,7 @@ fn get_layout(type_byte: u8) -> Option<(&'static [Field], &'static [Field])> {
 pub struct FileReader<R> {
     decoder: Decoder<RecordingReader<R>>,
     key: KeyHeader,
+    stream_database: u64,
     type_byte: u8,
     /// The encoded fields before the element count, which every part of the value repeats.
     value_prefix: Vec<u8>,
@@ -91,6 +92,7 @@ impl<R: BufRead> FileReader<R> {
         Ok(Self {
             decoder,
             key: KeyHeader::default(),
+            stream_database: 0,
             type_byte: STRING,
             value_prefix: Vec::new(),
             remaining_element_count: 0,
@@ -101,6 +103,11 @@ impl<R: BufRead> FileReader<R> {
     /// Returns the number of bytes read.
     pub fn get_offset(&self) -> u64 {
         self.decoder.input.get_offset()
+    }
+
+    /// Returns the database of the replicated commands that follow the file, until a SELECT.
+    pub fn get_stream_database(&self) -> u64 {
+        self.stream_database
     }
 
     /// Describes the last [`FileEntry::Key`].
@@ -120,7 +127,12 @@ impl<R: BufRead> FileReader<R> {
                 DATABASE_SIZE => decoder.skip_lengths(2)?,
                 IDLE_TIME => decoder.skip_lengths(1)?,
                 FREQUENCY => _ = decoder.read_array::<1>()?,
-                AUXILIARY_FIELD => self.record_fields(&[Field::String; 2])?,
+                AUXILIARY_FIELD => {
+                    let (name, value) = (decoder.read_string()?, decoder.read_string()?);
+                    if *name == *b"repl-stream-db" {
+                        self.stream_database = parse_number(&value).unwrap_or(0);
+                    }
+                }
                 DEADLINE_MILLISECONDS => self.key.deadline_ms = decoder.read_time()?.or(Some(0)),
                 DEADLINE_SECONDS => {
                     let seconds = u32::from_le_bytes(decoder.read_array()?);

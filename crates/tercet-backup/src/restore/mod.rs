@@ -5,11 +5,11 @@ mod replay;
 
 use std::io::Write;
 use std::ops::RangeInclusive;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use catalog::{Backup, Selection, list_backup_names};
 use rand::seq::SliceRandom;
 use replay::{plan_batches, replay_batch};
@@ -17,16 +17,23 @@ use tercet_cluster::ClusterId;
 use tercet_controller_client::ControllerClient;
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_loader::{
-    CONTROLLER_TIMEOUT, ClientArgs, ClusterClient, Connector, Loader, connect_to_cluster,
+    CONTROLLER_TIMEOUT, ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, WriteQueue,
+    connect_to_cluster,
 };
 use tercet_net::NetworkConfig;
 use tercet_net::clock::read_wall_clock_ms;
+use tercet_resp::SLOT_COUNT;
 use tokio::runtime::Runtime;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::format::{Manifest, SlotGroup, format_time};
 use crate::location::{Location, LocationArgs};
 
+const WRITER_COUNT: usize = 128;
+const QUEUE_BYTES: usize = 128 << 20;
 const FUNCTIONS_KEY: &str = "compute/functions";
+const SCRIPT_KEY_PREFIX: &str = "compute/scripts/";
 const USERS_AND_SETTINGS_KEYS: [&str; 2] = ["compute/settings", "compute/users"];
 
 #[derive(Clone, Debug, clap::Args)]
@@ -129,42 +136,47 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     let (network, controller) = runtime.block_on(connect_to_cluster(&args.network))?;
     let connector = Connector::new(&args.client, &network)?;
     let client = ClusterClient::new(controller.clone(), connector);
-    if !args.overwrite {
-        let key_count = runtime.block_on(client.count_keys())?;
-        ensure!(
-            key_count == 0,
-            "the cluster has {key_count} keys; restore into an empty cluster, or pass --overwrite"
-        );
-    }
+    let config = LoaderConfig {
+        slots: (0..SLOT_COUNT).collect(),
+        writer_count: WRITER_COUNT,
+        queue_bytes: QUEUE_BYTES,
+        overwrites: args.overwrite,
+        nonempty_cluster_advice: "restore into an empty cluster, or pass --overwrite",
+    };
+    let mut loader = runtime.block_on(Loader::start(client, config))?;
 
     let mut batches = plan_batches(&backup, args.jobs.into());
     // Neighboring slots have the same owner, so this spreads the jobs over the compute nodes.
     batches.shuffle(&mut rand::rng());
-    let restore = Restore {
+    let restore = Arc::new(Restore {
         location,
         backup,
         time_ms: args.time.unwrap_or(u64::MAX),
         batches: Mutex::new(batches),
+        queue: loader.get_queue(),
         key_count: AtomicU64::new(0),
-    };
-    let run_job = || {
-        runtime
-            .block_on(restore.run_job(Loader::new(client.clone())))
-            .inspect_err(|_| while restore.take_batch().is_some() {})
-    };
-    std::thread::scope(|scope| {
-        let jobs: Vec<_> = (0..args.jobs).map(|_| scope.spawn(run_job)).collect();
-        jobs.into_iter().try_for_each(|job| job.join().expect("a panic aborts the process"))
-    })
-    .and_then(|()| runtime.block_on(restore_metadata(&controller, &restore.backup, &args)))
-    .context("the restore is incomplete")?;
+    });
+    let result = runtime.block_on(loader.run(async {
+        let mut jobs: JoinSet<_> = (0..args.jobs).map(|_| restore.clone().run_job()).collect();
+        while let Some(result) = jobs.join_next().await {
+            result??;
+        }
+        restore.queue.wait_until_empty().await;
+        Ok(())
+    }));
+    // This can delete the loader's user, so it comes last.
+    let result = result
+        .and_then(|()| runtime.block_on(restore_metadata(&controller, &restore.backup, &args)));
+    // After a failure, threads can be blocked on the queue.
+    runtime.shutdown_background();
+    result.context("the restore is incomplete")?;
 
     let time =
         args.time.map(|time_ms| format!(" as of {}", format_time(time_ms))).unwrap_or_default();
     Ok(writeln!(
         std::io::stdout(),
         "Restored {} keys from backup {}{time}.",
-        restore.key_count.into_inner(),
+        restore.key_count.load(Ordering::Relaxed),
         restore.backup.name
     )?)
 }
@@ -174,6 +186,7 @@ struct Restore {
     backup: Backup,
     time_ms: u64,
     batches: Mutex<Vec<RangeInclusive<SlotGroup>>>,
+    queue: Arc<WriteQueue>,
     key_count: AtomicU64,
 }
 
@@ -182,23 +195,24 @@ impl Restore {
         self.batches.lock().expect("a panic aborts the process").pop()
     }
 
-    async fn run_job(&self, mut loader: Loader) -> Result<()> {
+    async fn run_job(self: Arc<Self>) -> Result<()> {
         let hasher = KeyHasher::new(rand::random());
         while let Some(groups) = self.take_batch() {
-            for table in
-                replay_batch(&self.location, &self.backup, groups, self.time_ms, hasher).await?
-            {
-                self.key_count.fetch_add(write_table(table, &mut loader).await?, Ordering::Relaxed);
-            }
-            loader.flush().await?;
+            let tables =
+                replay_batch(&self.location, &self.backup, groups, self.time_ms, hasher).await?;
+            let queue = self.queue.clone();
+            let queue_tables = move || -> Result<u64> {
+                tables.into_iter().map(|table| queue_table(table, &queue)).sum()
+            };
+            self.key_count.fetch_add(spawn_blocking(queue_tables).await??, Ordering::Relaxed);
             tracing::info!(key_count = self.key_count.load(Ordering::Relaxed), "restoring");
         }
         Ok(())
     }
 }
 
-/// Writes the keys that have not expired, and returns their number.
-async fn write_table(mut table: SlotTable, loader: &mut Loader) -> Result<u64> {
+/// Queues the keys that have not expired, and returns their number.
+fn queue_table(mut table: SlotTable, queue: &WriteQueue) -> Result<u64> {
     let (mut expiry_effects, mut keys) = (Vec::new(), Vec::new());
     let mut transaction = table.begin(read_wall_clock_ms(), &mut expiry_effects);
     let (mut cursor, mut key_count) = (0, 0);
@@ -208,7 +222,7 @@ async fn write_table(mut table: SlotTable, loader: &mut Loader) -> Result<u64> {
             if let Some(metadata) = transaction.get_metadata(&key)?
                 && let Some(value) = transaction.get_value(&key)?
             {
-                loader.write_key(&key, value.into(), metadata.deadline_ms).await?;
+                queue.push_replacement(&key, &value.into(), metadata.deadline_ms);
                 key_count += 1;
             }
         }
@@ -229,9 +243,11 @@ async fn restore_metadata(
     let manifest = backup.manifests.iter().rfind(is_early_enough).unwrap_or(&backup.manifests[0]);
     for (key, value) in &manifest.metadata {
         let current = controller.get_topology().metadata.get(key).cloned();
-        let is_selected = match key == FUNCTIONS_KEY {
-            true => args.overwrite || current.is_none(),
-            false => args.users_and_settings && USERS_AND_SETTINGS_KEYS.contains(&key.as_str()),
+        let is_script = key.starts_with(SCRIPT_KEY_PREFIX);
+        let is_selected = match key.as_str() {
+            FUNCTIONS_KEY => args.overwrite || current.is_none(),
+            _ if is_script => current.is_none(),
+            key => args.users_and_settings && USERS_AND_SETTINGS_KEYS.contains(&key),
         };
         if is_selected {
             let swap = controller.swap_metadata(
@@ -239,9 +255,12 @@ async fn restore_metadata(
                 current.map(|entry| entry.revision),
                 Some(value.clone()),
             );
-            let result =
-                async { anyhow::Ok(tokio::time::timeout(CONTROLLER_TIMEOUT, swap).await??) };
-            result.await.with_context(|| format!("cannot store {key} in the controller"))?;
+            let describe_failure = || format!("cannot store {key} in the controller");
+            match timeout(CONTROLLER_TIMEOUT, swap).await.with_context(describe_failure)? {
+                // A client has just loaded it, or the cluster has no room for more scripts.
+                Err(error) if is_script => tracing::warn!("{}: {error}", describe_failure()),
+                result => result.with_context(describe_failure)?,
+            }
         } else if key == FUNCTIONS_KEY && current.is_some_and(|entry| entry.value != value) {
             tracing::warn!(
                 "the cluster keeps its own function libraries; --overwrite replaces them"

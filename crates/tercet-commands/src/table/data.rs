@@ -452,6 +452,7 @@ fn define_stream_commands() -> Vec<CommandSpec> {
         define_data("xautoclaim", -6, "write fast @stream", pending::execute_xautoclaim)
             .with_key("RW delete").with_tips("nondeterministic_output"),
         define_data("xclaim", -6, "write fast @stream", pending::execute_xclaim)
+            .with_difference("The additional option KEEPDELETED claims a deleted entry instead of dropping it, as Redis 6.2 does.")
             .with_key("RW update").with_tips("nondeterministic_output"),
         define_data("xdel", -3, "write fast @stream", stream::execute_xdel).with_key("RW delete"),
         define_container("xgroup").with_subcommands(vec![

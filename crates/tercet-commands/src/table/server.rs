@@ -22,6 +22,7 @@ const NO_ACL_FILE: &str =
 pub enum ServerCommand {
     Auth,
     ClientCaching,
+    ClientFence,
     ClientGetName,
     ClientGetRedir,
     ClientId,
@@ -145,6 +146,7 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_server("auth", -2, "noscript loading stale fast no_auth allow_busy @connection", Auth),
             define_container("client").with_subcommands(vec![
                 define_server("client|caching", 3, "noscript loading stale @connection", ClientCaching),
+                define_server("client|fence", 2, "noscript loading stale no_multi @connection", ClientFence).with_difference("Only in Tercet. The connection's next change of settings, users or functions fails with FENCED if any of them has changed since."),
                 define_server("client|getname", 2, "noscript loading stale @connection", ClientGetName),
                 define_server("client|getredir", 2, "noscript loading stale @connection", ClientGetRedir),
                 define_help("client|help", "loading stale @connection"),

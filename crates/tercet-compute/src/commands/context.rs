@@ -196,8 +196,13 @@ impl ServerContext<'_> {
     pub(super) async fn update_metadata<R>(
         &mut self,
         key: MetadataKey,
-        update: impl AsyncFnMut(Arc<Metadata>) -> CommandResult<(Option<Vec<u8>>, R)>,
+        mut update: impl AsyncFnMut(Arc<Metadata>) -> CommandResult<(Option<Vec<u8>>, R)>,
     ) -> CommandResult<R> {
+        let fence = std::mem::take(&mut self.session.fence);
+        let update = async |metadata: Arc<Metadata>| {
+            fence.check_generation(&metadata)?;
+            update(metadata).await
+        };
         let result = Box::pin(self.node.update_metadata(key, update)).await;
         self.session.refresh_metadata();
         result

@@ -9,6 +9,7 @@ mod connection;
 mod context;
 mod cross_slot;
 mod diagnostics;
+mod fence;
 mod info;
 mod keyspace;
 mod pause;
@@ -27,6 +28,7 @@ pub(crate) use self::client::describe_client;
 pub(crate) use self::cluster::TopologyReplies;
 pub(crate) use self::context::{Origin, ServerContext};
 pub(crate) use self::cross_slot::Aggregation;
+pub(crate) use self::fence::Fence;
 pub(crate) use self::scripting::RunningScripts;
 pub(crate) use self::transaction::{QueuedTransaction, Watches, make_abort_error, queue_command};
 use crate::execution::{OwnedCommand, PublishScope};
@@ -56,6 +58,7 @@ impl ServerContext<'_> {
             Wait => self.execute_wait(operands)?,
             WaitAof => self.execute_waitaof(operands)?,
 
+            ClientFence => self.execute_client_fence().await,
             ClientId => self.reply.write_integer(self.session.client.id as i64),
             ClientGetName => self.execute_client_getname(),
             ClientSetName => self.execute_client_setname(operands[0])?,

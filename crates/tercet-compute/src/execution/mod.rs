@@ -201,6 +201,9 @@ impl Execution {
         let (uses_committed_view, is_retry) = (self.uses_committed_view, self.is_serving_waiters);
         self.flags |= spec.flags;
         let (statistics, is_no_touch) = (self.worker.statistics, self.is_no_touch);
+        let log = &self.locked_slot.as_ref().expect("a slot is attached").log;
+        let wall_clock_ms =
+            (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
         let outcome;
         (outcome, self.missed_key) = self.access_table(|transaction, events, _| {
             transaction.allow_partial_keys(uses_partial_key);
@@ -209,7 +212,7 @@ impl Execution {
             }
             let mut context =
                 Context::new(transaction, ReplyWriter::new(reply.buffer, reply.protocol));
-            context.events = events;
+            (context.events, context.wall_clock_ms) = (events, wall_clock_ms);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);
             if !spec.is_write() {

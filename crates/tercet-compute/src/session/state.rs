@@ -10,7 +10,7 @@ use tercet_resp::{Protocol, ReplyWriter};
 use super::refusals::{Refusals, SlotScope};
 use crate::acl::User;
 use crate::clients::Client;
-use crate::commands::{Origin, QueuedTransaction, Watches};
+use crate::commands::{Fence, Origin, QueuedTransaction, Watches};
 use crate::execution::Execution;
 use crate::metadata::Metadata;
 use crate::node::{MemoryState, Node};
@@ -45,6 +45,7 @@ pub(crate) struct SessionState {
     /// `Some` between MULTI and EXEC.
     pub transaction: Option<QueuedTransaction>,
     pub watches: Option<Watches>,
+    pub fence: Fence,
     pub tracking: Option<(Arc<Tracker>, TrackingMode)>,
     /// How many commands, the current one included, CLIENT CACHING still applies to.
     pub caching_command_count: u8,
@@ -75,6 +76,7 @@ impl SessionState {
             is_no_touch: false,
             transaction: None,
             watches: None,
+            fence: Fence::default(),
             tracking: None,
             caching_command_count: 0,
             arrival: read_clocks(),
@@ -291,6 +293,7 @@ impl SessionState {
     /// Ends the connection's transaction, watches, tracking, monitoring and subscriptions.
     pub async fn release_registrations(&mut self) {
         self.take_transaction();
+        self.fence = Fence::default();
         self.remove_watches().await;
         self.stop_tracking();
         self.node.monitors.unregister(&self.client);

@@ -19,12 +19,18 @@ pub enum CommandKind {
     Control,
 }
 
+#[derive(Clone, Copy)]
+pub struct SourceState {
+    pub now_ms: u64,
+    pub is_redis_6: bool,
+}
+
 /// Classifies a command, and calls `emit` with a key and a request for each of its writes.
 /// `request` is the encoding of `arguments`.
 pub fn translate_command(
     arguments: &[&[u8]],
     request: &[u8],
-    now_ms: u64,
+    SourceState { now_ms, is_redis_6 }: SourceState,
     mut emit: impl FnMut(&[u8], &[u8]) -> Result<()>,
 ) -> Result<CommandKind> {
     let is_named = |name: &&[u8]| arguments[0].eq_ignore_ascii_case(name);
@@ -52,6 +58,9 @@ pub fn translate_command(
             encode_request(&mut rewritten, &[&[name], group].concat());
             emit(group[0], &rewritten)?;
         }
+    } else if is_redis_6 && spec.name == "xclaim" {
+        encode_request(&mut rewritten, &[arguments, &[b"KEEPDELETED"]].concat());
+        emit(key, &rewritten)?;
     } else if rewrite_relative_expiry(spec.name, arguments, now_ms, &mut rewritten).is_some() {
         emit(key, &rewritten)?;
     } else {
@@ -114,7 +123,8 @@ mod tests {
         let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
         let (mut request, mut writes) = (Vec::new(), Vec::new());
         encode_request(&mut request, &arguments);
-        translate_command(&arguments, &request, 5000, |key, request| {
+        let source = SourceState { now_ms: 5000, is_redis_6: true };
+        translate_command(&arguments, &request, source, |key, request| {
             let text = RequestParser::default().parse(request)?.unwrap().arguments.join(&b' ');
             writes.push(format!("{}: {}", key.escape_ascii(), text.escape_ascii()));
             Ok(())
@@ -136,6 +146,7 @@ mod tests {
             ("MSETNX a 1 b 2", "a: SET a 1, b: SET b 2"),
             ("DEL a b", "a: DEL a, b: DEL b"),
             ("XGROUP CREATE s g 0", "s: XGROUP CREATE s g 0"),
+            ("XCLAIM s g c 0 1-1 FORCE", "s: XCLAIM s g c 0 1-1 FORCE KEEPDELETED"),
             ("REPLCONF GETACK *", ""),
         ] {
             assert_eq!(translate_text(command).unwrap(), expected);

@@ -6,17 +6,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tercet_loader::Retry;
+use tercet_loader::{Retry, Write, quote_bytes};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_resp::{RequestParser, hash_slot};
 
-use super::commands::{CommandKind, translate_command};
+use super::commands::{CommandKind, SourceState, translate_command};
 use super::replication::{Position, ReplicationStream};
 use super::snapshot::{check_database, import_snapshot};
 use super::topology::Shard;
-use crate::quote_bytes;
+use super::upstream::{Upstream, monitor_upstream};
 use crate::session::Sink;
-use crate::target::Write;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// Each snapshot costs the source a fork, so an importer that cannot keep up must not loop.
@@ -32,6 +31,7 @@ pub struct Progress {
     pub last_client_write_time: Option<Instant>,
     database: u64,
     snapshot_count: u32,
+    is_redis_6: bool,
 }
 
 pub struct Follower {
@@ -66,12 +66,20 @@ impl Follower {
         }
     }
 
-    async fn request_stream(&self) -> Result<ReplicationStream> {
+    async fn request_stream(self: &Arc<Self>) -> Result<ReplicationStream> {
         let mut retry = Retry::default();
         loop {
             let attempt = async {
-                let connection = self.shard.connect_to_primary().await?;
-                ReplicationStream::request(connection, self.get_progress().position).await
+                let Upstream { address, info, connection } = Upstream::select(&self.shard).await?;
+                self.progress.lock().is_redis_6 =
+                    info.get_field("redis_version")?.starts_with("6.");
+                let follower = self.clone();
+                let disconnection = async move {
+                    let get_offset = || Some(follower.get_progress().position?.offset);
+                    monitor_upstream(&follower.shard.connector, &address, get_offset).await
+                };
+                let position = self.get_progress().position;
+                ReplicationStream::request(connection, position, disconnection).await
             };
             match attempt.await {
                 Ok(stream) => return Ok(stream),
@@ -84,8 +92,9 @@ impl Follower {
         let (mut position, has_snapshot) = stream.read_psync_reply()?;
         if has_snapshot {
             self.start_snapshot()?;
-            stream
-                .read_snapshot(|data| import_snapshot(data, Some(&self.shard.slots), &self.sink))?;
+            let slots = Some(&self.shard.slots);
+            let database = stream.read_snapshot(|data| import_snapshot(data, slots, &self.sink))?;
+            self.progress.lock().database = database;
         }
         let mut progress = self.get_progress();
         let (mut parser, mut input) = (RequestParser::default(), Vec::new());
@@ -117,7 +126,7 @@ impl Follower {
 
     fn start_snapshot(&self) -> Result<()> {
         let mut progress = self.progress.lock();
-        (progress.position, progress.database) = (None, 0);
+        progress.position = None;
         progress.snapshot_count += 1;
         anyhow::ensure!(
             progress.snapshot_count <= MAX_SNAPSHOT_COUNT,
@@ -143,7 +152,8 @@ impl Follower {
         now_ms: u64,
         progress: &mut Progress,
     ) -> Result<()> {
-        let kind = translate_command(arguments, request, now_ms, |key, request| {
+        let source = SourceState { now_ms, is_redis_6: progress.is_redis_6 };
+        let kind = translate_command(arguments, request, source, |key, request| {
             let slot = hash_slot(key);
             check_database(progress.database)?;
             self.shard.slots.check_contains(slot)?;

@@ -5,3 +5,4 @@ pub mod follower;
 pub mod replication;
 pub mod snapshot;
 pub mod topology;
+pub mod upstream;

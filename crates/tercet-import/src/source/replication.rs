@@ -10,12 +10,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::topology::{get_info_field, read_text};
+use super::topology::read_text;
 
 /// The default `repl-timeout`. An idle primary sends PING every 10 s.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// Offset 0 keeps the link alive, and never lets a client's WAIT count the importer as a copy.
+/// The `upstream` module deals with the source's other uses of acknowledgements.
 const HEARTBEAT: &[u8] = b"*3\r\n$8\r\nREPLCONF\r\n$3\r\nACK\r\n$1\r\n0\r\n";
 const CHUNK_BYTES: usize = 64 << 10;
 const MAX_QUEUED_CHUNKS: usize = 32;
@@ -26,16 +27,6 @@ const MAX_LINE_BYTES: u64 = 1024;
 pub struct Position {
     pub replication_id: String,
     pub offset: u64,
-}
-
-impl Position {
-    pub async fn read_from_primary(connection: &mut Connection) -> Result<Self> {
-        let info = read_text(connection, &["INFO", "replication"]).await?;
-        Ok(Self {
-            replication_id: get_info_field(&info, "master_replid")?.to_owned(),
-            offset: get_info_field(&info, "master_repl_offset")?.parse()?,
-        })
-    }
 }
 
 /// The bytes that a primary sends after PSYNC, for a blocking thread.
@@ -78,10 +69,12 @@ async fn transfer_bytes(
 }
 
 impl ReplicationStream {
-    /// Asks for the stream after `resume_position`, or for a snapshot and the stream after it.
+    /// Asks for the stream after `resume_position`, or for a snapshot and the stream after it. The
+    /// connection is closed when `disconnection` completes.
     pub async fn request(
         mut connection: Connection,
         resume_position: Option<Position>,
+        disconnection: impl Future<Output = io::Error> + Send + 'static,
     ) -> Result<Self> {
         read_text(&mut connection, &["REPLCONF", "capa", "eof", "capa", "psync2"]).await?;
         // Otherwise Valkey uses an RDB version without field deadlines. Redis replies with an error.
@@ -97,7 +90,11 @@ impl ReplicationStream {
         let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
         let (trigger_sender, trigger_receiver) = oneshot::channel();
         tokio::spawn(async move {
-            if let Err(error) = transfer_bytes(stream, &sender, trigger_receiver).await {
+            let result = tokio::select! {
+                result = transfer_bytes(stream, &sender, trigger_receiver) => result,
+                error = disconnection => Err(error),
+            };
+            if let Err(error) = result {
                 _ = sender.send(Err(error)).await;
             }
         });
@@ -134,24 +131,25 @@ impl ReplicationStream {
     }
 
     /// Removes the framing around the RDB data, which `read_data` must consume.
-    pub fn read_snapshot(
+    pub fn read_snapshot<T>(
         &mut self,
-        read_data: impl FnOnce(&mut io::Take<&mut Self>) -> Result<()>,
-    ) -> Result<()> {
+        read_data: impl FnOnce(&mut io::Take<&mut Self>) -> Result<T>,
+    ) -> Result<T> {
         let header = self.read_protocol_line()?;
         if let Some(delimiter) = header.strip_prefix("$EOF:") {
-            read_data(&mut self.take(u64::MAX))?;
+            let result = read_data(&mut self.take(u64::MAX))?;
             let mut trailer = vec![0; delimiter.len()];
             self.read_exact(&mut trailer)?;
             ensure!(trailer == delimiter.as_bytes(), "the snapshot lacks its end delimiter");
+            Ok(result)
         } else {
             let length = header.strip_prefix('$').and_then(|length| length.parse().ok());
             let mut data =
                 self.take(length.with_context(|| format!("the snapshot header is {header:?}"))?);
-            read_data(&mut data)?;
+            let result = read_data(&mut data)?;
             ensure!(data.limit() == 0, "the snapshot has {} bytes after its end", data.limit());
+            Ok(result)
         }
-        Ok(())
     }
 
     /// Skips the empty lines that a primary sends while it prepares a snapshot.

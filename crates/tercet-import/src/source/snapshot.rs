@@ -5,14 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use tercet_loader::{BATCH_BYTES, Write, quote_bytes};
 use tercet_rdb::{FileEntry, FileReader};
 use tercet_resp::{Limits, hash_slot};
 
 use super::topology::SlotSet;
 use crate::libraries::Libraries;
-use crate::quote_bytes;
 use crate::session::Sink;
-use crate::target::{BATCH_BYTES, Write};
 
 /// RESTORE inserts this much of a collection, in a few milliseconds on an event loop.
 const FIRST_PART_BYTES: usize = 64 << 10;
@@ -22,17 +21,18 @@ const PART_BYTES: usize = BATCH_BYTES;
 /// A payload adds a version and a checksum to the value.
 const MAX_VALUE_BYTES: usize = Limits::DEFAULT.max_argument_bytes - 10;
 
-/// Calls `read_value` for each key, and adds the key and the offset to errors.
+/// Calls `read_value` for each key, and adds the key and the offset to errors. Returns the
+/// database that is selected in the replication stream after the snapshot.
 pub fn read_snapshot<R: BufRead>(
     input: R,
     libraries: &Mutex<Libraries>,
     mut read_value: impl FnMut(&mut FileReader<R>) -> Result<()>,
-) -> Result<()> {
+) -> Result<u64> {
     let mut reader = FileReader::new(input).context("at offset 0")?;
     loop {
         let offset = reader.get_offset();
         match reader.read_entry().with_context(|| format!("at offset {}", reader.get_offset()))? {
-            None => return Ok(()),
+            None => return Ok(reader.get_stream_database()),
             Some(FileEntry::FunctionLibrary(code)) => libraries.lock().add_library(code)?,
             Some(FileEntry::ModuleMetadata(module)) => {
                 tracing::warn!(module, offset, "module metadata, such as indexes, is not imported");
@@ -57,10 +57,12 @@ pub fn check_snapshot(input: impl BufRead) -> Result<()> {
         while reader.read_value_part(PART_BYTES)? {}
         Ok(())
     })
+    .map(drop)
 }
 
-/// Queues every key. `slots` are those of the source primary, or `None` for a file.
-pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink) -> Result<()> {
+/// Queues every key. `slots` are those of the source primary, or `None` for a file. Returns the
+/// result of [`read_snapshot`].
+pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink) -> Result<u64> {
     // A live source's libraries can change, so they are copied at the cut-over.
     let libraries = if slots.is_some() { &Mutex::default() } else { &sink.libraries };
     let mut reported_offset = 0;

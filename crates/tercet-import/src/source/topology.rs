@@ -10,10 +10,11 @@ use parking_lot::Mutex;
 use tercet_loader::{Connection, Connector, check_transient_errors};
 use tercet_resp::{SLOT_COUNT, Value};
 
+use super::replication::Position;
 use crate::ImportArgs;
 
 pub const RESHARDING_ERROR: &str = "the source must not move slots during an import";
-const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+pub const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlotSet(Vec<RangeInclusive<u16>>);
@@ -46,6 +47,11 @@ struct Node {
     is_resharding: bool,
 }
 
+pub fn format_address(host: &str, port: &str) -> String {
+    let needs_brackets = host.contains(':') && !host.starts_with('[');
+    if needs_brackets { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
 /// `queried_address` supplies the host of a node that does not know its own.
 fn parse_node(line: &str, queried_address: &str) -> Option<Node> {
     let fields: Vec<_> = line.split_whitespace().collect();
@@ -54,8 +60,7 @@ fn parse_node(line: &str, queried_address: &str) -> Option<Node> {
     let (host, port) = addresses.split('@').next()?.rsplit_once(':')?;
     let address = match host {
         "" => format!("{}:{port}", queried_address.rsplit_once(':')?.0),
-        _ if host.contains(':') && !host.starts_with('[') => format!("[{host}]:{port}"),
-        _ => format!("{host}:{port}"),
+        _ => format_address(host, port),
     };
     let mut slots = Vec::new();
     for range in ranges.iter().filter(|range| !range.starts_with('[')) {
@@ -81,16 +86,36 @@ pub async fn read_text(connection: &mut Connection, arguments: &[&str]) -> Resul
     text.with_context(|| format!("the source answered {} with {reply:?}", arguments.join(" ")))
 }
 
-pub fn get_info_field<'a>(info: &'a str, name: &str) -> Result<&'a str> {
-    let value = info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
-    value.with_context(|| format!("the source's INFO has no {name}"))
+/// The reply to INFO.
+pub struct Info(String);
+
+impl Info {
+    pub async fn read(connection: &mut Connection) -> Result<Self> {
+        read_text(connection, &["INFO"]).await.map(Self)
+    }
+
+    pub fn find_field(&self, name: &str) -> Option<&str> {
+        self.0.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))
+    }
+
+    pub fn get_field(&self, name: &str) -> Result<&str> {
+        self.find_field(name).with_context(|| format!("the source's INFO has no {name}"))
+    }
+
+    /// Returns the end of the node's replication stream.
+    pub fn get_position(&self) -> Result<Position> {
+        Ok(Position {
+            replication_id: self.get_field("master_replid")?.to_owned(),
+            offset: self.get_field("master_repl_offset")?.parse()?,
+        })
+    }
 }
 
 /// Returns the nodes that `address` knows. A standalone server is one node that owns every slot.
 async fn read_nodes(connection: &mut Connection, address: &str) -> Result<Vec<Node>> {
-    let info = read_text(connection, &["INFO"]).await?;
-    if get_info_field(&info, "cluster_enabled")? == "0" {
-        ensure!(get_info_field(&info, "role")? == "master", "{address} is not a primary");
+    let info = Info::read(connection).await?;
+    if info.get_field("cluster_enabled")? == "0" {
+        ensure!(info.get_field("role")? == "master", "{address} is not a primary");
         return Ok(vec![Node {
             id: String::new(),
             address: address.to_owned(),
@@ -111,7 +136,7 @@ async fn read_nodes(connection: &mut Connection, address: &str) -> Result<Vec<No
 /// A source primary and its replicas.
 pub struct Shard {
     pub slots: SlotSet,
-    connector: Connector,
+    pub connector: Connector,
     /// The last known primary is first.
     addresses: Mutex<Vec<String>>,
 }
@@ -152,6 +177,10 @@ impl Shard {
 
     pub fn get_primary_address(&self) -> String {
         self.addresses.lock()[0].clone()
+    }
+
+    pub fn list_replica_addresses(&self) -> Vec<String> {
+        self.addresses.lock()[1..].to_vec()
     }
 
     /// Asks every node of the shard, because a deposed primary may not know of its successor.

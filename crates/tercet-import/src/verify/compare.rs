@@ -1,7 +1,9 @@
 //! Comparison of two versions of a key, independent of encoding and of unspecified order.
 
-use tercet_data::stream::{ConsumerGroup, Stream, StreamId};
+use tercet_data::stream::{ConsumerGroup, Delivery, Stream, StreamId};
 use tercet_rdb::{HashField, RdbValue};
+
+use super::CLOCK_TOLERANCE_MS;
 
 /// A value and its key's deadline.
 pub type Version = (RdbValue<'static>, Option<u64>);
@@ -87,12 +89,22 @@ fn are_all_equal<I: IntoIterator>(
         && target.next().is_none()
 }
 
-/// Leaves out what Redis itself does not replicate exactly: times, and delivery and read counts.
+/// Redis does not replicate that a consumer has read its pending entries again, so the source can be
+/// some deliveries ahead.
+fn are_deliveries_equal(source: Delivery, target: Delivery) -> bool {
+    source.count > target.count
+        || source.count == target.count
+            && source.time_ms.abs_diff(target.time_ms) <= CLOCK_TOLERANCE_MS
+}
+
+/// Leaves out what Redis itself does not replicate exactly: consumers' times, and read counts.
 fn are_streams_equal(source: &Stream, target: &Stream) -> bool {
     let are_groups_equal = |source: &ConsumerGroup, target: &ConsumerGroup| {
         source.position.last_delivered_id == target.position.last_delivered_id
             && are_all_equal(&source.pending_entries, &target.pending_entries, |left, right| {
-                left.0 == right.0 && left.1.consumer_name == right.1.consumer_name
+                left.0 == right.0
+                    && left.1.consumer_name == right.1.consumer_name
+                    && are_deliveries_equal(left.1.delivery, right.1.delivery)
             })
     };
     source.get_metadata().last_id == target.get_metadata().last_id

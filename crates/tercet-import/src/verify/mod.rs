@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use compare::{Comparison, Version};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use tercet_loader::{ClusterClient, Pipeline};
+use tercet_loader::{ClusterClient, Pipeline, is_marker, quote_bytes};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 use tokio::sync::mpsc;
@@ -24,8 +24,8 @@ use crate::session::run_with_progress;
 use crate::source::replication::ReplicationStream;
 use crate::source::snapshot::read_snapshot;
 use crate::source::topology::Shard;
-use crate::target::Markers;
-use crate::{ImportArgs, print_line, quote_bytes};
+use crate::source::upstream::Upstream;
+use crate::{ImportArgs, print_line};
 
 const TASK_COUNT: usize = 8;
 const BATCH_BYTES: u64 = 256 << 10;
@@ -108,8 +108,9 @@ impl Verification {
             return read_files(&args.rdb, MAX_CONCURRENT_FILES, read_file).await;
         }
         let read_shard = async |shard: Shard| {
+            let connection = Upstream::select(&shard).await?.connection;
             let mut stream =
-                ReplicationStream::request(shard.connect_to_primary().await?, None).await?;
+                ReplicationStream::request(connection, None, std::future::pending()).await?;
             let (verification, sender) = (self.clone(), sender.clone());
             let reader = tokio::task::spawn_blocking(move || {
                 stream.read_psync_reply()?;
@@ -138,7 +139,7 @@ impl Verification {
 
     async fn compare_libraries(&self, client: &ClusterClient) -> Result<()> {
         let mut target_libraries = Libraries::default();
-        target_libraries.add_dump(&client.call_each_node(&["FUNCTION", "DUMP"]).await?[0])?;
+        target_libraries.add_dump(&client.query_each_node(&["FUNCTION", "DUMP"]).await?[0])?;
         for header in self.libraries.lock().find_differences(&target_libraries) {
             self.report_difference("Library", header, "is missing or different in the target");
         }
@@ -165,9 +166,8 @@ impl Verification {
                 let keys = keys.with_context(|| format!("cannot list slot {slot}: {replies:?}"))?;
                 let mut hashes = std::mem::take(&mut *self.key_hashes[usize::from(slot)].lock());
                 hashes.sort_unstable();
-                let is_extra = |key: &&[u8]| {
-                    hashes.binary_search(&xxh3_64(key)).is_err() && !Markers::is_marker(key)
-                };
+                let is_extra =
+                    |key: &&[u8]| hashes.binary_search(&xxh3_64(key)).is_err() && !is_marker(key);
                 let extra_keys: Vec<_> =
                     keys.iter().filter_map(Value::as_bytes).filter(is_extra).collect();
                 for keys in extra_keys.chunks(EXTRA_KEYS_PER_BATCH) {

@@ -3,12 +3,7 @@ use std::path::Path;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, ReferenceServer, Value, wait_until};
 
 use crate::data_set::{assert_fails_with, call_all, read_all_types, write_all_types};
-use crate::support::start_source;
-
-fn save_snapshot(server: &ReferenceServer) -> String {
-    assert!(server.connect().call(["SAVE"]).is_ok());
-    server.directory().join("dump.rdb").display().to_string()
-}
+use crate::support::{save_snapshot, start_source};
 
 #[test]
 fn imports_every_type_and_verify_finds_each_kind_of_difference() {

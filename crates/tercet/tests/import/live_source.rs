@@ -1,31 +1,16 @@
 use std::sync::mpsc::{self, TryRecvError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tercet_bench::experiment::Experiment;
 use tercet_bench::generator::Run;
-use tercet_bench::testbed::{PeerCluster, PeerConfig, Replication, Testbed};
+use tercet_bench::testbed::{Replication, Testbed};
 use tercet_testkit::{
     Cluster, ClusterClient, Connection, DEFAULT_TIMEOUT, ReferenceServer, Role, Value, wait_until,
 };
 
 use crate::data_set::{assert_fails_with, call_all, read_all_types, write_all_types};
-use crate::support::{Importer, start_source};
-
-fn start_valkey_cluster(replication: Replication) -> (PeerCluster, String) {
-    let config = PeerConfig {
-        program: "valkey-server",
-        replication,
-        primary_count: 3,
-        has_faults: true,
-        arguments: ["--cluster-node-timeout", "15000"].map(String::from).into(),
-        zone_round_trip: Duration::ZERO,
-        is_proxy_busy_polling: false,
-    };
-    let source = PeerCluster::start(&config).unwrap();
-    let address = source.get_nodes()[0].address.clone();
-    (source, address)
-}
+use crate::support::{Importer, start_source, start_valkey_cluster, wait_for_gossip};
 
 #[track_caller]
 fn wait_for_reply(client: &mut ClusterClient, command: &str, expected: Value) {
@@ -157,26 +142,14 @@ fn follows_a_source_failover_and_refuses_a_resharding() {
     let mut cluster = Cluster::start();
     let mut client = cluster.connect();
     let (servers, address) = start_valkey_cluster(Replication::Async);
-    // Valkey ignores a failover request from a node that it does not yet know as a replica.
-    for node in servers.get_nodes() {
-        let mut connection = Connection::open(&node.address).unwrap();
-        wait_until("the node knows every replica", DEFAULT_TIMEOUT, || {
-            connection.call(["CLUSTER", "NODES"]).as_str().unwrap().matches("slave").count() == 3
-        });
-    }
+    wait_for_gossip(&servers);
     let mut source = ClusterClient::new(vec![address.clone()]);
     let importer = Importer::start(&mut cluster, &[&address]);
     call_all(&mut source, &["INCR a", "INCR b", "INCR c"]);
     let mut replica = Connection::open(&servers.get_nodes()[3].address).unwrap();
     assert!(replica.call(["CLUSTER", "FAILOVER"]).is_ok());
     let mut old_primary = Connection::open(&address).unwrap();
-    let mut request_time = Instant::now();
     wait_until("the failover", DEFAULT_TIMEOUT, || {
-        // Valkey abandons a manual failover after 5 s, and does not retry it.
-        if request_time.elapsed() > Duration::from_secs(10) {
-            request_time = Instant::now();
-            replica.call(["CLUSTER", "FAILOVER"]);
-        }
         old_primary.call(["ROLE"]).as_array().unwrap()[0] != "master".into()
     });
     call_all(&mut source, &["INCR a", "INCR b", "INCR c"]);

@@ -4,5 +4,9 @@
 #[expect(dead_code, reason = "shared with the backup tests")]
 mod data_set;
 mod files;
+mod holding_proxy;
+mod late_requests;
 mod live_source;
+mod source_safety;
+mod streams;
 mod support;

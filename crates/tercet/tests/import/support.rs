@@ -1,8 +1,11 @@
 use std::process::ExitStatus;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
+use tercet_bench::testbed::{PeerCluster, PeerConfig, Replication, Testbed};
 use tercet_testkit::{
-    Cluster, ClusterClient, DEFAULT_TIMEOUT, ReferenceServer, wait_for_value, wait_until,
+    Cluster, ClusterClient, Connection, DEFAULT_TIMEOUT, ReferenceServer, wait_for_value,
+    wait_until,
 };
 
 pub fn start_source(program: &str, arguments: &[&str]) -> (ReferenceServer, ClusterClient) {
@@ -10,6 +13,43 @@ pub fn start_source(program: &str, arguments: &[&str]) -> (ReferenceServer, Clus
     let server = ReferenceServer::start_in_cluster_mode(program, &arguments);
     let client = ClusterClient::new(vec![server.address()]);
     (server, client)
+}
+
+pub fn start_valkey_cluster(replication: Replication) -> (PeerCluster, String) {
+    let config = PeerConfig {
+        program: "valkey-server",
+        replication,
+        primary_count: 3,
+        has_faults: true,
+        arguments: ["--cluster-node-timeout", "15000"].map(String::from).into(),
+        zone_round_trip: Duration::ZERO,
+        is_proxy_busy_polling: false,
+    };
+    let source = PeerCluster::start(&config).unwrap();
+    let address = source.get_nodes()[0].address.clone();
+    (source, address)
+}
+
+/// Waits until a manual failover can succeed. Valkey ignores the request, or refuses its vote, until
+/// it knows the replica's primary. It learns that only from the replica itself, up to seconds after
+/// gossip has given it the replica's role.
+pub fn wait_for_gossip(servers: &PeerCluster) {
+    let is_known_replica = |line: &&str| {
+        let fields: Vec<_> = line.split(' ').collect();
+        fields[2].ends_with("slave") && fields[3] != "-" && fields[7] == "connected"
+    };
+    for node in servers.get_nodes() {
+        let mut connection = Connection::open(&node.address).unwrap();
+        wait_until("the node knows the primary of every replica", DEFAULT_TIMEOUT, || {
+            let nodes = connection.call(["CLUSTER", "NODES"]);
+            nodes.as_str().unwrap().lines().filter(is_known_replica).count() == 3
+        });
+    }
+}
+
+pub fn save_snapshot(server: &ReferenceServer) -> String {
+    assert!(server.connect().call(["SAVE"]).is_ok());
+    server.directory().join("dump.rdb").display().to_string()
 }
 
 /// A running `tercet import --source`, and its target.

@@ -68,7 +68,7 @@ impl GroupPath<'_> {
         is_successful: bool,
     ) -> CommandResult {
         check_name_length(consumer)?;
-        let seen_ms = context.transaction.now_ms();
+        let seen_ms = context.get_activity_time_ms();
         let (_, group) = self.require_group(context.transaction, "")?;
         let old_activity = group.consumers.get(consumer).map(|consumer| consumer.activity);
         let active_ms = if is_successful {

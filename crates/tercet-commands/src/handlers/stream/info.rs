@@ -54,7 +54,7 @@ pub(crate) fn execute_xinfo_groups(context: &mut Context, arguments: &[&[u8]]) -
 
 pub(crate) fn execute_xinfo_consumers(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (path, now_ms) =
-        (GroupPath { key: arguments[2], group: arguments[3] }, context.transaction.now_ms());
+        (GroupPath { key: arguments[2], group: arguments[3] }, context.get_activity_time_ms());
     let get_elapsed_ms = |time_ms| now_ms.saturating_sub(time_ms) as i64;
     let stream = context.transaction.get_stream(path.key)?.ok_or(CommandError::NoSuchKey)?;
     write_array(

@@ -110,7 +110,8 @@ pub(crate) fn execute_xadd(context: &mut Context, arguments: &[&[u8]]) -> Comman
         context.reply.write_null();
         return Ok(());
     }
-    let id = requested_id.resolve_id(last_id.unwrap_or_default(), context.transaction.now_ms())?;
+    let id =
+        requested_id.resolve_id(last_id.unwrap_or_default(), context.get_activity_time_ms())?;
     apply_delta(context, key, StreamDelta::Append { id, items: &encode_items(items) })?;
     context.emit_event(EventClasses::STREAM, "xadd", key);
     write_id(&mut context.reply, id);

@@ -66,7 +66,7 @@ pub(crate) fn execute_xpending(context: &mut Context, arguments: &[&[u8]]) -> Co
     let count = parse_integer(operands[2])?.max(0) as usize;
     let (start, end) = (parse_interval_start(operands[0])?, parse_interval_end(operands[1])?);
 
-    let now_ms = context.transaction.now_ms();
+    let now_ms = context.get_activity_time_ms();
     let (_, group) = path.require_group(context.transaction, "")?;
     let entries: Box<dyn Iterator<Item = _>> = match options.remaining.first() {
         None => Box::new(group.pending_entries.range(start..)),
@@ -99,6 +99,8 @@ struct ClaimOptions {
     delivery_count: Option<u64>,
     is_forced: bool,
     returns_ids: bool,
+    /// Whether an entry that was deleted from the stream stays pending, as in Redis 6.2.
+    keeps_deleted: bool,
     last_id: StreamId,
 }
 
@@ -113,6 +115,7 @@ impl ClaimOptions {
             delivery_count: None,
             is_forced: false,
             returns_ids: false,
+            keeps_deleted: false,
             last_id: StreamId::MIN,
         })
     }
@@ -128,6 +131,7 @@ impl ClaimOptions {
             match (&*Keyword::new(argument), has_operand) {
                 (b"FORCE", _) => self.is_forced = true,
                 (b"JUSTID", _) => self.returns_ids = true,
+                (b"KEEPDELETED", _) => self.keeps_deleted = true,
                 (b"IDLE", true) => {
                     self.delivery_time_ms = self.now_ms.wrapping_sub(take_integer("IDLE")? as u64)
                 }
@@ -150,28 +154,29 @@ impl ClaimOptions {
         Ok(())
     }
 
-    /// If `entry` may be claimed, writes it and returns its new delivery state.
+    /// If `id` may be claimed, writes it and returns its new delivery state. `entry` is `None` if
+    /// it has been deleted.
     fn claim_entry(
         &self,
         reply: &mut ReplyWriter,
-        entry: StreamEntry,
+        (id, entry): (StreamId, Option<StreamEntry>),
         old_delivery: Option<Delivery>,
     ) -> Option<(StreamId, Delivery)> {
-        if !old_delivery.map_or(self.is_forced, |delivery| {
+        if !old_delivery.map_or(self.is_forced && entry.is_some(), |delivery| {
             get_idle_ms(delivery, self.now_ms) >= self.min_idle_ms
         }) {
             return None;
         }
-        if self.returns_ids {
-            write_id(reply, entry.id)
-        } else {
-            write_entry(reply, entry)
+        match entry {
+            _ if self.returns_ids => write_id(reply, id),
+            Some(entry) => write_entry(reply, entry),
+            None => reply.write_null(),
         }
         let count = old_delivery
             .map_or(1, |delivery| delivery.count)
             .wrapping_add(u64::from(!self.returns_ids));
         Some((
-            entry.id,
+            id,
             Delivery {
                 time_ms: self.delivery_time_ms,
                 count: self.delivery_count.unwrap_or(count),
@@ -183,7 +188,7 @@ impl ClaimOptions {
 pub(crate) fn execute_xclaim(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (path, consumer) = (GroupPath { key: arguments[1], group: arguments[2] }, arguments[3]);
     let position = path.require_group(context.transaction, "")?.1.position;
-    let mut options = ClaimOptions::new(arguments[4], "XCLAIM", context.transaction.now_ms())?;
+    let mut options = ClaimOptions::new(arguments[4], "XCLAIM", context.get_activity_time_ms())?;
     let ids: Vec<_> = arguments[5..].iter().map_while(|argument| parse_id(argument).ok()).collect();
     options.parse_xclaim_options(Options::new(&arguments[5 + ids.len()..]))?;
 
@@ -200,10 +205,10 @@ pub(crate) fn execute_xclaim(context: &mut Context, arguments: &[&[u8]]) -> Comm
         let (stream, group) = path.require_group(context.transaction, "")?;
         let old_delivery = group.pending_entries.get(&id).map(|entry| entry.delivery);
         let entry = stream.get_entry(id);
-        if entry.is_none() && old_delivery.is_some() {
+        if entry.is_none() && old_delivery.is_some() && !options.keeps_deleted {
             path.acknowledge_entries(context, &[id])?;
         } else if let Some(delivery) =
-            entry.and_then(|entry| options.claim_entry(&mut context.reply, entry, old_delivery))
+            options.claim_entry(&mut context.reply, (id, entry), old_delivery)
         {
             path.deliver_entries(context, consumer, &[delivery])?;
             claimed_count += 1;
@@ -219,7 +224,7 @@ pub(crate) fn execute_xautoclaim(context: &mut Context, arguments: &[&[u8]]) -> 
 
     let (path, consumer) = (GroupPath { key: arguments[1], group: arguments[2] }, arguments[3]);
     let mut claim_options =
-        ClaimOptions::new(arguments[4], "XAUTOCLAIM", context.transaction.now_ms())?;
+        ClaimOptions::new(arguments[4], "XAUTOCLAIM", context.get_activity_time_ms())?;
     let (start, mut count) = (parse_interval_start(arguments[5])?, 100);
     let mut options = Options::new(&arguments[6..]);
     while let Some(keyword) = options.take_keyword() {
@@ -241,7 +246,7 @@ pub(crate) fn execute_xautoclaim(context: &mut Context, arguments: &[&[u8]]) -> 
         match stream.get_entry(id) {
             Some(entry) => deliveries.extend(claim_options.claim_entry(
                 &mut context.reply,
-                entry,
+                (id, Some(entry)),
                 Some(pending_entry.delivery),
             )),
             None => deleted_ids.push(id),

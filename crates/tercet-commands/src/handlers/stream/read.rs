@@ -163,7 +163,7 @@ impl<'a> ReadRequest<'a> {
         path: GroupPath,
         consumer: &[u8],
     ) -> CommandResult<bool> {
-        let delivery = Delivery { time_ms: context.transaction.now_ms(), count: 1 };
+        let delivery = Delivery { time_ms: context.get_activity_time_ms(), count: 1 };
         let (stream, group) = path.require_group(context.transaction, "")?;
         let first_id = stream.get_first_id();
         let (mut position, mut deliveries) = (group.position, Vec::new());
@@ -202,7 +202,7 @@ impl<'a> ReadRequest<'a> {
         cursor: StreamId,
     ) -> CommandResult {
         path.touch_consumer(context, consumer, false)?;
-        let time_ms = context.transaction.now_ms();
+        let time_ms = context.get_activity_time_ms();
         let (stream, group) = path.require_group(context.transaction, "")?;
         let ids = group.consumers[consumer]
             .pending_ids

@@ -1,17 +1,10 @@
-//! Writing to the Tercet cluster.
-
-mod batch;
-mod queue;
-mod writer;
+//! The target's expiry clock.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-pub use batch::Write;
-pub use queue::{BATCH_BYTES, WriteQueue};
 use tercet_loader::ClusterClient;
 use tercet_resp::Value;
-pub use writer::{Markers, SlotWriter};
 
 const CLOCK_PARAMETER: &str = "import-clock-ms";
 
@@ -22,12 +15,19 @@ pub async fn set_import_clock(client: &ClusterClient, time_ms: i64) -> Result<()
         reply.get_field(CLOCK_PARAMETER).and_then(Value::as_integer) == Some(time_ms)
     };
     let set_parameter = async {
-        client.call_each_node(&["CONFIG", "SET", CLOCK_PARAMETER, &time_ms.to_string()]).await?;
+        client.change_metadata(&["CONFIG", "SET", CLOCK_PARAMETER, &time_ms.to_string()]).await?;
         let request = ["CONFIG", "GET", CLOCK_PARAMETER];
-        while !client.call_each_node(&request).await?.iter().all(has_setting) {
+        while !client.query_each_node(&request).await?.iter().all(has_setting) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         anyhow::Ok(())
     };
     set_parameter.await.with_context(|| format!("cannot CONFIG SET {CLOCK_PARAMETER} {time_ms}"))
+}
+
+/// Releases the clock that was, or was about to be, stopped at `time_ms`.
+pub async fn release_import_clock(client: &ClusterClient, time_ms: i64) -> Result<()> {
+    // Only an actual change makes the cluster refuse an abandoned request to stop the clock.
+    set_import_clock(client, time_ms).await?;
+    set_import_clock(client, 0).await
 }

@@ -5,6 +5,10 @@
 //! that did not find the ID, at most one can execute, because it fails the others' watches. That
 //! includes an attempt that a paused node or the network delivers late. Concurrent transactions of a
 //! slot use different markers.
+//!
+//! An attempt that no other follows, because its process failed or was killed, must not execute
+//! later either. So each attempt also watches the slot's *guard* key, whose name is the same for all
+//! processes. A process modifies the guards before its first write and after its last.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -13,13 +17,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use tercet_loader::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors};
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 
-use super::WriteQueue;
-use super::batch::Batch;
-use super::queue::WritePermit;
-use crate::quote_bytes;
+use crate::batch::Batch;
+use crate::queue::{WritePermit, WriteQueue};
+use crate::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors, quote_bytes};
 
 const MARKER_PREFIX: &str = "tercet-import:";
 /// Far longer than the retries of a transaction. Markers expire only if the importer is killed.
@@ -53,20 +55,52 @@ impl Markers {
         format!("{MARKER_PREFIX}{:08x}:{{{tag}}}:{marker_index}", self.run_id).into_bytes()
     }
 
-    pub fn is_marker(key: &[u8]) -> bool {
-        key.starts_with(MARKER_PREFIX.as_bytes())
+    fn format_guard_key(&self, slot: u16) -> Vec<u8> {
+        format!("{MARKER_PREFIX}{{{}}}", self.tags[usize::from(slot)]).into_bytes()
     }
 
+    /// Aborts every transaction of `slots` that has been sent and has not executed. The guard is
+    /// never visible, and a late copy of these requests only makes a writer retry.
+    pub async fn fence_slots(
+        &self,
+        client: &ClusterClient,
+        slots: impl IntoIterator<Item = u16>,
+    ) -> Result<()> {
+        let encode = |slot| {
+            let guard = self.format_guard_key(slot);
+            let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
+            pipeline.add_command(&[b"SET", &guard, b""]);
+            pipeline.add_command(&[b"DEL", &guard]);
+            pipeline.add_command(&[b"EXEC"]);
+            pipeline
+        };
+        execute_all(client, slots.into_iter().map(encode).collect()).await
+    }
+
+    /// Fences the slots that were written, and deletes their markers.
     pub async fn delete_all(&self, client: &ClusterClient) -> Result<()> {
-        let encode = |&permit: &WritePermit| {
+        let permits = self.used_permits.lock().clone();
+        let slots: BTreeSet<_> = permits.iter().map(|permit| permit.slot).collect();
+        let fence_result = self.fence_slots(client, slots).await;
+        // A cluster that is out of memory refuses the fence, and still accepts deletions.
+        if fence_result.as_ref().is_err_and(|error| error.is::<io::Error>()) {
+            return fence_result;
+        }
+        let encode = |permit: WritePermit| {
             Pipeline::from_command(permit.slot, &[b"DEL", &self.format_key(permit)])
         };
-        let pipelines: Vec<_> = self.used_permits.lock().iter().map(encode).collect();
-        let replies = client.execute_pipelines(&pipelines).await?;
-        match replies.iter().flatten().find_map(Value::as_error) {
-            Some(error) => bail!("cannot delete the keys {MARKER_PREFIX}*: {error}"),
-            None => Ok(()),
-        }
+        execute_all(client, permits.into_iter().map(encode).collect()).await.and(fence_result)
+    }
+}
+
+pub fn is_marker(key: &[u8]) -> bool {
+    key.starts_with(MARKER_PREFIX.as_bytes())
+}
+
+async fn execute_all(client: &ClusterClient, pipelines: Vec<Pipeline>) -> Result<()> {
+    match client.execute_pipelines(&pipelines).await?.iter().flatten().find_map(Value::as_error) {
+        Some(error) => bail!("cannot change the keys {MARKER_PREFIX}*: {error}"),
+        None => Ok(()),
     }
 }
 
@@ -84,8 +118,8 @@ impl Transaction {
     fn begin(permit: WritePermit, markers: &Arc<Markers>) -> Self {
         markers.used_permits.lock().insert(permit);
         let (id, marker): ([u8; 16], _) = (rand::random(), markers.format_key(permit));
-        let mut pipeline = Pipeline::from_command(permit.slot, &[b"MULTI"]);
-        pipeline.add_command(&[b"SET", &marker, &id, b"EX", MARKER_TTL_SECONDS]);
+        let arguments = [b"SET", &marker[..], &id, b"EX", MARKER_TTL_SECONDS];
+        let pipeline = Pipeline::from_command(permit.slot, &arguments);
         Self { id, marker, markers: markers.clone(), pipeline }
     }
 
@@ -110,26 +144,26 @@ impl Transaction {
     }
 
     async fn try_commit(&self, connection: &mut Connection) -> Result<Option<Failure>> {
-        let marker = &self.marker;
-        let mut check = Pipeline::from_command(self.pipeline.slot, &[b"WATCH", marker]);
+        let (marker, guard) = (&self.marker, self.markers.format_guard_key(self.pipeline.slot));
+        let mut check = Pipeline::from_command(self.pipeline.slot, &[b"WATCH", marker, &guard]);
         check.add_command(&[b"GET", marker]);
-        let replies = connection.exchange(&[&check.requests], check.command_count).await?;
+        check.add_command(&[b"MULTI"]);
+        let replies = connection.exchange(&[&check.requests], check.count_commands()).await?;
         check_transient_errors(&replies)?;
         if let Some(error) = replies.iter().find_map(Value::as_error) {
-            bail!("cannot read key {}: {error}", quote_bytes(marker));
+            bail!("cannot begin a transaction on key {}: {error}", quote_bytes(marker));
         }
         if replies[1].as_bytes() == Some(&self.id) {
-            connection.call(&["UNWATCH"]).await?;
+            connection.call(&["DISCARD"]).await?;
             self.markers.lost_reply_count.fetch_add(1, Ordering::Relaxed);
             return Ok(None);
         }
-        let Pipeline { requests, command_count, .. } = &self.pipeline;
-        let replies = connection.exchange(&[requests], *command_count).await?;
+        let command_count = self.pipeline.count_commands();
+        let replies = connection.exchange(&[&self.pipeline.requests], command_count).await?;
         check_transient_errors(&replies)?;
         let results = &replies[command_count - 1];
         ensure!(*results != Value::Null, io::Error::other("WATCH aborted the transaction"));
-        // MULTI has no element in the reply of EXEC.
-        let results = (1..).zip(results.as_array().unwrap_or_default());
+        let results = results.as_array().unwrap_or_default().iter().enumerate();
         let mut replies = replies.iter().enumerate().chain(results);
         Ok(replies.find_map(|(index, reply)| Some((index, reply.as_error()?.to_owned()))))
     }

@@ -5,10 +5,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
-use tercet_resp::SLOT_COUNT;
+use tercet_rdb::RdbValue;
+use tercet_resp::{SLOT_COUNT, hash_slot};
 use tokio::sync::{Notify, Semaphore};
 
-use super::batch::{Batch, Write};
+use crate::Pipeline;
+use crate::batch::{Batch, Write};
 
 /// Large enough to amortize a transaction's two round trips.
 pub const BATCH_BYTES: usize = 1 << 20;
@@ -100,6 +102,15 @@ impl WriteQueue {
         }
     }
 
+    /// Queues a replacement of `key`. Blocks the thread while the queue is full.
+    pub fn push_replacement(&self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
+        let mut pipeline = Pipeline::new(hash_slot(key));
+        pipeline.add_replacement(key, value, deadline_ms);
+        for request in pipeline.iter_requests() {
+            self.push_write(pipeline.slot, Write::Command, key, request);
+        }
+    }
+
     /// Queues the deletion of every key in `slot`.
     pub fn push_clear(&self, slot: u16) {
         let mut state = self.state.lock();
@@ -124,7 +135,7 @@ impl WriteQueue {
     }
 
     /// The caller must pass the result to [`Self::complete_batch`].
-    pub async fn take_batch(&self) -> (WritePermit, Batch) {
+    pub(crate) async fn take_batch(&self) -> (WritePermit, Batch) {
         self.ready_permits.acquire().await.expect("the semaphore is never closed").forget();
         let state = &mut *self.state.lock();
         let reversed_slot = state.priority_slots.pop_first().unwrap_or_else(|| {
@@ -146,7 +157,7 @@ impl WriteQueue {
         (WritePermit { slot, marker_index }, batch)
     }
 
-    pub fn complete_batch(&self, permit: WritePermit, batch: &Batch) {
+    pub(crate) fn complete_batch(&self, permit: WritePermit, batch: &Batch) {
         let mut state = self.state.lock();
         state.size_bytes -= batch.get_size_bytes();
         let queue = &mut state.slots[usize::from(permit.slot)];

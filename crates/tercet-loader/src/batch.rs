@@ -3,10 +3,9 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tercet_loader::Pipeline;
 use tercet_rdb::{decode_value, finish_payload};
 
-use crate::quote_bytes;
+use crate::{Pipeline, quote_bytes};
 
 /// Tercet decodes a payload by its type byte, whatever its version.
 const PAYLOAD_VERSION: u16 = 11;
@@ -78,7 +77,7 @@ impl Batch {
         pipeline.requests.reserve(self.bytes.len() + 80 * self.items.len() + 256);
         for item in &self.items {
             let (key, data) = (take_bytes(item.key_length), take_bytes(item.data_length));
-            command_indexes.push(pipeline.command_count);
+            command_indexes.push(pipeline.count_commands());
             match item.write {
                 Write::Create { deadline_ms } => {
                     data.clone_into(&mut payload);
@@ -93,10 +92,7 @@ impl Batch {
                         .with_context(|| format!("cannot decode key {}", quote_bytes(key)))?;
                     pipeline.add_elements(key, &value, deadline_ms);
                 }
-                Write::Command => {
-                    pipeline.requests.extend_from_slice(data);
-                    pipeline.command_count += 1;
-                }
+                Write::Command => pipeline.add_request(data),
             }
         }
         Ok(command_indexes)
