@@ -20,6 +20,7 @@ pub mod ownership;
 mod pubsub;
 pub mod replication;
 pub mod residency;
+mod script_store;
 mod server;
 mod session;
 mod settings;
@@ -82,6 +83,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     monitoring::spawn_server(&node.config.node, registry, check_readiness, Default::default())
         .await?;
     tracing::info!(address = node.config.node.listen, "serving clients");
+    maintenance_thread.spawn(node.store_scripts());
     maintenance_thread.spawn(async move {
         maintenance::spawn_tasks(node, client_listener, bus_listener, event_loops);
     });

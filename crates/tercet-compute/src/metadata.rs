@@ -9,7 +9,7 @@ use anyhow::Context;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tercet_cluster::{ControllerError, Topology};
+use tercet_cluster::{ControllerError, MAX_METADATA_BYTES, Topology};
 use tercet_commands::{CommandError, CommandResult};
 use tercet_scripting::Libraries;
 use tokio::time::timeout;
@@ -18,9 +18,9 @@ use crate::acl::Users;
 use crate::node::Node;
 use crate::settings::Settings;
 
-/// The magic number and version of stored settings and users.
+/// The magic number and version of stored settings, users and scripts.
 const HEADER: &[u8] = b"TRCM\x01";
-const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
@@ -74,8 +74,13 @@ pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    Ok(decode_prefix(bytes)?.0)
+}
+
+/// Also returns the bytes that follow the value.
+pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<(T, &[u8])> {
     let body = bytes.strip_prefix(HEADER).context("unknown magic number or version")?;
-    Ok(postcard::from_bytes(body)?)
+    Ok(postcard::take_from_bytes(body)?)
 }
 
 pub(crate) struct MetadataCache {
@@ -158,10 +163,16 @@ impl Node {
             let (name, revision) = (KEY_NAMES[key as usize], metadata.revisions[key as usize]);
             let (value, result) = update(metadata).await?;
             let Some(value) = value else { return Ok(result) };
+            let can_fit = name.len() + value.len() <= MAX_METADATA_BYTES;
             let swap = self.controller.swap_metadata(name.to_owned(), revision, Some(value.into()));
             match timeout(UPDATE_TIMEOUT, swap).await {
                 Ok(Ok(())) => return Ok(refresh().map(|()| result)?),
                 Ok(Err(ControllerError::RevisionMismatch)) => {}
+                Ok(Err(error @ ControllerError::MetadataTooLarge { size })) if can_fit => {
+                    if !self.evict_stored_scripts(size - MAX_METADATA_BYTES).await {
+                        return Err(error.to_string().into());
+                    }
+                }
                 Ok(Err(error)) => return Err(error.to_string().into()),
                 Err(_) => {
                     let message = "The controllers did not confirm the change in time";

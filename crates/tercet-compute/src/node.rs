@@ -22,6 +22,7 @@ use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
 use crate::pubsub::Bus;
 use crate::replication::read_time;
+use crate::script_store::ScriptStore;
 use crate::slots::Slots;
 use crate::statistics::Statistics;
 
@@ -55,6 +56,7 @@ pub(crate) struct Node {
     pub bus: Bus,
     pub outbox: Outbox,
     pub script_cache: ScriptCache,
+    pub script_store: ScriptStore,
     pub running_scripts: RunningScripts,
     pub topology_replies: TopologyReplies,
     pub slow_log: SlowLog,
@@ -88,6 +90,7 @@ impl Node {
             bus: Bus::default(),
             outbox: Outbox::default(),
             script_cache: ScriptCache::default(),
+            script_store: ScriptStore::default(),
             running_scripts: RunningScripts::default(),
             topology_replies: TopologyReplies::default(),
             slow_log: SlowLog::default(),

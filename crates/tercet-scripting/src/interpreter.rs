@@ -19,6 +19,8 @@ use crate::{
     ScriptHost,
 };
 
+/// The reply to EVALSHA with an unknown digest.
+pub const MISSING_SCRIPT_MESSAGE: &str = "NOSCRIPT No matching script. Please use EVAL.";
 /// The number of compiled scripts and libraries at which the state is replaced.
 const MAX_COMPILED_COUNT: usize = 4096;
 
@@ -354,7 +356,7 @@ fn parse_key_count(invocation: Invocation, arguments: &[&[u8]]) -> Result<usize,
 }
 
 fn create_missing_script_error() -> ScriptError {
-    ScriptError("NOSCRIPT No matching script. Please use EVAL.".to_owned())
+    ScriptError(MISSING_SCRIPT_MESSAGE.to_owned())
 }
 
 /// Whether `options` are valid for SCRIPT FLUSH or FUNCTION FLUSH.

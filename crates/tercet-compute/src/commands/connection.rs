@@ -7,7 +7,8 @@ use tercet_resp::Protocol;
 use super::client::parse_client_name;
 use super::info::REDIS_VERSION;
 use super::{
-    ServerContext, make_coded_error, parse_integer, parse_keyword, parse_timeout_ms, quote_argument,
+    Origin, ServerContext, make_coded_error, parse_integer, parse_keyword, parse_timeout_ms,
+    quote_argument,
 };
 use crate::acl::{DEFAULT_USER_NAME, Denial};
 use crate::session::ReplyMode;
@@ -135,6 +136,14 @@ impl ServerContext<'_> {
 
     /// The number of zones known to hold the connection's earlier writes, which have completed.
     fn take_durable_zone_count(&mut self) -> i64 {
+        // The enclosing script or transaction is logged only when it ends.
+        let execution = &self.execution;
+        if self.origin == Origin::Script
+            || execution.has_written()
+            || execution.side_effects.has_pending_flush
+        {
+            return 0;
+        }
         if std::mem::take(&mut self.session.has_unknown_outcome) { 0 } else { QUORUM_SIZE as i64 }
     }
 

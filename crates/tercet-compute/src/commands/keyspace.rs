@@ -113,6 +113,11 @@ impl ServerContext<'_> {
         self.execution.get_slot().inspect(|&slot| self.node.slots.empty_slots.remove(slot));
         let node_id = self.node.ownership.node_id;
         for slot in slots {
+            if self.execution.side_effects.has_pending_flush
+                && self.execution.get_slot() != Some(slot)
+            {
+                continue;
+            }
             if let Some(placement) = topology.slots.get(slot)
                 && placement.advertised_owner.is_some_and(|owner| owner.node != node_id)
                 && !(placement.assigned_owner.node == node_id && self.node.slots.is_served(slot))
@@ -351,13 +356,23 @@ impl ServerContext<'_> {
             [mode] if matches!(&*parse_keyword(mode), "sync" | "async") => {}
             _ => return Err(CommandError::Syntax),
         }
+        match self.origin {
+            Origin::Client => self.flush_slots(None).await?,
+            Origin::Transaction | Origin::Script => self.defer_flush(),
+        }
+        self.reply.write_ok();
+        Ok(())
+    }
+
+    pub(super) async fn flush_slots(&mut self, excluded_slot: Option<Slot>) -> CommandResult {
+        let slots = SlotRange::ALL.iter().filter(|&slot| Some(slot) != excluded_slot);
         let step = |_, execution: &mut Execution| {
             execution.clear_slot();
             Ok(Visit::NextSlot)
         };
-        let result = Box::pin(self.visit_slots(SlotRange::ALL.iter(), Access::Modify, step)).await;
+        let result = Box::pin(self.visit_slots(slots, Access::Modify, step)).await;
         self.execution.invalidates_all_caches = true;
-        result.map(|()| self.reply.write_ok())
+        result
     }
 }
 

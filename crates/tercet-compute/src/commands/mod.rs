@@ -16,6 +16,7 @@ mod pause;
 mod pubsub;
 mod script_host;
 mod scripting;
+mod side_effects;
 mod transaction;
 
 use std::borrow::Cow;
@@ -30,6 +31,7 @@ pub(crate) use self::context::{Origin, ServerContext};
 pub(crate) use self::cross_slot::Aggregation;
 pub(crate) use self::fence::Fence;
 pub(crate) use self::scripting::RunningScripts;
+pub(crate) use self::side_effects::SideEffects;
 pub(crate) use self::transaction::{QueuedTransaction, Watches, make_abort_error, queue_command};
 use crate::execution::{OwnedCommand, PublishScope};
 use crate::pubsub::ChannelKind;
@@ -46,6 +48,7 @@ impl ServerContext<'_> {
         use ServerCommand::*;
         let is_subcommand = spec.name.as_bytes().contains(&b'|');
         let operands = &arguments[1 + usize::from(is_subcommand)..];
+        self.record_side_effect(command, spec);
         match command {
             Auth => self.execute_auth(operands)?,
             Hello => self.execute_hello(operands)?,
@@ -54,6 +57,8 @@ impl ServerContext<'_> {
             Reset => self.execute_reset().await,
             Select => self.execute_select(operands[0])?,
             Asking => self.reply.write_ok(),
+            // As in Redis, a script has its own flags.
+            ReadOnly | ReadWrite if self.origin == Origin::Script => self.reply.write_ok(),
             ReadOnly | ReadWrite => self.set_client_flag('r', command == ReadOnly),
             Wait => self.execute_wait(operands)?,
             WaitAof => self.execute_waitaof(operands)?,
@@ -144,7 +149,9 @@ impl ServerContext<'_> {
             Fcall | FcallRo => {
                 self.execute_script(Invocation::FunctionCall, spec, arguments).await?;
             }
-            ScriptExists | ScriptFlush | ScriptLoad => self.execute_script_subcommand(arguments)?,
+            ScriptExists | ScriptFlush | ScriptLoad => {
+                Box::pin(self.execute_script_subcommand(command, arguments)).await?
+            }
             ScriptKill | FunctionKill => self.execute_script_kill(command == FunctionKill)?,
             FunctionDump | FunctionList => self.execute_function_query(arguments)?,
             FunctionStats => self.execute_function_stats(),

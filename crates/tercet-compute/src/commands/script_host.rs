@@ -122,6 +122,9 @@ impl<'a> Host<'a> {
                 self.run_with_context(reply, async |context| {
                     context.attach_slot(slot, access, &[]).await
                 })?;
+                if self.execution.side_effects.has_pending_flush {
+                    self.execution.clear_slot();
+                }
             }
         }
         // A script that has written is never stopped halfway for lack of space.
@@ -212,6 +215,10 @@ impl ScriptHost for Host<'_> {
         let offset = reply.get_offset();
         if let Err(error) = self.admit_command(spec, arguments, reply) {
             self.session.worker.statistics.commands[spec.index].rejection_count.add(1);
+            // The client may send the script again, so nothing of it may remain.
+            if error.is_retryable() {
+                return Err(self.abort_script(error));
+            }
             error.write_to(reply);
         } else {
             self.run_with_context(reply, async |context| {

@@ -3,6 +3,7 @@
 //! A script runs on its own stack, so it can suspend inside the Lua interpreter: to let the
 //! thread's other connections run, or to wait for a key. Its slot stays locked meanwhile.
 
+use std::collections::HashSet;
 use std::future::poll_fn;
 use std::ops::DerefMut;
 use std::sync::Arc;
@@ -16,16 +17,18 @@ use corosensei::{Coroutine, CoroutineResult, Yielder};
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use quanta::Instant;
-use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec};
+use tercet_commands::{
+    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand,
+};
 use tercet_log::Slot;
 use tercet_resp::ReplyWriter;
 use tercet_scripting::{
-    DEFAULT_MEMORY_LIMIT_BYTES, Interpreter, Invocation, PreparedScript, REQUIRED_STACK_BYTES,
-    ScriptFlags,
+    DEFAULT_MEMORY_LIMIT_BYTES, Interpreter, Invocation, MISSING_SCRIPT_MESSAGE, PreparedScript,
+    REQUIRED_STACK_BYTES, ScriptFlags, compute_digest, is_flush_mode, parse_digest,
 };
 
 use super::script_host::Host;
-use super::{ServerContext, make_coded_error};
+use super::{Origin, ServerContext, make_abort_error, make_coded_error};
 use crate::execution::OwnedCommand;
 use crate::metadata::{Metadata, MetadataKey};
 
@@ -108,7 +111,8 @@ impl ServerContext<'_> {
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> CommandResult {
-        let mut pooled = self.take_interpreter()?;
+        // The rest of a transaction must not execute without the script.
+        let mut pooled = self.take_interpreter().inspect_err(|_| self.execution.roll_back())?;
         let (interpreter, stack) = &mut *pooled;
         let script = self.prepare_script(interpreter, invocation, spec, arguments).await?;
         let function_call = (invocation == Invocation::FunctionCall).then_some(arguments);
@@ -149,12 +153,22 @@ impl ServerContext<'_> {
             )
         };
         let mut result = prepare(&self.session.metadata);
-        if result.as_ref().is_err_and(|error| error.0.starts_with("ERR Function not found")) {
-            // The library may have been loaded through another node a moment ago.
-            Box::pin(self.node.synchronize_metadata()).await;
-            self.session.refresh_metadata();
+        let is_missing = result.is_err()
+            && invocation != Invocation::Eval
+            && invocation
+                .find_flags(arguments[1], cache, &self.session.metadata.libraries)
+                .is_none();
+        if is_missing {
+            if invocation == Invocation::EvalSha {
+                self.resolve_digest(arguments[1]);
+            } else {
+                // The library may have been loaded through another node a moment ago.
+                Box::pin(self.node.synchronize_metadata()).await;
+                self.session.refresh_metadata();
+            }
             result = prepare(&self.session.metadata);
         }
+        self.node.queue_script_changes();
         let script = result.map_err(make_coded_error)?;
         let exempt_flags =
             ScriptFlags::NO_SHEBANG | ScriptFlags::NO_WRITES | ScriptFlags::ALLOW_OOM;
@@ -165,9 +179,75 @@ impl ServerContext<'_> {
         Ok(script)
     }
 
-    pub(super) fn execute_script_subcommand(&mut self, arguments: &[&[u8]]) -> CommandResult {
-        let interpreter = &mut self.take_interpreter()?.0;
-        interpreter.execute_script_command(&self.node.script_cache, arguments, &mut self.reply);
+    fn resolve_digest(&self, digest: &[u8]) -> Option<Arc<[u8]>> {
+        self.node.resolve_script(parse_digest(digest)?)
+    }
+
+    /// Returns the scripts that a transaction calls by digest, which stay cached while the result
+    /// exists. Fails if one is unknown and another command could write without it: Redis might
+    /// have had the script, since it was perhaps known only to an earlier owner of the slot.
+    pub(super) fn resolve_queued_scripts(
+        &self,
+        commands: &[OwnedCommand],
+    ) -> CommandResult<Vec<Arc<[u8]>>> {
+        use ServerCommand::{Eval, EvalRo, EvalSha, EvalShaRo, ScriptLoad};
+        let is_call_by_digest = |command: &OwnedCommand| {
+            matches!(command.spec.handler, Handler::Server(EvalSha | EvalShaRo))
+        };
+        let mut sources = Vec::new();
+        if !commands.iter().any(is_call_by_digest) {
+            return Ok(sources);
+        }
+        let mut queued_digests = HashSet::new();
+        let (mut has_unknown_script, mut has_other_effect) = (false, false);
+        for command in commands {
+            let arguments = command.get_arguments();
+            if is_call_by_digest(command) {
+                if let Some(source) = self.resolve_digest(arguments[1]) {
+                    sources.push(source);
+                } else if !parse_digest(arguments[1])
+                    .is_some_and(|digest| queued_digests.contains(&digest))
+                {
+                    has_unknown_script = true;
+                    continue;
+                }
+            }
+            match command.spec.handler {
+                Handler::Server(Eval | EvalRo) => {
+                    _ = queued_digests.insert(compute_digest(arguments[1]))
+                }
+                Handler::Server(ScriptLoad) => {
+                    _ = queued_digests.insert(compute_digest(arguments[2]))
+                }
+                _ => {}
+            }
+            has_other_effect |= !command.spec.is_pure_read();
+        }
+        if has_unknown_script && has_other_effect {
+            return Err(make_abort_error(&make_coded_error(MISSING_SCRIPT_MESSAGE)));
+        }
+        Ok(sources)
+    }
+
+    pub(super) async fn execute_script_subcommand(
+        &mut self,
+        command: ServerCommand,
+        arguments: &[&[u8]],
+    ) -> CommandResult {
+        let operands = &arguments[2..];
+        if command == ServerCommand::ScriptFlush && is_flush_mode(operands) {
+            return self.node.flush_scripts().await.map(|()| self.reply.write_ok());
+        }
+        if command == ServerCommand::ScriptExists {
+            operands.iter().for_each(|digest| _ = self.resolve_digest(digest));
+        }
+        let cache = &self.node.script_cache;
+        self.take_interpreter()?.0.execute_script_command(cache, arguments, &mut self.reply);
+        self.node.queue_script_changes();
+        // A transaction would hold its slot's lock while it waits.
+        if self.origin == Origin::Client {
+            self.node.wait_for_stored_scripts().await;
+        }
         Ok(())
     }
 

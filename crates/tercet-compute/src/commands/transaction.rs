@@ -141,7 +141,10 @@ impl ServerContext<'_> {
         }
         let (offset, start) = (self.reply.get_offset(), Instant::now());
         match result {
-            Ok(true) => self.execute_queued_commands(&transaction.commands).await,
+            Ok(true) => {
+                let _scripts = self.resolve_queued_scripts(&transaction.commands)?;
+                self.execute_queued_commands(&transaction.commands).await;
+            }
             Ok(false) => self.reply.write_null_array(),
             Err(error) if transaction.has_error => error.write_to(&mut self.reply),
             Err(error) => return Err(error),

@@ -25,6 +25,7 @@ pub(crate) use self::owned_command::OwnedCommand;
 pub(crate) use self::residency::MissingKeys;
 pub(crate) use self::waiter::{Waiter, WaiterState, check_waiter_requirements};
 use crate::clients::ClientId;
+use crate::commands::SideEffects;
 use crate::node::Node;
 use crate::replication::{ClockReading, CommitError, SlotLog};
 use crate::settings::Settings;
@@ -98,6 +99,7 @@ pub(crate) struct Execution {
     is_rolled_back: bool,
     /// Set by FLUSHALL. The message is sent last, so that it follows the replies of earlier reads.
     pub invalidates_all_caches: bool,
+    pub side_effects: SideEffects,
     /// The undeclared key that the last command found not to be resident.
     missed_key: Option<Vec<u8>>,
     /// Set if the execution stopped before any write, and can start over once these are fetched.
@@ -132,6 +134,7 @@ impl Execution {
             is_serving_waiters: false,
             is_rolled_back: false,
             invalidates_all_caches: false,
+            side_effects: SideEffects::default(),
             missed_key: None,
             keys_for_restart: None,
             fetch_time: std::time::Duration::ZERO,

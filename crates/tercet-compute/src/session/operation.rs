@@ -76,7 +76,7 @@ async fn run_command(
             context.attach_slot(slot, access, &[std::slice::from_ref(&command)]).await?;
         } else if matches!(spec.handler, Handler::Server(Exec)) {
             context.execute_exec(spec, &arguments).await?;
-            return finish_execution(state, &mut execution).await;
+            return finish_execution(state, &mut execution, reply).await;
         }
         let block_request = context.execute_command(spec, &arguments).await;
         drop(arguments);
@@ -92,7 +92,7 @@ async fn run_command(
         let Some((request, duration)) = block_request else {
             // A shard channel needs the slot's lease, but none of its data.
             let uses_data = !spec.flags.contains(CommandFlags::PUBSUB);
-            return Ok(finish_execution(state, &mut execution).await?.filter(|_| uses_data));
+            return Ok(finish_execution(state, &mut execution, reply).await?.filter(|_| uses_data));
         };
 
         let blocked =
@@ -119,12 +119,22 @@ async fn run_command(
 }
 
 async fn finish_execution(
-    state: &SessionState,
+    state: &mut SessionState,
     execution: &mut Execution,
+    reply: &mut Vec<u8>,
 ) -> CommandResult<Option<CommitDependency>> {
+    let slot = execution.get_slot();
     // Between an unlock on another thread and the reply, an invalidation could overtake that reply.
-    if state.tracking.is_some() {
-        return execution.finish();
+    let result = if state.tracking.is_some() {
+        execution.finish()
+    } else {
+        execution.finish_without_stalling().await
+    };
+    if execution.side_effects.is_empty() {
+        return result;
     }
-    execution.finish_without_stalling().await
+    let (node, reply) = (state.node, ReplyWriter::new(reply, state.protocol));
+    let mut context =
+        ServerContext { node, session: state, execution, reply, origin: Origin::Client };
+    Box::pin(context.complete_side_effects(slot, result)).await
 }

@@ -1,0 +1,124 @@
+//! Scripts outlive the node that received them, and no transaction executes without its script.
+
+use std::time::{Duration, Instant};
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
+
+use crate::support::{Client, start_single_node};
+
+const GRANT: &str = "'return redis.call(\"INCR\", KEYS[1])'";
+const GRANT_DIGEST: &str = "f793247de6e1e3c553cd42d39c812df499e679e4";
+const ABORT_REPLY: &str = "-EXECABORT Transaction discarded because of: NOSCRIPT...";
+
+/// Debits a balance, and grants an item with the script `digest`.
+#[track_caller]
+fn assert_purchase(client: &mut Client, digest: &str, expected: &str) {
+    client.assert_replies(
+        &format!("MULTI\nDECR {{a}}balance\nEVALSHA {digest} 1 {{a}}items\nEXEC"),
+        &format!("+OK | +QUEUED | +QUEUED | {expected}"),
+    );
+}
+
+fn restart_compute_nodes(cluster: &mut Cluster) -> Client {
+    let nodes = cluster.find_nodes(Role::Compute);
+    cluster.kill_nodes(&nodes);
+    nodes.into_iter().for_each(|node| cluster.restart(node));
+    cluster.connect().call_until_success(["GET", "a"]);
+    Client::connect_to_owner(cluster, "a")
+}
+
+#[test]
+fn loaded_script_survives_a_restart_until_it_is_flushed() {
+    let mut cluster = start_single_node();
+    let digest = Client::connect_to_first(&cluster).call_for_text(&format!("SCRIPT LOAD {GRANT}"));
+    assert_purchase(&mut restart_compute_nodes(&mut cluster), &digest, "[-1, 1]");
+    let mut client = restart_compute_nodes(&mut cluster);
+    client.assert_replies(&format!("EVALSHA {digest} 1 {{a}}items\nSCRIPT FLUSH"), "2 | +OK");
+    client.assert_replies(&format!("SCRIPT EXISTS {digest}"), "[0]");
+    restart_compute_nodes(&mut cluster).assert_replies(&format!("SCRIPT EXISTS {digest}"), "[0]");
+}
+
+#[test]
+fn evaluated_script_is_known_to_the_next_owner() {
+    let cluster = Cluster::start();
+    let owner = cluster.find_owner("a");
+    Client::connect_to_owner(&cluster, "a")
+        .assert_replies(&format!("EVAL {GRANT} 1 {{a}}items"), "1");
+    let other = cluster.find_nodes(Role::Compute).into_iter().find(|&node| node != owner).unwrap();
+    Client::connect(&cluster.node(other).address)
+        .wait_for_reply(&format!("SCRIPT EXISTS {GRANT_DIGEST}"), "[1]");
+    cluster.kill(owner);
+    cluster.connect().call_until_success(["GET", "a"]);
+    assert_purchase(&mut Client::connect_to_owner(&cluster, "a"), GRANT_DIGEST, "[-1, 2]");
+}
+
+#[test]
+fn transaction_with_an_unknown_script_writes_nothing() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    assert_purchase(&mut client, GRANT_DIGEST, ABORT_REPLY);
+    // Without a write, the reply is that of Redis.
+    client.assert_replies(
+        &format!("MULTI\nGET {{a}}balance\nEVALSHA {GRANT_DIGEST} 1 a\nEXEC"),
+        "+OK | +QUEUED | +QUEUED | [null, -NOSCRIPT...",
+    );
+    for definition in [format!("SCRIPT LOAD {GRANT}"), format!("EVAL {GRANT} 1 a")] {
+        client.assert_replies(
+            &format!(
+                "SCRIPT FLUSH\nMULTI\n{definition}\nEVALSHA {GRANT_DIGEST} 1 {{a}}items\nEXEC"
+            ),
+            "+OK | +OK | +QUEUED | +QUEUED | [...",
+        );
+    }
+    client.assert_replies("GET {a}items", "'2'");
+}
+
+#[test]
+fn scripts_work_without_controllers_and_are_stored_when_they_return() {
+    let mut cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let controllers = cluster.find_nodes(Role::Controller);
+    controllers.iter().for_each(|&node| cluster.pause(node));
+    let digest = client.call_for_text(&format!("SCRIPT LOAD {GRANT}"));
+    let start = Instant::now();
+    for index in 0..50 {
+        client.call_for_text(&format!("SCRIPT LOAD 'return {index}'"));
+        client.assert_replies(&format!("EVAL 'return {index} + 0' 1 a"), &index.to_string());
+        client.assert_replies(&format!("EVALSHA {index:040} 1 a"), "-NOSCRIPT...");
+    }
+    assert!(start.elapsed() < Duration::from_secs(10), "commands waited for the controllers");
+    assert_purchase(&mut client, &digest, "[-1, 1]");
+
+    controllers.iter().for_each(|&node| cluster.resume(node));
+    let node = cluster.add_node(Role::Compute, "a");
+    let address = &cluster.node(node).address;
+    wait_until("the new node has the script", DEFAULT_TIMEOUT, || {
+        let reply = tercet_testkit::Connection::open(address)
+            .and_then(|mut connection| connection.try_call(["SCRIPT", "EXISTS", &digest]));
+        reply.is_ok_and(|reply| reply == Value::Array(vec![Value::Integer(1)]))
+    });
+}
+
+#[test]
+fn generated_scripts_displace_neither_loaded_scripts_nor_functions() {
+    let cluster = Cluster::builder().compute_nodes(2).start();
+    let [mut client, mut other] = Client::connect_to_all(&cluster).try_into().ok().unwrap();
+    let padding = " ".repeat(10_000);
+    for index in 0..2000 {
+        let reply = client.0.call(["EVAL", &format!("return {index}{padding}"), "0"]);
+        assert_eq!(reply, Value::Integer(index));
+    }
+    client.call_for_text(&format!("SCRIPT LOAD {GRANT}"));
+    // Together with the 1 MiB of generated scripts, these exceed the limit on metadata.
+    for index in 0..4 {
+        let padding = " ".repeat((4 << 20) - (64 << 10));
+        let library = format!(
+            "#!lua name=l{index}\nredis.register_function('f{index}', function() end){padding}"
+        );
+        assert_eq!(
+            client.0.call(["FUNCTION", "LOAD", &library]),
+            format!("l{index}").as_str().into()
+        );
+    }
+    other.assert_replies(&format!("FCALL f3 0\nSCRIPT EXISTS {GRANT_DIGEST}"), "null | [1]");
+}
