@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod memcheck;
 mod pgo;
 mod tools;
 
@@ -28,6 +29,8 @@ enum Task {
         /// Run only the tests whose names contain one of these
         filters: Vec<String>,
     },
+    /// Run tests of the unsafe code under Valgrind, which must be on PATH
+    Memcheck,
     /// Test the status page in headless Chromium, which must be on PATH
     Browser,
     /// Test power loss and stalled disks on loop devices; needs root
@@ -70,6 +73,11 @@ fn main() -> anyhow::Result<()> {
                 .args(["--", "--ignored", "--show-output"])
                 .args(filters)
                 .run()?;
+        }
+        Task::Memcheck => {
+            tools::require_program(shell, "valgrind", "install your distribution's package")?;
+            tools::install_servers(shell, "7.2")?;
+            memcheck::run_checks(shell)?;
         }
         Task::Browser => {
             tools::require_program(shell, "chromium", "install your distribution's package")?;

@@ -11,6 +11,7 @@ mod hash_index;
 mod hasher;
 mod memory;
 mod page_pool;
+mod plain_allocation;
 mod slab;
 pub mod stream;
 mod table;

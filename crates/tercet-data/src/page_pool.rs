@@ -4,6 +4,7 @@
 //! milliseconds in a virtual machine. A background thread therefore keeps touched pages ready for
 //! the serving threads. `journal/performance-huge-pages.md` has the measurements.
 
+use std::alloc::{self, Layout};
 use std::cell::Cell;
 use std::ops::Range;
 use std::ptr::{self, NonNull};
@@ -13,8 +14,14 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
+use crate::plain_allocation::PlainAllocation;
+
 /// Also the alignment of a page.
 pub(crate) const PAGE_BYTES: usize = 16 << 10;
+const PAGE_LAYOUT: Layout = match Layout::from_size_align(PAGE_BYTES, PAGE_BYTES) {
+    Ok(layout) => layout,
+    Err(_) => panic!("PAGE_BYTES is not a power of two"),
+};
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const MIN_SYSTEM_PAGE_BYTES: usize = 4 << 10;
 const MAPPING_BYTES: usize = 256 << 20;
@@ -84,6 +91,10 @@ pub fn get_slab_bytes() -> usize {
 }
 
 pub(crate) fn allocate_page() -> NonNull<u8> {
+    if PlainAllocation::Pages.is_enabled() {
+        // SAFETY: the size is not zero.
+        return NonNull::new(unsafe { alloc::alloc(PAGE_LAYOUT) }).expect("memory is available");
+    }
     let reserved_count = if IS_SERVING_THREAD.get() { 0 } else { RESERVE_COUNT };
     let mut pool = POOL.lock();
     while pool.ready_pages.len() <= if pool.has_serving_threads { reserved_count } else { 0 } {
@@ -101,6 +112,10 @@ pub(crate) fn allocate_page() -> NonNull<u8> {
 /// # Safety
 /// `allocate_page` returned `page`, and it is not used afterwards.
 pub(crate) unsafe fn deallocate_page(page: NonNull<u8>) {
+    if PlainAllocation::Pages.is_enabled() {
+        // SAFETY: `allocate_page` used the global allocator with this layout.
+        return unsafe { alloc::dealloc(page.as_ptr(), PAGE_LAYOUT) };
+    }
     let mut pool = POOL.lock();
     pool.ready_pages.push(page.addr().get());
     pool.used_count -= 1;

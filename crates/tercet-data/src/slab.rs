@@ -17,6 +17,7 @@ use tercet_prefetch::prefetch_bytes_for_write;
 
 use crate::memory;
 use crate::page_pool::{PAGE_BYTES, allocate_page, deallocate_page};
+use crate::plain_allocation::PlainAllocation;
 
 const ALIGNMENT: usize = 16;
 const MIN_SLAB_BYTES: usize = 129;
@@ -93,6 +94,12 @@ impl SizeClass {
             .contains(&size)
             .then(|| SIZE_CLASSES[size.div_ceil(ALIGNMENT)])
             .filter(|class| class.block_bytes != 0)
+    }
+
+    /// The class whose pages hold a block of `size`, if the global allocator does not.
+    #[inline]
+    fn find_allocator(size: usize) -> Option<Self> {
+        Self::find(size).filter(|_| !PlainAllocation::Blocks.is_enabled())
     }
 
     #[inline]
@@ -289,7 +296,7 @@ pub(crate) fn get_block_size(size: usize) -> usize {
 /// Allocates uninitialized memory. `size` must not be zero.
 #[inline]
 pub(crate) fn allocate(size: usize) -> Block {
-    let Some(class) = SizeClass::find(size) else {
+    let Some(class) = SizeClass::find_allocator(size) else {
         return allocate_globally(get_block_size(size));
     };
     let take_block = |cache: &mut ClassCache| {
@@ -319,7 +326,7 @@ pub(crate) fn allocate(size: usize) -> Block {
 /// `allocate` returned `block` for a size with the same block size, and it is not used afterwards.
 #[inline]
 pub(crate) unsafe fn deallocate(block: Block, size: usize) {
-    let Some(class) = SizeClass::find(size) else {
+    let Some(class) = SizeClass::find_allocator(size) else {
         // SAFETY: `allocate` used the global allocator with this layout.
         return unsafe { alloc::dealloc(block.as_ptr(), get_layout(get_block_size(size))) };
     };
@@ -344,7 +351,7 @@ pub(crate) unsafe fn deallocate(block: Block, size: usize) {
 /// # Safety
 /// As for [`deallocate`], except that `block` stays valid if the result is `None`.
 pub(crate) unsafe fn relocate(block: Block, size: usize) -> Option<Block> {
-    let class = SizeClass::find(size)?;
+    let class = SizeClass::find_allocator(size)?;
     let block_bytes = usize::from(class.block_bytes);
     let mut pages = OPEN_PAGES[class.index()].lock();
     // SAFETY: a page is aligned to its size.
