@@ -2,12 +2,17 @@
 //!
 //! Every command is idempotent, because a client repeats it after a change of leader. A command
 //! that names an epoch skips the slots whose assigned epoch differs.
+//!
+//! The Raft log stores commands by variant index. Append new variants, and never change what an
+//! existing one does.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{DiskMark, Epoch, Incarnation, NodeId, SlotRange};
 
-use crate::{ClusterId, Preload, ReplicaSet};
+use crate::{ClusterId, ReplicaSet};
 
 /// The limit on the keys and values of the key-value map together. Every node holds a copy.
 pub const MAX_METADATA_BYTES: usize = 16 << 20;
@@ -67,6 +72,7 @@ pub enum ClientCommand {
         revision: u64,
         value: Option<Bytes>,
     },
+    SetMovesFrozen(bool),
 }
 
 /// A change that the controller leader decides.
@@ -101,11 +107,12 @@ pub enum LeaderCommand {
         range: SlotRange,
         node: NodeId,
     },
-    StartHandoff {
+    /// Only in logs of format 1. It starts a handoff without a `preload_timeout`.
+    StartFormat1Handoff {
         range: SlotRange,
         epoch: Epoch,
         target: NodeId,
-        preload: Preload,
+        preload_mode: u32,
     },
     /// Has an effect only while the target preloads. The owner gets a new epoch, so that a target
     /// that skips topology versions can tell a later handoff from this one.
@@ -127,6 +134,16 @@ pub enum LeaderCommand {
     CancelReplicaChange {
         range: SlotRange,
         learner: NodeId,
+    },
+    StartHandoff {
+        range: SlotRange,
+        epoch: Epoch,
+        target: NodeId,
+        preload_timeout: Option<Duration>,
+    },
+    SetSuccessors {
+        node: NodeId,
+        successors: Vec<NodeId>,
     },
 }
 
@@ -169,6 +186,8 @@ pub enum ControllerError {
     RevisionMismatch,
     #[error("cluster metadata of {size} bytes exceeds the limit of {MAX_METADATA_BYTES} bytes")]
     MetadataTooLarge { size: usize },
+    #[error("moves are frozen: run `tercet resume-moves` first")]
+    MovesFrozen,
     #[error("cannot change the controller membership: {0}")]
     Membership(String),
 }

@@ -29,6 +29,7 @@ pub struct TopologyDelta {
     storage_nodes: NodeChanges<StorageNode>,
     slots: Vec<RangeChange>,
     metadata: MapChanges<String, MetadataEntry>,
+    are_moves_frozen: bool,
 }
 
 impl Topology {
@@ -45,6 +46,7 @@ impl Topology {
             storage_nodes: NodeChanges::new(&previous.storage_nodes, &self.storage_nodes),
             slots: encode_range_changes(&previous.slots, self),
             metadata: find_map_changes(&previous.metadata, &self.metadata),
+            are_moves_frozen: self.are_moves_frozen,
         }
     }
 
@@ -55,7 +57,7 @@ impl Topology {
                 delta.base_version, self.version
             ));
         }
-        self.version = delta.version;
+        (self.version, self.are_moves_frozen) = (delta.version, delta.are_moves_frozen);
         if let Some(identity) = delta.identity {
             (self.cluster_id, self.hash_seed) = identity;
         }

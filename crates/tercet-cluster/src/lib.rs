@@ -6,6 +6,7 @@
 
 mod command;
 mod delta;
+mod groups;
 pub mod message;
 pub mod ownership;
 pub mod planner;
@@ -21,6 +22,6 @@ pub use delta::TopologyDelta;
 pub use report::*;
 pub use round_trips::*;
 pub use slot_map::*;
-pub use state::ClusterState;
+pub use state::{ClusterState, Format1State};
 pub use status::ClusterStatus;
 pub use topology::*;

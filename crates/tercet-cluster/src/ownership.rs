@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tercet_log::message::{HandoffNotice, NoticeKind};
 use tercet_log::writer::{Claim, OutgoingNotice};
 use tercet_log::{Epoch, Incarnation, NodeId, Slot, SlotRange};
 
-use crate::{ClientCommand, HandoffPhase, Placement, Preload, ReplicaSet, SlotMap};
+use crate::{ClientCommand, HandoffPhase, Placement, ReplicaSet, SlotMap};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Phase {
@@ -46,7 +47,7 @@ pub struct OwnershipActions {
     pub drains: Vec<(SlotRange, Epoch)>,
     pub cancelled_preloads: Vec<Slot>,
     /// Load these slots, then submit `HandoffReady`.
-    pub preloads: Vec<(SlotRange, (ReplicaSet, Preload))>,
+    pub preloads: Vec<(SlotRange, (ReplicaSet, Option<Duration>))>,
     /// Claim these slots, and call [`Ownership::handle_serving`] for each once it serves.
     pub claims: Vec<Claim>,
     /// If a replica change has completed: all slots in which every replica now votes.
@@ -66,7 +67,7 @@ struct PendingActions {
     discards: Vec<Slot>,
     drains: Vec<(Slot, Epoch)>,
     cancelled_preloads: Vec<Slot>,
-    preloads: Vec<(Slot, (ReplicaSet, Preload))>,
+    preloads: Vec<(Slot, (ReplicaSet, Option<Duration>))>,
     claims: Vec<(Slot, ClaimParameters)>,
     has_promotion: bool,
     notices: Vec<(Slot, NoticeParameters)>,
@@ -303,7 +304,9 @@ impl Ownership {
                 if handoff.phase == HandoffPhase::Preloading
                     && state.preload_epoch.replace(epoch) != Some(epoch)
                 {
-                    self.pending.preloads.push((slot, (placement.replicas, handoff.preload)));
+                    self.pending
+                        .preloads
+                        .push((slot, (placement.replicas, handoff.preload_timeout)));
                 }
             }
             None => {
@@ -382,7 +385,7 @@ mod tests {
             ((LOCAL, 2), HandoffPhase::Released, (0, 1)),
         ];
         for (assigned, phase, expected) in steps {
-            let handoff = Some(Handoff { target: LOCAL, preload: Preload::AllKeys, phase });
+            let handoff = Some(Handoff { target: LOCAL, preload_timeout: None, phase });
             let placement = Placement { handoff, ..make_placement(assigned, (OTHER, 1)) };
             let actions = apply_placement(&mut ownership, placement);
             assert_eq!((actions.preloads.len(), actions.claims.len()), expected, "{phase:?}");
@@ -393,7 +396,7 @@ mod tests {
     #[test]
     fn notices_complete_handoff_without_controller() {
         let make_handoff = |assigned, phase| Placement {
-            handoff: Some(Handoff { target: OTHER, preload: Preload::AllKeys, phase }),
+            handoff: Some(Handoff { target: OTHER, preload_timeout: None, phase }),
             ..make_placement(assigned, (LOCAL, 2))
         };
         let take_notices = |ownership: &mut Ownership| {

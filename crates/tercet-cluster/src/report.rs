@@ -66,6 +66,10 @@ pub struct ComputeReport {
     pub max_memory_bytes: u64,
     /// Served slots of which some keys are not in memory.
     pub partly_resident_slot_count: u32,
+    /// Large keys that the node should hold as a successor, and has not loaded yet.
+    pub cold_large_key_count: u32,
+    /// Commands that add data are refused.
+    pub is_out_of_memory: bool,
     /// Served slots. Those with no operations and no data may be omitted.
     pub slots: Vec<SlotLoad>,
     /// By storage zone, the median round trip of the last lease renewals. Unlike

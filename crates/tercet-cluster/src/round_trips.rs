@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tercet_log::{LEASE_RENEWAL_INTERVAL, QUORUM_SIZE};
+use tercet_log::QUORUM_SIZE;
 
-pub const ROUND_TRIP_SAMPLE_INTERVAL: Duration = LEASE_RENEWAL_INTERVAL;
+pub const ROUND_TRIP_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const WINDOW_SAMPLE_COUNT: usize = 8;
 /// A minimum that changes by more than this is reported at once.
 const URGENT_CHANGE: Duration = Duration::from_millis(5);

@@ -1,6 +1,7 @@
 //! The replicas and owner of each slot.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize, Serializer};
 use tercet_log::{Epoch, Incarnation, NodeId, REPLICA_COUNT, SLOT_COUNT, Slot, SlotRange};
@@ -30,17 +31,6 @@ pub struct ReplicaChange {
     pub is_switching: bool,
 }
 
-/// What a handoff target loads before it reports that it is ready.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Preload {
-    AllKeys,
-    /// The owner is slow. Slots move as they are loaded, once the owner is marked as degraded. After
-    /// a time limit, only the keys that are too large to fetch on demand must be loaded.
-    Evacuation,
-    /// The target is needed for its capacity, so the same applies after a shorter time limit.
-    Bounded,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum HandoffPhase {
     /// The old owner serves while the target preloads.
@@ -55,7 +45,10 @@ pub enum HandoffPhase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Handoff {
     pub target: NodeId,
-    pub preload: Preload,
+    /// When the target reports that it is ready. `None`: once all keys are resident or its memory is
+    /// full. Otherwise also once this time has passed and the keys that cannot be served cold are
+    /// resident. Zero: at once.
+    pub preload_timeout: Option<Duration>,
     pub phase: HandoffPhase,
 }
 
@@ -85,7 +78,9 @@ impl Placement {
             && self
                 .advertised_owner
                 .is_some_and(|owner| Owner { epoch: owner.epoch, ..self.assigned_owner } == owner);
-        self.handoff.is_some() || self.replica_change.is_some() || is_renewal
+        // A takeover keeps the replica change, but ends its switch.
+        let is_switching = self.replica_change.is_some_and(|change| change.is_switching);
+        self.handoff.is_some() || is_switching || is_renewal
     }
 
     /// The replicas that the assigned owner counts for promises, commits and leases.

@@ -1,4 +1,6 @@
 //! The state of a cluster as the controller leader sees it. `tercet status --json` prints it.
+//!
+//! Fields with a default are absent from the JSON of earlier releases, which the tools also read.
 
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, NodeId, Slot};
@@ -16,6 +18,11 @@ pub struct ClusterStatus {
     pub is_serving: bool,
     /// `is_serving`, and no handoff or replica change is in progress or due.
     pub is_stable: bool,
+    #[serde(default)]
+    pub are_moves_frozen: bool,
+    /// Large keys that successors have yet to load. A takeover would leave them unavailable meanwhile.
+    #[serde(default)]
+    pub cold_large_key_count: u64,
     /// What is wrong, most severe first.
     pub problems: Vec<String>,
     /// What the cluster is doing by itself.
@@ -89,9 +96,14 @@ pub struct ComputeStatus {
     pub operations_per_second: u64,
     pub used_memory_bytes: u64,
     pub max_memory_bytes: u64,
+    #[serde(default)]
+    pub is_out_of_memory: bool,
     pub quorum_round_trip_ms: Option<f64>,
     pub commit_latency_ms: Option<f64>,
     pub is_clock_skewed: bool,
+    /// The nodes that get the slots whose preferred node this is.
+    #[serde(default)]
+    pub successors: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

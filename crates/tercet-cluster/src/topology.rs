@@ -34,6 +34,9 @@ pub struct ComputeNode {
     pub is_draining: bool,
     /// The node commits slowly, so its slots are evacuated until it recovers.
     pub is_degraded: bool,
+    /// One node of each other zone, for the slots whose preferred node this is. A node that has been
+    /// removed can remain for a moment. See [`Topology::iter_successors`].
+    pub successors: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +86,8 @@ pub struct Topology {
     /// Every node that a placement names is in `compute_nodes` or `storage_nodes`.
     pub slots: Arc<SlotMap>,
     pub metadata: BTreeMap<String, Arc<MetadataEntry>>,
+    /// Slots move only because of a failure or a drain.
+    pub are_moves_frozen: bool,
 }
 
 impl Topology {
@@ -98,12 +103,17 @@ impl Topology {
     }
 
     /// The storage nodes with which `compute_node` must renew leases to count as healthy: the
-    /// replicas of the slots that it owns or is about to own, or one replica set if it has none.
+    /// replicas of the slots that it owns or may own next, or one replica set if it has none.
     pub fn get_lease_grantors(&self, compute_node: NodeId) -> BTreeSet<NodeId> {
+        let predecessors: Vec<_> = (self.compute_nodes.iter())
+            .filter(|&(&id, node)| id == compute_node || node.successors.contains(&compute_node))
+            .map(|(&id, _)| id)
+            .collect();
         let mut grantors = BTreeSet::new();
         for (_, placement) in self.slots.ranges() {
             if placement.assigned_owner.node == compute_node
                 || placement.get_next_owner() == compute_node
+                || predecessors.contains(&placement.preferred_node)
                 || placement.advertised_owner.is_some_and(|owner| owner.node == compute_node)
             {
                 grantors.extend(placement.replicas);

@@ -43,6 +43,9 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
             |node| node.digest_mismatch_count > 0,
         ),
         list_storage_nodes(status, "Storage nodes with a full disk", |node| node.is_disk_full),
+        list_compute_nodes(status, "Compute nodes that refuse writes for lack of memory", |node| {
+            node.is_out_of_memory
+        }),
         list_addresses("Controllers that share a zone", find_colocated_controllers(status)),
         list_addresses("Controllers down", down_controllers.map(|node| &node.address)),
         list_storage_nodes(status, "Storage nodes down", |node| node.state == NodeState::Down),
@@ -79,6 +82,9 @@ fn find_activities(status: &ClusterStatus) -> Vec<String> {
         describe_slots(counts.in_handoff, "being handed off to another compute node"),
         describe_slots(counts.in_replica_change, "being copied to another storage node"),
         describe_slots(partly_resident_count, "partly in memory; other keys are fetched on demand"),
+        (status.cold_large_key_count > 0).then(|| {
+            format!("Large keys that successors are loading: {}.", status.cold_large_key_count)
+        }),
         list_storage_nodes(status, "Storage nodes catching up", |node| node.lagging_slot_count > 0),
         list_compute_nodes(status, "Compute nodes draining", |node| {
             node.state == NodeState::Draining
@@ -102,7 +108,9 @@ fn find_down_zones(status: &ClusterStatus) -> impl Iterator<Item = &String> {
     let compute_states = status.compute_nodes.iter().map(|node| (&node.zone, node.state));
     let storage_states = status.storage_nodes.iter().map(|node| (&node.zone, node.state));
     let mut zones = BTreeMap::new();
-    for (zone, state) in compute_states.chain(storage_states) {
+    for (zone, state) in
+        compute_states.chain(storage_states).filter(|&(_, state)| state != NodeState::Drained)
+    {
         *zones.entry(zone).or_insert(true) &= state == NodeState::Down;
     }
     zones.into_iter().filter_map(|(zone, is_down)| is_down.then_some(zone))

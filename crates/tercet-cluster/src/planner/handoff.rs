@@ -14,10 +14,12 @@ use super::distribution::{Holder, Tolerance, balance_ranges};
 use super::liveness::Process;
 use super::recipients::{Fallback, select_recipients};
 use super::timers::ConditionTimers;
-use crate::{ComputeNode, HandoffPhase, LeaderCommand, Preload, Topology};
+use crate::{ComputeNode, HandoffPhase, LeaderCommand, Topology};
 
 /// After this the target fences the old owner and waits for its lease, as in a takeover.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+const EVACUATION_PRELOAD: Option<Duration> = Some(Duration::from_secs(4));
+const BOUNDED_PRELOAD: Option<Duration> = Some(Duration::from_secs(5));
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const TARGET_DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long an evacuation continues after its cause has ended. A new leader needs this time to
@@ -88,7 +90,7 @@ impl HandoffPlanner {
             let age = self.phases.observe_key((epoch, handoff.target), now);
             if handoff.phase == HandoffPhase::Preloading {
                 let is_evacuating = degradation.is_evacuating(source.node);
-                let is_preload_outdated = if handoff.preload == Preload::Evacuation {
+                let is_preload_outdated = if handoff.preload_timeout == EVACUATION_PRELOAD {
                     !is_evacuating
                         && self.recovered_sources.observe_key(source.node, now)
                             >= EVACUATION_CANCEL_DELAY
@@ -228,7 +230,7 @@ impl HandoffPlanner {
             if slot_count > 0 {
                 *quota -= slot_count;
                 let range = SlotRange::new(range.first, range.first + slot_count as Slot - 1);
-                let preload = if is_urgent { Preload::Bounded } else { Preload::AllKeys };
+                let preload = if is_urgent { BOUNDED_PRELOAD } else { None };
                 start_handoff(round, range, target, |_| preload);
             }
         }
@@ -272,7 +274,7 @@ fn evacuate_nodes(round: &mut Round, degradation: &DegradationDetector) {
         assignments = select_recipients(round, &ranges, Fallback::Degraded);
     }
     let select_preload = |owner| {
-        if degradation.is_evacuating(owner) { Preload::Evacuation } else { Preload::AllKeys }
+        if degradation.is_evacuating(owner) { EVACUATION_PRELOAD } else { None }
     };
     for (range, target) in assignments {
         start_handoff(round, range, target, select_preload);
@@ -283,7 +285,7 @@ fn start_handoff(
     round: &mut Round,
     range: SlotRange,
     target: NodeId,
-    select_preload: impl Fn(NodeId) -> Preload,
+    select_preload: impl Fn(NodeId) -> Option<Duration>,
 ) {
     for (range, placement) in round.topology.slots.iter_range(range) {
         let owner = placement.assigned_owner;
@@ -292,7 +294,7 @@ fn start_handoff(
             range,
             epoch: owner.epoch,
             target,
-            preload,
+            preload_timeout: preload,
         });
     }
 }

@@ -15,6 +15,7 @@ mod recipients;
 mod registration;
 mod replicas;
 mod status;
+mod successors;
 mod takeover;
 mod timers;
 mod weights;
@@ -30,6 +31,7 @@ use self::handoff::HandoffPlanner;
 use self::liveness::{Liveness, Reports};
 use self::membership::MembershipPlanner;
 use self::replicas::ReplicaPlanner;
+use self::successors::SuccessorPlanner;
 use self::takeover::TakeoverPlanner;
 use self::weights::{LoadTracker, SlotWeights};
 use crate::{Command, ComputeReport, LeaderCommand, StorageReport, Topology};
@@ -77,6 +79,7 @@ pub struct Planner {
     degradation: DegradationDetector,
     takeovers: TakeoverPlanner,
     handoffs: HandoffPlanner,
+    successors: SuccessorPlanner,
     replicas: ReplicaPlanner,
 }
 
@@ -109,6 +112,7 @@ impl Planner {
             degradation: DegradationDetector::default(),
             takeovers: TakeoverPlanner::default(),
             handoffs: HandoffPlanner::default(),
+            successors: SuccessorPlanner::default(),
             replicas: ReplicaPlanner::default(),
         }
     }
@@ -177,6 +181,7 @@ impl Planner {
         self.degradation.plan_commands(&mut round);
         self.takeovers.plan_commands(&mut round);
         self.handoffs.plan_commands(&mut round, &self.degradation);
+        self.successors.plan_commands(&mut round);
         self.replicas.plan_commands(&mut round, &self.takeovers);
         round.commands
     }

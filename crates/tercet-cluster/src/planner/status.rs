@@ -27,6 +27,7 @@ impl Planner {
         let mut status = ClusterStatus {
             cluster_id: topology.cluster_id.to_string(),
             topology_version: topology.version,
+            are_moves_frozen: topology.are_moves_frozen,
             leader_address,
             controllers,
             ..Default::default()
@@ -38,6 +39,10 @@ impl Planner {
         status.hot_slots = loads.filter(|load| load.operations_per_second > 0).copied().collect();
         status.hot_slots.sort_by_key(|load| Reverse(load.operations_per_second));
         status.hot_slots.truncate(HOT_SLOT_COUNT);
+
+        let reports = liveness.iter_compute_reports();
+        status.cold_large_key_count =
+            reports.map(|(_, report)| u64::from(report.cold_large_key_count)).sum();
 
         status.is_serving = status.slot_counts.serving == SLOT_COUNT;
         status.is_stable = status.is_serving
@@ -116,9 +121,10 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
     }
     let get_state =
         |id, is_down, is_draining, is_degraded| match (is_down, is_draining, is_degraded) {
+            // A drained node is expected to stop.
+            (_, true, _) if !referenced_nodes.contains(&id) => NodeState::Drained,
             (true, _, _) => NodeState::Down,
-            (_, true, _) if referenced_nodes.contains(&id) => NodeState::Draining,
-            (_, true, _) => NodeState::Drained,
+            (_, true, _) => NodeState::Draining,
             (_, _, true) => NodeState::Degraded,
             _ => NodeState::Up,
         };
@@ -141,9 +147,11 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
                 .sum(),
             used_memory_bytes: report.used_memory_bytes,
             max_memory_bytes: report.max_memory_bytes,
+            is_out_of_memory: report.is_out_of_memory,
             quorum_round_trip_ms: report.get_quorum_round_trip().map(to_milliseconds),
             commit_latency_ms: report.commit_latency.map(to_milliseconds),
             is_clock_skewed: report.is_clock_skewed,
+            successors: node.successors.clone(),
         });
     }
     let empty_report = StorageReport::default();
@@ -153,13 +161,7 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             id,
             address: node.address.clone(),
             zone: node.zone.clone(),
-            // A drained node is expected to stop.
-            state: get_state(
-                id,
-                node.is_down && (!node.is_draining || referenced_nodes.contains(&id)),
-                node.is_draining,
-                false,
-            ),
+            state: get_state(id, node.is_down, node.is_draining, false),
             slot_count: slot_counts.get(&id).copied().unwrap_or(0),
             stale_slot_count: report.stale_slot_count,
             lagging_slot_count: report.lagging_slot_count,

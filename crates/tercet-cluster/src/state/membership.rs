@@ -49,7 +49,9 @@ impl Batch<'_> {
         let old_incarnation = nodes.get(&node).map(|node| node.incarnation);
         if old_incarnation != Some(incarnation) {
             // A restart does not repair a slow network, so the node stays degraded.
-            let is_degraded = nodes.get(&node).is_some_and(|node| node.is_degraded);
+            let (is_degraded, successors) = (nodes.get(&node))
+                .map(|node| (node.is_degraded, node.successors.clone()))
+                .unwrap_or_default();
             let (is_down, is_draining) = (false, false);
             let entry = ComputeNode {
                 zone,
@@ -59,6 +61,7 @@ impl Batch<'_> {
                 is_down,
                 is_draining,
                 is_degraded,
+                successors,
             };
             nodes.insert(node, Arc::new(entry));
         }

@@ -1,5 +1,6 @@
 //! The replicated state machine.
 
+mod format_1;
 mod membership;
 mod slot_editor;
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, NodeId, SlotRange};
 
+pub use self::format_1::Format1State;
 use self::membership::DiskRecord;
 use self::slot_editor::{EpochAllocator, SlotEditor};
 use crate::{
@@ -130,6 +132,7 @@ impl Batch<'_> {
             ClientCommand::SwapMetadata { key, expected_revision, revision, value } => {
                 self.swap_metadata(key, expected_revision, revision, value)?;
             }
+            ClientCommand::SetMovesFrozen(is_frozen) => self.topology.are_moves_frozen = is_frozen,
         }
         Ok(CommandOutput::Applied)
     }
@@ -173,14 +176,24 @@ impl Batch<'_> {
                         .for_each(|placement| placement.preferred_node = node);
                 }
             }
-            LeaderCommand::StartHandoff { range, epoch, target, preload } => {
+            LeaderCommand::SetSuccessors { node, successors } => {
+                if let Some(node) = topology.compute_nodes.get_mut(&node) {
+                    Arc::make_mut(node).successors = successors;
+                }
+            }
+            LeaderCommand::StartFormat1Handoff { range, epoch, target, .. } => {
+                let command =
+                    LeaderCommand::StartHandoff { range, epoch, target, preload_timeout: None };
+                self.apply_leader_command(command);
+            }
+            LeaderCommand::StartHandoff { range, epoch, target, preload_timeout } => {
                 for placement in self.slots.iter_epoch_mut(range, epoch) {
                     if placement.is_claimed()
                         && placement.assigned_owner.node != target
                         && topology.compute_nodes.contains_key(&target)
                     {
                         let phase = HandoffPhase::Preloading;
-                        placement.handoff.get_or_insert(Handoff { target, preload, phase });
+                        placement.handoff.get_or_insert(Handoff { target, preload_timeout, phase });
                     }
                 }
             }

@@ -1,7 +1,7 @@
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use tercet_cluster::HandoffPhase;
 use tercet_cluster::status::NodeState;
-use tercet_cluster::{HandoffPhase, Preload};
 
 use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
 
@@ -15,7 +15,7 @@ fn evacuates_slow_zone_and_returns_slots_gradually() {
     let original_ranges = cluster.get_topology().get_advertised_ranges();
     set_round_trip(&mut cluster, "a", 40);
     let detection_time = cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some());
-    assert_eq!(cluster.get_placement(0).handoff.unwrap().preload, Preload::Evacuation);
+    assert_eq!(cluster.get_placement(0).handoff.unwrap().preload_timeout, Some(4 * SECOND));
     assert!(
         detection_time + cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0)
             < 2 * SECOND
@@ -134,7 +134,7 @@ fn scale_out_bounds_preloads_and_does_not_wait_for_one_slot() {
     let node = cluster.add_compute_node("a");
     cluster.run_until(|cluster| cluster.get_status().slot_counts.in_handoff > 0);
     let (range, handoff) = cluster.get_topology().slots.project(|placement| placement.handoff)[0];
-    assert_eq!(handoff.preload, Preload::Bounded);
+    assert_eq!(handoff.preload_timeout, Some(5 * SECOND));
     cluster.stalled_slot = Some(range.first);
     assert!(cluster.run_until(|cluster| cluster.count_slots(node) > 3500) < 2 * SECOND);
 }

@@ -256,11 +256,7 @@ impl MockCluster {
         let mut commands = Vec::new();
         for &(range, placement) in self.state.topology().slots.ranges() {
             let (actor, command) = match placement.handoff {
-                Some(Handoff { target, phase: HandoffPhase::Preloading, preload }) => {
-                    let owner = &self.subscriber.compute_nodes[&placement.assigned_owner.node];
-                    if preload == Preload::Evacuation && !owner.is_degraded {
-                        continue;
-                    }
+                Some(Handoff { target, phase: HandoffPhase::Preloading, .. }) => {
                     let ranges = self.stalled_slot.map_or(vec![range], |slot| {
                         range.subtract(SlotRange::new(slot, slot)).collect()
                     });

@@ -109,3 +109,18 @@ fn stopped_storage_node_is_no_problem_once_drained() {
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.get_status().problems, [""; 0]);
 }
+
+#[test]
+fn takeover_during_replica_change_is_not_planned() {
+    let mut cluster = MockCluster::start(3, 3);
+    let learner = cluster.add_storage_node("a");
+    cluster.get_node_mut(learner).is_stalled = true;
+    cluster.run_until(|cluster| cluster.get_status().slot_counts.in_replica_change > 0);
+    let changes = cluster.get_topology().slots.project(|placement| placement.replica_change);
+    let slot = changes[0].0.first;
+    let owner = cluster.get_owner(slot);
+    cluster.get_node_mut(owner).state = ProcessState::Killed;
+    cluster.run_until(|cluster| cluster.get_owner(slot) != owner);
+    let placement = cluster.get_placement(slot);
+    assert!(placement.replica_change.is_some() && !placement.is_change_planned());
+}

@@ -81,7 +81,7 @@ fn ignores_repeated_and_stale_commands() {
         range,
         epoch: current_epoch,
         target,
-        preload: Preload::AllKeys,
+        preload_timeout: None,
     });
 
     let expected = cluster.get_topology();

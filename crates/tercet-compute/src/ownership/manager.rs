@@ -56,7 +56,7 @@ impl Manager {
             served_epochs: shared.served_epochs.clone(),
             tasks: JoinSet::new(),
             claims: Claims::new(shared.residency.clone(), slots.clone()),
-            preloads: Preloads::new(shared.residency.clone(), slots.clone(), controller.clone()),
+            preloads: Preloads::new(shared.residency.clone(), slots.clone()),
             controller,
             slots,
             served_logs: BTreeMap::new(),

@@ -75,6 +75,8 @@ impl Reporter {
                 used_memory_bytes: self.residency.memory.used_bytes(),
                 max_memory_bytes: self.residency.memory.limit_bytes(),
                 partly_resident_slot_count: self.residency.count_loading_slots(),
+                cold_large_key_count: 0,
+                is_out_of_memory: self.residency.memory.is_exhausted(),
                 slots,
                 zone_round_trips: self.collect_zone_round_trips(),
                 min_quorum_round_trip: round_trips.get_minimum(),

@@ -7,16 +7,19 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::bail;
 use parking_lot::Mutex;
-use redb::{Database, DatabaseError, ReadableTable, StorageError, TableDefinition};
+use redb::{Database, DatabaseError, ReadableTable, StorageError, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
+use tercet_cluster::{ClusterState, Format1State};
 
 use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote};
 
 pub const FILE_NAME: &str = "controller.redb";
 /// The magic string and version of the tables' contents.
-const FORMAT: &str = "tercet-controller/1";
+const FORMAT: &str = "tercet-controller/2";
+/// Differs only in its snapshot, which is converted when the file is opened.
+const FORMAT_1: &str = "tercet-controller/1";
 const CACHE_SIZE_BYTES: usize = 4 << 20;
 const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 pub const STATE_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");
@@ -122,12 +125,14 @@ fn load_contents(database: &Database) -> anyhow::Result<Contents> {
     let mut contents = Contents::default();
     {
         let mut state = transaction.open_table(STATE_TABLE)?;
-        if let Some(format) = state.insert("format", FORMAT.as_bytes())? {
-            let format = String::from_utf8_lossy(format.value());
-            ensure!(
-                format == FORMAT,
-                "{FILE_NAME} has format {format:?}, but this program reads {FORMAT:?}"
-            );
+        let format = (state.insert("format", FORMAT.as_bytes())?)
+            .map(|format| String::from_utf8_lossy(format.value()).into_owned());
+        match format.as_deref() {
+            None | Some(FORMAT) => {}
+            Some(FORMAT_1) => convert_format_1(&mut state)?,
+            Some(format) => {
+                bail!("{FILE_NAME} has format {format:?}, but this program reads {FORMAT:?}")
+            }
         }
         if let Some(bytes) = state.get("hard_state")? {
             contents.hard_state = postcard::from_bytes(bytes.value())?;
@@ -142,6 +147,16 @@ fn load_contents(database: &Database) -> anyhow::Result<Contents> {
     }
     transaction.commit()?;
     Ok(contents)
+}
+
+fn convert_format_1(state: &mut Table<&str, &[u8]>) -> anyhow::Result<()> {
+    let snapshot = state.get("snapshot")?.map(|bytes| postcard::from_bytes(bytes.value()));
+    if let Some(snapshot) = snapshot {
+        let (meta, data): (SnapshotMeta, Format1State) = snapshot?;
+        let data = ClusterState::try_from(data).map_err(anyhow::Error::msg)?;
+        state.insert("snapshot", &*postcard::to_stdvec(&(meta, data))?)?;
+    }
+    Ok(())
 }
 
 fn commit_writes(database: &Database, writes: impl Iterator<Item = Write>) -> anyhow::Result<()> {
