@@ -40,3 +40,7 @@ have had a script, and `EXEC` checks the digests before it executes anything.
 | `EXECABORT` with the reason | Chosen, if another command may write. Otherwise the reply stays that of Redis |
 
 This differs from Redis for a digest that was never loaded, where Redis applies the other half.
+
+Two other failures could split a transaction. Reaching the limit on running scripts now rolls it back. And `FCALL` loaded
+a library into a new interpreter under the 500 ms timeout of `FUNCTION LOAD`, so a pause of the process failed the call.
+Top-level code has no source of nondeterminism, so only the first load needs that timeout.

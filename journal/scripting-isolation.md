@@ -37,3 +37,13 @@ unkillable, as Redis does, does not help against the time limit or a lost slot.
 
 `LUA_USE_APICHECK` in release builds would have checked some indexes, but not pseudo-indexes or all operand counts,
 and it would abort the node if Lua's own libraries broke a rule. The binding checks them itself.
+
+The checks, pins and serial numbers together cost 9 to 13% of the interpreter's instructions; they were not measured
+separately. These are per run, from callgrind on a release build of the `measure_script` example, whose host executes
+no commands:
+
+| Script | Before | After |
+|---|---|---|
+| `return 1` | 7,639 | 8,315 |
+| Three calls of `redis.call` | 13,838 | 15,572 |
+| `cjson` round trip of a small object | 31,042 | 33,902 |

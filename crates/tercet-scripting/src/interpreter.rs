@@ -1,6 +1,7 @@
 //! One Lua state, with the scripts and libraries compiled into it.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use corosensei::on_stack;
 use corosensei::stack::DefaultStack;
@@ -281,7 +282,9 @@ impl Interpreter {
         if !self.libraries.contains_key(digest) {
             self.recycle_state();
             let first_registry_index = self.next_registry_index;
-            let functions = self.compile_library(&library.source)?;
+            // The code is deterministic and has met the timeout before. A pause of this process
+            // must not make the call fail, which would leave a transaction half applied.
+            let functions = self.compile_library(&library.source, Duration::MAX)?;
             self.libraries.insert(*digest, CompiledLibrary { first_registry_index, functions });
         }
         let compiled = &self.libraries[digest];
@@ -298,9 +301,13 @@ impl Interpreter {
         })
     }
 
-    pub(crate) fn compile_library(&mut self, source: &[u8]) -> Result<Vec<Function>, ScriptError> {
+    pub(crate) fn compile_library(
+        &mut self,
+        source: &[u8],
+        timeout: Duration,
+    ) -> Result<Vec<Function>, ScriptError> {
         let functions = on_stack(&mut self.compiler_stack, || {
-            load_library(&mut self.state, source, self.next_registry_index)
+            load_library(&mut self.state, source, self.next_registry_index, timeout)
         })?;
         self.next_registry_index += functions.len();
         Ok(functions)

@@ -11,6 +11,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::{Digest, compute_digest};
+use crate::library_loader::LOAD_TIMEOUT;
 use crate::shebang::parse_library;
 use crate::{DEFAULT_MEMORY_LIMIT_BYTES, Interpreter, ScriptError, ScriptFlags};
 
@@ -108,7 +109,8 @@ impl Libraries {
                     return Err(ScriptError::new(format!("Library '{name}' already exists")));
                 }
             }
-            let functions = Interpreter::new(DEFAULT_MEMORY_LIMIT_BYTES).compile_library(source)?;
+            let functions = Interpreter::new(DEFAULT_MEMORY_LIMIT_BYTES)
+                .compile_library(source, LOAD_TIMEOUT)?;
             let library = Library {
                 name: name.clone(),
                 source: source.to_vec(),

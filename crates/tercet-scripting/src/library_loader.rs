@@ -15,11 +15,12 @@ use crate::sandbox::{
 use crate::shebang::{parse_library, validate_name};
 use crate::{Abort, ScriptError, ScriptFlags, ScriptHost};
 
-const LOAD_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const LOAD_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Enforces `LOAD_TIMEOUT`. Top-level code may not execute commands.
+/// Enforces `timeout`. Top-level code may not execute commands.
 struct LoadHost {
     start: Instant,
+    timeout: Duration,
 }
 
 impl ScriptHost for LoadHost {
@@ -34,7 +35,7 @@ impl ScriptHost for LoadHost {
     }
 
     fn check_interrupt(&mut self) -> Result<(), Abort> {
-        if self.start.elapsed() < LOAD_TIMEOUT { Ok(()) } else { Err(Abort) }
+        if self.start.elapsed() < self.timeout { Ok(()) } else { Err(Abort) }
     }
 
     fn is_permitted(&mut self, _: &'static CommandSpec, _: &[&[u8]]) -> bool {
@@ -47,9 +48,10 @@ pub(crate) fn load_library(
     state: &mut State,
     source: &[u8],
     first_registry_index: usize,
+    timeout: Duration,
 ) -> Result<Vec<Function>, ScriptError> {
     let (_, code) = parse_library(source)?;
-    let result = state.enter_with_host(&mut LoadHost { start: Instant::now() }, |lua| {
+    let result = state.enter_with_host(&mut LoadHost { start: Instant::now(), timeout }, |lua| {
         // The library's environment is an empty table. Its metatable first refers to the
         // registration API, and afterwards to the globals.
         let metatable = 1;

@@ -301,7 +301,7 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_refused("move", 3, "write fast @keyspace", ONE_DATABASE),
             define_server("randomkey", 1, "readonly @keyspace", RandomKey).with_tips("request_policy:all_shards response_policy:special nondeterministic_output").with_difference("Chooses a non-empty slot first, so keys in small slots are more likely."),
             define_server("scan", -2, "readonly @keyspace", Scan).with_tips("nondeterministic_output request_policy:special response_policy:special"),
-            define_server("wait", 3, "@connection", Wait).with_tips("request_policy:all_shards response_policy:agg_min").with_difference("Returns once the connection's writes have committed, with the requested count up to 2 (zones), or 0 after an UNKNOWNOUTCOME."),
+            define_server("wait", 3, "@connection", Wait).with_tips("request_policy:all_shards response_policy:agg_min").with_difference("Returns once the connection's writes have committed, with the requested count up to 2 (zones), or 0 after an UNKNOWNOUTCOME, in a script, or after a write of the same transaction."),
             define_server("waitaof", 4, "noscript @connection", WaitAof).with_tips("request_policy:all_shards response_policy:agg_min").with_difference("Like WAIT."),
         ]),
         ("transactions", vec![
@@ -314,7 +314,7 @@ pub(super) fn define_groups() -> Vec<Group> {
         ("scripting", vec![
             define_server("eval", -3, "noscript stale skip_monitor no_mandatory_keys @scripting", Eval).with_keys(Counted(2), "RW access update").with_difference("All keys that a script uses, declared or not, must be in one slot. A long script blocks only that slot."),
             define_server("eval_ro", -3, "readonly noscript stale skip_monitor no_mandatory_keys @scripting", EvalRo).with_keys(Counted(2), "RO access"),
-            define_server("evalsha", -3, "noscript stale skip_monitor no_mandatory_keys @scripting", EvalSha).with_keys(Counted(2), "RW access update"),
+            define_server("evalsha", -3, "noscript stale skip_monitor no_mandatory_keys @scripting", EvalSha).with_keys(Counted(2), "RW access update").with_difference("Knows the scripts of all nodes. An unknown script aborts a transaction in which another command may write."),
             define_server("evalsha_ro", -3, "readonly noscript stale skip_monitor no_mandatory_keys @scripting", EvalShaRo).with_keys(Counted(2), "RO access"),
             define_server("fcall", -3, "noscript stale skip_monitor no_mandatory_keys @scripting", Fcall).with_keys(Counted(2), "RW access update").with_difference("All keys that a script uses, declared or not, must be in one slot."),
             define_server("fcall_ro", -3, "readonly noscript stale skip_monitor no_mandatory_keys @scripting", FcallRo).with_keys(Counted(2), "RO access"),
@@ -332,7 +332,7 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_container("script").with_subcommands(vec![
                 define_refused("script|debug", 3, "noscript @scripting", "Use `redis.log` to trace a script."),
                 define_server("script|exists", -3, "noscript @scripting", ScriptExists).with_tips("request_policy:all_shards response_policy:agg_logical_and"),
-                define_server("script|flush", -2, "noscript @scripting", ScriptFlush).with_tips("request_policy:all_nodes response_policy:all_succeeded"),
+                define_server("script|flush", -2, "noscript @scripting", ScriptFlush).with_tips("request_policy:all_nodes response_policy:all_succeeded").with_difference("Also deletes the controllers' copies, which needs a controller quorum."),
                 define_help("script|help", "loading stale @scripting"),
                 define_server("script|kill", 2, "noscript allow_busy @scripting", ScriptKill).with_tips("request_policy:all_shards response_policy:one_succeeded").with_difference("Also kills a script that has written, and undoes its writes."),
                 define_server("script|load", 3, "noscript stale @scripting", ScriptLoad).with_tips("request_policy:all_nodes response_policy:all_succeeded"),

@@ -3,5 +3,6 @@
 mod continuous;
 mod released_format;
 mod s3;
+mod scripts;
 mod snapshot;
 mod support;
