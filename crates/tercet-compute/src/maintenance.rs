@@ -4,25 +4,22 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use tercet_log::{Slot, Time};
+use tercet_log::Time;
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use crate::clients::BlockState;
 use crate::event_loops::EventLoops;
-use crate::execution::Execution;
+use crate::expiry::expire_keys;
 use crate::node::Node;
 use crate::pubsub::Bus;
 use crate::replication::{read_clocks, read_time};
 use crate::server::ClientListener;
 use crate::slots::{Access, AdmissionError};
 use crate::statistics::Total;
-use crate::worker::{TimeSlice, Worker};
+use crate::worker::Worker;
 
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
-/// Bounds how long expiry holds a slot's lock.
-const EXPIRY_BATCH_SIZE: usize = 64;
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// By this many failed checks in a row, the controller has given the slots to other nodes.
 const MAX_FAILED_LEASE_CHECKS: u32 = 3;
@@ -55,6 +52,7 @@ async fn follow_topology(node: &'static Node) {
     let mut topologies = node.controller.watch_topology();
     loop {
         let topology = topologies.borrow_and_update().clone();
+        node.slot_history.record_topology(&topology, node.ownership.node_id);
         node.bus.update_peers(node, &topology);
         if let Err(error) = node.refresh_metadata() {
             tracing::error!(%error, "keeping the previous settings, users and functions");
@@ -85,42 +83,6 @@ async fn measure_command_rate(node: &'static Node) {
         let count = statistics.get_total(Total::Commands);
         statistics.commands_per_second.set(count.saturating_sub(previous_count));
     }
-}
-
-/// Logs the deletion of keys and fields whose deadline has passed.
-async fn expire_keys(worker: &'static Worker) {
-    let node = worker.node;
-    loop {
-        let mut has_backlog = false;
-        let mut time_slice = TimeSlice::start();
-        let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
-        for slot in node.slots.find_expiring_slots(read_clocks().wall_clock_ms.min(max_clock_ms)) {
-            has_backlog |= expire_slot(worker, slot);
-            time_slice.yield_if_exhausted().await;
-        }
-        // Keys that expire one at a time are cheaper to log in batches.
-        if !has_backlog {
-            sleep(EXPIRY_INTERVAL).await;
-        }
-    }
-}
-
-/// Returns whether more keys of the slot are due.
-fn expire_slot(worker: &'static Worker, slot: Slot) -> bool {
-    let (node, now) = (worker.node, read_clocks());
-    if node.pause.is_active(now.monotonic, true) {
-        return false;
-    }
-    let settings = &node.metadata.get_current().settings;
-    let Ok(locked) = node.slots.try_admit_without_lease(slot, Access::Modify, Waker::noop()) else {
-        return false;
-    };
-    let mut execution = Execution::new(worker, None, settings, now);
-    execution.attach_slot(locked, now);
-    let count = execution.with_transaction(|transaction| transaction.expire_due(EXPIRY_BATCH_SIZE));
-    // No reply depends on the record.
-    _ = execution.finish();
-    count >= EXPIRY_BATCH_SIZE
 }
 
 /// A node that is cut off from storage may not learn who replaced it. Closing its connections makes

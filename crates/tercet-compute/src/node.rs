@@ -23,11 +23,15 @@ use crate::ownership::Ownership;
 use crate::pubsub::Bus;
 use crate::replication::read_time;
 use crate::script_store::ScriptStore;
+use crate::slot_history::SlotHistory;
 use crate::slots::Slots;
 use crate::statistics::Statistics;
 
-/// How long memory may be exhausted before writes are refused instead of delayed.
+/// How long writes wait, at least, before they are refused. Uncommitted keys and those that are
+/// about to expire become evictable in this time.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A value of `memory_exhaustion_ns`.
+const REFUSES_AT_ONCE: u64 = 1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum MemoryState {
@@ -45,6 +49,7 @@ pub(crate) struct Node {
     pub controller: ControllerClient,
     pub ownership: Arc<Ownership>,
     pub slots: Arc<Slots>,
+    pub slot_history: SlotHistory,
     pub metadata: MetadataCache,
     pub statistics: Statistics,
     /// Every command reads these two.
@@ -76,6 +81,7 @@ impl Node {
         let node: &Self = Box::leak(Box::new(Self {
             // The event loops, the maintenance thread and the offload threads.
             statistics: Statistics::new(config.thread_count() * 2 + 1),
+            slot_history: SlotHistory::new(&controller.get_topology(), ownership.node_id),
             config,
             start_time: read_time(),
             network,
@@ -104,7 +110,7 @@ impl Node {
     /// As in Redis, a limit far below the usage refuses writes at once, without [`EVICTION_TIMEOUT`].
     pub fn apply_memory_limit(&self, limit_bytes: u64) {
         if self.ownership.residency.memory.set_cluster_limit(limit_bytes, &self.slots) {
-            self.memory_exhaustion_ns.store(1, Relaxed);
+            self.memory_exhaustion_ns.store(REFUSES_AT_ONCE, Relaxed);
         }
     }
 
@@ -119,7 +125,10 @@ impl Node {
         }
         if start.0 == 0 {
             self.memory_exhaustion_ns.store(read_time().0, Relaxed);
-        } else if read_time() > start + EVICTION_TIMEOUT {
+        } else if start.0 == REFUSES_AT_ONCE
+            || (read_time() > start + EVICTION_TIMEOUT
+                && self.ownership.residency.memory.is_eviction_futile())
+        {
             return MemoryState::Exhausted;
         }
         MemoryState::Evicting

@@ -352,8 +352,9 @@ fn run_key_load(count: u64) {
         segments.collect()
     });
     let mut table = SlotTable::new_unloaded(HASHER);
+    let ticket = table.begin_scan(0..=u64::MAX);
     measure_total("install segments", count, || {
-        segments.into_iter().for_each(|segment| table.install_segment(segment))
+        segments.into_iter().for_each(|segment| assert!(table.install_segment(&ticket, segment)))
     });
     assert!(table.is_loaded() && table.key_count() as u64 == count);
 }

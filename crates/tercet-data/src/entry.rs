@@ -13,7 +13,7 @@ const TYPE_MASK: u8 = 0x07;
 const HAS_DEADLINE: u8 = 0x08;
 /// The payload is the address of an owned `Box<LargeValue>`.
 const IS_LARGE: u8 = 0x10;
-/// The value is only in storage, and the payload is empty.
+/// The value is only in storage. The payload is one byte if the name is retained, or else empty.
 const IS_EVICTED: u8 = 0x20;
 /// The value is still loading, and holds only the members that were fetched or written.
 const IS_PARTIAL: u8 = 0x40;
@@ -21,6 +21,10 @@ const IS_PARTIAL: u8 = 0x40;
 const IS_REFERENCED: u8 = 0x80;
 const DEADLINE_OFFSET: usize = 1 + size_of::<AccessTime>();
 const DEADLINE_BYTES: usize = size_of::<u64>();
+/// The header, the allocation's rounding and the bucket of an entry without a value.
+const NAME_OVERHEAD_BYTES: usize = 30;
+/// A value must be this many times larger than its name for the name to be retained.
+const RETAINED_NAME_RATIO: usize = 256;
 
 /// Layout: `flags: u8 | access time | deadline: u64 (optional) | length-prefixed key | payload`.
 pub(crate) struct Entry(ThinBytes);
@@ -180,11 +184,28 @@ impl Entry {
         self.0.relocate();
     }
 
-    /// An entry with the same key, type and deadline, and no value.
-    pub fn to_evicted(&self) -> Self {
-        let mut entry = Self::new(self.key(), self.value_type(), self.deadline_ms(), &[]);
+    /// An entry with the same key, type and deadline, and no value. `None` if there is no value,
+    /// or if it has field deadlines, which decide whether the key exists.
+    pub fn to_name(&self) -> Option<Self> {
+        (self.is_resident() && self.earliest_field_deadline_ms().is_none())
+            .then(|| self.create_name(self.is_name_retained()))
+    }
+
+    pub fn create_name(&self, is_retained: bool) -> Self {
+        let payload: &[u8] = if is_retained { &[1] } else { &[] };
+        let mut entry = Self::new(self.key(), self.value_type(), self.deadline_ms(), payload);
         entry.set_flag(IS_EVICTED, true);
         entry
+    }
+
+    /// Whether the name stays in memory after the value is evicted. Reading it from storage would
+    /// read the value too.
+    pub fn is_name_retained(&self) -> bool {
+        if self.has_flag(IS_EVICTED) {
+            return !self.bytes().is_empty();
+        }
+        self.memory_bytes() / RETAINED_NAME_RATIO >= NAME_OVERHEAD_BYTES + self.key().len()
+            && self.earliest_field_deadline_ms().is_none()
     }
 
     #[inline]

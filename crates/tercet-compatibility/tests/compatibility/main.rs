@@ -6,6 +6,7 @@ mod examples;
 mod failover;
 mod game;
 mod pipelines;
+mod scan;
 mod tools;
 
 use std::path::{Path, PathBuf};

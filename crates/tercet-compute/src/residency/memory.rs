@@ -1,28 +1,31 @@
 //! The memory limit, and eviction of cold values to stay under it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use tercet_data::SlotTable;
 use tercet_log::{SLOT_COUNT, Slot};
 
+use super::ResidencyManager;
 use super::defragmenter::Defragmenter;
-use super::{LARGE_KEY_BYTES, ResidencyManager};
+use crate::replication::read_clocks;
 use crate::slots::Slots;
 
 /// The rest is for fragmentation, for large keys while they are built, and for socket buffers.
 const DEFAULT_LIMIT_PERCENT: u64 = 70;
 /// Above this share of the limit, background loading keeps keys without their values.
 const LOADING_LIMIT_PERCENT: u64 = 90;
-/// Above this share, eviction has not kept up and commands that add data are refused.
+/// Above this share, eviction has not kept up. Writes wait, and recently used keys are evicted too.
 const REFUSAL_LIMIT_PERCENT: u64 = 120;
 const EVICTION_TARGET_PERCENT: u64 = 98;
 /// Usage is sampled often enough for growth at this rate.
 const MAX_GROWTH_BYTES_PER_MS: u64 = 4 << 20;
 /// Bounds the time under a slot's lock.
 const MAX_KEYS_PER_VISIT: usize = 256;
+/// A round visits this fraction of each slot, so that all slots age alike.
+const ROUNDS_PER_PASS: u64 = 16;
 
 pub(crate) struct MemoryBudget {
     /// From `--max-memory` or the machine's size.
@@ -30,6 +33,7 @@ pub(crate) struct MemoryBudget {
     limit_bytes: AtomicU64,
     table_bytes: AtomicU64,
     reserved_bytes: Arc<AtomicU64>,
+    is_eviction_futile: AtomicBool,
 }
 
 impl MemoryBudget {
@@ -44,6 +48,7 @@ impl MemoryBudget {
             limit_bytes: limit_bytes.into(),
             table_bytes: AtomicU64::new(0),
             reserved_bytes: Arc::default(),
+            is_eviction_futile: AtomicBool::new(false),
         })
     }
 
@@ -72,6 +77,11 @@ impl MemoryBudget {
 
     pub fn is_exhausted(&self) -> bool {
         self.used_bytes() >= self.get_share(REFUSAL_LIMIT_PERCENT)
+    }
+
+    /// Whether the budget is still exhausted after eviction has visited every key.
+    pub fn is_eviction_futile(&self) -> bool {
+        self.is_eviction_futile.load(Relaxed)
     }
 
     fn get_share(&self, percent: u64) -> u64 {
@@ -122,20 +132,25 @@ impl ResidencyManager {
     /// Runs on a thread of its own.
     pub(super) fn run_eviction(self: Arc<Self>) {
         let mut next_slot = 0;
-        // CLOCK frees nothing on its first pass over a table, and a round covers 1/16 of a pass.
-        let mut empty_round_count = 0;
         let mut defragmenter = Defragmenter::default();
+        // Rounds in a row that have left the budget exhausted, and that have freed nothing.
+        let (mut exhausted_round_count, mut empty_round_count) = (0, 0);
         loop {
             let used_bytes = self.memory.sample_usage(&self.slots);
+            let is_exhausted = self.memory.is_exhausted();
+            exhausted_round_count = if is_exhausted { exhausted_round_count + 1 } else { 0 };
+            // Writes wait meanwhile, so what a whole forced pass leaves cannot be evicted.
+            self.memory.is_eviction_futile.store(exhausted_round_count > ROUNDS_PER_PASS, Relaxed);
+            let mut is_behind = false;
             if used_bytes > self.memory.limit_bytes() {
-                // Reloading a large key makes its commands fail, so those are evicted last.
-                let max_value_bytes =
-                    if empty_round_count < 32 { LARGE_KEY_BYTES as usize } else { usize::MAX };
                 let excess_bytes = used_bytes - self.memory.get_share(EVICTION_TARGET_PERCENT);
-                let evicted_bytes = self.evict_round(&mut next_slot, excess_bytes, max_value_bytes);
+                let evicted_bytes = self.evict_round(&mut next_slot, excess_bytes, is_exhausted);
                 self.metrics.evicted_bytes.inc_by(evicted_bytes);
-                empty_round_count =
-                    if evicted_bytes < excess_bytes / 256 { empty_round_count + 1 } else { 0 };
+                empty_round_count = if evicted_bytes == 0 { empty_round_count + 1 } else { 0 };
+                // The first pass over a table only clears reference bits.
+                is_behind = evicted_bytes < excess_bytes
+                    && empty_round_count <= 2 * ROUNDS_PER_PASS
+                    && exhausted_round_count <= ROUNDS_PER_PASS;
             }
             if defragmenter.run_step(&self.slots, used_bytes, self.memory.limit_bytes()) {
                 continue;
@@ -143,26 +158,32 @@ impl ResidencyManager {
             let headroom_ms =
                 self.memory.get_share(LOADING_LIMIT_PERCENT).saturating_sub(used_bytes)
                     / MAX_GROWTH_BYTES_PER_MS;
-            std::thread::sleep(Duration::from_millis(
-                headroom_ms.max(empty_round_count.min(100)).clamp(10, 1000),
-            ));
+            let delay_ms = headroom_ms.max(empty_round_count.min(100)).clamp(10, 1000);
+            std::thread::sleep(Duration::from_millis(if is_behind { 1 } else { delay_ms }));
         }
     }
 
-    /// Visits 1/16 of each slot's keys, until `excess_bytes` are freed. Returns the bytes freed.
-    fn evict_round(&self, next_slot: &mut Slot, excess_bytes: u64, max_value_bytes: usize) -> u64 {
-        let mut evicted_bytes = 0;
+    /// Visits a share of each slot's keys, until `excess_bytes` are freed. Returns the bytes freed.
+    fn evict_round(&self, next_slot: &mut Slot, excess_bytes: u64, is_forced: bool) -> u64 {
+        let (mut evicted_bytes, now_ms) = (0, read_clocks().wall_clock_ms);
         for _ in 0..SLOT_COUNT {
             let slot = *next_slot;
             *next_slot = (slot + 1) % SLOT_COUNT as Slot;
-            let key_count = self.slots.get_statistics(slot).key_count.get() as usize;
-            let mut remaining_count = key_count.div_ceil(16);
-            while remaining_count > 0 {
-                let visit_count = remaining_count.min(MAX_KEYS_PER_VISIT);
-                remaining_count -= visit_count;
-                let evict =
-                    |table: &mut SlotTable| table.evict_cold_keys(visit_count, max_value_bytes);
-                evicted_bytes += self.slots.blocking_with_table(slot, evict).unwrap_or(0) as u64;
+            if self.slots.get_statistics(slot).memory_bytes.get() == 0 {
+                continue;
+            }
+            let mut remaining_count = None;
+            while remaining_count != Some(0) {
+                let evict = |table: &mut SlotTable| {
+                    let share =
+                        table.count_eviction_candidates().div_ceil(ROUNDS_PER_PASS as usize);
+                    let remaining_count = remaining_count.get_or_insert(share);
+                    let visit_count = MAX_KEYS_PER_VISIT.min(*remaining_count);
+                    *remaining_count -= visit_count;
+                    table.evict_cold_keys(visit_count, now_ms, is_forced)
+                };
+                let Some(bytes) = self.slots.blocking_with_table(slot, evict) else { break };
+                evicted_bytes += bytes as u64;
                 if evicted_bytes >= excess_bytes {
                     return evicted_bytes;
                 }

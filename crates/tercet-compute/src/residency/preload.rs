@@ -205,11 +205,12 @@ impl ResidencyManager {
         reservation: &mut Reservation,
     ) -> io::Result<Option<ReadItem>> {
         let mut builder = SegmentBuilder::new(table.hasher(), 0..=u64::MAX);
+        let ticket = table.begin_scan(0..=u64::MAX);
         let mut install_segment = |mut segment: LoadedSegment| {
             if self.memory.is_nearly_full() {
                 segment.evict_values();
             }
-            table.install_segment(segment);
+            table.install_segment(&ticket, segment);
             reservation.resize(table.memory_bytes() as u64);
         };
         loop {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tercet_data::{LoadedSegment, Residency, SegmentBuilder};
+use tercet_data::{LoadedSegment, Residency, ScanTicket, SegmentBuilder, SlotTable};
 use tercet_log::message::{ReadItem, ReadOperation};
 use tercet_log::{HashRange, Slot};
 use tokio::task::JoinSet;
@@ -105,7 +105,18 @@ impl ResidencyManager {
     /// Returns the work that remains.
     async fn run_scan(self: Arc<Self>, scan: Scan, replica_offset: usize) -> Vec<Job> {
         let Scan { mut tables, hash_range, attempt } = scan;
-        let mut targets = Vec::new();
+        let (mut targets, mut tickets) = (Vec::new(), std::collections::BTreeMap::new());
+        for table in &tables {
+            let begin_scan =
+                |table: &mut SlotTable| table.begin_scan(hash_range.first..=hash_range.last);
+            tickets.extend(
+                self.slots
+                    .with_table(table.slot, begin_scan)
+                    .await
+                    .map(|ticket| (table.slot, ticket)),
+            );
+        }
+        tables.retain(|table| tickets.contains_key(&table.slot));
         tables.retain(|&table| {
             let target = self.get_read_target(table.slot).filter(|_| self.is_current(table));
             targets.extend(target);
@@ -121,7 +132,9 @@ impl ResidencyManager {
         };
         let mut jobs = Vec::new();
         for (index, &table) in tables.iter().enumerate() {
-            let result = self.receive_slot(&mut stream, table, hash_range, &mut jobs).await;
+            let ticket = tickets.remove(&table.slot).expect("each table has a ticket");
+            let result =
+                self.receive_slot(&mut stream, table, &ticket, hash_range, &mut jobs).await;
             match result.unwrap_or_else(|error| {
                 tracing::debug!(slot = table.slot, %error, "a scan failed");
                 ScanEnd::Interrupted { is_large: false }
@@ -149,6 +162,7 @@ impl ResidencyManager {
         &self,
         stream: &mut ReadStream,
         table: TableId,
+        ticket: &ScanTicket,
         hash_range: HashRange,
         jobs: &mut Vec<Job>,
     ) -> io::Result<ScanEnd> {
@@ -172,30 +186,36 @@ impl ResidencyManager {
             while let Some(segment) = builder.pop_segment() {
                 let is_large =
                     hash_range == HashRange::ALL && received_bytes > SPLIT_THRESHOLD_BYTES;
-                if !self.install_segment(table, segment).await || is_large {
+                if !self.install_segment(table, ticket, segment).await || is_large {
                     return Ok(ScanEnd::Interrupted { is_large });
                 }
             }
         }
         for segment in builder.finish() {
-            self.install_segment(table, segment).await;
+            if !self.install_segment(table, ticket, segment).await {
+                return Ok(ScanEnd::Refused);
+            }
         }
         Ok(ScanEnd::Complete)
     }
 
     /// Returns false if the table is gone. A later table of the slot must not get the segment,
     /// because another owner may have written in between.
-    async fn install_segment(&self, id: TableId, mut segment: LoadedSegment) -> bool {
+    async fn install_segment(
+        &self,
+        id: TableId,
+        ticket: &ScanTicket,
+        mut segment: LoadedSegment,
+    ) -> bool {
         if self.memory.is_nearly_full() {
             segment.evict_values();
         }
-        let install = |table: &mut tercet_data::SlotTable| {
-            self.is_current(id).then(|| table.install_segment(segment))
-        };
+        let install =
+            |table: &mut SlotTable| self.is_current(id) && table.install_segment(ticket, segment);
         let install_lock = self.tables.read().get(&id.slot).map(|table| table.install_lock.clone());
         let Some(install_lock) = install_lock else { return false };
         let _guard = install_lock.lock().await;
-        self.slots.with_table(id.slot, install).await.flatten().is_some()
+        self.slots.with_table(id.slot, install).await == Some(true)
     }
 
     /// Hashes are uniform, so the loaded share of a large slot tells the size of the rest.

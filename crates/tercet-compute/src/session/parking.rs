@@ -141,7 +141,7 @@ impl SessionState {
     }
 
     /// After a short, routine wait, a half-closed connection still expects its replies.
-    fn check_connected_after_delay(&self) -> CommandResult {
+    pub fn check_connected_after_delay(&self) -> CommandResult {
         if read_time() < self.arrival.monotonic + PARK_TIMEOUT {
             return Ok(());
         }

@@ -322,26 +322,35 @@ impl<T: Item> HashIndex<T> {
 
     /// Visits about `count` items in hash order, starting at the hash `cursor`, with the known
     /// prefix of each hash. Returns the next cursor, which is 0 at the end.
-    pub fn scan<'a>(
+    #[inline]
+    pub fn scan<'a>(&'a self, cursor: u64, count: usize, visit: impl FnMut(&'a T, u64)) -> u64 {
+        self.scan_aligned(cursor, count, 0, visit)
+    }
+
+    /// Like [`Self::scan`], but the next cursor has no bit of `suffix_mask`.
+    #[inline]
+    pub fn scan_aligned<'a>(
         &'a self,
         mut cursor: u64,
         count: usize,
+        suffix_mask: u64,
         mut visit: impl FnMut(&'a T, u64),
     ) -> u64 {
+        let mut previous_position = None;
         let mut remaining_count = count.max(1);
         loop {
             let segment = &self.segments[self.find_segment(cursor)];
-            let mut previous_tag = None;
             for bucket in segment.find_lower_bound(segment.get_tag(cursor))..segment.buckets.len() {
                 prefetch_ahead(&segment.buckets, bucket);
                 let Some(item) = &segment.buckets[bucket] else { continue };
                 let hash_prefix = segment.get_hash_prefix(item.tag());
-                // A cursor cannot point between items with equal tags.
-                if remaining_count == 0 && previous_tag != Some(item.tag()) {
-                    return hash_prefix;
+                let position = hash_prefix & !suffix_mask;
+                // A cursor cannot point between items at equal positions.
+                if remaining_count == 0 && previous_position != Some(position) {
+                    return position;
                 }
                 visit(item, hash_prefix);
-                previous_tag = Some(item.tag());
+                previous_position = Some(position);
                 remaining_count = remaining_count.saturating_sub(1);
             }
             cursor = segment.last_hash().wrapping_add(1);

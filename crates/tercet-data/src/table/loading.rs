@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
+use super::has_passed;
+use super::scans::CURSOR_SUFFIX_MASK;
 use crate::effect::apply::{apply_effect, decode_score};
 use crate::effect::{Effect, EffectError, Opcode, decode_effects};
 use crate::entry::Entry;
@@ -15,6 +17,16 @@ use crate::{KeyHasher, ValueType, ValueView, hash_member};
 const MIN_BULK_ELEMENTS: usize = 4096;
 /// Bounds the time for which `install_segment` holds the slot lock.
 const SEGMENT_KEY_COUNT: usize = 512;
+/// Bounds the memory of a segment with large values.
+const SEGMENT_BYTES: usize = 4 << 20;
+
+/// The type of `entry`, unless it or all of its fields have expired.
+fn get_live_type(entry: &Entry, now_ms: u64) -> Option<ValueType> {
+    let has_no_live_field = has_passed(entry.earliest_field_deadline_ms(), now_ms)
+        && matches!(entry.view(&[]), ValueView::Hash(hash)
+            if hash.iter().all(|(field, _)| has_passed(hash.get_deadline(field), now_ms)));
+    (!has_passed(entry.deadline_ms(), now_ms) && !has_no_live_field).then(|| entry.value_type())
+}
 
 /// A fetched key, which may be absent.
 pub struct LoadedKey(pub(super) Option<Entry>);
@@ -64,6 +76,21 @@ impl LoadedKey {
     /// `None` if the key is absent.
     pub fn value_type(&self) -> Option<ValueType> {
         self.0.as_ref().map(Entry::value_type)
+    }
+
+    /// `None` if the key is absent or has expired.
+    pub fn get_live_type(&self, now_ms: u64) -> Option<ValueType> {
+        get_live_type(self.0.as_ref()?, now_ms)
+    }
+
+    /// Keeps only the name, type and deadline of a large key, unless it has field deadlines. A hash
+    /// must be whole; of another type any member range suffices.
+    pub fn evict_value(&mut self) {
+        if let Some(entry) = &mut self.0
+            && entry.earliest_field_deadline_ms().is_none()
+        {
+            *entry = entry.create_name(true);
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -142,20 +169,44 @@ pub struct LoadedSegment {
     pub(super) hash_range: RangeInclusive<u64>,
     pub(super) entries: Vec<(u64, Entry)>,
     pub(super) large_keys: Vec<(u64, Vec<u8>)>,
+    pub(super) keeps_only_fingerprints: bool,
+    value_bytes: usize,
 }
 
 impl LoadedSegment {
     fn new(hash_range: RangeInclusive<u64>) -> Self {
-        Self { hash_range, entries: Vec::new(), large_keys: Vec::new() }
+        let (entries, large_keys) = Default::default();
+        Self { hash_range, entries, large_keys, keeps_only_fingerprints: false, value_bytes: 0 }
     }
 
-    /// Keeps only keys, types and deadlines, for a node that is at its memory limit.
-    pub fn evict_values(&mut self) {
+    pub fn hash_range(&self) -> RangeInclusive<u64> {
+        self.hash_range.clone()
+    }
+
+    /// Keeps only names, types and deadlines, and the hashes that have field deadlines.
+    pub fn keep_only_names(&mut self) {
         for (_, entry) in &mut self.entries {
-            if entry.memory_bytes() - entry.key().len() >= super::residency::MIN_EVICTED_BYTES {
-                *entry = entry.to_evicted();
+            if let Some(name) = entry.to_name() {
+                *entry = name;
             }
         }
+    }
+
+    /// Makes installation keep only a fingerprint of each key, for a node at its memory limit.
+    pub fn evict_values(&mut self) {
+        self.keep_only_names();
+        self.keeps_only_fingerprints = true;
+    }
+
+    /// The keys that have not expired, without [`Self::iter_large_keys`].
+    pub fn iter_live_keys(&self, now_ms: u64) -> impl Iterator<Item = (&[u8], ValueType)> {
+        let entries = self.entries.iter();
+        entries.filter_map(move |(_, entry)| Some((entry.key(), get_live_type(entry, now_ms)?)))
+    }
+
+    /// The keys that the scan omitted for their size.
+    pub fn iter_large_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.large_keys.iter().map(|(_, key)| &key[..])
     }
 }
 
@@ -208,10 +259,16 @@ impl SegmentBuilder {
             return Err(EffectError::OutOfOrder { key_hash });
         }
         self.finish_key();
-        if self.open_segment.entries.len() >= SEGMENT_KEY_COUNT && key_hash > self.last_hash {
-            let mut segment =
-                std::mem::replace(&mut self.open_segment, LoadedSegment::new(key_hash..=last_hash));
-            segment.hash_range = first_hash..=key_hash - 1;
+        let is_full = self.open_segment.entries.len() >= SEGMENT_KEY_COUNT
+            || self.open_segment.value_bytes >= SEGMENT_BYTES;
+        // A segment ends where a scan cursor can point.
+        let next_hash = key_hash & !CURSOR_SUFFIX_MASK;
+        if is_full && next_hash > self.last_hash {
+            let mut segment = std::mem::replace(
+                &mut self.open_segment,
+                LoadedSegment::new(next_hash..=last_hash),
+            );
+            segment.hash_range = first_hash..=next_hash - 1;
             self.complete_segments.push_back(segment);
         }
         self.last_hash = key_hash;
@@ -221,6 +278,7 @@ impl SegmentBuilder {
     fn finish_key(&mut self) {
         let LoadedKey(entry) =
             std::mem::replace(&mut self.key, KeyBuilder::new(0..=u64::MAX)).finish();
+        self.open_segment.value_bytes += entry.as_ref().map_or(0, Entry::memory_bytes);
         self.open_segment.entries.extend(entry.map(|entry| (self.last_hash, entry)));
     }
 

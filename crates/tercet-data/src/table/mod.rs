@@ -1,12 +1,18 @@
 //! The keys of one slot.
 
+mod eviction;
 mod expiry;
+mod fingerprints;
 mod loading;
 mod residency;
+mod rollback;
+pub(crate) mod scans;
+mod unnamed;
 pub(crate) mod versions;
 
 pub use loading::{KeyBuilder, LoadedKey, LoadedSegment, SegmentBuilder};
 pub use residency::{FetchTicket, Residency};
+pub use scans::{CURSOR_BITS, MissingNames, ScanTicket};
 
 use crate::access_time::AccessTime;
 use crate::effect::apply::{decode_replacement, update_entry};
@@ -16,8 +22,11 @@ use crate::hash_index::{HashIndex, Position};
 use crate::value::LargeValue;
 use crate::{KeyHasher, MemberPrefetch, Transaction};
 use expiry::ExpirySchedule;
-use residency::{Fetches, UnloadedKeys};
+use fingerprints::Totals;
+use residency::Fetches;
+use scans::Scans;
 use tercet_prefetch::PrefetchQueue;
+use unnamed::UnnamedKeys;
 use versions::{Undo, Versions};
 
 /// Smaller values are deallocated at once.
@@ -77,8 +86,9 @@ impl Footprint {
 pub struct SlotTable {
     hasher: KeyHasher,
     /// `None` if every key of the slot has an entry.
-    unloaded: Option<Box<UnloadedKeys>>,
-    evicted_key_count: usize,
+    unnamed: Option<Box<UnnamedKeys>>,
+    /// The entries whose value is evicted or partly loaded.
+    valueless_count: usize,
     pub(crate) entries: HashIndex<Entry>,
     pub(crate) versions: Versions,
     garbage: Garbage,
@@ -87,8 +97,9 @@ pub struct SlotTable {
     deadline_sum_ms: u128,
     expiry: ExpirySchedule,
     fetches: Fetches,
+    scans: Scans,
     eviction_cursor: u64,
-    /// The access time of the keys that have not been used here.
+    /// The access time of the keys that have not been used since they were loaded.
     pub(crate) load_time: AccessTime,
 }
 
@@ -104,10 +115,11 @@ impl SlotTable {
             entry_bytes: 0,
             expiring_key_count: 0,
             deadline_sum_ms: 0,
-            evicted_key_count: 0,
+            valueless_count: 0,
             expiry: ExpirySchedule::default(),
             versions: Versions::default(),
-            unloaded: None,
+            unnamed: None,
+            scans: Scans::default(),
             fetches: Fetches::default(),
             eviction_cursor: 0,
             load_time: AccessTime::new(0, 0),
@@ -125,23 +137,34 @@ impl SlotTable {
         self.load_time = AccessTime::new(now_ms, 0);
     }
 
-    /// Includes evicted keys. A lower bound until [`Self::is_loaded`].
+    #[inline]
+    fn get_fingerprint_totals(&self) -> Totals {
+        self.unnamed.as_ref().map(|unnamed| unnamed.fingerprints.totals()).unwrap_or_default()
+    }
+
+    /// An estimate that includes evicted keys. Once [`Self::is_loaded`], it is 0 only if the slot
+    /// is empty. [`Transaction::count_keys`] is exact.
+    #[inline]
     pub fn key_count(&self) -> usize {
-        self.entries.len()
+        let has_fingerprints =
+            self.unnamed.as_ref().is_some_and(|unnamed| !unnamed.fingerprints.is_empty());
+        (self.entries.len() + self.get_fingerprint_totals().key_count).max(has_fingerprints.into())
     }
 
+    #[inline]
     pub fn expiring_key_count(&self) -> usize {
-        self.expiring_key_count
+        self.expiring_key_count + self.get_fingerprint_totals().expiring_key_count
     }
 
-    /// The sum of the keys' deadlines.
+    /// The sum of the keys' deadlines. Those of evicted keys are rounded down.
+    #[inline]
     pub fn deadline_sum_ms(&self) -> u128 {
-        self.deadline_sum_ms
+        self.deadline_sum_ms + self.get_fingerprint_totals().deadline_sum_s * 1000
     }
 
     /// Keys whose value is evicted or partly loaded.
     pub fn evicted_key_count(&self) -> usize {
-        self.evicted_key_count
+        self.valueless_count + self.get_fingerprint_totals().key_count
     }
 
     /// Heap bytes of the latest version, excluding undo records and garbage.
@@ -149,13 +172,26 @@ impl SlotTable {
     pub fn memory_bytes(&self) -> usize {
         self.entry_bytes
             + self.entries.heap_bytes()
-            + self.unloaded.as_ref().map_or(0, |unloaded| unloaded.heap_bytes())
+            + self.unnamed.as_ref().map_or(0, |unnamed| unnamed.heap_bytes())
     }
 
-    /// A lower bound of the time at which [`Transaction::expire_due`] next has work.
+    /// A lower bound of the time at which [`Transaction::expire_due`], [`Self::find_due_names`] or
+    /// [`Self::find_large_key`] next has work.
     #[inline]
     pub fn next_expiry_ms(&self) -> Option<u64> {
-        self.expiry.next_work_ms()
+        let Some(unnamed) = &self.unnamed else { return self.expiry.next_work_ms() };
+        let due_time_s =
+            if unnamed.large_keys.is_empty() { unnamed.fingerprints.due_time_s() } else { 0 };
+        due_time_s.checked_mul(1000).into_iter().chain(self.expiry.next_work_ms()).min()
+    }
+
+    /// Whether [`Transaction::expire_due`] may have work.
+    pub fn has_due_entries(&self, now_ms: u64) -> bool {
+        self.expiry.next_work_ms().is_some_and(|time_ms| time_ms <= now_ms)
+    }
+
+    pub(crate) fn has_all_names(&self) -> bool {
+        self.unnamed.is_none()
     }
 
     #[inline]
@@ -310,8 +346,22 @@ impl SlotTable {
         position: Option<Position>,
         entry: Option<Entry>,
     ) -> Option<Entry> {
-        self.mark_known(key_hash, key, entry.is_some());
+        self.revoke_ticket(key_hash, key);
+        if self.unnamed.is_some() {
+            self.mark_known(key_hash, key, position, None, entry.is_some());
+        }
         self.store_entry(key_hash, position, entry)
+    }
+
+    fn store_and_discard(
+        &mut self,
+        key_hash: u64,
+        position: Option<Position>,
+        entry: Option<Entry>,
+    ) {
+        if let Some(old_entry) = self.store_entry(key_hash, position, entry) {
+            self.garbage.add_entry(old_entry);
+        }
     }
 
     #[inline]
@@ -327,7 +377,7 @@ impl SlotTable {
             usize::from(entry.as_ref().is_some_and(|entry| !entry.is_resident()))
         };
         let new_footprint = measure(&entry);
-        self.evicted_key_count += count_evicted(&entry);
+        self.valueless_count += count_evicted(&entry);
         let old_entry = match (position, entry) {
             (Some(position), Some(mut entry)) => {
                 if entry.access_time() == AccessTime::UNKNOWN {
@@ -342,7 +392,7 @@ impl SlotTable {
             }
             (None, None) => None,
         };
-        self.evicted_key_count -= count_evicted(&old_entry);
+        self.valueless_count -= count_evicted(&old_entry);
         self.update_counters(key_hash, measure(&old_entry), new_footprint);
         old_entry
     }

@@ -1,25 +1,23 @@
-//! Partial residency: serving a slot while it loads, and evicting values under memory pressure.
+//! Partial residency: fetching single keys and members.
 //!
-//! A key without an entry is absent if its hash range is loaded or it has a tombstone, and
-//! otherwise unknown. Eviction keeps the entry's key, type and deadline, so a known key never
-//! becomes unknown. A key that is not resident has no uncommitted write, so any replica that has
-//! reached the owner's commit LSN can supply it.
+//! A key is resident, partial, a name without a value, or without an entry. `unnamed` tells whether
+//! a key without an entry is absent or unknown. A key that is not resident has no uncommitted
+//! write, so any replica that has reached the owner's commit LSN can supply it.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
 
-use super::{LoadedKey, LoadedSegment, SlotTable};
+use super::fingerprints::State;
+use super::unnamed::UnnamedKeys;
+use super::{LoadedKey, SlotTable};
 use crate::effect::{Effect, EffectError, Opcode};
 use crate::entry::Entry;
 use crate::hash_index::Position;
 use crate::value::map::{self, LargeMap};
 use crate::value::sorted_set;
 use crate::{KeyHasher, ValueType, ValueView};
-
-/// Evicting a smaller value would not repay the cost of fetching it.
-pub(super) const MIN_EVICTED_BYTES: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Residency {
@@ -57,42 +55,6 @@ pub(super) struct Placeholder {
 
 pub(super) type Fetches = HashTable<Placeholder>;
 
-/// The part of a slot whose keys are not all known.
-pub(super) struct UnloadedKeys {
-    /// Disjoint key hash ranges in ascending order.
-    ranges: Vec<RangeInclusive<u64>>,
-    /// Keys in loaded ranges that the scan omitted for their size.
-    large_keys: LargeMap,
-    /// Keys that were deleted or fetched as absent.
-    tombstones: LargeMap,
-}
-
-impl UnloadedKeys {
-    pub fn heap_bytes(&self) -> usize {
-        self.large_keys.heap_bytes() + self.tombstones.heap_bytes()
-    }
-
-    fn has_hash(&self, key_hash: u64) -> bool {
-        self.ranges.iter().any(|range| range.contains(&key_hash))
-    }
-
-    fn contains(&self, key_hash: u64, key: &[u8]) -> bool {
-        self.large_keys.len() > 0 && self.large_keys.get(key).is_some()
-            || self.has_hash(key_hash) && self.tombstones.get(key).is_none()
-    }
-
-    fn remove_range(&mut self, loaded: &RangeInclusive<u64>) {
-        let subtract = |range: &RangeInclusive<u64>| {
-            let before =
-                loaded.start().checked_sub(1).map(|last| *range.start()..=last.min(*range.end()));
-            let after =
-                loaded.end().checked_add(1).map(|first| first.max(*range.start())..=*range.end());
-            before.into_iter().chain(after).filter(|range| !range.is_empty())
-        };
-        self.ranges = self.ranges.iter().flat_map(subtract).collect();
-    }
-}
-
 fn add_to_set(set: &mut LargeMap, member: &[u8]) {
     set.insert(map::create_pair(member, &[]), None);
 }
@@ -119,29 +81,26 @@ fn copy_member(source: &Entry, target: &mut Entry, key_hash: u64, member: &[u8])
 impl SlotTable {
     /// A table of which no key is resident.
     pub fn new_unloaded(hasher: KeyHasher) -> Self {
-        let create_set = || LargeMap::new(hasher.hash_key(&[]));
-        let unloaded = UnloadedKeys {
-            ranges: vec![0..=u64::MAX],
-            large_keys: create_set(),
-            tombstones: create_set(),
-        };
-        Self { unloaded: Some(Box::new(unloaded)), ..Self::new(hasher) }
+        let unnamed = UnnamedKeys { unloaded_ranges: vec![0..=u64::MAX], ..UnnamedKeys::default() };
+        Self { unnamed: Some(Box::new(unnamed)), ..Self::new(hasher) }
     }
 
-    /// Whether all keys are known, so that the key counts are exact. Values may be evicted.
+    /// Whether every key has an entry or a fingerprint, so that nothing remains to be loaded.
     #[inline]
     pub fn is_loaded(&self) -> bool {
-        self.unloaded.is_none()
+        (self.unnamed.as_ref()).is_none_or(|unnamed| {
+            unnamed.unloaded_ranges.is_empty() && unnamed.large_keys.is_empty()
+        })
     }
 
     #[inline]
     pub fn is_fully_resident(&self) -> bool {
-        self.is_loaded() && self.evicted_key_count == 0
+        self.unnamed.is_none() && self.valueless_count == 0
     }
 
     /// The key hash ranges that remain to be scanned.
     pub fn unloaded_ranges(&self) -> &[RangeInclusive<u64>] {
-        self.unloaded.as_ref().map_or(&[], |unloaded| &unloaded.ranges)
+        self.unnamed.as_ref().map_or(&[], |unnamed| &unnamed.unloaded_ranges)
     }
 
     #[inline]
@@ -164,9 +123,9 @@ impl SlotTable {
             Some(entry) if entry.is_resident() => Residency::Resident,
             Some(entry) if entry.is_partial() => Residency::Partial,
             None if self
-                .unloaded
+                .unnamed
                 .as_ref()
-                .is_none_or(|unloaded| !unloaded.contains(key_hash, key)) =>
+                .is_none_or(|unnamed| !unnamed.is_unknown(key_hash, key)) =>
             {
                 Residency::Resident
             }
@@ -223,7 +182,11 @@ impl SlotTable {
         }
     }
 
-    fn revoke_ticket(&mut self, key_hash: u64, key: &[u8]) {
+    #[inline]
+    pub(super) fn revoke_ticket(&mut self, key_hash: u64, key: &[u8]) {
+        if self.fetches.is_empty() {
+            return;
+        }
         if let Ok(slot) =
             self.fetches.find_entry(key_hash, |placeholder| placeholder.ticket.key() == key)
         {
@@ -251,7 +214,9 @@ impl SlotTable {
                     });
                 }
             }
-            entry = self.replace_entry(ticket.key_hash, &ticket.key, position, entry);
+            entry = self.store_fetched_entry(ticket.key_hash, &ticket.key, position, entry);
+            // Expiry skips the fields of a partial hash.
+            self.schedule_expiry(ticket.key_hash, &ticket.key);
         }
         if let Some(discarded) = entry {
             self.garbage.add_entry(discarded);
@@ -278,7 +243,7 @@ impl SlotTable {
                 ValueType::Hash | ValueType::Set | ValueType::SortedSet => entry.mark_partial(),
                 _ => return false,
             }
-            self.replace_entry(key_hash, key, self.find(key_hash, key), Some(entry));
+            self.store_fetched_entry(key_hash, key, self.find(key_hash, key), Some(entry));
             self.insert_placeholder(ticket);
         }
         if self.is_member_resident(key, member) {
@@ -299,123 +264,62 @@ impl SlotTable {
         true
     }
 
-    /// Installs the keys of `segment` that are still unknown, and marks its hash range as loaded.
-    pub fn install_segment(&mut self, segment: LoadedSegment) {
-        let Some(mut unloaded) = self.unloaded.take() else {
-            return self.garbage.add(usize::MAX, segment);
-        };
-        self.entries.reserve_range(&segment.hash_range, segment.entries.len(), |entry, _| {
-            self.hasher.hash_key(entry.key())
-        });
-        let (first_hash, last_hash) = (segment.hash_range.start(), segment.hash_range.end());
-        let is_range_unknown = unloaded.tombstones.len() == 0
-            && (unloaded.ranges.iter())
-                .any(|range| range.contains(first_hash) && range.contains(last_hash));
-        for (key_hash, entry) in segment.entries {
-            if !(is_range_unknown || unloaded.contains(key_hash, entry.key()))
-                || self.find(key_hash, entry.key()).is_some()
-            {
-                self.garbage.add_entry(entry);
-                continue;
-            }
-            if entry.is_resident() && !self.fetches.is_empty() {
-                self.revoke_ticket(key_hash, entry.key());
-            }
-            if unloaded.large_keys.len() > 0 {
-                unloaded.large_keys.remove(entry.key());
-            }
-            self.store_entry(key_hash, None, Some(entry));
-        }
-        for (key_hash, key) in segment.large_keys {
-            if unloaded.contains(key_hash, &key) && self.find(key_hash, &key).is_none() {
-                add_to_set(&mut unloaded.large_keys, &key);
-            }
-        }
-        unloaded.remove_range(&segment.hash_range);
-        self.set_unloaded(unloaded);
+    fn store_fetched_entry(
+        &mut self,
+        key_hash: u64,
+        key: &[u8],
+        position: Option<Position>,
+        entry: Option<Entry>,
+    ) -> Option<Entry> {
+        self.revoke_ticket(key_hash, key);
+        let is_present = entry.is_some();
+        self.mark_known(key_hash, key, position, Some(is_present), is_present);
+        self.store_entry(key_hash, position, entry)
     }
 
-    fn set_unloaded(&mut self, unloaded: Box<UnloadedKeys>) {
-        if unloaded.ranges.is_empty() && unloaded.large_keys.len() == 0 {
-            self.garbage.add(unloaded.heap_bytes(), unloaded);
-        } else {
-            self.unloaded = Some(unloaded);
+    /// Records that the table is about to hold the current state of `key`, which is at `position`.
+    /// `was_stored` is `None` if the key is written without a fetch.
+    pub(super) fn mark_known(
+        &mut self,
+        key_hash: u64,
+        key: &[u8],
+        position: Option<Position>,
+        was_stored: Option<bool>,
+        is_present: bool,
+    ) {
+        let Some(unnamed) = &mut self.unnamed else { return };
+        if position.is_none() && !unnamed.tombstones.contains(key_hash, key) {
+            unnamed.remove_key(key_hash, key, was_stored);
         }
+        self.update_tombstone(key_hash, key, is_present);
+        self.release_unnamed_keys();
     }
 
-    /// Records that the table has the current state of `key`.
-    #[inline]
-    pub(super) fn mark_known(&mut self, key_hash: u64, key: &[u8], is_present: bool) {
-        if !self.fetches.is_empty() {
-            self.revoke_ticket(key_hash, key);
-        }
-        if let Some(mut unloaded) = self.unloaded.take() {
-            unloaded.large_keys.remove(key);
-            if !is_present && unloaded.has_hash(key_hash) {
-                add_to_set(&mut unloaded.tombstones, key);
-            }
-            self.set_unloaded(unloaded);
-        }
-    }
-
-    /// Handles a logged update to a value that is not in memory: a fetch in flight may predate it.
+    /// Handles a logged update to a value that is not in memory: a read in flight may predate it.
     pub(super) fn apply_to_nonresident_key(
         &mut self,
         position: Option<Position>,
         effect: Effect<'_>,
     ) -> Result<(), EffectError> {
-        self.revoke_ticket(effect.key_hash, effect.key);
-        let Some(position) = position else { return Ok(()) };
-        self.evict_at(effect.key_hash, position);
-        if effect.opcode == Opcode::SetDeadline { self.update_at(position, effect) } else { Ok(()) }
-    }
-
-    fn evict_at(&mut self, key_hash: u64, position: Position) {
-        if let Some(old_entry) =
-            self.store_entry(key_hash, Some(position), Some(self.entries[position].to_evicted()))
-        {
-            self.garbage.add_entry(old_entry);
-        }
-    }
-
-    /// Returns about `count` positions from `cursor` on, and the next cursor.
-    fn scan_positions(&self, cursor: u64, count: usize) -> (Vec<Position>, u64) {
-        let mut positions = Vec::new();
-        let next_cursor = self.entries.scan(cursor, count, |entry, hash_prefix| {
-            positions.extend(self.entries.find(hash_prefix, |other| std::ptr::eq(entry, other)));
-        });
-        (positions, next_cursor)
-    }
-
-    /// Visits about `visit_count` entries from `cursor` on, and moves them out of sparse slab
-    /// pages. Returns the next cursor, which is 0 at the end.
-    pub fn defragment_entries(&mut self, cursor: u64, visit_count: usize) -> u64 {
-        let (positions, next_cursor) = self.scan_positions(cursor, visit_count);
-        positions.into_iter().for_each(|position| self.entries[position].relocate());
-        next_cursor
-    }
-
-    /// Advances CLOCK eviction over about `visit_count` keys, and returns the bytes released. It
-    /// evicts committed values of at most `max_value_bytes` that were not used since the last visit.
-    pub fn evict_cold_keys(&mut self, visit_count: usize, max_value_bytes: usize) -> usize {
-        assert!(self.versions.is_enabled, "eviction requires enable_versions");
-        let visited;
-        (visited, self.eviction_cursor) = self.scan_positions(self.eviction_cursor, visit_count);
-        let old_bytes = self.entry_bytes;
-        for position in visited {
-            let entry = &mut self.entries[position];
-            let value_bytes = entry.memory_bytes() - entry.key().len();
-            if entry.is_referenced() {
-                entry.set_referenced(false);
-            } else if entry.is_resident()
-                && (MIN_EVICTED_BYTES..=max_value_bytes).contains(&value_bytes)
-            {
-                let key_hash = self.hasher.hash_key(entry.key());
-                if self.versions.find(key_hash, entry.key()).is_none() {
-                    self.evict_at(key_hash, position);
+        let Effect { key_hash, key, opcode, .. } = effect;
+        self.revoke_ticket(key_hash, key);
+        let sets_field_deadline = opcode == Opcode::SetField && effect.body.first() != Some(&0);
+        match position {
+            Some(position) if !self.entries[position].is_partial() && !sets_field_deadline => {
+                let is_relevant = opcode == Opcode::SetDeadline;
+                return if is_relevant { self.update_at(position, effect) } else { Ok(()) };
+            }
+            Some(position) => self.forget_key(key_hash, position, State::Unverified),
+            None => {
+                if let Some(unnamed) = &mut self.unnamed
+                    && (sets_field_deadline || opcode == Opcode::SetDeadline)
+                    && unnamed.has_fingerprint(key_hash)
+                {
+                    unnamed.mark_unverified(key_hash);
                 }
             }
         }
-        old_bytes - self.entry_bytes
+        self.scans.revoke_tickets(key_hash);
+        Ok(())
     }
 }

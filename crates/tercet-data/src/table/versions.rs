@@ -4,13 +4,14 @@
 //! A key's committed version is the oldest pre-image in its undo log, or else its latest entry,
 //! viewed through the undo records that precede that point.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 use tercet_prefetch::PrefetchQueue;
 
 use super::Garbage;
+use super::fingerprints::SUFFIX_MASK;
 use crate::End;
 use crate::entry::Entry;
 use crate::value::map::FieldUndo;
@@ -158,6 +159,19 @@ struct PendingUndo {
     history_id: Option<u64>,
 }
 
+/// The most recent changes, which a rollback reverts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RollbackScope {
+    Unsealed,
+    Uncommitted,
+}
+
+impl RollbackScope {
+    fn contains(self, pending: &PendingUndo) -> bool {
+        self == Self::Uncommitted || pending.lsn == UNSEALED_LSN
+    }
+}
+
 /// Most slots have few histories, which then need no hash table and can be prefetched.
 #[derive(Default)]
 struct Histories {
@@ -196,16 +210,22 @@ impl Histories {
         entry.or_insert_with(create_history).into_mut()
     }
 
-    /// Commits the oldest undo record of the history `id`, and removes a history that ends.
+    fn find_by_id(&self, key_hash: u64, id: u64) -> &KeyHistory {
+        (self.iter_first().find(|first| first.id == id))
+            .or_else(|| self.others.find(key_hash, |history| history.id == id))
+            .expect("the history has a pending undo record")
+    }
+
+    /// Calls `update` on the history `id`, and removes that history if it returns true.
     #[inline]
-    fn commit_undo(&mut self, key_hash: u64, id: u64, garbage: &mut Garbage) {
+    fn update(&mut self, key_hash: u64, id: u64, update: impl FnOnce(&mut KeyHistory) -> bool) {
         let mut histories = self.first.iter_mut();
         if let Some(first) =
             histories.find(|first| first.as_ref().is_some_and(|first| first.id == id))
         {
-            first.take_if(|first| first.commit_undo(garbage));
+            first.take_if(|first| update(first));
         } else if let Ok(mut entry) = self.others.find_entry(key_hash, |history| history.id == id) {
-            if entry.get_mut().commit_undo(garbage) {
+            if update(entry.get_mut()) {
                 entry.remove();
             }
         } else {
@@ -316,6 +336,67 @@ impl Versions {
         });
     }
 
+    /// The hashes of the keys that have uncommitted changes.
+    pub fn iter_key_hashes(&self) -> impl Iterator<Item = u64> {
+        self.histories.iter_first().chain(&self.histories.others).map(|history| history.key_hash)
+    }
+
+    /// By key hash and history ID, the number of undo records in `scope`. `None` stands for `Clear`.
+    fn count_undo_records(&self, scope: RollbackScope) -> BTreeMap<(u64, Option<u64>), usize> {
+        let mut counts = BTreeMap::new();
+        for pending in self.pending.iter().rev().take_while(|pending| scope.contains(pending)) {
+            *counts.entry((pending.key_hash, pending.history_id)).or_default() += 1;
+        }
+        counts
+    }
+
+    /// Whether each key can be returned to its state before `scope`, in memory or by a fetch.
+    pub fn can_roll_back(&self, scope: RollbackScope) -> bool {
+        let can_roll_back_key = |((key_hash, id), count): ((u64, Option<u64>), usize)| {
+            let Some(id) = id else { return false };
+            let history = self.histories.find_by_id(key_hash, id);
+            let start = history.undo_log.len() - count;
+            let first_replacement = (history.undo_log[start..].iter())
+                .find(|undo| matches!(undo, Undo::PreImage(_) | Undo::Unavailable));
+            // As in eviction, only a prefix without uncommitted changes may become unknown.
+            let has_prefix = |other: &u64| other & !SUFFIX_MASK == key_hash & !SUFFIX_MASK;
+            scope == RollbackScope::Uncommitted
+                || !matches!(first_replacement, Some(Undo::Unavailable))
+                || (start == history.committed_count
+                    && self.iter_key_hashes().filter(has_prefix).count() == 1)
+        };
+        self.is_enabled && self.count_undo_records(scope).into_iter().all(can_roll_back_key)
+    }
+
+    /// Removes the undo records in `scope`. Returns each key's hash, name and records, oldest first.
+    pub fn take_undo_logs(&mut self, scope: RollbackScope) -> Vec<(u64, SmallBytes, Vec<Undo>)> {
+        let mut undo_logs = Vec::new();
+        for ((key_hash, id), count) in self.count_undo_records(scope) {
+            let id = id.expect("a Clear is not rolled back");
+            self.pending.truncate(self.pending.len() - count);
+            self.histories.update(key_hash, id, |history| {
+                let undo_log =
+                    Vec::from_iter(history.undo_log.drain(history.undo_log.len() - count..));
+                history.key_level_count -=
+                    undo_log.iter().filter(|undo| undo.is_key_level()).count();
+                undo_logs.push((key_hash, history.key.clone(), undo_log));
+                history.undo_log.len() == history.committed_count
+            });
+        }
+        self.record_number += 1;
+        self.release_idle_buffers();
+        undo_logs
+    }
+
+    /// Most slots are idle, so they must not retain buffers.
+    #[inline]
+    fn release_idle_buffers(&mut self) {
+        if self.pending.is_empty() {
+            (self.pending, self.histories, self.min_pending_lsn, self.key_filter) =
+                Default::default();
+        }
+    }
+
     pub fn push_clear(&mut self) {
         if self.is_enabled {
             self.pending_clear_count += 1;
@@ -346,16 +427,13 @@ impl Versions {
     pub fn advance_commit(&mut self, commit_lsn: u64, garbage: &mut Garbage) {
         while let Some(pending) = self.pending.pop_front_if(|pending| pending.lsn <= commit_lsn) {
             match pending.history_id {
-                Some(id) => self.histories.commit_undo(pending.key_hash, id, garbage),
+                Some(id) => self
+                    .histories
+                    .update(pending.key_hash, id, |history| history.commit_undo(garbage)),
                 None => self.pending_clear_count -= 1,
             }
         }
-        if self.pending.is_empty() {
-            // Most slots are idle, so they must not retain buffers.
-            (self.pending, self.histories, self.min_pending_lsn, self.key_filter) =
-                Default::default();
-        } else {
-            self.min_pending_lsn = commit_lsn + 1;
-        }
+        self.min_pending_lsn = commit_lsn + 1;
+        self.release_idle_buffers();
     }
 }

@@ -1,13 +1,19 @@
 //! Writes to whole keys and strings, and operations on all keys of the slot.
 
 use super::key_writer::KeyWriter;
-use super::{AccessError, ExpiryUpdate, Result, Transaction};
-use crate::ValueType;
+use super::{ExpiryUpdate, Result, Transaction};
 use crate::effect::{self, EffectEncoder, Opcode};
 use crate::entry::Entry;
 use crate::table::has_passed;
+use crate::table::scans::CURSOR_SUFFIX_MASK;
 use crate::table::versions::Undo;
 use crate::value::{LargeValue, MAX_PACKED_BYTES, ValueView, string};
+use crate::{MissingNames, ValueType};
+
+/// The least number of names that a scan reads from storage at once.
+const SCAN_READ_COUNT: usize = 128;
+
+type NamesResult<T> = std::result::Result<T, MissingNames>;
 
 impl Transaction<'_> {
     /// Replaces a key of any type. Only `ExpiryUpdate::Keep` needs the key to be resident.
@@ -153,21 +159,58 @@ impl Transaction<'_> {
         self.expired_key_count - old_count
     }
 
-    fn check_loaded(&self) -> Result<()> {
-        if self.table.is_loaded() { Ok(()) } else { Err(AccessError::NotResident) }
+    /// The number of keys of the latest version that have not expired. `None` if this call expired
+    /// about `expiry_limit` keys instead, and must be repeated.
+    pub fn count_keys(&mut self, expiry_limit: usize) -> NamesResult<Option<usize>> {
+        if self.table.has_due_entries(self.now_ms) {
+            self.expire_due(expiry_limit);
+            if self.table.has_due_entries(self.now_ms) {
+                return Ok(None);
+            }
+        }
+        if let Some(range) = self.table.unloaded_ranges().first() {
+            return Err(MissingNames::Range(range.clone()));
+        }
+        let missing =
+            self.table.find_large_key().or_else(|| self.table.find_due_names(self.now_ms));
+        missing.map_or(Ok(Some(self.table.key_count())), Err)
     }
 
-    /// Visits about `count` keys of the latest version, in hash order from `cursor` on. Returns
-    /// the next cursor, whose 26 low bits are zero, or 0 at the end.
+    /// Visits at most about `count` keys of the latest version, in hash order from `cursor` on.
+    /// Returns the next cursor, which has [`crate::CURSOR_BITS`] leading bits, or 0 at the end.
     pub fn scan(
         &mut self,
         cursor: u64,
         count: usize,
+        visit: impl FnMut(&[u8], ValueType),
+    ) -> NamesResult<u64> {
+        self.scan_names(cursor, count, count.max(SCAN_READ_COUNT), visit)
+    }
+
+    fn scan_names(
+        &mut self,
+        cursor: u64,
+        count: usize,
+        read_count: usize,
         mut visit: impl FnMut(&[u8], ValueType),
-    ) -> Result<u64> {
-        self.check_loaded()?;
-        let mut due_keys = Vec::new();
-        let next_cursor = self.table.entries.scan(cursor, count, |entry, _| {
+    ) -> NamesResult<u64> {
+        // The scan stops before the first missing name.
+        let mut end = None;
+        if let Some(missing) = self.table.find_missing_names(cursor, read_count) {
+            end = Some(missing.hash_range().start() & !CURSOR_SUFFIX_MASK);
+            if end <= Some(cursor) {
+                return Err(missing);
+            }
+        }
+        let (hasher, mut due_keys) = (self.table.hasher(), Vec::new());
+        // The index cannot tell on which side of such a bound a key is.
+        let is_bound_inexact = end.is_some() || cursor << u16::BITS != 0;
+        let is_in_range = |key_hash| key_hash >= cursor && end.is_none_or(|end| key_hash < end);
+        let entries = &self.table.entries;
+        let next_cursor = entries.scan_aligned(cursor, count, CURSOR_SUFFIX_MASK, |entry, _| {
+            if is_bound_inexact && !is_in_range(hasher.hash_key(entry.key())) {
+                return;
+            }
             if has_passed(entry.deadline_ms(), self.now_ms)
                 || has_passed(entry.earliest_field_deadline_ms(), self.now_ms)
             {
@@ -182,19 +225,32 @@ impl Transaction<'_> {
                 visit(&key, entry.value_type());
             }
         }
-        Ok(next_cursor)
+        Ok(end.filter(|&end| next_cursor == 0 || end < next_cursor).unwrap_or(next_cursor))
     }
 
-    /// Selects a key of the latest version.
-    pub fn get_random_key(&mut self, mut random: u64) -> Result<Option<&[u8]>> {
-        self.check_loaded()?;
+    /// Selects a key of the latest version. After an error, repeat the call with the same `random`.
+    pub fn get_random_key(&mut self, mut random: u64) -> NamesResult<Option<Vec<u8>>> {
+        if !self.table.has_all_names() {
+            let later_key = self.find_next_key(random & !CURSOR_SUFFIX_MASK)?;
+            return if later_key.is_some() { Ok(later_key) } else { self.find_next_key(0) };
+        }
         while let Some(entry) = self.table.entries.get_random(random) {
             let key = entry.key().to_vec();
-            if let Some(position) = self.find_live_key(&key).position {
-                return Ok(Some(self.table.entries[position].key()));
+            if self.find_live_key(&key).position.is_some() {
+                return Ok(Some(key));
             }
             random = random.wrapping_add(1);
         }
         Ok(None)
+    }
+
+    fn find_next_key(&mut self, mut cursor: u64) -> NamesResult<Option<Vec<u8>>> {
+        let mut next_key = None;
+        loop {
+            cursor = self.scan_names(cursor, 1, 1, |key, _| next_key = Some(key.to_vec()))?;
+            if next_key.is_some() || cursor == 0 {
+                return Ok(next_key);
+            }
+        }
     }
 }

@@ -107,7 +107,9 @@ impl WriteContext<'_> {
             // An existing key's access time is carried over.
             if position.is_none() {
                 entry.record_access(self.now_ms);
-                self.record_event(KeyEvent::Created, key);
+                if self.events.is_some() && !self.table.has_fingerprint(key_hash, key) {
+                    self.record_event(KeyEvent::Created, key);
+                }
             }
         } else {
             encoder.delete_key();

@@ -28,7 +28,7 @@ fn scan_returns_stable_keys_while_the_table_grows_and_shrinks() {
             }
         }
         step += 1;
-        assert!(cursor.trailing_zeros() >= 26, "cursor {cursor:#x}");
+        assert!(cursor.trailing_zeros() >= 40, "cursor {cursor:#x}");
         transaction.scan(cursor, 10, |key, _| visited.push(key.to_vec())).unwrap()
     });
     assert!(step > 100 && stable_keys.is_subset(&visited.into_iter().collect()));
@@ -43,9 +43,7 @@ fn random_keys_are_nearly_uniform() {
     });
     let mut counts = BTreeMap::new();
     for random in 0..400_000 {
-        *counts
-            .entry(transaction.get_random_key(random).unwrap().unwrap().to_vec())
-            .or_insert(0) += 1;
+        *counts.entry(transaction.get_random_key(random).unwrap().unwrap()).or_insert(0) += 1;
     }
     assert!(counts.len() == 2000 && counts.values().all(|count| (120..300).contains(count)));
 }

@@ -2,6 +2,7 @@
 
 mod committed_reads;
 mod effects;
+mod eviction;
 mod expiry;
 mod large_values;
 mod model;

@@ -1,8 +1,8 @@
 //! Fetches, scans and eviction interleaved with writes.
 
 use tercet_data::{
-    AccessError, ExpiryUpdate, KeyBuilder, LoadedKey, Residency, SegmentBuilder, SlotTable,
-    hash_member,
+    AccessError, ExpiryUpdate, KeyBuilder, LoadedKey, MissingNames, Residency, SegmentBuilder,
+    SlotTable, hash_member,
 };
 
 use crate::HASHER;
@@ -10,7 +10,7 @@ use crate::model::{Bytes, collect_scan, read_key, read_table};
 use crate::storage::{fetch_key, scan_range};
 use crate::workload::Workload;
 
-fn load_key(log: &[u8], key: &[u8]) -> LoadedKey {
+pub fn load_key(log: &[u8], key: &[u8]) -> LoadedKey {
     LoadedKey::from_effects(&fetch_key(log, key, 0..=u64::MAX)).unwrap()
 }
 
@@ -44,19 +44,21 @@ fn late_replies_never_overwrite_newer_writes() {
                 5 => {
                     let range = get_quarter(workload.draw_index(4) as u64);
                     let mut builder = SegmentBuilder::new(HASHER, range.clone());
+                    let ticket = table.begin_scan(range.clone());
                     builder
                         .push_effects(&scan_range(&records[..committed_count].concat(), range))
                         .unwrap();
-                    segments.extend(builder.finish());
+                    segments.extend(builder.finish().map(|segment| (ticket.clone(), segment)));
                 }
                 6 if !segments.is_empty() => {
-                    let mut segment = segments.swap_remove(workload.draw_index(segments.len()));
+                    let (ticket, mut segment) =
+                        segments.swap_remove(workload.draw_index(segments.len()));
                     if workload.draw_index(3) == 0 {
                         segment.evict_values();
                     }
-                    table.install_segment(segment);
+                    table.install_segment(&ticket, segment);
                 }
-                7 => evicted_bytes += table.evict_cold_keys(4, usize::MAX),
+                7 => evicted_bytes += table.evict_cold_keys(4, 0, false),
                 8..11 => {
                     committed_count += workload.draw_index(records.len() - committed_count + 1);
                     table.advance_commit(committed_count as u64);
@@ -83,7 +85,7 @@ fn late_replies_never_overwrite_newer_writes() {
 }
 
 #[test]
-fn keys_are_enumerable_once_loaded_even_if_values_are_evicted() {
+fn keys_that_are_about_to_expire_keep_their_names() {
     let (mut source, mut log) = (SlotTable::new(HASHER), Vec::new());
     for index in 0..20_000u32 {
         source
@@ -96,15 +98,16 @@ fn keys_are_enumerable_once_loaded_even_if_values_are_evicted() {
     let mut builder = SegmentBuilder::new(HASHER, 0..=u64::MAX);
     builder.push_effects(&scan_range(&log, 0..=u64::MAX)).unwrap();
     for segment in builder.finish() {
-        assert_eq!(
-            table.begin(1, &mut effects).scan(0, 1, |_, _| {}),
-            Err(AccessError::NotResident)
-        );
-        assert_eq!(table.begin(1, &mut effects).get_random_key(0), Err(AccessError::NotResident));
-        table.install_segment(segment);
+        let (range, ticket) = (segment.hash_range(), table.begin_scan(0..=u64::MAX));
+        let expected = MissingNames::Range(*range.start()..=u64::MAX);
+        let mut transaction = table.begin(1, &mut effects);
+        assert_eq!(transaction.scan(*range.start(), 1, |_, _| {}), Err(expected.clone()));
+        assert_eq!(transaction.get_random_key(*range.start()), Err(expected.clone()));
+        assert_eq!(transaction.count_keys(1), Err(expected));
+        assert!(table.install_segment(&ticket, segment));
     }
     table.begin(1, &mut effects).get_string(&7u32.to_le_bytes()).unwrap();
-    table.evict_cold_keys(20_000, usize::MAX);
+    table.evict_cold_keys(20_000, 1, false);
     assert_eq!(
         (table.evicted_key_count(), table.get_residency(&7u32.to_le_bytes())),
         (19_999, Residency::Resident)
@@ -128,7 +131,8 @@ fn omitted_large_key_is_not_absent() {
     let (mut table, mut builder) =
         (SlotTable::new_unloaded(HASHER), SegmentBuilder::new(HASHER, 0..=u64::MAX));
     builder.push_large_key(b"large").unwrap();
-    builder.finish().for_each(|segment| table.install_segment(segment));
+    let ticket = table.begin_scan(0..=u64::MAX);
+    builder.finish().for_each(|segment| assert!(table.install_segment(&ticket, segment)));
     assert_eq!(
         [table.get_residency(b"large"), table.get_residency(b"other")],
         [Residency::Missing, Residency::Resident]

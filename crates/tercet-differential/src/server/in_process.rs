@@ -109,10 +109,7 @@ impl Server for InProcessServer {
     }
 
     fn force_eviction(&mut self) {
-        // The first pass over the keys only clears their reference bits.
-        for _ in 0..2 {
-            self.table.evict_cold_keys(self.table.key_count(), usize::MAX);
-        }
+        self.table.evict_cold_keys(self.table.count_eviction_candidates(), 0, true);
         self.table.take_garbage();
     }
 }

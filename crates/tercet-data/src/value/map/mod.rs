@@ -4,7 +4,7 @@ mod large;
 pub(crate) mod packed;
 mod view;
 
-pub(crate) use large::{LargeMap, create_pair};
+pub(crate) use large::{LargeMap, create_pair, split_pair};
 pub(crate) use view::FieldUndo;
 pub use view::{HashView, SetView};
 

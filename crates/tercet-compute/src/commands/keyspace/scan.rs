@@ -1,0 +1,217 @@
+//! SCAN, which stays complete while slots move.
+//!
+//! A node lists the slots that it has owned at any time since shortly before the scan's first call.
+//! It reads those that it no longer serves from storage. Their new owner may list them too.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use tercet_commands::{CommandError, CommandResult, ScanOptions};
+use tercet_data::{CURSOR_BITS, ValueType};
+use tercet_log::{SLOT_COUNT, Slot, SlotRange};
+
+use super::traversal::{SCAN_BATCH_SIZE, Traversal, Visit, make_read_error, prefetch_slots};
+use super::{KeyArray, find_pattern_slots};
+use crate::commands::ServerContext;
+use crate::execution::Execution;
+use crate::node::Node;
+use crate::replication::read_clocks;
+use crate::residency::Retention;
+use crate::slot_history::read_unix_minute;
+use crate::slots::Access;
+
+/// How long before its first call to this node a client may have read its list of nodes.
+const NODE_LIST_AGE_MINUTES: u32 = 10;
+const SLOT_BITS: u32 = SLOT_COUNT.ilog2();
+/// JavaScript clients hold a cursor in a number, which has 53 bits. This leaves 22 days.
+const MINUTE_COUNT: u32 = 1 << (f64::MANTISSA_DIGITS - SLOT_BITS - CURSOR_BITS);
+/// A call returns early after this many reads from storage.
+const MAX_READ_COUNT: usize = 64;
+const MAX_SLOTS_PER_READ: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Cursor {
+    slot: Slot,
+    key_hash: u64,
+    /// The Unix minute of the scan's first call.
+    start_minute: u32,
+}
+
+impl Cursor {
+    fn decode(cursor: u64, now_minute: u32) -> Self {
+        let start_minute =
+            if cursor == 0 { now_minute } else { (cursor >> (SLOT_BITS + CURSOR_BITS)) as u32 };
+        Self {
+            slot: (cursor % SLOT_COUNT as u64) as Slot,
+            key_hash: cursor >> SLOT_BITS << (u64::BITS - CURSOR_BITS),
+            start_minute: now_minute
+                .saturating_sub(now_minute.wrapping_sub(start_minute) % MINUTE_COUNT),
+        }
+    }
+
+    fn encode(self) -> u64 {
+        let minute = u64::from(self.start_minute % MINUTE_COUNT);
+        let position = minute << CURSOR_BITS | self.key_hash >> (u64::BITS - CURSOR_BITS);
+        position << SLOT_BITS | u64::from(self.slot)
+    }
+}
+
+/// The progress of one call.
+struct ScanCall<'a> {
+    options: ScanOptions<'a>,
+    /// Every key before it has been listed.
+    cursor: Cursor,
+    remaining_count: usize,
+    read_count: usize,
+    keys: KeyArray,
+}
+
+impl ScanCall<'_> {
+    fn is_finished(&self) -> bool {
+        self.remaining_count == 0 || self.read_count >= MAX_READ_COUNT
+    }
+
+    fn add_key(&mut self, key: &[u8], value_type: ValueType) {
+        self.remaining_count = self.remaining_count.saturating_sub(1);
+        if self.options.matches_key(key, value_type) {
+            self.keys.push(key);
+        }
+    }
+
+    /// `next_hash` is 0 at the end of `slot`.
+    fn advance_cursor(&mut self, slot: Slot, next_hash: u64) {
+        (self.cursor.slot, self.cursor.key_hash) = (slot + Slot::from(next_hash == 0), next_hash);
+    }
+
+    fn scan_table(&mut self, slot: Slot, execution: &mut Execution) -> Visit {
+        let (key_hash, count) = (self.cursor.key_hash, self.remaining_count.min(SCAN_BATCH_SIZE));
+        let result = execution.with_transaction(|transaction| {
+            transaction.scan(key_hash, count, |key, value_type| self.add_key(key, value_type))
+        });
+        match result {
+            Ok(next_hash) => {
+                self.advance_cursor(slot, next_hash);
+                if next_hash == 0 || self.is_finished() {
+                    Visit::NextSlot
+                } else {
+                    Visit::RepeatSlot
+                }
+            }
+            Err(missing) => {
+                self.read_count += 1;
+                Visit::ReadNames(missing, Retention::Names)
+            }
+        }
+    }
+
+    /// Lists the first keys of `slots`, which share their replicas and start at the cursor.
+    async fn scan_storage(&mut self, node: &Node, slots: &[Slot]) -> io::Result<()> {
+        let residency = &node.ownership.residency;
+        let targets = residency.find_foreign_targets(slots).await?;
+        let segments =
+            residency.read_segments(targets.clone(), self.cursor.key_hash..=u64::MAX).await?;
+        self.read_count += 1;
+        let now_ms =
+            read_clocks().wall_clock_ms.min(node.metadata.get_current().settings.max_clock_ms);
+        for (target, segment) in targets.into_iter().zip(segments) {
+            segment
+                .iter_live_keys(now_ms)
+                .for_each(|(key, value_type)| self.add_key(key, value_type));
+            for key in segment.iter_large_keys() {
+                let name = residency.read_large_name(target, key).await?;
+                name.get_live_type(now_ms).inspect(|&value_type| self.add_key(key, value_type));
+            }
+            self.advance_cursor(target.slot, segment.hash_range().end().wrapping_add(1));
+            node.slots.drop_in_background(segment);
+        }
+        Ok(())
+    }
+}
+
+impl ServerContext<'_> {
+    pub(in crate::commands) async fn execute_scan(
+        &mut self,
+        cursor: &[u8],
+        options: &[&[u8]],
+    ) -> CommandResult {
+        let cursor = Cursor::decode(ScanOptions::parse_cursor(cursor)?, read_unix_minute());
+        let options = ScanOptions::parse(options, None)?;
+        let slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
+        let (remaining_count, keys) = (options.count, KeyArray::default());
+        let mut call = ScanCall { options, cursor, remaining_count, read_count: 0, keys };
+        let mut traversal = self.begin_traversal();
+        let result = Box::pin(self.scan_slots(slots, &mut call, &mut traversal)).await;
+        let is_complete = result == Ok(ControlFlow::Continue(()));
+        self.finish_traversal(traversal, Access::Read, result.map(drop)).await?;
+        self.reply.write_array_header(2);
+        self.reply.write_bulk_integer(if is_complete { 0 } else { call.cursor.encode() });
+        self.write_key_array(call.keys).await;
+        Ok(())
+    }
+
+    /// Breaks if some of `slots` remain for another call.
+    async fn scan_slots(
+        &mut self,
+        slots: SlotRange,
+        call: &mut ScanCall<'_>,
+        traversal: &mut Traversal,
+    ) -> CommandResult<ControlFlow<()>> {
+        let node = self.node;
+        let since_minute = call.cursor.start_minute.saturating_sub(NODE_LIST_AGE_MINUTES);
+        let iter_slots_from = move |first: Slot| {
+            let slots = SlotRange { first: first.max(slots.first), ..slots };
+            node.slots.empty_slots.iter_others(slots).filter(move |&slot| {
+                node.slot_history.was_owned_since(slot, since_minute) || node.slots.is_served(slot)
+            })
+        };
+        for slot in prefetch_slots(node, iter_slots_from(call.cursor.slot)) {
+            while call.cursor.slot <= slot && !self.is_flush_pending(slot) {
+                if call.cursor.slot < slot {
+                    call.cursor = Cursor { slot, key_hash: 0, ..call.cursor };
+                }
+                if call.is_finished() {
+                    return Ok(ControlFlow::Break(()));
+                }
+                if node.slots.is_served(slot) {
+                    let step =
+                        &mut |slot, execution: &mut Execution| call.scan_table(slot, execution);
+                    match self.visit_slot(slot, Access::Read, step, traversal).await {
+                        Ok(_) => continue,
+                        Err(CommandError::Moved { .. } | CommandError::TryAgain(_))
+                            if !node.slots.is_served(slot) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+                let topology = node.controller.get_topology();
+                let get_replicas = |slot| Some(topology.slots.get(slot)?.replicas);
+                let slot_count = if call.cursor.key_hash == 0 { MAX_SLOTS_PER_READ } else { 1 };
+                let next_slots =
+                    iter_slots_from(slot + 1).take(slot_count - 1).take_while(|&next| {
+                        !node.slots.is_served(next) && get_replicas(next) == get_replicas(slot)
+                    });
+                let batch = Vec::from_iter([slot].into_iter().chain(next_slots));
+                let read = Box::pin(call.scan_storage(node, &batch));
+                read.await.map_err(|error| make_read_error(slot, &error))?;
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursor_fits_in_53_bits_and_keeps_its_start_for_weeks() {
+        for start_minute in [30_000_000, 916 * MINUTE_COUNT - 1, 916 * MINUTE_COUNT] {
+            for (slot, key_hash) in [(0, 1 << 40), (1, 0), (16_383, u64::MAX << 40)] {
+                let cursor = Cursor { slot, key_hash, start_minute };
+                assert!((1..1 << 53).contains(&cursor.encode()), "{cursor:?}");
+                for age_minutes in [0, 1, 21 * 24 * 60] {
+                    assert_eq!(Cursor::decode(cursor.encode(), start_minute + age_minutes), cursor);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! Reads key names from storage, for expiry and for the commands on all slots.
+//!
+//! Nothing here locks a slot, because a script may hold the lock while it waits.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tercet_data::{
+    KeyBuilder, LoadedKey, LoadedSegment, MissingNames, ScanTicket, SegmentBuilder, SlotTable,
+    ValueType,
+};
+use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
+use tercet_log::{HashRange, Lsn, REPLICA_COUNT, Slot};
+use tokio::time::{Instant, sleep};
+
+use super::reader::ReadStream;
+use super::{LARGE_KEY_BYTES, ResidencyManager};
+use crate::replication::SlotLog;
+
+/// No attempt starts later, once every replica has had one.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(2);
+/// A read of several slots ends after the slot in which it has received this much.
+const MAX_BATCH_BYTES: usize = 256 << 10;
+/// Selects only the key-level effects of almost any collection.
+const FIRST_HASH: HashRange = HashRange { first: 0, last: 0 };
+
+/// What a table keeps of the keys that were read, if memory is short.
+#[derive(Clone, Copy)]
+pub(crate) enum Retention {
+    Names,
+    Fingerprints,
+}
+
+/// A read of names that an owned table lacks. Until it is dropped, they are not evicted.
+pub(crate) struct NameRead {
+    missing: MissingNames,
+    ticket: ScanTicket,
+    target: ReadTarget,
+    result: Option<ReadResult>,
+}
+
+enum ReadResult {
+    Segment(LoadedSegment),
+    LargeKey(LoadedKey),
+}
+
+impl NameRead {
+    /// Call under the slot's lock.
+    pub fn begin(table: &mut SlotTable, log: &SlotLog, missing: MissingNames) -> Self {
+        let ticket = table.begin_scan(missing.hash_range());
+        let target = ReadTarget {
+            slot: log.slot(),
+            owner_epoch: Some(log.epoch()),
+            min_lsn: log.commit_lsn(),
+        };
+        Self { missing, ticket, target, result: None }
+    }
+
+    /// Installs what [`ResidencyManager::read_names`] has read. Another table ignores it.
+    pub fn install(&mut self, table: &mut SlotTable) {
+        match (self.result.take(), &self.missing) {
+            (Some(ReadResult::Segment(segment)), _) => {
+                _ = table.install_segment(&self.ticket, segment)
+            }
+            (Some(ReadResult::LargeKey(name)), MissingNames::LargeKey { key, .. }) => {
+                table.install_large_name(&self.ticket, key, name);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn make_stream_error(item: Option<ReadItem>) -> io::Error {
+    match item {
+        Some(ReadItem::Failed { error, .. }) => io::Error::other(error),
+        _ => io::Error::other("the read ended before the slot did"),
+    }
+}
+
+impl ResidencyManager {
+    /// Reads at least the first of the missing names.
+    pub(crate) async fn read_names(
+        self: &Arc<Self>,
+        read: &mut NameRead,
+        retention: Retention,
+    ) -> io::Result<()> {
+        read.result = Some(match &read.missing {
+            MissingNames::Range(range) => {
+                let mut segments = self.read_segments(vec![read.target], range.clone()).await?;
+                let mut segment = segments.swap_remove(0);
+                match retention {
+                    _ if !self.memory.is_nearly_full() => {}
+                    Retention::Names => segment.keep_only_names(),
+                    Retention::Fingerprints => segment.evict_values(),
+                }
+                ReadResult::Segment(segment)
+            }
+            MissingNames::LargeKey { key, .. } => {
+                ReadResult::LargeKey(self.read_large_name(read.target, key).await?)
+            }
+        });
+        Ok(())
+    }
+
+    /// Reads `hash_range` of the first `targets`, which share their replicas. Returns one segment
+    /// for each, and at least one. Only the last may end before `hash_range` does.
+    pub(crate) async fn read_segments(
+        self: &Arc<Self>,
+        targets: Vec<ReadTarget>,
+        hash_range: RangeInclusive<u64>,
+    ) -> io::Result<Vec<LoadedSegment>> {
+        let (slot, slot_count, hasher) = (targets[0].slot, targets.len(), self.reader.get_hasher());
+        let operation = ReadOperation::Scan {
+            targets,
+            hash_range: HashRange { first: *hash_range.start(), last: *hash_range.end() },
+            max_key_bytes: Some(LARGE_KEY_BYTES),
+        };
+        self.read_with_retries(slot, operation, move |mut stream| {
+            let hash_range = hash_range.clone();
+            async move {
+                let (mut segments, mut received_bytes) = (Vec::new(), 0);
+                let mut builder = SegmentBuilder::new(hasher, hash_range.clone());
+                loop {
+                    match stream.next_item().await? {
+                        Some(ReadItem::Effects { effects, .. }) => {
+                            received_bytes += effects.len();
+                            builder.push_effects(&effects).map_err(io::Error::other)?;
+                        }
+                        Some(ReadItem::LargeKey { key, .. }) => {
+                            builder.push_large_key(&key).map_err(io::Error::other)?;
+                        }
+                        Some(ReadItem::SnapshotEnd { .. }) => {
+                            segments.extend(builder.finish().next());
+                            let is_whole =
+                                segments.last().is_some_and(|last| last.hash_range() == hash_range);
+                            if !is_whole
+                                || segments.len() == slot_count
+                                || received_bytes > MAX_BATCH_BYTES
+                            {
+                                return Ok(segments);
+                            }
+                            builder = SegmentBuilder::new(hasher, hash_range.clone());
+                        }
+                        item => return Err(make_stream_error(item)),
+                    }
+                    if let Some(segment) = builder.pop_segment() {
+                        segments.push(segment);
+                        return Ok(segments);
+                    }
+                }
+            }
+        })
+        .await
+    }
+
+    /// Reads the type and deadline of a key that a scan omitted for its size.
+    pub(crate) async fn read_large_name(
+        self: &Arc<Self>,
+        target: ReadTarget,
+        key: &[u8],
+    ) -> io::Result<LoadedKey> {
+        let key = Bytes::copy_from_slice(key);
+        let name = self.read_name(target, key.clone(), FIRST_HASH).await?;
+        if name.value_type() != Some(ValueType::Hash) {
+            return Ok(name);
+        }
+        // Any field may have a deadline.
+        self.read_name(target, key, HashRange::ALL).await
+    }
+
+    async fn read_name(
+        self: &Arc<Self>,
+        target: ReadTarget,
+        key: Bytes,
+        member_range: HashRange,
+    ) -> io::Result<LoadedKey> {
+        let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes: None };
+        self.read_with_retries(target.slot, operation, move |mut stream| async move {
+            let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
+            loop {
+                match stream.next_item().await? {
+                    Some(ReadItem::Effects { effects, .. }) => {
+                        builder.push_effects(&effects).map_err(io::Error::other)?;
+                    }
+                    Some(ReadItem::SnapshotEnd { .. }) => break,
+                    item => return Err(make_stream_error(item)),
+                }
+            }
+            let mut name = builder.finish();
+            name.evict_value();
+            Ok(name)
+        })
+        .await
+    }
+
+    /// Targets for `slots`, which share their replicas and which another node owns. Every
+    /// acknowledged record is durable on one of any two replicas, so `min_lsn` is their later end.
+    pub(crate) async fn find_foreign_targets(&self, slots: &[Slot]) -> io::Result<Vec<ReadTarget>> {
+        let create_target = |&slot| ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
+        let mut targets = Vec::from_iter(slots.iter().map(create_target));
+        let read_lsns = async |replica_index| {
+            let no_records = slots.iter().map(|&slot| (slot, Lsn::MAX)).collect();
+            let commit_lsns = self.read_log_ends(no_records, replica_index).await?;
+            let tails = commit_lsns.into_iter().map(|(slot, lsn)| (slot, lsn + 1)).collect();
+            self.read_log_ends(tails, replica_index).await
+        };
+        let mut reads = FuturesUnordered::from_iter((0..REPLICA_COUNT as u32).map(read_lsns));
+        let (mut answer_count, mut last_error) = (0, None);
+        while let Some(result) = reads.next().await {
+            match result {
+                Ok(lsns) => {
+                    for target in &mut targets {
+                        target.min_lsn = target.min_lsn.max(lsns[&target.slot]);
+                    }
+                    answer_count += 1;
+                }
+                Err(error) => last_error = Some(error),
+            }
+            if answer_count > REPLICA_COUNT / 2 {
+                return Ok(targets);
+            }
+        }
+        Err(last_error.expect("a replica failed"))
+    }
+
+    /// By slot, the replica's commit LSN or else its last record from the given LSN on.
+    async fn read_log_ends(
+        &self,
+        starts: Vec<(Slot, Lsn)>,
+        replica_index: u32,
+    ) -> io::Result<BTreeMap<Slot, Lsn>> {
+        let (first_slot, mut remaining_count) = (starts[0].0, starts.len());
+        let operation = ReadOperation::ReadLog { starts, committed_only: false };
+        let mut stream = self.reader.open_stream(first_slot, operation, 0, replica_index).await?;
+        let mut ends = BTreeMap::new();
+        let mut record_lsn = |slot, lsn: Lsn| {
+            let end = ends.entry(slot).or_default();
+            *end = lsn.max(*end);
+        };
+        while remaining_count > 0 {
+            match stream.next_item().await? {
+                Some(ReadItem::Records(records)) => {
+                    records.peek_records().for_each(|(end, _)| record_lsn(end.slot, end.lsn));
+                }
+                Some(ReadItem::LogEnd { slot, commit_lsn }) => {
+                    record_lsn(slot, commit_lsn);
+                    remaining_count -= 1;
+                }
+                item => return Err(make_stream_error(item)),
+            }
+        }
+        Ok(ends)
+    }
+
+    /// Tries the replicas of `slot` in turn, off the caller's thread.
+    async fn read_with_retries<T: Send + 'static, F: Future<Output = io::Result<T>> + Send>(
+        self: &Arc<Self>,
+        slot: Slot,
+        operation: ReadOperation,
+        receive: impl Fn(ReadStream) -> F + Send + 'static,
+    ) -> io::Result<T> {
+        let manager = self.clone();
+        let read = async move {
+            let (deadline, mut attempt) = (Instant::now() + RETRY_TIMEOUT, 0);
+            loop {
+                let result =
+                    match manager.reader.open_stream(slot, operation.clone(), 0, attempt).await {
+                        Ok(stream) => receive(stream).await,
+                        Err(error) => Err(error),
+                    };
+                attempt += 1;
+                if result.is_ok() || (attempt >= REPLICA_COUNT as u32 && Instant::now() > deadline)
+                {
+                    return result;
+                }
+                sleep(RETRY_DELAY * attempt).await;
+            }
+        };
+        self.fetch_runtime.spawn(read).await.expect("a panic aborts")
+    }
+}

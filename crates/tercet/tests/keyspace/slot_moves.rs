@@ -1,0 +1,128 @@
+//! A client scans the nodes that had slots when it started.
+
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
+
+use crate::{Keys, NodeScan};
+
+/// Writes small keys to many slots, and a hash of over 1 MiB for each node.
+fn start_with_keys() -> (Cluster, Keys) {
+    let cluster = Cluster::start();
+    let mut client = cluster.connect();
+    let mut keys = Keys::from_iter((0..3000).map(|index| format!("key{index}")));
+    keys.extend((0..1500).map(|index| format!("{{key{}}}{index}", index % 2)));
+    let addresses = cluster.get_addresses(Role::Compute);
+    for address in addresses {
+        // Each key is stored by its owner, and redirected by the others.
+        let mut connection = Connection::open(&address).unwrap();
+        keys.iter().for_each(|key| connection.send(["SET", key, "value"]).unwrap());
+        keys.iter().for_each(|_| drop(connection.receive().unwrap()));
+    }
+    for key in ["a", "b", "c"] {
+        assert_eq!(client.call(["HSET", key, "field", &"x".repeat(2 << 20)]).as_integer(), Some(1));
+        keys.insert(key.to_owned());
+    }
+    (cluster, keys)
+}
+
+fn count_slots(cluster: &Cluster, address: &str) -> usize {
+    let mut client = cluster.connect();
+    let owners = client.refresh_slot_map().unwrap().iter();
+    owners.filter(|owner| owner.address == address).map(|owner| owner.slots.len()).sum()
+}
+
+fn wait_for_slot_count(cluster: &Cluster, address: &str, expected_count: usize) {
+    wait_until("the slots have moved", DEFAULT_TIMEOUT, || {
+        count_slots(cluster, address) == expected_count
+    });
+}
+
+#[track_caller]
+fn assert_complete(actual: &Keys, expected: &Keys) {
+    assert_eq!(expected.difference(actual).count(), 0, "keys were omitted");
+    assert_eq!(actual.len(), expected.len());
+}
+
+#[test]
+fn scan_is_complete_if_an_unlisted_node_returns() {
+    let (mut cluster, mut expected) = start_with_keys();
+    let (index, addresses) =
+        (cluster.find_nodes(Role::Compute)[0], cluster.get_addresses(Role::Compute));
+    let slot_count = count_slots(&cluster, &addresses[0]);
+    cluster.kill(index);
+    wait_for_slot_count(&cluster, &addresses[0], 0);
+    // One scan has begun when the slots leave, and the other has not.
+    let mut scans = [1, 2].map(|index| NodeScan::open(&addresses[index]));
+    let mut actual = scans[0].read_page();
+    cluster.restart(index);
+    wait_for_slot_count(&cluster, &addresses[0], slot_count);
+    let mut client = cluster.connect();
+    for key in Vec::from_iter(expected.difference(&actual).step_by(100).cloned()) {
+        assert_eq!(client.call_until_success(["DEL", &key]).as_integer(), Some(1));
+        expected.remove(&key);
+    }
+    scans.iter_mut().for_each(|scan| actual.extend(scan.read_rest()));
+    assert_complete(&actual, &expected);
+}
+
+#[test]
+fn sequential_scan_is_complete_if_slots_move_to_scanned_nodes() {
+    for is_drained in [true, false] {
+        let (mut cluster, expected) = start_with_keys();
+        let (index, addresses) =
+            (cluster.find_nodes(Role::Compute)[2], cluster.get_addresses(Role::Compute));
+        let mut actual = NodeScan::open(&addresses[0]).read_rest();
+        actual.extend(NodeScan::open(&addresses[1]).read_rest());
+        if is_drained {
+            cluster.run_command(&["drain", &addresses[2]]);
+        } else {
+            cluster.kill(index);
+            wait_for_slot_count(&cluster, &addresses[2], 0);
+            cluster.restart(index);
+            wait_until("the node listens", DEFAULT_TIMEOUT, || {
+                Connection::open(&addresses[2]).is_ok()
+            });
+        }
+        actual.extend(NodeScan::open(&addresses[2]).read_rest());
+        assert_complete(&actual, &expected);
+    }
+}
+
+#[test]
+fn scans_are_complete_throughout_a_scale_out() {
+    let (mut cluster, expected) = start_with_keys();
+    let addresses = cluster.get_addresses(Role::Compute);
+    let index = cluster.add_node(Role::Compute, "a");
+    wait_until("the new node has its share", DEFAULT_TIMEOUT, || {
+        let has_share = count_slots(&cluster, &cluster.node(index).address) > 3000;
+        let actual = addresses.iter().flat_map(|address| NodeScan::open(address).read_rest());
+        assert_complete(&actual.collect(), &expected);
+        has_share
+    });
+}
+
+#[test]
+fn keys_fails_if_its_node_gains_slots_meanwhile() {
+    let (cluster, _) = start_with_keys();
+    let [mut blocker, mut client] =
+        [(); 2].map(|()| cluster.connect().connect_to_owner("a").unwrap());
+    // The script holds one slot, at which KEYS waits, until it is killed.
+    assert!(blocker.call(["CONFIG", "SET", "busy-reply-threshold", "600000"]).is_ok());
+    blocker.send(["EVAL", "while true do end", "1", "a"]).unwrap();
+    let mut observer = cluster.connect().connect_to_owner("a").unwrap();
+    let mut wait_for_command = |name: &str| {
+        wait_until(name, DEFAULT_TIMEOUT, || {
+            observer.call(["CLIENT", "LIST"]).as_str().unwrap().contains(name)
+        });
+    };
+    wait_for_command("cmd=eval");
+    client.send(["KEYS", "*"]).unwrap();
+    wait_for_command("cmd=keys");
+    let drained_address = cluster.node(cluster.find_owner("b")).address.clone();
+    assert_ne!(cluster.find_owner("a"), cluster.find_owner("b"));
+    cluster.run_command(&["drain", &drained_address]);
+    assert!(observer.call(["SCRIPT", "KILL"]).is_ok());
+    assert_eq!(
+        client.receive().unwrap().as_error(),
+        Some("TRYAGAIN A slot moved during the command")
+    );
+}
