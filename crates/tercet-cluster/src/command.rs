@@ -186,8 +186,6 @@ pub enum ControllerError {
     RevisionMismatch,
     #[error("cluster metadata of {size} bytes exceeds the limit of {MAX_METADATA_BYTES} bytes")]
     MetadataTooLarge { size: usize },
-    #[error("moves are frozen: run `tercet resume-moves` first")]
-    MovesFrozen,
     #[error("cannot change the controller membership: {0}")]
     Membership(String),
 }

@@ -51,6 +51,10 @@ enum Command {
     Drain(admin::DrainArgs),
     /// Spread the slots evenly over the nodes
     Rebalance(admin::RebalanceArgs),
+    /// Stop moving slots, except for failures and drains
+    FreezeMoves(admin::ConnectionArgs),
+    /// Undo freeze-moves
+    ResumeMoves(admin::ConnectionArgs),
     /// Replace a controller by one at another address
     ReplaceController(admin::ReplaceControllerArgs),
     /// Copy data from RDB files, or from a live Redis or Valkey cluster
@@ -95,6 +99,8 @@ fn run_command() -> anyhow::Result<()> {
         Command::Status(arguments) => admin::run_status(arguments),
         Command::Drain(arguments) => admin::run_drain(arguments),
         Command::Rebalance(arguments) => admin::run_rebalance(arguments),
+        Command::FreezeMoves(arguments) => admin::run_set_moves_frozen(arguments, true),
+        Command::ResumeMoves(arguments) => admin::run_set_moves_frozen(arguments, false),
         Command::ReplaceController(arguments) => admin::run_replace_controller(arguments),
         Command::Import(arguments) => tercet_import::run_import(arguments),
         Command::Backup(arguments) => tercet_backup::run_backup(arguments),

@@ -140,11 +140,11 @@ impl DegradationDetector {
             samples.iter().filter(|sample| self.is_evacuating(sample.id)).count();
         if slow_path_count > 0
             && survey.is_zone_majority(slow_path_count + evacuating_count, zone)
-            && survey.can_absorb(zone)
+            && survey.can_evacuate_zone(zone)
         {
             return candidates.iter().map(|sample| sample.id).collect();
         }
-        if slowdowns.is_empty() || !survey.can_absorb_node() {
+        if slowdowns.is_empty() || !survey.can_evacuate_node() {
             return Vec::new();
         }
         let selected = slowdowns.into_iter().find(|&(sample, duration)| {

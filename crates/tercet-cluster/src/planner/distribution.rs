@@ -7,9 +7,9 @@ use tercet_log::{NodeId, SLOT_COUNT, Slot, SlotRange};
 use super::weights::SlotWeights;
 use crate::push_range;
 
-/// How many nodes share the slots of one failed node. More would load them faster, but each adds
-/// a range to CLUSTER SLOTS and connections to the recipient.
-pub const MAX_RECIPIENTS_PER_SOURCE: usize = 8;
+/// How many storage nodes share the slots of one that is replaced. More would copy them faster, but
+/// each adds a range, and connections to its owner.
+const MAX_RECIPIENTS_PER_SOURCE: usize = 8;
 /// A transfer of the whole difference between two nodes would only exchange their loads.
 const MAX_TRANSFER_FRACTION: f64 = 0.75;
 /// A slot is hot if it outweighs this many average slots, and this many of it exceed a mean load.
@@ -23,7 +23,7 @@ pub enum Tolerance {
 
 impl Tolerance {
     /// The accepted deviation of a node's load, as a fraction of the mean.
-    pub fn get_fraction(self) -> f64 {
+    fn get_fraction(self) -> f64 {
         match self {
             Self::Automatic => 0.2,
             Self::Strict => 0.02,
@@ -108,28 +108,20 @@ fn split_range(
     Some((get_part(end, low)?, get_part(other_end, range.slot_count() - low)))
 }
 
-/// Who holds a range, for [`balance_ranges`].
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Holder {
-    pub node: NodeId,
-    /// The node holds the range in place of another one. Such ranges are transferred first.
-    pub is_temporary: bool,
-}
-
 /// Returns the transfers, to be applied in order, that bring each of `nodes` whose load is outside
 /// `tolerance` to the mean. Ranges that other nodes hold are ignored.
 pub fn balance_ranges(
-    ranges: &[(SlotRange, Holder)],
+    ranges: &[(SlotRange, NodeId)],
     nodes: impl IntoIterator<Item = NodeId>,
     weights: &SlotWeights,
     tolerance: Tolerance,
 ) -> Vec<(SlotRange, NodeId)> {
     let mut shares: BTreeMap<_, _> =
         nodes.into_iter().map(|node| (node, Share::default())).collect();
-    for &(range, holder) in ranges {
-        if let Some(share) = shares.get_mut(&holder.node) {
+    for &(range, node) in ranges {
+        if let Some(share) = shares.get_mut(&node) {
             share.load += weights.get_weight(range);
-            share.ranges.push((range, holder.is_temporary));
+            share.ranges.push(range);
         }
     }
     let mean = shares.values().map(|share| share.load).sum::<f64>() / shares.len() as f64;
@@ -147,8 +139,7 @@ pub fn balance_ranges(
 #[derive(Default)]
 struct Share {
     load: f64,
-    /// Each range with its `is_temporary`.
-    ranges: Vec<(SlotRange, bool)>,
+    ranges: Vec<SlotRange>,
 }
 
 impl Share {
@@ -180,7 +171,7 @@ impl Balancer<'_> {
         let threshold = (self.mean / HOT_SLOT_FACTOR).max(mean_slot_weight * HOT_SLOT_FACTOR);
         let (mut recipients, mut surplus) = (Vec::new(), Vec::new());
         for &(_, node) in &self.by_load {
-            let slots = self.shares[&node].ranges.iter().flat_map(|(range, _)| range.iter());
+            let slots = self.shares[&node].ranges.iter().flat_map(|range| range.iter());
             let mut hot_slots = slots
                 .map(|slot| SlotRange::new(slot, slot))
                 .filter(|&slot| weights.get_weight(slot) > threshold);
@@ -233,7 +224,7 @@ impl Balancer<'_> {
         }
         let weight = weight.min(difference / 2.0);
         let mut options = Vec::new();
-        for &(range, is_temporary) in &self.shares[&donor].ranges {
+        for &range in &self.shares[&donor].ranges {
             // Moving slightly too much is better than leaving a small remainder.
             let is_whole = self.weights.get_weight(range) <= weight + self.max_deviation / 8.0;
             let weight = if is_whole { f64::INFINITY } else { weight };
@@ -241,13 +232,13 @@ impl Balancer<'_> {
                 if let Some((part, remainder)) = split_range(range, end, weight, self.weights)
                     && self.weights.get_weight(part) <= difference * MAX_TRANSFER_FRACTION
                 {
-                    let is_adjacent = |(other, _): &&(SlotRange, bool)| {
+                    let is_adjacent = |other: &&SlotRange| {
                         other.last + 1 == part.first || part.last + 1 == other.first
                     };
                     let merge_count =
                         self.shares[&recipient].ranges.iter().filter(is_adjacent).count();
                     let added_range_count = isize::from(remainder.is_some()) - merge_count as isize;
-                    let cost = (!is_temporary, added_range_count, range.slot_count(), end);
+                    let cost = (added_range_count, range.slot_count(), end);
                     options.push((cost, part));
                 }
             }
@@ -260,17 +251,16 @@ impl Balancer<'_> {
     fn record_transfer(&mut self, part: SlotRange, donor: NodeId, recipient: NodeId) {
         let part_weight = self.weights.get_weight(part);
         self.update_share(donor, |share| {
-            let index = share.ranges.iter().position(|(range, _)| range.contains(part.first));
-            let (range, is_temporary) =
-                share.ranges.swap_remove(index.expect("the donor has `part`"));
+            let index = share.ranges.iter().position(|range| range.contains(part.first));
+            let range = share.ranges.swap_remove(index.expect("the donor has `part`"));
             let before =
                 (range.first < part.first).then(|| SlotRange::new(range.first, part.first - 1));
             let after = (part.last < range.last).then(|| SlotRange::new(part.last + 1, range.last));
-            share.ranges.extend(before.into_iter().chain(after).map(|range| (range, is_temporary)));
+            share.ranges.extend(before.into_iter().chain(after));
             share.load -= part_weight;
         });
         self.update_share(recipient, |share| {
-            share.ranges.push((part, false));
+            share.ranges.push(part);
             share.load += part_weight;
         });
         self.transfers.push((part, recipient));

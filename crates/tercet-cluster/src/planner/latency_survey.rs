@@ -88,7 +88,7 @@ impl<'a> LatencySurvey<'a> {
     /// Whether the node's own traffic may be what slows it. That would follow its slots.
     pub fn is_busy(&self, sample: &NodeSample) -> bool {
         let limit = MIN_BUSY_OPERATION_RATE.max(self.median_operation_rate * 3 / 2);
-        sample.operation_rate > limit || sample.report.partly_resident_slot_count > 0
+        sample.operation_rate > limit
     }
 
     /// Whether no other node shows that this request rate is possible without a slowdown.
@@ -124,23 +124,20 @@ impl<'a> LatencySurvey<'a> {
     }
 
     /// Whether the nodes outside `zone` have capacity for its slots.
-    pub fn can_absorb(&self, zone: &str) -> bool {
+    pub fn can_evacuate_zone(&self, zone: &str) -> bool {
         let targets = self
             .iter_samples()
             .filter(|sample| sample.node.zone != zone && sample.node.is_active());
         let nodes = self.topology.compute_nodes.values().filter(|node| !node.is_draining);
-        2 * targets.clone().filter(|sample| sample.report.partly_resident_slot_count == 0).count()
-            >= nodes.count()
-            && !are_overloaded(targets, self.threshold)
+        2 * targets.clone().count() >= nodes.count() && !are_overloaded(targets, self.threshold)
     }
 
-    /// Whether few nodes are slow, no slot is moving or loading, and the nodes have capacity.
-    pub fn can_absorb_node(&self) -> bool {
+    /// Whether few nodes are slow, no slot is moving, and the nodes have capacity.
+    pub fn can_evacuate_node(&self) -> bool {
         let (samples, nodes) = (self.iter_samples(), &self.topology.compute_nodes);
         let slow_samples =
             samples.clone().filter(|sample| sample.node.is_degraded || self.is_slow(sample));
         slow_samples.count() <= samples.clone().count().div_ceil(NODES_PER_SLOW_NODE)
-            && samples.clone().all(|sample| sample.report.partly_resident_slot_count == 0)
             && !are_overloaded(samples, Duration::MAX)
             && self.topology.slots.ranges().iter().all(|(_, placement)| {
                 placement.is_claimed()

@@ -20,7 +20,7 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
 const LATE_REPORT_GRACE_PERIOD: Duration = Duration::from_millis(1100);
 const MAX_SILENCE: Duration = Duration::from_secs(5);
 /// A compute node that returns sooner gets its own slots back.
-const REMOVAL_DELAY: Duration = Duration::from_secs(600);
+pub const REMOVAL_DELAY: Duration = Duration::from_secs(600);
 /// Each removal scans the slot map, so this bounds the time to apply a batch.
 const MAX_REMOVALS_PER_ROUND: usize = 16;
 const MARK_RECORD_INTERVAL: Duration = Duration::from_secs(5);

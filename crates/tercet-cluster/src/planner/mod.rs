@@ -3,6 +3,7 @@
 //! A planner holds only soft state, which a new leader rebuilds from reports. Safety never depends
 //! on it: the state machine validates every command, and storage nodes enforce epochs.
 
+mod balancing;
 mod bootstrap;
 mod degradation;
 mod diagnosis;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use tercet_log::{Incarnation, NodeId, Time};
 
+use self::balancing::BalancePlanner;
 use self::degradation::DegradationDetector;
 use self::distribution::Tolerance;
 use self::handoff::HandoffPlanner;
@@ -78,6 +80,7 @@ pub struct Planner {
     membership: MembershipPlanner,
     degradation: DegradationDetector,
     takeovers: TakeoverPlanner,
+    balancing: BalancePlanner,
     handoffs: HandoffPlanner,
     successors: SuccessorPlanner,
     replicas: ReplicaPlanner,
@@ -111,6 +114,7 @@ impl Planner {
             membership: MembershipPlanner::default(),
             degradation: DegradationDetector::default(),
             takeovers: TakeoverPlanner::default(),
+            balancing: BalancePlanner::default(),
             handoffs: HandoffPlanner::default(),
             successors: SuccessorPlanner::default(),
             replicas: ReplicaPlanner::default(),
@@ -180,7 +184,7 @@ impl Planner {
         }
         self.degradation.plan_commands(&mut round);
         self.takeovers.plan_commands(&mut round);
-        self.handoffs.plan_commands(&mut round, &self.degradation);
+        self.handoffs.plan_commands(&mut round, &mut self.balancing, &self.degradation);
         self.successors.plan_commands(&mut round);
         self.replicas.plan_commands(&mut round, &self.takeovers);
         round.commands

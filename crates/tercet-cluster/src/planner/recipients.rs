@@ -1,17 +1,22 @@
 //! Chooses the nodes that get the slots of a failed, draining or slow owner.
+//!
+//! Each group moves whole: to its first available candidate, or else to the least loaded node.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
+use tercet_log::{NodeId, SlotRange};
 
 use super::Round;
-use super::distribution::{MAX_RECIPIENTS_PER_SOURCE, Tolerance, scatter_ranges};
 use super::liveness::ZoneSet;
-use crate::{ComputeNode, ReplicaSet, push_range};
+use crate::groups::Group;
+use crate::{ComputeNode, push_range};
 
-/// The nodes that are connected to a range's replicas may exceed the mean load by this many average
-/// slots. A further recipient would get fewer, which does not justify its connections.
-const MAX_EXCESS_SLOT_COUNT: f64 = 32.0;
+/// In shares. One failure adds half a share to a node that may be 20% above its own; a second
+/// failure must not add another half.
+const MAX_LOAD: f64 = 1.9;
+/// In shares. A smaller difference in load does not justify a recipient without the large keys.
+const MIN_LOAD_DIFFERENCE: f64 = 0.25;
 
 /// The least suitable nodes that may get slots if no active node is available. Each variant
 /// includes those before it.
@@ -20,6 +25,42 @@ pub enum Fallback {
     None,
     Degraded,
     Draining,
+}
+
+/// The weight of each node's slots once the pending handoffs have completed.
+pub struct Loads {
+    weights: BTreeMap<NodeId, f64>,
+    /// The mean weight of a preferred node's own slots.
+    share: f64,
+}
+
+impl Loads {
+    pub fn new(round: &Round) -> Self {
+        let (mut weights, mut preferred_nodes) = (BTreeMap::new(), BTreeSet::new());
+        for (range, placement) in round.topology.slots.ranges() {
+            *weights.entry(placement.get_next_owner()).or_default() +=
+                round.weights.get_weight(*range);
+            preferred_nodes.insert(placement.preferred_node);
+        }
+        let share = round.weights.get_weight(SlotRange::ALL) / preferred_nodes.len() as f64;
+        Self { weights, share }
+    }
+
+    /// In shares.
+    fn get_load(&self, node: NodeId) -> f64 {
+        self.weights.get(&node).map_or(0.0, |weight| weight / self.share)
+    }
+
+    pub fn is_overloaded(&self, node: NodeId) -> bool {
+        self.get_load(node) > MAX_LOAD
+    }
+}
+
+/// The slots of one group that leave one node.
+struct Transfer {
+    ranges: Vec<SlotRange>,
+    weight: f64,
+    writable_zones: ZoneSet,
 }
 
 /// Assigns `ranges`, each tagged with the node that it leaves. The result is empty if no node can
@@ -32,107 +73,93 @@ pub fn select_recipients(
     if ranges.is_empty() {
         return Vec::new();
     }
+    let nodes = list_eligible_nodes(round, ranges, fallback);
+    let (mut loads, mut assignments) = (Loads::new(round), Vec::new());
+    for ((group, _), transfer) in collect_transfers(round, ranges) {
+        let can_commit =
+            |node| round.liveness.get_compute_health(node).can_commit(transfer.writable_zones);
+        let recipient =
+            select_recipient(round, &loads, &nodes, (group, transfer.weight), can_commit).or_else(
+                || select_recipient(round, &loads, &nodes, (group, transfer.weight), |_| true),
+            );
+        let Some(recipient) = recipient else { return Vec::new() };
+        *loads.weights.entry(recipient).or_default() += transfer.weight;
+        assignments.extend(transfer.ranges.into_iter().map(|range| (range, recipient)));
+    }
+    // Consecutive assignments to one node share an epoch, so that adjacent ranges merge.
+    assignments.sort_unstable_by_key(|&(range, node)| (node, range.first));
+    let mut merged_assignments = Vec::new();
+    assignments
+        .into_iter()
+        .for_each(|(range, node)| push_range(&mut merged_assignments, range, node));
+    merged_assignments
+}
+
+/// The available nodes of the best kind that has any, other than the sources of `ranges`.
+fn list_eligible_nodes(
+    round: &Round,
+    ranges: &[(SlotRange, NodeId)],
+    fallback: Fallback,
+) -> BTreeSet<NodeId> {
+    let sources: BTreeSet<_> = ranges.iter().map(|&(_, node)| node).collect();
     let filters: [fn(&ComputeNode) -> bool; 3] =
         [ComputeNode::is_active, |node| !node.is_down && !node.is_draining, |_| true];
-    (filters[..=fallback as usize].iter())
-        .map(|&filter| scatter_over_compute_nodes(round, ranges, filter))
-        .find(|assignments| !assignments.is_empty())
-        .unwrap_or_default()
-}
-
-/// Scatters `ranges` over the available nodes that match `filter` and are not their sources.
-/// If any of them can commit to all of `ranges`, only those are used.
-fn scatter_over_compute_nodes(
-    round: &Round,
-    ranges: &[(SlotRange, NodeId)],
-    filter: fn(&ComputeNode) -> bool,
-) -> Vec<(SlotRange, NodeId)> {
-    let weights = round.weights;
-    let sources: BTreeSet<_> = ranges.iter().map(|&(_, node)| node).collect();
-    let mut loads = BTreeMap::new();
-    for (&id, node) in &round.topology.compute_nodes {
-        if filter(node)
-            && !sources.contains(&id)
-            && round.liveness.get_compute_health(id).is_available()
-        {
-            loads.insert(id, 0.0);
-        }
-    }
-    let writable_zones = (ranges.iter())
-        .flat_map(|&(range, _)| round.topology.slots.iter_range(range))
-        .map(|(_, placement)| round.liveness.find_writable_zones(placement))
-        .reduce(ZoneSet::intersect)
-        .unwrap_or_default();
-    let can_commit =
-        |&id: &NodeId| round.liveness.get_compute_health(id).can_commit(writable_zones);
-    if loads.keys().any(can_commit) {
-        loads.retain(|id, _| can_commit(id));
-    }
-    for (range, placement) in round.topology.slots.ranges() {
-        if let Some(load) = loads.get_mut(&placement.get_next_owner()) {
-            *load += weights.get_weight(*range);
-        }
-    }
-    scatter_by_replica_set(round, ranges, loads)
-}
-
-/// Prefers recipients that need no new connection (journal/controller-scale.md).
-fn scatter_by_replica_set(
-    round: &Round,
-    ranges: &[(SlotRange, NodeId)],
-    mut loads: BTreeMap<NodeId, f64>,
-) -> Vec<(SlotRange, NodeId)> {
-    let weights = round.weights;
-    let compute_mean_load = |ranges: &[(SlotRange, NodeId)], loads: &BTreeMap<NodeId, f64>| {
-        let added_load: f64 = ranges.iter().map(|&(range, _)| weights.get_weight(range)).sum();
-        (added_load + loads.values().sum::<f64>()) / loads.len() as f64
+    let list_nodes = |filter: &fn(&ComputeNode) -> bool| -> BTreeSet<_> {
+        (round.topology.compute_nodes.iter())
+            .filter(|&(id, node)| filter(node) && !sources.contains(id))
+            .map(|(&id, _)| id)
+            .filter(|&id| round.liveness.get_compute_health(id).is_available())
+            .collect()
     };
-    let mean_load = compute_mean_load(ranges, &loads);
-    let mean_slot_weight = weights.get_weight(SlotRange::ALL) / SLOT_COUNT as f64;
-    // Beyond the tolerance, balancing would move the slots again.
-    let max_deviation = mean_load * Tolerance::Automatic.get_fraction();
-    let max_load = mean_load + max_deviation.min(MAX_EXCESS_SLOT_COUNT * mean_slot_weight);
-    let mut groups = BTreeMap::<ReplicaSet, Vec<_>>::new();
+    let mut lists = filters[..=fallback as usize].iter().map(list_nodes);
+    lists.find(|nodes| !nodes.is_empty()).unwrap_or_default()
+}
+
+fn collect_transfers(
+    round: &Round,
+    ranges: &[(SlotRange, NodeId)],
+) -> BTreeMap<(Group, NodeId), Transfer> {
+    let group_ranges = round.topology.list_group_ranges();
+    let mut transfers = BTreeMap::<_, Transfer>::new();
     for &(range, source) in ranges {
-        for (part, placement) in round.topology.slots.iter_range(range) {
-            push_range(groups.entry(placement.replicas).or_default(), part, source);
+        let start = group_ranges.partition_point(|(part, ..)| part.last < range.first);
+        for &(part, placement, group) in
+            group_ranges[start..].iter().take_while(|(part, ..)| part.first <= range.last)
+        {
+            let part = SlotRange::new(part.first.max(range.first), part.last.min(range.last));
+            let writable_zones = round.liveness.find_writable_zones(placement);
+            let transfer = (transfers.entry((group, source))).or_insert(Transfer {
+                ranges: Vec::new(),
+                weight: 0.0,
+                writable_zones,
+            });
+            transfer.ranges.push(part);
+            transfer.weight += round.weights.get_weight(part);
+            transfer.writable_zones = transfer.writable_zones.intersect(writable_zones);
         }
     }
-    // A node that is about to get its own slots back only appears to be lightly loaded.
-    for (range, placement) in round.topology.slots.ranges() {
-        if placement.preferred_node != placement.get_next_owner() {
-            loads
-                .entry(placement.preferred_node)
-                .and_modify(|load| *load += weights.get_weight(*range));
-        }
-    }
-    let get_local_loads = |replicas, loads: &BTreeMap<NodeId, f64>| -> BTreeMap<_, _> {
-        let nodes = round.liveness.find_connected_nodes(replicas).into_iter();
-        nodes.filter_map(|node| Some((node, *loads.get(&node)?))).collect()
+    transfers
+}
+
+fn select_recipient(
+    round: &Round,
+    loads: &Loads,
+    nodes: &BTreeSet<NodeId>,
+    (group, weight): (Group, f64),
+    filter: impl Fn(NodeId) -> bool,
+) -> Option<NodeId> {
+    let least_loaded_node = LazyCell::new(|| {
+        let nodes = nodes.iter().copied().filter(|&node| filter(node));
+        nodes.min_by(|&left, &right| loads.get_load(left).total_cmp(&loads.get_load(right)))
+    });
+    let has_capacity = |node| {
+        let load = loads.get_load(node);
+        node == group.preferred_node
+            || load + weight / loads.share <= MAX_LOAD
+            || least_loaded_node
+                .is_some_and(|other| load < loads.get_load(other) + MIN_LOAD_DIFFERENCE)
     };
-    let mut expected_loads = loads.clone();
-    for (&replicas, group) in &groups {
-        let local_loads = get_local_loads(replicas, &expected_loads);
-        let local_mean = compute_mean_load(group, &local_loads);
-        expected_loads.extend(local_loads.iter().map(|(&node, load)| (node, load.max(local_mean))));
-    }
-    let mut other_nodes = Vec::from_iter(loads.keys().copied());
-    other_nodes.sort_by(|left, right| expected_loads[left].total_cmp(&expected_loads[right]));
-    let mut other_nodes = other_nodes.into_iter().cycle();
-    let mut assignments = Vec::new();
-    for (replicas, group) in groups {
-        let mut local_loads = get_local_loads(replicas, &loads);
-        let max_count =
-            loads.len().min(local_loads.len() + group.len() * MAX_RECIPIENTS_PER_SOURCE);
-        // Each further recipient adds lease renewals to the replicas, which may be overloaded.
-        while local_loads.len() < max_count && compute_mean_load(&group, &local_loads) > max_load {
-            let node = other_nodes.next().expect("`loads` is not empty");
-            local_loads.entry(node).or_insert(loads[&node].max(expected_loads[&node]));
-        }
-        for (range, node) in scatter_ranges(&group, local_loads, weights) {
-            loads.entry(node).and_modify(|load| *load += weights.get_weight(range));
-            assignments.push((range, node));
-        }
-    }
-    assignments
+    (round.topology.iter_candidates(group).map(|(node, _)| node))
+        .find(|&node| nodes.contains(&node) && filter(node) && has_capacity(node))
+        .or_else(|| *least_loaded_node)
 }

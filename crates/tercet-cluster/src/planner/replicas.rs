@@ -6,7 +6,7 @@ use std::time::Duration;
 use tercet_log::{NodeId, REPLICA_COUNT, Slot, SlotRange, Time};
 
 use super::Round;
-use super::distribution::{Holder, Tolerance, balance_ranges, scatter_ranges};
+use super::distribution::{Tolerance, balance_ranges, scatter_ranges};
 use super::takeover::TakeoverPlanner;
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
@@ -32,7 +32,9 @@ impl ReplicaPlanner {
     pub fn is_balance_pending(&self, topology: &Topology) -> bool {
         let mut replicas =
             topology.slots.ranges().iter().flat_map(|(_, placement)| placement.replicas);
-        (self.is_strict_balance_requested || self.balanced_nodes != find_active_nodes(topology))
+        !topology.are_moves_frozen
+            && (self.is_strict_balance_requested
+                || self.balanced_nodes != find_active_nodes(topology))
             && replicas.all(|node| topology.storage_nodes[&node].is_active())
     }
 
@@ -82,9 +84,8 @@ impl ReplicaPlanner {
         let tolerance =
             if self.is_strict_balance_requested { Tolerance::Strict } else { Tolerance::Automatic };
         for zone_index in 0..REPLICA_COUNT {
-            let ranges = round.topology.slots.project(|placement| {
-                Some(Holder { node: placement.replicas[zone_index], is_temporary: false })
-            });
+            let ranges =
+                round.topology.slots.project(|placement| Some(placement.replicas[zone_index]));
             let nodes = compute_candidate_loads(round, zone_index).into_keys();
             let transfers = balance_ranges(&ranges, nodes, &SlotWeights::default(), tolerance);
             if !transfers.is_empty() {

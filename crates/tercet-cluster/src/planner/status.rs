@@ -47,7 +47,7 @@ impl Planner {
         status.is_serving = status.slot_counts.serving == SLOT_COUNT;
         status.is_stable = status.is_serving
             && topology.slots.ranges().iter().all(|(_, placement)| is_final(topology, placement))
-            && !self.handoffs.is_balance_pending(topology)
+            && !self.balancing.is_balance_pending(topology)
             && !self.replicas.is_balance_pending(topology);
         if topology.slots.is_empty()
             && let Err(reason) = bootstrap::plan_bootstrap(&self.config, topology)
@@ -67,7 +67,9 @@ fn is_final(topology: &Topology, placement: &Placement) -> bool {
     placement.handoff.is_none()
         && placement.replica_change.is_none()
         && is_active(owner)
-        && (owner == placement.preferred_node || !is_active(placement.preferred_node))
+        && (owner == placement.preferred_node
+            || !is_active(placement.preferred_node)
+            || topology.are_moves_frozen)
         && replicas.all(|node| !node.is_draining && !node.is_superseded)
 }
 

@@ -152,14 +152,15 @@ fn spreads_memory_of_full_node_only_if_weighted_by_load() {
 #[test]
 fn balances_once_membership_settles() {
     let mut cluster = MockCluster::start(12, 6);
-    let (flapping_node, added_node) = (cluster.get_owner(0), cluster.add_compute_node("a"));
-    for is_draining in [true, false].repeat(5) {
-        cluster.set_draining(flapping_node, is_draining).unwrap();
-        cluster.run_for(2 * SECOND);
-    }
-    assert_eq!(cluster.count_slots(added_node), 0);
-    assert!(cluster.run_until_stable() < 5 * SECOND);
-    assert_balanced(&cluster, "a join during flapping", 0.2, 4.0);
+    let added_nodes = ZONES.repeat(2).into_iter().map(|zone| {
+        let node = cluster.add_compute_node(zone);
+        cluster.assert_no_slot_moves(2 * SECOND);
+        node
+    });
+    let added_nodes = Vec::from_iter(added_nodes);
+    assert!(cluster.run_until_stable() < 2 * SECOND);
+    assert!(added_nodes.into_iter().all(|node| cluster.count_slots(node) > 0));
+    assert_balanced(&cluster, "six joins in a row", 0.2, 4.0);
 }
 
 #[test]
@@ -174,9 +175,14 @@ fn recovers_from_failures_with_5000_nodes() {
         println!(
             "5,000 nodes, {name}: {controller_time:.0?} and {delta_byte_count} delta bytes in 5 s"
         );
-        assert_balanced(cluster, name, 0.2, 4.0);
+        // A node has four or five slots, and gets groups of two or three.
+        let max_slot_count =
+            cluster.get_status().compute_nodes.iter().map(|node| node.slot_count).max();
+        assert!(max_slot_count <= Some(10), "{name}: {max_slot_count:?}");
+        assert!(cluster.get_topology().get_advertised_ranges().len() <= 2 * 3334, "{name}");
     };
     run_phase(&mut cluster, "idle");
+    assert_balanced(&cluster, "5,000 nodes", 0.2, 4.0);
     for &node in find_up_nodes(&cluster).sample(&mut ChaCha8Rng::seed_from_u64(3), 167) {
         cluster.get_node_mut(node).state = ProcessState::Killed;
     }

@@ -10,12 +10,14 @@ fn set_round_trip(cluster: &mut MockCluster, zone: &str, milliseconds: u32) {
 }
 
 #[test]
-fn evacuates_slow_zone_and_returns_slots_gradually() {
+fn evacuates_slow_zone_without_loading_and_returns_its_slots() {
     let mut cluster = MockCluster::start(6, 6);
+    cluster.add_data();
+    cluster.is_loading_stalled = true;
     let original_ranges = cluster.get_topology().get_advertised_ranges();
     set_round_trip(&mut cluster, "a", 40);
     let detection_time = cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some());
-    assert_eq!(cluster.get_placement(0).handoff.unwrap().preload_timeout, Some(4 * SECOND));
+    assert_eq!(cluster.get_placement(0).handoff.unwrap().preload_timeout, Some(MILLISECOND));
     assert!(
         detection_time + cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0)
             < 2 * SECOND
@@ -24,9 +26,8 @@ fn evacuates_slow_zone_and_returns_slots_gradually() {
 
     set_round_trip(&mut cluster, "a", 1);
     cluster.assert_no_slot_moves(10 * SECOND);
-    cluster.run_until(|cluster| cluster.count_zone_slots("a") > 0);
-    assert!(cluster.count_zone_slots("a") < 1400);
-    assert!(cluster.run_until_stable() >= 6 * SECOND);
+    cluster.is_loading_stalled = false;
+    assert!(cluster.run_until_stable() < SECOND);
     assert_eq!(cluster.get_topology().get_advertised_ranges(), original_ranges);
 }
 
@@ -45,7 +46,7 @@ fn does_not_oscillate_when_zone_flaps() {
 fn doubles_recovery_delay_after_each_recurrence() {
     let mut cluster = MockCluster::start(6, 6);
     let node = cluster.get_owner(0);
-    for expected_seconds in [12, 22, 42] {
+    for expected_seconds in [10, 20, 40] {
         cluster.get_node_mut(node).round_trip = 40 * MILLISECOND;
         cluster.run_until(|cluster| cluster.count_slots(node) == 0);
         assert!(cluster.count_zone_slots("a") > 0);
@@ -129,14 +130,12 @@ fn assigns_slots_to_degraded_node_when_no_other_is_left() {
 }
 
 #[test]
-fn scale_out_bounds_preloads_and_does_not_wait_for_one_slot() {
+fn scale_out_does_not_wait_for_loading() {
     let mut cluster = MockCluster::start(3, 3);
+    cluster.add_data();
+    cluster.is_loading_stalled = true;
     let node = cluster.add_compute_node("a");
-    cluster.run_until(|cluster| cluster.get_status().slot_counts.in_handoff > 0);
-    let (range, handoff) = cluster.get_topology().slots.project(|placement| placement.handoff)[0];
-    assert_eq!(handoff.preload_timeout, Some(5 * SECOND));
-    cluster.stalled_slot = Some(range.first);
-    assert!(cluster.run_until(|cluster| cluster.count_slots(node) > 3500) < 2 * SECOND);
+    assert!(cluster.run_until(|cluster| cluster.count_slots(node) > 3500) < 4 * SECOND);
 }
 
 #[test]

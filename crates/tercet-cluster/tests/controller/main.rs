@@ -5,5 +5,7 @@ mod evacuation;
 mod mock_cluster;
 mod overload;
 mod replica_change;
+mod returns;
 mod state_machine;
+mod successors;
 mod takeover;

@@ -39,6 +39,7 @@ pub struct MockNode {
     /// Added to the round trips to all zones.
     pub link_delay: Duration,
     pub is_saturated: bool,
+    pub is_out_of_memory: bool,
     pub loading_slot_count: u32,
     round_trip_window: RoundTripWindow,
     last_renewal_time: Time,
@@ -48,8 +49,8 @@ pub struct MockCluster {
     pub now: Time,
     pub nodes: BTreeMap<NodeId, MockNode>,
     pub slot_loads: BTreeMap<Slot, SlotLoad>,
-    /// Its preload never ends.
-    pub stalled_slot: Option<Slot>,
+    /// Preloads without a timeout never end.
+    pub is_loading_stalled: bool,
     pub planner: Planner,
     /// Real time spent in the planner and the state machine.
     pub controller_time: Duration,
@@ -66,7 +67,7 @@ impl MockCluster {
             now,
             nodes: BTreeMap::new(),
             slot_loads: BTreeMap::new(),
-            stalled_slot: None,
+            is_loading_stalled: false,
             planner: Planner::new(PlannerConfig::default(), now),
             controller_time: Duration::ZERO,
             delta_byte_count: 0,
@@ -131,6 +132,14 @@ impl MockCluster {
             .filter(|(_, node)| self.nodes[node].zone == zone)
             .map(|(range, _)| range.slot_count())
             .sum()
+    }
+
+    /// Gives every range some resident keys.
+    pub fn add_data(&mut self) {
+        for slot in SlotRange::ALL.iter().step_by(64) {
+            self.slot_loads
+                .insert(slot, SlotLoad { slot, operations_per_second: 0, memory_bytes: 1 });
+        }
     }
 
     pub fn add_compute_node(&mut self, zone: &'static str) -> NodeId {
@@ -256,11 +265,11 @@ impl MockCluster {
         let mut commands = Vec::new();
         for &(range, placement) in self.state.topology().slots.ranges() {
             let (actor, command) = match placement.handoff {
-                Some(Handoff { target, phase: HandoffPhase::Preloading, .. }) => {
-                    let ranges = self.stalled_slot.map_or(vec![range], |slot| {
-                        range.subtract(SlotRange::new(slot, slot)).collect()
-                    });
-                    let incarnation = self.nodes[&target].incarnation;
+                Some(Handoff { target, phase: HandoffPhase::Preloading, preload_timeout }) => {
+                    if self.is_loading_stalled && preload_timeout.is_none() {
+                        continue;
+                    }
+                    let (incarnation, ranges) = (self.nodes[&target].incarnation, vec![range]);
                     (target, ClientCommand::HandoffReady { target, incarnation, ranges })
                 }
                 Some(Handoff { phase: HandoffPhase::Releasing, .. }) => {
@@ -315,6 +324,7 @@ impl MockCluster {
                     min_quorum_round_trip: node.round_trip_window.get_minimum(),
                     cross_zone_delay: node.round_trip_window.get_cross_zone_delay(),
                     is_saturated: node.is_saturated,
+                    is_out_of_memory: node.is_out_of_memory,
                     partly_resident_slot_count: node.loading_slot_count,
                     ..Default::default()
                 };
@@ -334,7 +344,12 @@ impl MockCluster {
             topology.storage_nodes.keys().map(|&id| (id, StorageReport::default())).collect();
         let mut grantors: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
         for (range, placement) in topology.slots.ranges() {
-            grantors.entry(placement.assigned_owner.node).or_default().extend(placement.replicas);
+            let successors = &topology.compute_nodes[&placement.preferred_node].successors;
+            for &node in
+                [placement.assigned_owner.node, placement.preferred_node].iter().chain(successors)
+            {
+                grantors.entry(node).or_default().extend(placement.replicas);
+            }
             if let Some(learner) =
                 placement.get_learner().filter(|node| !self.nodes[node].is_stalled)
             {

@@ -145,13 +145,12 @@ fn evacuates_few_slow_nodes_one_at_a_time_and_many_not_at_all() {
 }
 
 #[test]
-fn does_not_evacuate_node_that_is_loading_or_has_recurring_spikes() {
+fn does_not_evacuate_node_with_recurring_spikes() {
     let mut cluster = MockCluster::start(6, 6);
     let id = cluster.get_owner(0);
-    for (loading_slot_count, seconds) in [(1, 30), (0, 5), (0, 9)] {
-        let node = cluster.get_node_mut(id);
-        (node.link_delay, node.loading_slot_count) = (40 * MILLISECOND, loading_slot_count);
-        cluster.assert_no_slot_moves(seconds * SECOND);
+    for duration in [SECOND, 5 * SECOND, 9 * SECOND] {
+        cluster.get_node_mut(id).link_delay = 40 * MILLISECOND;
+        cluster.assert_no_slot_moves(duration);
         cluster.get_node_mut(id).link_delay = Duration::ZERO;
         cluster.assert_no_slot_moves(20 * SECOND);
     }
@@ -186,11 +185,9 @@ fn does_not_evacuate_users_of_slow_replicas() {
 }
 
 #[test]
-fn does_not_evacuate_zone_while_targets_are_loading() {
+fn evacuates_zone_while_targets_are_loading() {
     let mut cluster = MockCluster::start(6, 6);
     cluster.iter_zone_mut("a").for_each(|node| node.round_trip = 40 * MILLISECOND);
     cluster.iter_zone_mut("b").for_each(|node| node.loading_slot_count = 1);
-    cluster.assert_no_slot_moves(30 * SECOND);
-    cluster.iter_zone_mut("b").for_each(|node| node.loading_slot_count = 0);
-    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) < SECOND);
+    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) < 2 * SECOND);
 }

@@ -6,7 +6,7 @@ use tercet_log::SLOT_COUNT;
 use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
 
 #[test]
-fn scatters_slots_of_killed_node_at_once_and_returns_them_after_restart() {
+fn moves_slots_of_killed_node_at_once_and_returns_them_after_restart() {
     let mut cluster = MockCluster::start(6, 6);
     let original_ranges = cluster.get_topology().get_advertised_ranges();
     let node = cluster.get_owner(0);
@@ -14,9 +14,9 @@ fn scatters_slots_of_killed_node_at_once_and_returns_them_after_restart() {
 
     assert_eq!(cluster.run_until(|cluster| cluster.count_slots(node) == 0), 200 * MILLISECOND);
     for survivor in cluster.get_status().compute_nodes.iter().filter(|other| other.id != node) {
-        assert!(survivor.slot_count.abs_diff(SLOT_COUNT / 5) <= 1, "{survivor:?}");
+        assert!(survivor.slot_count <= SLOT_COUNT / 4 + 1, "{survivor:?}");
     }
-    assert!(cluster.get_topology().get_advertised_ranges().len() <= 10);
+    assert!(cluster.get_topology().get_advertised_ranges().len() <= 7);
 
     cluster.restart_compute_node(node);
     cluster.run_until_stable();

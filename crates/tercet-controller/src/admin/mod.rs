@@ -15,6 +15,8 @@ use tokio::time::{sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+const FROZEN_NOTICE: &str =
+    "Moves are frozen until `tercet resume-moves`: only failures and drains move slots.";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ConnectionArgs {
@@ -125,6 +127,9 @@ pub fn run_drain(args: DrainArgs) -> anyhow::Result<()> {
 
 pub fn run_rebalance(args: RebalanceArgs) -> anyhow::Result<()> {
     run_command(args.connection, async |admin| {
+        if admin.get_status().await?.are_moves_frozen {
+            bail!("moves are frozen: run `tercet resume-moves` first");
+        }
         admin.wait_for_answer(admin.client.start_rebalance()).await?;
         if args.no_wait {
             return Ok("Rebalancing has started.".to_owned());
@@ -136,6 +141,14 @@ pub fn run_rebalance(args: RebalanceArgs) -> anyhow::Result<()> {
             })
             .await?;
         Ok("The slots are balanced.".to_owned())
+    })
+}
+
+pub fn run_set_moves_frozen(args: ConnectionArgs, is_frozen: bool) -> anyhow::Result<()> {
+    run_command(args, async |admin| {
+        let command = ClientCommand::SetMovesFrozen(is_frozen);
+        admin.wait_for_answer(admin.client.execute_command(command)).await??;
+        Ok(if is_frozen { FROZEN_NOTICE } else { "Moves have resumed." }.to_owned())
     })
 }
 

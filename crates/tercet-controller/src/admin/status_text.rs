@@ -52,6 +52,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     });
     let sections = [
         Some(summary),
+        status.are_moves_frozen.then(|| super::FROZEN_NOTICE.to_owned()),
         format_list("Problems:", &status.problems),
         format_list("In progress:", &status.activities),
         format_table(["CONTROLLER", "ZONE", "STATE", "LOG LAG"], controllers),

@@ -57,6 +57,17 @@ impl Collector for ControllerCollector {
 }
 
 fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    for (name, help, value) in [
+        ("moves_frozen", "1 after tercet freeze-moves", status.are_moves_frozen.into()),
+        (
+            "cold_large_keys",
+            "Large keys that successors have yet to load",
+            status.cold_large_key_count,
+        ),
+    ] {
+        encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+    }
+
     let counts = status.slot_counts;
     let help = "Slots by state; under_replicated and the in_ states overlap the others";
     let mut slots = encoder.encode_descriptor("slots", help, None, MetricType::Gauge)?;

@@ -128,7 +128,8 @@ function renderCondition(condition) {
 function renderStatus(status) {
   const operationRate = status.compute_nodes.reduce((sum, node) => sum + node.operations_per_second, 0);
   document.getElementById("summary").textContent =
-    `Cluster ${status.cluster_id} serves ${formatCount(status.slot_counts.serving)} of 16,384 slots at ${formatCount(operationRate)} ops/s.`;
+    `Cluster ${status.cluster_id} serves ${formatCount(status.slot_counts.serving)} of 16,384 slots at ${formatCount(operationRate)} ops/s.` +
+    (status.are_moves_frozen ? " Moves are frozen." : "");
   renderCondition(status.condition);
   for (const id of ["problems", "activities"]) {
     fillSection(id, status[id].map((text) => createElement("li", "", text)));

@@ -47,6 +47,27 @@ fn adds_and_drains_compute_nodes_without_unknown_outcomes() {
 }
 
 #[test]
+fn frozen_cluster_takes_slots_over_but_returns_them_only_after_resuming() {
+    let mut cluster = Cluster::start();
+    let workload = CounterWorkload::start(&cluster);
+    let expected = get_compute_slot_counts(&wait_until_healthy(&cluster));
+    cluster.run_command(&["freeze-moves"]);
+    assert!(run_failing_command(&cluster, &["rebalance"]).contains("moves are frozen"));
+    let node = cluster.find_nodes(Role::Compute)[0];
+    cluster.kill(node);
+    wait_for_status(&cluster, "the slots are taken over", |status| {
+        status.is_serving && status.compute_nodes[0].slot_count == 0
+    });
+    cluster.restart(node);
+    assert_eq!(get_compute_slot_counts(&wait_until_healthy(&cluster))[0], 0);
+    assert!(cluster.run_command(&["status"]).contains("Moves are frozen"));
+
+    cluster.run_command(&["resume-moves"]);
+    assert_eq!(get_compute_slot_counts(&wait_until_healthy(&cluster)), expected);
+    workload.finish(&cluster);
+}
+
+#[test]
 fn refuses_to_drain_last_or_unknown_node() {
     let cluster = Cluster::builder().compute_nodes(1).start();
     for (name, expected_message) in [

@@ -1,0 +1,150 @@
+//! Chooses each slot's preferred node. The handoffs that follow are those of a return.
+//!
+//! A node that is down or draining keeps its share, so that its groups stay whole and return to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tercet_log::{NodeId, Time};
+
+use super::Round;
+use super::distribution::{Tolerance, balance_ranges};
+use super::membership::REMOVAL_DELAY;
+use super::timers::ConditionTimers;
+use crate::{LeaderCommand, Topology};
+
+const BALANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// How long load must be imbalanced before slots move, so that a burst moves none.
+const IMBALANCE_DELAY: Duration = Duration::from_secs(60);
+/// While nodes keep joining, balancing after each would scatter small ranges, and with them
+/// connections.
+const JOIN_DEBOUNCE_DELAY: Duration = Duration::from_millis(2500);
+
+#[derive(Default)]
+pub struct BalancePlanner {
+    absent_nodes: ConditionTimers<NodeId>,
+    /// The active nodes when the slots were last found or made balanced.
+    balanced_nodes: BTreeSet<NodeId>,
+    /// The active nodes, while they include one that `balanced_nodes` does not.
+    pending_nodes: ConditionTimers<BTreeSet<NodeId>>,
+    is_strict_balance_requested: bool,
+    next_balance_time: Time,
+    /// Since when the load has been outside the tolerance.
+    imbalance_time: Option<Time>,
+    /// Nodes that are still receiving their first share of the slots.
+    joining_nodes: BTreeSet<NodeId>,
+}
+
+impl BalancePlanner {
+    pub fn is_balance_pending(&self, topology: &Topology) -> bool {
+        !topology.are_moves_frozen
+            && (self.is_strict_balance_requested
+                || !find_active_nodes(topology).is_subset(&self.balanced_nodes))
+    }
+
+    pub fn is_joining(&self, node: NodeId) -> bool {
+        self.joining_nodes.contains(&node)
+    }
+
+    /// Returns whether any preferred node changes.
+    pub fn plan_commands(&mut self, round: &mut Round) -> bool {
+        let Round { topology, tolerance, .. } = *round;
+        self.is_strict_balance_requested |= tolerance == Tolerance::Strict;
+        let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
+        let preferred_nodes =
+            placements.clone().map(|placement| placement.preferred_node).collect();
+        let incomplete_nodes: BTreeSet<_> = placements
+            .filter(|placement| placement.assigned_owner.node != placement.preferred_node)
+            .map(|placement| placement.preferred_node)
+            .collect();
+        self.joining_nodes.retain(|node| incomplete_nodes.contains(node));
+
+        let command_count = round.commands.len();
+        self.reassign_absent_shares(round, &preferred_nodes);
+        if round.commands.len() == command_count && !topology.are_moves_frozen {
+            self.balance_nodes(round, &preferred_nodes, incomplete_nodes.is_empty());
+        }
+        self.absent_nodes.finish_round(round.now);
+        self.pending_nodes.finish_round(round.now);
+        round.commands.len() > command_count
+    }
+
+    /// A node without slots replaces an absent one, as when that has restarted at another address.
+    /// A share that stays absent goes to its current owners.
+    fn reassign_absent_shares(&mut self, round: &mut Round, preferred_nodes: &BTreeSet<NodeId>) {
+        let Round { now, topology, .. } = *round;
+        let nodes = &topology.compute_nodes;
+        let mut absent_nodes = Vec::from_iter(preferred_nodes.iter().copied());
+        absent_nodes.retain(|id| nodes[id].is_down || nodes[id].is_draining);
+        if absent_nodes.is_empty() {
+            return;
+        }
+        let mut replacements = BTreeMap::new();
+        let mut spare_nodes = &find_active_nodes(topology) - preferred_nodes;
+        for is_same_zone in [true, false] {
+            absent_nodes.retain(|&id| {
+                let is_match =
+                    |spare: &NodeId| !is_same_zone || nodes[spare].zone == nodes[&id].zone;
+                let spare = spare_nodes.extract_if(.., is_match).next();
+                replacements.extend(spare.map(|spare| (id, spare)));
+                spare.is_none()
+            });
+        }
+        let is_requested = self.is_strict_balance_requested;
+        absent_nodes
+            .retain(|&id| self.absent_nodes.observe_key(id, now) >= REMOVAL_DELAY || is_requested);
+
+        let changes = topology.slots.project(|placement| {
+            let owner = placement.get_next_owner();
+            let is_expired = absent_nodes.binary_search(&placement.preferred_node).is_ok();
+            let replacement = replacements.get(&placement.preferred_node).copied();
+            replacement.or((is_expired && nodes[&owner].is_active()).then_some(owner))
+        });
+        for (range, node) in changes {
+            self.balanced_nodes.clear();
+            round.push_command(LeaderCommand::SetPreferredNode { range, node });
+        }
+    }
+
+    /// Load alone moves slots only if `is_settled`, because a recipient may have temporary load.
+    fn balance_nodes(
+        &mut self,
+        round: &mut Round,
+        preferred_nodes: &BTreeSet<NodeId>,
+        is_settled: bool,
+    ) {
+        let Round { now, topology, weights, .. } = *round;
+        let active_nodes = find_active_nodes(topology);
+        let has_new_node = !active_nodes.is_subset(&self.balanced_nodes);
+        let is_requested = self.is_strict_balance_requested
+            || (has_new_node
+                && self.pending_nodes.observe_key(active_nodes.clone(), now)
+                    >= JOIN_DEBOUNCE_DELAY);
+        if !is_requested && now < self.next_balance_time {
+            return;
+        }
+        self.next_balance_time = now + BALANCE_INTERVAL;
+        let is_strict = std::mem::take(&mut self.is_strict_balance_requested);
+        let tolerance = if is_strict { Tolerance::Strict } else { Tolerance::Automatic };
+        let ranges = topology.slots.project(|placement| Some(placement.preferred_node));
+        let transfers = balance_ranges(&ranges, active_nodes.iter().copied(), weights, tolerance);
+        let imbalance_time = self.imbalance_time.take().unwrap_or(now);
+        let is_due = is_requested || (is_settled && now >= imbalance_time + IMBALANCE_DELAY);
+        if !transfers.is_empty() && !is_due {
+            self.imbalance_time = Some(imbalance_time);
+            return;
+        }
+        // A node that is only absent for a while must not count as new when it returns.
+        if has_new_node || !transfers.is_empty() {
+            self.balanced_nodes = active_nodes;
+        }
+        for (range, node) in transfers {
+            self.joining_nodes.extend(Some(node).filter(|node| !preferred_nodes.contains(node)));
+            round.push_command(LeaderCommand::SetPreferredNode { range, node });
+        }
+    }
+}
+
+fn find_active_nodes(topology: &Topology) -> BTreeSet<NodeId> {
+    topology.compute_nodes.iter().filter(|(_, node)| node.is_active()).map(|(&id, _)| id).collect()
+}

@@ -1,0 +1,127 @@
+use std::collections::BTreeMap;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tercet_log::{NodeId, SLOT_COUNT, Slot};
+
+use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
+
+fn collect_successors(cluster: &MockCluster) -> BTreeMap<Slot, NodeId> {
+    let ranges = cluster.get_topology().iter_successors();
+    ranges.flat_map(|(range, node)| range.iter().map(move |slot| (slot, node))).collect()
+}
+
+fn get_max_slot_count(cluster: &MockCluster) -> usize {
+    cluster.get_status().compute_nodes.iter().map(|node| node.slot_count).max().unwrap()
+}
+
+#[test]
+fn gives_slots_to_their_successors_after_any_fault() {
+    let faults: [fn(&mut MockCluster, NodeId); 5] = [
+        |cluster, node| cluster.get_node_mut(node).state = ProcessState::Killed,
+        |cluster, node| _ = cluster.set_draining(node, true).unwrap(),
+        |cluster, node| cluster.get_node_mut(node).round_trip = 40 * MILLISECOND,
+        |cluster, _| cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused),
+        |cluster, _| cluster.iter_zone_mut("a").for_each(|node| node.round_trip = 40 * MILLISECOND),
+    ];
+    for node_count in [3, 6, 60] {
+        for inject_fault in faults {
+            let mut cluster = MockCluster::start(node_count, 6);
+            cluster.run_for(SECOND);
+            let (original, successors) = (cluster.get_topology(), collect_successors(&cluster));
+            let node = cluster.get_owner(0);
+            inject_fault(&mut cluster, node);
+            cluster.run_for(100 * SECOND);
+
+            assert_eq!((cluster.count_slots(node), successors.len()), (0, SLOT_COUNT));
+            for (slot, successor) in successors {
+                let (old_owner, entry) = original.get_advertised_node(slot).unwrap();
+                assert_ne!(cluster.nodes[&successor].zone, entry.zone);
+                assert!([old_owner, successor].contains(&cluster.get_owner(slot)), "slot {slot}");
+            }
+            assert!(get_max_slot_count(&cluster) <= SLOT_COUNT * 3 / 2 / node_count + 2);
+            assert_eq!(collect_successors(&cluster).len(), SLOT_COUNT);
+        }
+    }
+}
+
+#[test]
+fn returning_node_is_successor_until_original_successors_resume() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.add_data();
+    cluster.run_for(SECOND);
+    let (expected, node) = (collect_successors(&cluster), cluster.get_owner(0));
+    cluster.get_node_mut(node).state = ProcessState::Killed;
+    cluster.run_for(20 * SECOND);
+    cluster.replace_leader();
+    cluster.is_loading_stalled = true;
+    cluster.restart_compute_node(node);
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.get_owner(0) != node && collect_successors(&cluster)[&0] == node);
+
+    cluster.is_loading_stalled = false;
+    cluster.run_until_stable();
+    assert_eq!(collect_successors(&cluster), expected);
+}
+
+#[test]
+fn spreads_groups_when_successor_has_already_taken_one() {
+    let mut cluster = MockCluster::start(12, 6);
+    let node = cluster.get_owner(0);
+    cluster.get_node_mut(node).state = ProcessState::Killed;
+    cluster.run_for(5 * SECOND);
+    cluster.get_node_mut(cluster.get_owner(0)).state = ProcessState::Killed;
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_status().is_serving);
+    assert!(get_max_slot_count(&cluster) <= SLOT_COUNT / 8 + 2);
+}
+
+#[test]
+fn any_survivor_claims_without_successors() {
+    let mut cluster = MockCluster::start(1, 3);
+    let nodes = ["a", "a", "a"].map(|zone| cluster.add_compute_node(zone));
+    cluster.run_until_stable();
+    assert_eq!(collect_successors(&cluster).len(), 0);
+    cluster.get_node_mut(nodes[0]).state = ProcessState::Killed;
+    assert!(cluster.run_until(|cluster| cluster.count_slots(nodes[0]) == 0) < SECOND);
+    assert!(get_max_slot_count(&cluster) < SLOT_COUNT * 3 / 8 * 6 / 5);
+}
+
+#[test]
+fn successors_stay_balanced_and_mostly_unchanged_as_nodes_join_and_leave() {
+    let (mut cluster, mut random) = (MockCluster::start(12, 6), ChaCha8Rng::seed_from_u64(5));
+    for _ in 0..60 {
+        let previous = cluster.get_topology();
+        let nodes =
+            Vec::from_iter(previous.compute_nodes.iter().filter(|(_, node)| node.is_active()));
+        if nodes.len() > 12 && random.random_bool(0.4) {
+            cluster.set_draining(*nodes.choose(&mut random).unwrap().0, true).unwrap();
+            cluster.run_until_stable();
+            cluster.planner.request_rebalance();
+        } else {
+            cluster.add_compute_node(ZONES.choose(&mut random).unwrap());
+        }
+        cluster.run_until_stable();
+
+        let topology = cluster.get_topology();
+        let nodes =
+            Vec::from_iter(topology.compute_nodes.iter().filter(|(_, node)| node.is_active()));
+        let count_nodes = |zone| nodes.iter().filter(|(_, node)| node.zone == zone).count();
+        for (&id, node) in nodes.iter().copied() {
+            assert_eq!(node.successors.len(), 2);
+            for zone in ZONES {
+                let predecessors = nodes
+                    .iter()
+                    .filter(|(_, other)| other.zone == zone && other.successors.contains(&id));
+                assert!(
+                    predecessors.count() <= count_nodes(zone).div_ceil(count_nodes(&node.zone))
+                );
+            }
+        }
+        let changed_nodes = nodes.iter().filter(|(id, node)| {
+            previous.compute_nodes.get(id).is_some_and(|old| old.successors != node.successors)
+        });
+        assert!(changed_nodes.count() <= nodes.len().div_ceil(3));
+    }
+}
