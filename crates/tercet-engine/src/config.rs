@@ -13,6 +13,8 @@ pub struct EngineConfig {
     /// The most WAL that is kept for `read_log`. Within this limit, the engine keeps an eighth of
     /// the size of its live data, or the amount given to `set_min_retained_wal_bytes`.
     pub max_retained_wal_bytes: u64,
+    /// A record of this size gets a file of its own instead of being written to the WAL.
+    pub min_record_file_bytes: usize,
     /// The least log bytes since a slot's checkpoint that allow the next one.
     pub checkpoint_min_tail_bytes: u64,
     /// Checkpoints run while run files exceed the checkpointed data by this percentage.
@@ -39,6 +41,7 @@ impl Default for EngineConfig {
             memtable_bytes: 64 * MIB,
             max_unflushed_wal_bytes: 128 * MIB,
             max_retained_wal_bytes: 4096 * MIB,
+            min_record_file_bytes: 2 << 20,
             checkpoint_min_tail_bytes: 0,
             max_space_overhead_percent: 45,
             merge_fan_in: 8,
@@ -62,6 +65,7 @@ impl EngineConfig {
             memtable_bytes: 4 * KIB,
             max_unflushed_wal_bytes: 64 * KIB,
             max_retained_wal_bytes: 256 * KIB,
+            min_record_file_bytes: 320,
             merge_fan_in: 3,
             block_bytes: 128,
             scan_read_bytes: 4 << 10,

@@ -12,6 +12,7 @@ use crate::error::{EngineError, IoContext, Result};
 use crate::fs::{FileSystem, PAGE_SIZE};
 use crate::log_writer::LogWriter;
 use crate::read::WalIndex;
+use crate::record_file::RecordFiles;
 use crate::recovery::recover;
 use crate::run::ScanLimiter;
 use crate::slot_table::SlotTable;
@@ -54,6 +55,7 @@ pub(crate) struct Shared<F: FileSystem> {
     /// The highest `memtable_factor` since the end of the last flush.
     pub peak_memtable_factor: SharedU64,
     pub wal_index: WalIndex,
+    pub record_files: RecordFiles,
     pub is_flush_requested: AtomicBool,
     pub is_disk_full: AtomicBool,
     /// The last flush was caused by a threshold and not by a request.
@@ -188,7 +190,8 @@ impl<F: FileSystem> Engine<F> {
         let Shared { wal, counters, .. } = &*self.shared;
         EngineStatistics {
             memtable_bytes: self.get_memtable_bytes(),
-            wal_bytes: wal.get_segment_range().count() as u64 * wal.segment_bytes,
+            wal_bytes: wal.get_segment_range().count() as u64 * wal.segment_bytes
+                + self.shared.record_files.count_bytes(),
             run_bytes: counters.run_bytes.get(),
             run_file_count: counters.run_file_count.get(),
             appended_bytes_total: counters.appended_bytes.get(),

@@ -50,16 +50,18 @@ pub(crate) enum FileKind {
     Segment,
     Run,
     State,
+    Record,
 }
 
 impl FileKind {
-    pub(crate) const ALL: [Self; 3] = [Self::Segment, Self::Run, Self::State];
+    pub(crate) const ALL: [Self; 4] = [Self::Segment, Self::Run, Self::State, Self::Record];
 
     fn prefix(self) -> &'static str {
         match self {
             Self::Segment => "wal-",
             Self::Run => "run-",
             Self::State => "slots-",
+            Self::Record => "record-",
         }
     }
 

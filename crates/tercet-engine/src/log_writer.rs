@@ -7,9 +7,10 @@ use tercet_log::{EpochHistory, Slot};
 use crate::engine::Shared;
 use crate::error::Result;
 use crate::fs::FileSystem;
+use crate::record_file::RecordFile;
 use crate::run::Section;
 use crate::snapshot::StagedSnapshot;
-use crate::wal::{Reset, WalWriter, encode_reset, encode_write};
+use crate::wal::{Reset, WalWriter, encode_reference, encode_reset, encode_write};
 use crate::write_queue::is_deferrable;
 
 /// Entries that need no sync are written anyway once they reach this size.
@@ -27,12 +28,19 @@ pub struct LogWriter<F: FileSystem> {
     /// Between calls, the entries that are applied but wait for the next batch.
     batch: Vec<u8>,
     batch_entry_count: u64,
+    record_files: Vec<RecordFile<F>>,
 }
 
 impl<F: FileSystem> LogWriter<F> {
     pub(crate) fn new(shared: Arc<Shared<F>>) -> Self {
         let wal_writer = WalWriter::new(&shared.wal);
-        Self { shared, wal_writer, batch: Vec::new(), batch_entry_count: 0 }
+        Self {
+            shared,
+            wal_writer,
+            batch: Vec::new(),
+            batch_entry_count: 0,
+            record_files: Vec::new(),
+        }
     }
 
     /// The end of the durable WAL. It never decreases, across restarts too.
@@ -40,16 +48,59 @@ impl<F: FileSystem> LogWriter<F> {
         self.shared.wal.durable_position.get()
     }
 
+    /// Makes a later append of the file's record write only a reference to the WAL.
+    pub fn add_record_file(&mut self, file: RecordFile<F>) {
+        self.record_files.push(file);
+    }
+
+    pub fn remove_unused_record_files(&mut self) {
+        self.record_files.clear();
+    }
+
     /// Persists `writes` with one synchronous write. If all are `Commit` or `PruneHistory`, they
     /// take effect without I/O and become durable with the next batch.
     pub fn write(&mut self, writes: &[LogWrite]) -> Result<()> {
         let needs_sync =
             self.batch.len() >= MAX_DEFERRED_BYTES || !writes.iter().all(is_deferrable);
-        let first_sequence = self.log_entries(writes, encode_write, needs_sync)?;
+        let first_sequence = match self.record_files.is_empty() {
+            true => self.log_entries(writes, encode_write, needs_sync)?,
+            false => self.log_with_references(writes, needs_sync)?,
+        };
         let appended_bytes = self.shared.slots.enqueue_writes(writes, first_sequence);
         self.shared.counters.appended_bytes.add(appended_bytes as u64);
         self.shared.applied_position.set(self.wal_position());
         Ok(())
+    }
+
+    fn log_with_references(&mut self, writes: &[LogWrite], needs_sync: bool) -> Result<u64> {
+        let mut used_files = Vec::new();
+        let mut take_reference = |write: &LogWrite| {
+            let LogWrite::Append(record) = write else { return None };
+            let index =
+                self.record_files.iter().position(|file| file.header == *record.header())?;
+            used_files.push(self.record_files.swap_remove(index));
+            Some(used_files.last()?.reference)
+        };
+        let entries: Vec<_> = writes.iter().map(|write| (write, take_reference(write))).collect();
+        let position = self.wal_position();
+        let result = self.log_entries(
+            &entries,
+            |&(write, reference), output| {
+                let Some(reference) = reference else { return encode_write(write, output) };
+                encode_reference(reference, output);
+                &[]
+            },
+            needs_sync,
+        );
+        match &result {
+            Err(error) if !error.is_fatal() => self.record_files.append(&mut used_files),
+            // After a fatal error, recovery may find the references.
+            _ => used_files.into_iter().for_each(|file| {
+                self.shared.record_files.add_file(position, file.reference);
+                file.keep();
+            }),
+        }
+        result
     }
 
     /// Replaces the log and data of `slots`, which must be in `snapshot`. Promises are kept.

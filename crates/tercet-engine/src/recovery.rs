@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tercet_log::durable::LogWrite;
 
 use crate::catalog::{Catalog, MANIFEST_NAME, Manifest, StoredSlot};
 use crate::config::EngineConfig;
@@ -53,6 +54,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         memtable_factor: SharedU64::new(1),
         peak_memtable_factor: SharedU64::new(1),
         wal_index: Default::default(),
+        record_files: Default::default(),
         is_flush_requested: false.into(),
         is_disk_full: false.into(),
         is_busy: false.into(),
@@ -74,6 +76,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         FileKind::Run
             .parse_name(stem)
             .is_some_and(|id| manifest.run_ids.binary_search(&id).is_err())
+            || FileKind::Record.parse_name(stem).is_some_and(|id| !shared.record_files.contains(id))
             || FileKind::State.parse_name(stem).is_some_and(|id| Some(id) != manifest.state_file_id)
     };
     names.iter().filter(is_orphan).for_each(|name| shared.remove_obsolete_file(name));
@@ -115,11 +118,19 @@ fn replay_wal<F: FileSystem>(shared: &Shared<F>, manifest: &Manifest) -> Result<
     while let Some(mut batch) = reader.read_batch(u64::MAX)? {
         let mut sequence = batch.position;
         while !batch.entries.is_empty() {
-            let entry = decode_entry(&mut batch.entries)
+            let mut entry = decode_entry(&mut batch.entries)
                 .ok_or_else(|| reader.create_error("the preceding batch has an invalid entry"))?;
             let mut data = shared.slots.lock(entry.slot());
+            if let Entry::AppendFile(reference) = entry {
+                shared.next_id.set(shared.next_id.get().max(reference.file_id + 1));
+                shared.record_files.add_file(batch.position, reference);
+                if sequence >= data.state.next_sequence {
+                    entry = Entry::Write(LogWrite::Append(reference.read_record(&*shared.fs)?));
+                }
+            }
             match entry {
                 _ if sequence < data.state.next_sequence => {}
+                Entry::AppendFile(_) => unreachable!("the record was read"),
                 Entry::Write(write) if !data.state.log.accepts_write(&write) => {
                     return Err(reader.create_error("the preceding batch contradicts the log"));
                 }

@@ -6,7 +6,7 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -14,7 +14,9 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_log::message::{Hello, ReplicaMessage, SlotProgress, WriterMessage};
-use tercet_log::writer::{Claim, Event, OutgoingNotice, SlotStatus, Writer};
+use tercet_log::writer::{
+    Claim, Event, OutgoingNotice, ReplicaSetKey, SlotStatus, Writer, build_replica_set_key,
+};
 use tercet_log::{DiskMark, Epoch, NodeId, RecordHeader, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_net::{Connection, Receiver, Sender};
 use tercet_prefetch::{Lookahead, prefetch_for_write};
@@ -24,11 +26,10 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::batch_scheduler::is_send_scheduled;
+use super::capacity_gate::CapacityGate;
 use super::staging::{BatchState, StagedBatch, Staging};
 use super::{ClaimEvent, SlotLog, read_clocks, read_time};
 
-/// Bounds the memory of records that wait for a quorum.
-const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
 /// Bounds the time that an event loop spends on one link before it leaves the rest to its task.
 const MAX_DIRECT_MESSAGE_COUNT: usize = 4;
 /// The same for the task. A fast replica never fills the socket with a large record's fragments.
@@ -39,7 +40,6 @@ type Wakers = SmallVec<[Waker; 16]>;
 
 pub(super) struct Appender {
     state: CachePadded<Mutex<State>>,
-    is_congested: AtomicBool,
     load: CachePadded<Load>,
     timeout_changed: Notify,
     staging: Staging,
@@ -60,6 +60,7 @@ struct State {
     spare_events: VecDeque<Event>,
     logs: Vec<Option<Arc<SlotLog>>>,
     links: BTreeMap<NodeId, LinkTask>,
+    gates: BTreeMap<ReplicaSetKey, Arc<CapacityGate>>,
     scheduled_timeout: Time,
     commit_latencies: Vec<Duration>,
     mean_commit_latency: Duration,
@@ -85,17 +86,17 @@ impl Appender {
             spare_events: VecDeque::new(),
             logs: vec![None; SLOT_COUNT],
             links: BTreeMap::new(),
+            gates: BTreeMap::new(),
             scheduled_timeout: Time(0),
             commit_latencies: Vec::new(),
             mean_commit_latency: Duration::ZERO,
             claim_events,
         };
-        let (is_congested, timeout_changed, flush_requested) = Default::default();
+        let (timeout_changed, flush_requested) = Default::default();
         // The maintenance thread appends too.
         let staging = Staging::new(thread_count + 1);
         Self {
             state: Mutex::new(state).into(),
-            is_congested,
             load: Default::default(),
             timeout_changed,
             staging,
@@ -104,8 +105,8 @@ impl Appender {
         }
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.is_congested.load(Relaxed)
+    pub fn get_gate(&self, claim: &Claim) -> Arc<CapacityGate> {
+        self.state.lock().gates.entry(build_replica_set_key(claim.replicas)).or_default().clone()
     }
 
     pub fn get_uncommitted_count(&self) -> usize {
@@ -268,7 +269,7 @@ impl Appender {
             biased;
             result = self.receive_messages(receiver, node) => result,
             Some(result) = send_task.join_next() => result?,
-            () = disconnect.notified() => Err(io::Error::other("the replica lags too far behind")),
+            () = disconnect.notified() => Err(io::Error::other("the replica lags or is faulty")),
         }
     }
 
@@ -324,10 +325,6 @@ impl Appender {
         let mut state = self.state.lock();
         let result = operation(&mut state, &mut wakers);
         state.publish_events(&self.staging, &mut wakers);
-        let is_congested = state.writer.uncommitted_bytes() > MAX_UNCOMMITTED_BYTES;
-        if is_congested != self.is_congested() {
-            self.is_congested.store(is_congested, Relaxed);
-        }
         let latency_ns = state.mean_commit_latency.as_nanos() as u64;
         self.load.mean_commit_latency_ns.store(latency_ns, Relaxed);
         self.load.uncommitted_count.store(state.writer.count_pending_appends(), Relaxed);
@@ -389,6 +386,9 @@ impl State {
         if has_stalled {
             // Staged records have an unknown outcome too, so the stall must last until they commit.
             self.append_staged_records(staging);
+        }
+        while let Some((key, capacity)) = self.writer.poll_capacity_change() {
+            self.gates[&key].publish_capacity(capacity, wakers);
         }
         while let Some(node) = self.writer.poll_ready_node() {
             wakers.extend(self.links.get(&node).map(|link| link.task.clone()));

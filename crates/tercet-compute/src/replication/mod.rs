@@ -2,6 +2,7 @@
 
 mod appender;
 mod batch_scheduler;
+mod capacity_gate;
 mod leases;
 mod slot_log;
 mod staging;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::appender::Appender;
 pub(crate) use self::batch_scheduler::{BatchScheduler, NextRound};
+pub use self::capacity_gate::NoQuorum;
 use self::leases::Leases;
 pub use self::leases::ReadMode;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
@@ -136,8 +138,10 @@ impl Replicator {
     pub fn claim(&self, claim: &Claim) -> Vec<Arc<SlotLog>> {
         let Shared { appender, leases, .. } = &*self.shared;
         let lease = leases.add_claim(claim);
-        let create_log =
-            |slot| Arc::new(SlotLog::new(slot, claim.epoch, lease.clone(), appender.clone()));
+        let gate = appender.get_gate(claim);
+        let create_log = |slot| {
+            Arc::new(SlotLog::new(slot, claim.epoch, lease.clone(), gate.clone(), appender.clone()))
+        };
         let logs: Vec<_> = claim.slots.iter().map(create_log).collect();
         appender.claim(claim, &logs);
         logs

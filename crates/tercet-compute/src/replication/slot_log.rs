@@ -1,21 +1,25 @@
 //! The front end's handle on one slot's log, for one epoch.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::task::{Poll, Waker};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::task::{Poll, Waker, ready};
 
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_log::lease_holder::ClockReading;
-use tercet_log::writer::SlotStatus;
-use tercet_log::{Epoch, Lsn, RecordHeader, RecordKind, Slot};
+use tercet_log::writer::{MAX_SLOT_CHARGE_BYTES, SlotStatus};
+use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot};
 use tercet_prefetch::PrefetchQueue;
 
 use super::ClaimEvent;
 use super::appender::Appender;
+use super::capacity_gate::{CapacityGate, NoQuorum};
 use super::leases::SharedLease;
+
+/// A slot's writes wait while the one before the last of its chunks of this size is uncommitted.
+const CHUNK_BYTES: usize = MAX_SLOT_CHARGE_BYTES / 2;
 
 /// Why a record's commit cannot be confirmed. In both cases it may still commit (I7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +38,12 @@ pub struct SlotLog {
     status: AtomicCell<SlotStatus>,
     last_lsn: AtomicU64,
     commit_lsn: AtomicU64,
+    /// Writes wait for its commit.
+    blocking_lsn: AtomicU64,
+    last_chunk_lsn: AtomicU64,
+    /// The bytes appended since `last_chunk_lsn`.
+    open_chunk_bytes: AtomicUsize,
+    gate: Arc<CapacityGate>,
     waiters: Mutex<SmallVec<[(Lsn, Waker); 1]>>,
     lease: Arc<SharedLease>,
     appender: Arc<Appender>,
@@ -44,11 +54,23 @@ impl SlotLog {
         slot: Slot,
         epoch: Epoch,
         lease: Arc<SharedLease>,
+        gate: Arc<CapacityGate>,
         appender: Arc<Appender>,
     ) -> Self {
-        let status = AtomicCell::new(SlotStatus::Recovering);
-        let (last_lsn, commit_lsn, waiters) = Default::default();
-        Self { slot, epoch, status, last_lsn, commit_lsn, waiters, lease, appender }
+        Self {
+            slot,
+            epoch,
+            status: AtomicCell::new(SlotStatus::Recovering),
+            last_lsn: AtomicU64::new(0),
+            commit_lsn: AtomicU64::new(0),
+            blocking_lsn: AtomicU64::new(0),
+            last_chunk_lsn: AtomicU64::new(0),
+            open_chunk_bytes: AtomicUsize::new(0),
+            gate,
+            waiters: Mutex::default(),
+            lease,
+            appender,
+        }
     }
 
     /// Includes the reference counts, which precede the value.
@@ -72,9 +94,13 @@ impl SlotLog {
         self.status.load()
     }
 
-    /// The node has too many uncommitted bytes, so writes must wait before they execute.
-    pub fn is_congested(&self) -> bool {
-        self.appender.is_congested()
+    /// Pending while the slot or its replica set has too many uncommitted bytes. Check it under the
+    /// slot lock before executing a write. The wait needs no timeout: it ends once records commit,
+    /// or have made no progress for the commit timeout.
+    #[inline]
+    pub fn poll_capacity(&self, waker: &Waker) -> Poll<Result<(), NoQuorum>> {
+        ready!(self.poll_commit(self.blocking_lsn.load(Relaxed), waker)).map_err(|_| NoQuorum)?;
+        self.gate.poll_capacity(waker)
     }
 
     /// Exact under the slot lock.
@@ -93,10 +119,11 @@ impl SlotLog {
     }
 
     /// Replicates one record. The caller holds the slot lock, which orders the LSNs, and `payload`
-    /// is at most [`tercet_log::Record::MAX_PAYLOAD_LENGTH`] bytes long.
+    /// is at most [`Record::MAX_PAYLOAD_LENGTH`] bytes long.
     pub fn append(&self, kind: RecordKind, payload: &[u8], now: ClockReading) -> Lsn {
         let lsn = self.last_lsn() + 1;
         self.last_lsn.store(lsn, Relaxed);
+        self.count_appended_bytes(lsn, Record::HEADER_LENGTH + payload.len());
         let timestamp_ms = self.resolve_wall_clock_ms(now);
         let header = RecordHeader { slot: self.slot, epoch: self.epoch, lsn, kind, timestamp_ms };
         self.appender.append(header, payload, now.monotonic);
@@ -105,6 +132,18 @@ impl SlotLog {
             self.appender.flush_staging();
         }
         lsn
+    }
+
+    #[inline]
+    fn count_appended_bytes(&self, lsn: Lsn, length: usize) {
+        let mut chunk_bytes = self.open_chunk_bytes.load(Relaxed) + length;
+        if chunk_bytes >= CHUNK_BYTES {
+            let previous_lsn = self.last_chunk_lsn.swap(lsn, Relaxed);
+            let is_full = chunk_bytes >= MAX_SLOT_CHARGE_BYTES;
+            self.blocking_lsn.store(if is_full { lsn } else { previous_lsn }, Relaxed);
+            chunk_bytes = 0;
+        }
+        self.open_chunk_bytes.store(chunk_bytes, Relaxed);
     }
 
     /// Reports that the front end has dropped the slot's table, because it held changes that were

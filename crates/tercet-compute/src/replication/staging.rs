@@ -19,7 +19,7 @@ const MAX_RETAINED_BYTES: usize = 1 << 20;
 
 /// A larger batch would save nothing more, and would leave the cache.
 const DUE_BATCH_BYTES: usize = 256 << 10;
-/// Bounds the records that the writer's limit on uncommitted bytes does not count yet.
+/// Bounds the records that the writer's flow control does not count yet.
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
 /// The state of the calling thread's batch after an append.

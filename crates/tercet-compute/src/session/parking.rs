@@ -75,7 +75,7 @@ impl SessionState {
                     result.map_err(|error| self.refuse_slot(slot, error))?;
                     (None, TIMEOUT_CHECK_INTERVAL)
                 }
-                AdmissionError::Congested => (None, RETRY_INTERVAL),
+                AdmissionError::Congested => (None, TIMEOUT_CHECK_INTERVAL),
                 AdmissionError::NoLease => (Some(LEASE_TIMEOUT), TIMEOUT_CHECK_INTERVAL),
                 AdmissionError::NotServed { since: Some(since) }
                     if now > since + LONG_INTERRUPTION =>

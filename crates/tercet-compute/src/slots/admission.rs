@@ -48,6 +48,7 @@ pub(crate) enum AdmissionError {
     NotServed {
         since: Option<Time>,
     },
+    /// The waker is registered for the end of the congestion.
     Congested,
     NoQuorum,
     /// Earlier writes have an unknown outcome.
@@ -91,11 +92,11 @@ impl LockedSlot {
         arrival: ClockReading,
         waker: &Waker,
     ) -> Result<Self, AdmissionError> {
-        self.check_status(access)?.check_lease(arrival, waker)
+        self.check_status(access, waker)?.check_lease(arrival, waker)
     }
 
     #[inline]
-    fn check_status(mut self, access: Access) -> Result<Self, AdmissionError> {
+    fn check_status(mut self, access: Access, waker: &Waker) -> Result<Self, AdmissionError> {
         // A write may have been acknowledged, so committed reads must see it from now on.
         let OwnedSlot { table, log, .. } = &mut *self;
         table.advance_commit(log.commit_lsn());
@@ -107,8 +108,11 @@ impl LockedSlot {
             _ if access == Access::Read => Ok(self),
             SlotStatus::NoQuorum => Err(AdmissionError::NoQuorum),
             SlotStatus::DiskFull if access == Access::Insert => Err(AdmissionError::DiskFull),
-            _ if self.log.is_congested() => Err(AdmissionError::Congested),
-            _ => Ok(self),
+            _ => match self.log.poll_capacity(waker) {
+                Poll::Ready(Ok(())) => Ok(self),
+                Poll::Ready(Err(_)) => Err(AdmissionError::NoQuorum),
+                Poll::Pending => Err(AdmissionError::Congested),
+            },
         }
     }
 
@@ -155,7 +159,7 @@ impl Slots {
         if !cell.is_served.load(Relaxed) {
             return Err(AdmissionError::NotServed { since: Some(state.interruption_time) });
         }
-        LockedSlot { state, slot }.check_status(access)
+        LockedSlot { state, slot }.check_status(access, waker)
     }
 
     pub(crate) fn is_change_pending(&self, slot: Slot) -> bool {

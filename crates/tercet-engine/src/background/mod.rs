@@ -25,9 +25,11 @@ impl<F: FileSystem> Engine<F> {
         self.shared.wal.needs_step(self.get_max_wal_bytes())
     }
 
-    /// Prepares, recycles or removes one WAL segment.
+    /// Prepares, recycles or removes one WAL segment or record file.
     pub fn run_wal_step(&self) -> Result<bool> {
-        self.shared.wal.run_step(self.shared.get_retained_wal_bytes(), self.get_max_wal_bytes())
+        let (shared, max_bytes) = (&self.shared, self.get_max_wal_bytes());
+        Ok(shared.wal.run_step(shared.get_retained_wal_bytes(), max_bytes)?
+            || shared.remove_expired_record_file(max_bytes))
     }
 
     /// A flush releases many segments at once. They are kept, since the next cycle needs as many.

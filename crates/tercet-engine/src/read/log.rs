@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
+use tercet_log::durable::LogWrite;
 use tercet_log::message::{ReadError, ReadItem};
 use tercet_log::{EpochHistory, LogPosition, Lsn, Record, RecordBatch, SLOT_COUNT, Slot};
 use tercet_prefetch::prefetch_bytes;
 
 use super::ITEM_BYTES;
-use super::wal_index::decode_records;
+use super::wal_index::decode_appends;
 use crate::engine::Engine;
 use crate::error::Result;
 use crate::fs::{FileSystem, PAGE_SIZE};
-use crate::wal::WalReader;
+use crate::wal::{Entry, WalReader};
 
 const MAX_SORTED_BYTES: usize = 16 << 20;
 const PREFETCH_DISTANCE: usize = 16;
@@ -179,11 +180,19 @@ impl<F: FileSystem> Engine<F> {
         let (mut sorter, mut reported_position) = (RecordSorter::default(), reader.position);
         let result = loop {
             match reader.read_batch(end_position) {
-                Ok(Some(batch)) if !output.is_cancelled => decode_records(batch)
-                    .filter(|record| {
-                        record.header().lsn >= min_lsns[usize::from(record.header().slot)]
-                    })
-                    .for_each(|record| sorter.add_record(&record)),
+                Ok(Some(batch)) if !output.is_cancelled => decode_appends(batch)
+                    .filter(|(entry, lsn)| *lsn >= min_lsns[usize::from(entry.slot())])
+                    .for_each(|(entry, _)| match entry {
+                        Entry::Write(LogWrite::Append(record)) => sorter.add_record(&record),
+                        // An expired file ends the slot's range, like an expired segment.
+                        Entry::AppendFile(reference) => {
+                            if let Ok(record) = reference.read_record(&*self.shared.fs) {
+                                sorter.add_record(&record);
+                                sorter.emit_records(ranges, output);
+                            }
+                        }
+                        _ => {}
+                    }),
                 result => break result.map(drop),
             }
             if sorter.encoded.len() >= max_sorted_bytes {

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tercet_log::durable::LogWrite;
-use tercet_log::{Lsn, Record, SLOT_COUNT, Slot};
+use tercet_log::{Lsn, SLOT_COUNT, Slot};
 
 use crate::catalog::StoredSlot;
 use crate::error::Result;
@@ -107,9 +106,9 @@ impl WalIndex {
         let end_position = segment_end.min(wal.durable_position.get());
         let mut min_lsns = vec![Lsn::MAX; SLOT_COUNT];
         while let Some(batch) = reader.read_batch(end_position)? {
-            for record in decode_records(batch) {
-                let min_lsn = &mut min_lsns[usize::from(record.header().slot)];
-                *min_lsn = record.header().lsn.min(*min_lsn);
+            for (entry, lsn) in decode_appends(batch) {
+                let min_lsn = &mut min_lsns[usize::from(entry.slot())];
+                *min_lsn = lsn.min(*min_lsn);
             }
         }
         let min_lsns: SlotLsns = (0..).zip(min_lsns).filter(|&(_, lsn)| lsn < Lsn::MAX).collect();
@@ -122,9 +121,8 @@ impl WalIndex {
     }
 }
 
-pub(super) fn decode_records(mut batch: Batch) -> impl Iterator<Item = Record> {
-    std::iter::from_fn(move || decode_entry(&mut batch.entries)).filter_map(|entry| match entry {
-        Entry::Write(LogWrite::Append(record)) => Some(record),
-        _ => None,
-    })
+/// Yields the entries that append a record, each with its LSN.
+pub(super) fn decode_appends(mut batch: Batch) -> impl Iterator<Item = (Entry, Lsn)> {
+    let entries = std::iter::from_fn(move || decode_entry(&mut batch.entries));
+    entries.filter_map(|entry| entry.get_appended_lsn().map(|lsn| (entry, lsn)))
 }

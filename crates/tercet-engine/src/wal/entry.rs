@@ -5,8 +5,11 @@ use serde::{Deserialize, Serialize};
 use tercet_log::durable::LogWrite;
 use tercet_log::{Epoch, EpochHistory, Incarnation, Lsn, Record, SLOT_COUNT, Slot};
 
+use crate::record_file::RecordReference;
+
 pub enum Entry {
     Write(LogWrite),
+    AppendFile(RecordReference),
     Reset(Reset),
 }
 
@@ -14,7 +17,17 @@ impl Entry {
     pub fn slot(&self) -> Slot {
         match self {
             Self::Write(write) => write.slot(),
+            Self::AppendFile(reference) => reference.slot,
             Self::Reset(reset) => reset.slot,
+        }
+    }
+
+    /// The LSN of the record that the entry appends.
+    pub fn get_appended_lsn(&self) -> Option<Lsn> {
+        match self {
+            Self::Write(LogWrite::Append(record)) => Some(record.header().lsn),
+            Self::AppendFile(reference) => Some(reference.lsn),
+            _ => None,
         }
     }
 }
@@ -36,6 +49,7 @@ enum EntryHeader {
     Commit(Slot, Lsn),
     PruneHistory(Slot, Epoch),
     Reset(Reset),
+    AppendFile(RecordReference),
 }
 
 fn encode_header(header: &EntryHeader, output: &mut Vec<u8>) {
@@ -62,6 +76,10 @@ pub fn encode_reset(reset: &Reset, output: &mut Vec<u8>) {
     encode_header(&EntryHeader::Reset(reset.clone()), output);
 }
 
+pub fn encode_reference(reference: RecordReference, output: &mut Vec<u8>) {
+    encode_header(&EntryHeader::AppendFile(reference), output);
+}
+
 /// Removes one entry from the start of `input`. Returns `None` if it is invalid.
 pub fn decode_entry(input: &mut Bytes) -> Option<Entry> {
     let (header, rest) = postcard::take_from_bytes(input).ok()?;
@@ -79,6 +97,7 @@ pub fn decode_entry(input: &mut Bytes) -> Option<Entry> {
             Entry::Write(LogWrite::PruneHistory { slot, epoch })
         }
         EntryHeader::Reset(reset) => Entry::Reset(reset),
+        EntryHeader::AppendFile(reference) => Entry::AppendFile(reference),
     };
     (usize::from(entry.slot()) < SLOT_COUNT).then_some(entry)
 }

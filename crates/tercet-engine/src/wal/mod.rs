@@ -10,7 +10,7 @@ mod reader;
 mod segments;
 mod writer;
 
-pub use entry::{Entry, Reset, decode_entry, encode_reset, encode_write};
+pub use entry::{Entry, Reset, decode_entry, encode_reference, encode_reset, encode_write};
 pub use reader::{Batch, WalReader};
 pub use segments::Wal;
 pub use writer::WalWriter;

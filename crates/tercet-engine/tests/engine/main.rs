@@ -3,5 +3,6 @@ mod faults;
 mod model;
 mod randomized;
 mod reads;
+mod record_files;
 mod space;
 mod support;

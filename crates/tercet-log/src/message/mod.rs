@@ -55,12 +55,11 @@ pub enum WriterMessage {
         records: RecordBatch,
         commits: Vec<SlotProgress>,
     },
-    /// Part of one large encoded record. At most one record per connection is in fragments at a
-    /// time. Other slots' messages can come between them; the slot's later records cannot.
-    Fragment {
-        bytes: Bytes,
-        is_last: bool,
-    },
+    /// Other slots' messages can come between a record's fragments. The slot's later messages are
+    /// sent only after the last fragment's receipt, so a replica may process fragments late.
+    Fragment(Fragment),
+    /// The rest of the slot's record will not be sent.
+    CancelFragments(Slot),
     /// All three replicas hold the `EpochStart` record of these epochs, which is therefore
     /// committed, and the history before it is no longer needed.
     PruneHistory(Vec<(SlotRange, Epoch)>),
@@ -69,6 +68,24 @@ pub enum WriterMessage {
         recipient: Incarnation,
         notice: HandoffNotice,
     },
+}
+
+/// The next part of one large encoded record.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fragment {
+    pub slot: Slot,
+    pub record_length: usize,
+    pub offset: usize,
+    pub bytes: Bytes,
+}
+
+/// Lets the owner send `length` more bytes of fragments. It promises no durability.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FragmentReceipt {
+    pub slot: Slot,
+    pub length: usize,
+    /// The record is complete, and was handled like one in an `Append`.
+    pub is_last: bool,
 }
 
 /// A message between the two owners of a planned handoff. Each replica relays it, so it can arrive
@@ -115,6 +132,9 @@ pub enum ReplicaMessage {
     Acknowledged {
         slots: Vec<SlotProgress>,
         mark: DiskMark,
+        /// The size of the records in this connection's `Append` messages that are now durable,
+        /// held or dropped. Later ones are still on their way.
+        processed_bytes: u64,
     },
     /// The slots are not fenced or attached for these epochs, or no longer.
     Rejected(Vec<Rejection>),
@@ -122,6 +142,9 @@ pub enum ReplicaMessage {
     /// waits. While a quorum is full, the owner refuses writes other than removals.
     DiskFull(bool),
     Relayed(HandoffNotice),
+    FragmentProcessed(FragmentReceipt),
+    /// The replica works, but delays records until its flush or compaction has progressed.
+    Throttled,
 }
 
 /// A replica's durable log at the time of a fence.

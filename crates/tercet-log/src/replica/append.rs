@@ -1,8 +1,5 @@
 //! The append connection: fences, attachments, records and commit LSNs.
 
-use std::mem;
-
-use bytes::Bytes;
 use tercet_prefetch::Lookahead;
 
 use super::slot::Stream;
@@ -28,8 +25,8 @@ pub enum ProtocolError {
     InvalidAttachment { slot: Slot },
     #[error("a message names {slot_count} slots, more than the {SLOT_COUNT} that exist")]
     TooManySlots { slot_count: usize },
-    #[error("fragments of {length} bytes do not form exactly one record")]
-    InvalidFragments { length: usize },
+    #[error("the fragments of slot {slot} do not form exactly one record")]
+    InvalidFragments { slot: Slot },
     #[error("record {position:?} does not continue the stream of slot {slot}")]
     InvalidStream { slot: Slot, position: LogPosition },
     #[error(transparent)]
@@ -43,7 +40,11 @@ pub(super) struct AppendConnection {
     pub in_flight_promises: Vec<Promise>,
     pub acknowledgements: Vec<SlotProgress>,
     pub rejections: Vec<Rejection>,
-    fragments: Vec<u8>,
+    /// The size of the records in all `Append` messages.
+    pub received_bytes: u64,
+    /// Its value at the start of the batch in flight, and in the last acknowledgement.
+    pub in_flight_bytes: u64,
+    pub acknowledged_bytes: u64,
 }
 
 /// Yields each slot of `ranges`. The limit keeps a short message from causing unbounded work.
@@ -59,7 +60,8 @@ pub(super) fn expand_ranges(
 }
 
 impl Replica {
-    /// After an error the driver closes the connection and calls [`Self::handle_disconnect`].
+    /// After an error the driver closes the connection and calls [`Self::handle_disconnect`]. It
+    /// assembles fragments itself, for [`Self::handle_large_record`].
     pub fn handle_message(
         &mut self,
         connection: ConnectionId,
@@ -83,6 +85,7 @@ impl Replica {
                 }
             }
             WriterMessage::Append { records, commits } => {
+                self.get_connection(connection).received_bytes += records.0.len() as u64;
                 let record_slots = records.peek_records().map(|(progress, _)| progress.slot);
                 let mut lookahead =
                     Lookahead::new(record_slots.chain(commits.iter().map(|commit| commit.slot)));
@@ -95,8 +98,8 @@ impl Replica {
                     self.handle_commit(connection, commit);
                 }
             }
-            WriterMessage::Fragment { bytes, is_last } => {
-                self.handle_fragment(connection, &bytes, is_last)?;
+            WriterMessage::Fragment(_) | WriterMessage::CancelFragments(_) => {
+                return Err(ProtocolError::UnexpectedMessage);
             }
             WriterMessage::PruneHistory(ranges) => {
                 for (slot, epoch) in expand_ranges(&ranges)? {
@@ -111,6 +114,18 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    /// `connection` may have been closed while the record was assembled.
+    pub fn handle_large_record(
+        &mut self,
+        connection: ConnectionId,
+        record: Record,
+    ) -> Result<(), ProtocolError> {
+        match self.connections.contains_key(&connection) {
+            true => self.handle_record(connection, record),
+            false => Ok(()),
+        }
     }
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
@@ -319,6 +334,10 @@ impl Replica {
         if header.lsn == state.log.last_lsn + 1 && !is_receiving_snapshot {
             state.append_record(record, &mut self.queue);
         } else if header.lsn > state.log.last_lsn {
+            // Holding it would copy it, while leases wait for this replica's lock.
+            if length > self.limits.max_held_bytes / 16 {
+                return Ok(false);
+            }
             stream.held_records.push_record(&record);
             self.held_bytes += length;
             // Detaching the slot instead would void the rest of a copy in progress.
@@ -340,29 +359,6 @@ impl Replica {
             stream.commit_lsn = stream.commit_lsn.max(commit.lsn);
             state.advance_commit(commit.lsn, &mut self.queue);
         }
-    }
-
-    fn handle_fragment(
-        &mut self,
-        connection: ConnectionId,
-        bytes: &[u8],
-        is_last: bool,
-    ) -> Result<(), ProtocolError> {
-        let fragments = &mut self.get_connection(connection).fragments;
-        let length = fragments.len() + bytes.len();
-        if length > Record::HEADER_LENGTH + Record::MAX_PAYLOAD_LENGTH {
-            return Err(ProtocolError::InvalidFragments { length });
-        }
-        fragments.extend_from_slice(bytes);
-        if is_last {
-            let mut encoded = Bytes::from(mem::take(fragments));
-            let record = Record::decode(&mut encoded)?;
-            if !encoded.is_empty() {
-                return Err(ProtocolError::InvalidFragments { length });
-            }
-            self.handle_record(connection, record)?;
-        }
-        Ok(())
     }
 
     fn prune_history(&mut self, slot: Slot, epoch: Epoch) {

@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tercet_prefetch::Lookahead;
+
 use super::slot::SlotReplica;
 use super::{DiskSpace, DiskWrite, Replica, ReplicaLimits, ReplicaRole};
 use crate::message::{
@@ -18,7 +20,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 const LEARNER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the 100 ms after which an idle owner sends its commit LSNs.
 const URGENCY_CHECK_INTERVAL: Duration = Duration::from_millis(150);
-const PREFETCH_DISTANCE: usize = 8;
 
 /// The `request_id` of a read request that the replica sends to a peer.
 pub type CopyId = u64;
@@ -242,25 +243,25 @@ impl Replica {
         }
     }
 
-    /// Handles `Records`, `LogEnd` and `Failed`. The driver gives snapshot items to the engine.
+    /// Handles the contents of a `Records` item, which the driver verifies without the replica.
+    pub fn handle_copy_records(&mut self, id: CopyId, records: &[Record]) {
+        let Some(copy) = self.catch_up.copies.get(&id) else { return };
+        let is_committed = copy.kind == CopyKind::Committed;
+        let groups: Vec<&[Record]> = records
+            .chunk_by(|a, b| a.header().slot == b.header().slot)
+            .filter(|group| copy.slots.contains(&group[0].header().slot))
+            .collect();
+        let mut lookahead = Lookahead::new(groups.iter());
+        for group in &groups {
+            lookahead.prefetch_next(|group| self.slots.prefetch_slot(group[0].header().slot));
+            self.append_copied_records(group, is_committed);
+        }
+    }
+
+    /// Handles `LogEnd` and `Failed`. The driver gives snapshot items to the engine.
     pub fn handle_copy_item(&mut self, id: CopyId, item: ReadItem, now: Time) {
         let Some(copy) = self.catch_up.copies.get(&id) else { return };
-        let kind = copy.kind;
         match item {
-            ReadItem::Records(batch) => {
-                let records: Vec<Record> = batch.decode().map_while(Result::ok).collect();
-                let groups: Vec<&[Record]> = records
-                    .chunk_by(|a, b| a.header().slot == b.header().slot)
-                    .filter(|group| copy.slots.contains(&group[0].header().slot))
-                    .collect();
-                let mut later_groups = groups.iter().skip(PREFETCH_DISTANCE);
-                for group in &groups {
-                    if let Some(later_group) = later_groups.next() {
-                        self.slots.prefetch_slot(later_group[0].header().slot);
-                    }
-                    self.append_copied_records(group, kind == CopyKind::Committed);
-                }
-            }
             ReadItem::LogEnd { slot, commit_lsn } if copy.slots.contains(&slot) => {
                 let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
                 let is_following = !state.is_member() && state.log.last_lsn >= commit_lsn;

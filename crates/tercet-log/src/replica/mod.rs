@@ -202,6 +202,7 @@ impl Replica {
         }
         for connection in self.connections.values_mut() {
             connection.in_flight_promises.append(&mut connection.queued_promises);
+            connection.in_flight_bytes = connection.received_bytes;
         }
     }
 
@@ -246,13 +247,18 @@ impl Replica {
                 self.messages.push_back((id, ReplicaMessage::Promised { promises, mark }));
             }
             let slots = mem::take(&mut connection.acknowledgements);
-            if !slots.is_empty() {
-                self.messages.push_back((id, ReplicaMessage::Acknowledged { slots, mark }));
-            }
+            let processed_bytes = connection.in_flight_bytes;
+            let old_bytes = mem::replace(&mut connection.acknowledged_bytes, processed_bytes);
+            let needs_receipt = slots.is_empty() && old_bytes != processed_bytes;
+            let acknowledge =
+                |slots| (id, ReplicaMessage::Acknowledged { slots, mark, processed_bytes });
+            self.messages.extend((!slots.is_empty()).then(|| acknowledge(slots)));
             let rejections = mem::take(&mut connection.rejections);
             if !rejections.is_empty() {
                 self.messages.push_back((id, ReplicaMessage::Rejected(rejections)));
             }
+            // A dropped record counts as processed only once its owner knows of the rejection.
+            self.messages.extend(needs_receipt.then(|| acknowledge(Vec::new())));
         }
     }
 

@@ -30,6 +30,24 @@ impl Links {
         self.by_node.entry(node).or_default()
     }
 
+    pub fn get_outbox(&self, node: NodeId) -> Option<&Outbox> {
+        self.by_node.get(&node)?.outbox.as_ref()
+    }
+
+    /// Tells the driver to send what `node` has queued.
+    pub fn schedule_link(&mut self, node: NodeId) {
+        let link = self.get_mut(node);
+        if link.outbox.is_some() && !std::mem::replace(&mut link.is_scheduled, true) {
+            self.ready_nodes.push(node);
+        }
+    }
+
+    pub fn cancel_fragments(&mut self, node: NodeId, slot: Slot) {
+        if let Some(outbox) = &mut self.get_mut(node).outbox {
+            outbox.cancel_fragments(slot);
+        }
+    }
+
     /// Returns whether `node` is connected. A commit LSN does not cause a send by itself; it
     /// travels with the next record or tick.
     #[inline]

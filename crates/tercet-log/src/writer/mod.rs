@@ -4,13 +4,18 @@
 //! commits an `EpochStart` record after it. Replicas fill gaps from their peers, so the writer
 //! keeps only uncommitted records and what it has not sent yet.
 
+mod bulk_queues;
+mod delivery;
 mod links;
 mod outbox;
+mod progress;
+mod replica_set;
 mod slot;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt::Debug;
 use std::mem;
 use std::time::Duration;
 
@@ -19,17 +24,22 @@ use tercet_prefetch::Lookahead;
 use self::links::{Links, Recipients};
 pub use self::outbox::FRAGMENT_LENGTH;
 use self::outbox::{Entry, Outbox};
+use self::progress::IsolatedSlot;
+use self::replica_set::ReplicaSets;
+pub use self::replica_set::{
+    Capacity, MAX_SLOT_CHARGE_BYTES, ReplicaSetKey, build_replica_set_key,
+};
 use self::slot::{Phase, SlotWriter};
 use crate::message::{
     HandoffNotice, Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, Trust,
     WriterMessage,
 };
 use crate::{
-    DiskMark, Epoch, Incarnation, LogPosition, Lsn, NodeId, REPLICA_COUNT, Record, RecordBatch,
+    DiskMark, Epoch, Incarnation, LogPosition, NodeId, REPLICA_COUNT, Record, RecordBatch,
     RecordKind, Slot, SlotRange, Time,
 };
 
-/// After this long, the outcome of an uncommitted record is reported as unknown.
+/// After this long without progress, the outcome of an uncommitted record is reported as unknown.
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many bytes of committed records may wait for one slow replica.
 pub const MAX_REPLICA_LAG_BYTES: usize = 32 << 20;
@@ -89,27 +99,30 @@ pub enum Event {
         epoch: Epoch,
         status: SlotStatus,
     },
-    /// The replica lags by too much. The driver closes the connection and opens a new one.
+    /// The replica lags by too much, or broke the protocol. The driver closes the connection and opens a new one.
     Disconnect(NodeId),
     Notice(HandoffNotice),
 }
 
 /// The writer of all slots of one compute incarnation.
 ///
-/// After any call, the driver drains [`Self::poll_event`] and [`Self::poll_ready_node`], and calls
-/// [`Self::handle_timeout`] at [`Self::next_timeout`]. It sends `Hello` itself.
+/// After any call, the driver drains [`Self::poll_event`], [`Self::poll_ready_node`] and
+/// [`Self::poll_capacity_change`], and calls [`Self::handle_timeout`] at [`Self::next_timeout`]. It sends `Hello` itself.
 #[derive(Clone, Debug, Default)]
 pub struct Writer {
     slots: SlotWriters,
     links: Links,
     events: VecDeque<Event>,
-    /// Appends in time order, from the oldest one that has neither committed nor timed out.
-    append_times: VecDeque<(SlotProgress, Time)>,
+    replica_sets: ReplicaSets,
+    capacity_changes: BTreeMap<ReplicaSetKey, Capacity>,
+    isolated_slots: BTreeMap<Slot, IsolatedSlot>,
+    pending_append_count: usize,
     lease_barriers: BTreeSet<(Time, Slot, Epoch)>,
     retries: BTreeSet<(Time, NodeId, Slot)>,
     uncommitted_bytes: usize,
     next_tick: Time,
     commit_latency: Option<Duration>,
+    protocol_error_count: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -140,11 +153,12 @@ impl Writer {
     pub fn claim(&mut self, claim: &Claim, timestamp_ms: u64) {
         let length = self.slots.0.len().max(usize::from(claim.slots.last) + 1);
         self.slots.0.resize_with(length, || None);
+        let set_index = self.replica_sets.find_or_insert(build_replica_set_key(claim.replicas));
         for slot in claim.slots.iter() {
             let old_epoch = self.slots.get(slot).map(|writer| writer.epoch);
             assert!(old_epoch < Some(claim.epoch), "{claim:?} follows {old_epoch:?}");
             self.remove(slot);
-            let mut writer = SlotWriter::new(slot, claim, timestamp_ms);
+            let mut writer = SlotWriter::new(slot, claim, set_index, timestamp_ms);
             for node in claim.replicas {
                 self.links.get_mut(node).slots.insert(slot);
                 writer.open_stream(node, &mut self.links);
@@ -155,14 +169,17 @@ impl Writer {
 
     /// Stops writing `slot`. Its uncommitted records may still commit.
     pub fn remove(&mut self, slot: Slot) {
-        let Some(writer) = self.slots.0.get_mut(usize::from(slot)).and_then(Option::take) else {
+        let Some(mut writer) = self.slots.0.get_mut(usize::from(slot)).and_then(Option::take)
+        else {
             return;
         };
-        for record in &writer.tail {
-            self.uncommitted_bytes -= record.len();
-        }
+        self.uncommitted_bytes -= writer.tail_bytes;
+        let set = self.replica_sets.get_mut(writer.replica_set_index);
+        set.update_slot(&mut writer, |writer| writer.tail_bytes = 0);
+        self.isolated_slots.remove(&slot);
         for replica in &writer.replicas {
             self.links.get_mut(replica.node).slots.remove(&slot);
+            self.links.cancel_fragments(replica.node, slot);
         }
     }
 
@@ -171,11 +188,10 @@ impl Writer {
         for slot in slots.iter() {
             let Some(writer) = self.slots.find(slot, epoch) else { continue };
             writer.replicas.iter_mut().for_each(|replica| replica.is_voter = true);
-            let old_commit_lsn = writer.commit_lsn;
-            self.uncommitted_bytes -= writer.advance_commit_lsn(&mut self.links);
-            self.report_commit(slot, old_commit_lsn, now);
+            self.update_commit_lsn(slot, now, SlotWriter::advance_commit_lsn);
             self.report_status(slot);
         }
+        self.update_replica_sets(now);
     }
 
     pub fn send_notice(&mut self, outgoing: &OutgoingNotice) {
@@ -205,10 +221,18 @@ impl Writer {
             let mut recipients = Recipients::default();
             if let Some(writer) = self.slots.find(slot, epoch) {
                 assert!(writer.commit_lsn > 0, "append to slot {slot} during recovery");
-                writer.push_record(lsn, records.0.slice(range.clone()));
+                let set = self.replica_sets.get_mut(writer.replica_set_index);
+                if !writer.is_isolated && range.len() <= FRAGMENT_LENGTH {
+                    set.append_times.push_back((progress, now));
+                    self.pending_append_count += 1;
+                } else if !writer.is_isolated {
+                    set.update_slot(writer, |writer| writer.is_isolated = true);
+                    self.isolated_slots.insert(slot, IsolatedSlot::new(writer, now));
+                }
+                let record = records.0.slice(range.clone());
+                set.update_slot(writer, |writer| writer.push_record(lsn, record));
                 recipients = writer.get_recipients();
                 self.uncommitted_bytes += range.len();
-                self.append_times.push_back((progress, now));
             }
             if recipients != run_recipients || range.end - run_start > FRAGMENT_LENGTH {
                 self.links.broadcast(run_recipients, || create_entry(run_start, range.start));
@@ -216,6 +240,7 @@ impl Writer {
             }
         }
         self.links.broadcast(run_recipients, || create_entry(run_start, records.0.len()));
+        self.update_replica_sets(now);
     }
 
     pub fn handle_connected(&mut self, node: NodeId) {
@@ -241,11 +266,23 @@ impl Writer {
     /// Handles a message of the current connection to `node`.
     pub fn handle_message(&mut self, node: NodeId, message: ReplicaMessage, now: Time) {
         let link = self.links.get_mut(node);
+        // The driver may still deliver messages of a connection that it was told to close.
+        let Some(outbox) = &mut link.outbox else { return };
         match message {
-            ReplicaMessage::Acknowledged { slots, mark } => {
+            ReplicaMessage::Acknowledged { slots, mark, processed_bytes } => {
                 link.witnessed_mark = link.witnessed_mark.max(mark);
+                outbox.delivery.processed_bytes = processed_bytes;
+                outbox.delivery.progress_time = now;
                 self.handle_acknowledgements(node, slots, now);
             }
+            ReplicaMessage::FragmentProcessed(receipt) => {
+                outbox.delivery.progress_time = now;
+                match outbox.handle_receipt(receipt) {
+                    true => self.links.schedule_link(node),
+                    false => self.handle_protocol_error(node, &receipt),
+                }
+            }
+            ReplicaMessage::Throttled => outbox.delivery.progress_time = now,
             ReplicaMessage::Promised { promises, mark } => {
                 link.witnessed_mark = link.witnessed_mark.max(mark);
                 self.handle_promises(node, promises, now);
@@ -263,6 +300,7 @@ impl Writer {
                 }
             }
         }
+        self.update_replica_sets(now);
     }
 
     pub fn next_timeout(&self) -> Time {
@@ -287,8 +325,11 @@ impl Writer {
         self.open_streams_by_node(retries);
         if now >= self.next_tick {
             self.next_tick = now + TICK_INTERVAL;
-            self.expire_appends(now);
-            self.check_outboxes();
+            self.check_links(now);
+            self.replica_sets.start_tick();
+            self.update_replica_sets(now);
+            self.check_isolated_slots(now);
+            self.update_replica_sets(now);
         }
     }
 
@@ -317,19 +358,9 @@ impl Writer {
         Some(self.slots.get(slot)?.reported_status)
     }
 
-    /// The driver stops admitting writes when this is large, which bounds the writer's memory.
-    pub fn uncommitted_bytes(&self) -> usize {
-        self.uncommitted_bytes
-    }
-
-    /// The number of appends since the oldest one that has neither committed nor timed out.
-    pub fn count_pending_appends(&self) -> usize {
-        self.append_times.len()
-    }
-
-    /// The latency of the last commit, if there has been one since the last call.
-    pub fn take_commit_latency(&mut self) -> Option<Duration> {
-        self.commit_latency.take()
+    /// The number of connections that were closed because a replica confirmed what was never sent.
+    pub fn count_protocol_errors(&self) -> u64 {
+        self.protocol_error_count
     }
 
     pub fn witnessed_mark(&self, node: NodeId) -> DiskMark {
@@ -343,7 +374,9 @@ impl Writer {
             let is_verified = promise.trust == Trust::Verified;
             if let Some(epoch_start) = writer.handle_promise(node, promise, now) {
                 self.uncommitted_bytes += epoch_start.as_bytes().len();
-                writer.push_record(epoch_start.header().lsn, epoch_start.as_bytes().clone());
+                let (lsn, record) = (epoch_start.header().lsn, epoch_start.as_bytes().clone());
+                let set = self.replica_sets.get_mut(writer.replica_set_index);
+                set.update_slot(writer, |writer| writer.push_record(lsn, record));
                 let create_entry = || Entry::Records(epoch_start.clone().into());
                 self.links.broadcast(writer.get_recipients(), create_entry);
                 streams.extend(writer.replicas.iter().map(|replica| (replica.node, writer.slot)));
@@ -357,14 +390,23 @@ impl Writer {
 
     fn handle_acknowledgements(&mut self, node: NodeId, slots: Vec<SlotProgress>, now: Time) {
         let mut lookahead = Lookahead::new(slots.iter());
-        for &SlotProgress { slot, epoch, lsn } in &slots {
+        for progress @ &SlotProgress { slot, epoch, lsn } in &slots {
             lookahead.prefetch_next(|progress| self.slots.prefetch_slot(progress.slot));
             let Some(writer) = self.slots.find(slot, epoch) else { continue };
-            let old_commit_lsn = writer.commit_lsn;
-            self.uncommitted_bytes -= writer.handle_acknowledgement(node, lsn, &mut self.links);
-            self.report_commit(slot, old_commit_lsn, now);
+            if lsn > writer.last_lsn {
+                return self.handle_protocol_error(node, progress);
+            }
+            self.update_commit_lsn(slot, now, |writer, links| {
+                writer.handle_acknowledgement(node, lsn, links);
+            });
         }
-        self.expire_appends(now);
+    }
+
+    fn handle_protocol_error(&mut self, node: NodeId, confirmation: &dyn Debug) {
+        tracing::error!(%node, ?confirmation, "a replica confirmed data that was never sent");
+        self.protocol_error_count += 1;
+        self.handle_disconnected(node);
+        self.events.push_back(Event::Disconnect(node));
     }
 
     fn handle_rejection(&mut self, node: NodeId, rejection: Rejection, now: Time) {
@@ -421,17 +463,42 @@ impl Writer {
             // The replica may return with a rolled-back disk, and then catches up only to the
             // commit LSN, so its earlier acknowledgements must not commit anything more.
             (replica.is_attached, replica.durable_lsn) = (false, 0);
+            replica.was_detached = true;
+            self.links.cancel_fragments(node, slot);
             self.report_status(slot);
         }
     }
 
-    fn report_commit(&mut self, slot: Slot, old_commit_lsn: Lsn, now: Time) {
+    /// Applies `update`, and reports any commit that it causes.
+    #[inline]
+    fn update_commit_lsn(
+        &mut self,
+        slot: Slot,
+        now: Time,
+        update: impl FnOnce(&mut SlotWriter, &mut Links),
+    ) {
         let writer = self.slots.get_mut(slot).expect("the caller found the slot");
+        let (old_commit_lsn, old_tail_bytes) = (writer.commit_lsn, writer.tail_bytes);
+        let set = self.replica_sets.get_mut(writer.replica_set_index);
+        set.update_slot(writer, |writer| update(writer, &mut self.links));
         let (epoch, lsn) = (writer.epoch, writer.commit_lsn);
         if lsn == old_commit_lsn {
             return;
         }
+        self.uncommitted_bytes -= old_tail_bytes - writer.tail_bytes;
         self.events.push_back(Event::Committed(SlotProgress { slot, epoch, lsn }));
+        if writer.is_isolated {
+            if writer.tail.is_empty() {
+                (writer.is_isolated, set.progress_time) = (false, now);
+                self.isolated_slots.remove(&slot);
+            }
+            // A replica flushes a large record at once, and must copy it forward if it is uncommitted.
+            writer
+                .get_recipients()
+                .into_iter()
+                .flatten()
+                .for_each(|node| self.links.schedule_link(node));
+        }
         if old_commit_lsn == 0 {
             // Loading waits for the replicas to learn this commit LSN, so it is sent at once.
             self.next_tick = now;
@@ -450,40 +517,6 @@ impl Writer {
         let status = writer.compute_status(&self.links);
         if mem::replace(&mut writer.reported_status, status) != status {
             self.events.push_back(Event::StatusChanged { slot, epoch: writer.epoch, status });
-        }
-    }
-
-    fn expire_appends(&mut self, now: Time) {
-        while let Some(&(SlotProgress { slot, epoch, lsn }, time)) = self.append_times.front() {
-            let age = now.duration_since(time);
-            match self.slots.find(slot, epoch) {
-                Some(writer) if lsn <= writer.commit_lsn => self.commit_latency = Some(age),
-                Some(_) if age < COMMIT_TIMEOUT => break,
-                Some(writer) => {
-                    writer.phase = Phase::Stalled;
-                    self.report_status(slot);
-                }
-                None => {}
-            }
-            self.append_times.pop_front();
-        }
-    }
-
-    /// Sends commit LSNs that no record has carried, and drops replicas that lag too far. Records
-    /// that a commit waits for do not count as lag.
-    fn check_outboxes(&mut self) {
-        let mut lagging_nodes = Vec::new();
-        for (&node, link) in &mut self.links.by_node {
-            let Some(outbox) = &link.outbox else { continue };
-            if outbox.record_bytes > self.uncommitted_bytes + MAX_REPLICA_LAG_BYTES {
-                lagging_nodes.push(node);
-            } else if !outbox.is_empty() && !mem::replace(&mut link.is_scheduled, true) {
-                self.links.ready_nodes.push(node);
-            }
-        }
-        for node in lagging_nodes {
-            self.handle_disconnected(node);
-            self.events.push_back(Event::Disconnect(node));
         }
     }
 }

@@ -1,11 +1,14 @@
 //! What the writer has yet to send on one append connection.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::message::{Attachment, HandoffNotice, SlotProgress, WriterMessage};
-use crate::{Epoch, Incarnation, RecordBatch, Slot, SlotRange};
+use super::bulk_queues::BulkQueues;
+use super::delivery::Delivery;
+use crate::message::{Attachment, FragmentReceipt, HandoffNotice, SlotProgress, WriterMessage};
+use crate::{Epoch, Incarnation, RecordBatch, Slot, SlotRange, Time};
 
 /// The size of a fragment, and the size at which a batch ends.
 pub const FRAGMENT_LENGTH: usize = 128 << 10;
@@ -19,59 +22,74 @@ pub(super) enum Entry {
     Commit(SlotProgress),
     PruneHistory(Slot, Epoch),
     Relay(Incarnation, HandoffNotice),
+    CancelFragments(Slot),
 }
 
 impl Entry {
-    /// The first one, if there are several.
-    fn slot(&self) -> Slot {
+    /// The slot whose stream the entry belongs to: the first one, if there are several.
+    fn get_stream_slot(&self) -> Option<Slot> {
         match self {
-            Self::Fence(slot, _) | Self::PruneHistory(slot, _) => *slot,
-            Self::Attach(attachment) => attachment.slot,
-            Self::Records(records) => records.peek_records().next().expect("a record").0.slot,
-            Self::Commit(progress) => progress.slot,
-            Self::Relay(_, notice) => notice.slots.first,
+            Self::PruneHistory(slot, _) => Some(*slot),
+            Self::Attach(attachment) => Some(attachment.slot),
+            Self::Records(records) => Some(records.peek_records().next()?.0.slot),
+            Self::Commit(progress) => Some(progress.slot),
+            Self::Fence(..) | Self::Relay(..) | Self::CancelFragments(_) => None,
         }
     }
 
-    fn record_length(&self) -> usize {
+    pub fn record_length(&self) -> usize {
         if let Self::Records(records) = self { records.0.len() } else { 0 }
-    }
-
-    fn needs_fragments(&self) -> bool {
-        self.record_length() > FRAGMENT_LENGTH
     }
 }
 
-/// Keeps each slot's entries in order. A large record and its slot's later entries wait in a queue
-/// of their own, which alternates with the main one, so that they do not delay other slots.
+/// Keeps each slot's stream in order. A large record and its slot's later entries wait in a queue
+/// of their own, whose fragments alternate with the messages of the main queue.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Outbox {
     main_queue: VecDeque<Entry>,
-    bulk_queue: VecDeque<Entry>,
-    bulk_entry_counts: BTreeMap<Slot, usize>,
-    /// For each large record, the value of `main_sent_count` at which all entries before it have
-    /// been sent. It must not overtake them.
-    bulk_barriers: VecDeque<usize>,
     main_sent_count: usize,
-    /// How much of the record at the front of `bulk_queue` has been sent.
-    fragment_offset: usize,
+    main_record_bytes: usize,
+    bulk_queues: BulkQueues,
     is_bulk_next: bool,
-    pub record_bytes: usize,
+    /// The last tick that found a large record after one that found none.
+    bulk_start_time: Option<Time>,
+    pub delivery: Delivery,
 }
 
 impl Outbox {
     pub fn is_empty(&self) -> bool {
-        self.main_queue.is_empty() && self.bulk_queue.is_empty()
+        self.main_queue.is_empty() && self.bulk_queues.is_empty()
+    }
+
+    pub fn has_fragments(&self, slot: Slot) -> bool {
+        self.bulk_queues.contains(slot)
+    }
+
+    pub fn count_lag_bytes(&self) -> usize {
+        self.main_record_bytes + self.bulk_queues.count_lag_bytes()
+    }
+
+    pub fn sample_delivery(&mut self, now: Time) {
+        self.delivery.add_sample(now);
+        self.bulk_start_time =
+            (!self.bulk_queues.is_empty()).then(|| self.bulk_start_time.unwrap_or(now));
+    }
+
+    /// For how long a silent replica has kept a large record in memory. TCP does not detect this,
+    /// because the fragments in flight fit its buffers.
+    pub fn get_bulk_silence(&self, now: Time) -> Duration {
+        now.duration_since(self.bulk_start_time.unwrap_or(now).max(self.delivery.progress_time))
     }
 
     #[inline]
     pub fn push(&mut self, entry: Entry) {
-        self.record_bytes += entry.record_length();
         match entry {
-            _ if self.bulk_queue.is_empty() && !entry.needs_fragments() => {
-                self.main_queue.push_back(entry);
+            _ if self.bulk_queues.is_empty() && entry.record_length() <= FRAGMENT_LENGTH => {
+                self.push_main_entry(entry);
             }
-            Entry::Records(records) => {
+            Entry::Records(records)
+                if records.peek_records().any(|(record, _)| self.has_fragments(record.slot)) =>
+            {
                 for (_, range) in records.peek_records() {
                     self.push_slot_entry(Entry::Records(RecordBatch(records.0.slice(range))));
                 }
@@ -80,36 +98,51 @@ impl Outbox {
         }
     }
 
-    /// `entry` has at most one record.
+    #[inline]
+    fn push_main_entry(&mut self, entry: Entry) {
+        self.main_record_bytes += entry.record_length();
+        self.delivery.enqueued_bytes += entry.record_length() as u64;
+        self.main_queue.push_back(entry);
+    }
+
+    /// If `entry` has several records, none of their slots has a bulk queue.
     fn push_slot_entry(&mut self, entry: Entry) {
-        if entry.needs_fragments() {
-            self.bulk_barriers.push_back(self.main_sent_count + self.main_queue.len());
-        }
-        if entry.needs_fragments() || self.bulk_entry_counts.contains_key(&entry.slot()) {
-            *self.bulk_entry_counts.entry(entry.slot()).or_default() += 1;
-            self.bulk_queue.push_back(entry);
-        } else {
-            self.main_queue.push_back(entry);
+        let Some(slot) = entry.get_stream_slot() else { return self.push_main_entry(entry) };
+        match self.bulk_queues.defer_entry(slot, entry) {
+            Some(Entry::Records(record)) if record.0.len() > FRAGMENT_LENGTH => {
+                let barrier = self.main_sent_count + self.main_queue.len();
+                self.bulk_queues.start_record(slot, record.0, barrier);
+            }
+            Some(entry) => self.push_main_entry(entry),
+            None => {}
         }
     }
 
+    /// Stops sending the large records of a stream that has ended.
+    pub fn cancel_fragments(&mut self, slot: Slot) {
+        if self.bulk_queues.cancel_slot(slot) {
+            self.push_main_entry(Entry::CancelFragments(slot));
+        }
+    }
+
+    /// Returns whether `receipt` is valid.
+    pub fn handle_receipt(&mut self, receipt: FragmentReceipt) -> bool {
+        let Some(entries) = self.bulk_queues.handle_receipt(receipt) else { return false };
+        entries.into_iter().for_each(|entry| self.push_slot_entry(entry));
+        true
+    }
+
     pub fn pop_message(&mut self) -> Option<WriterMessage> {
-        let is_bulk_ready = self.bulk_queue.front().is_some_and(|entry| {
-            !entry.needs_fragments() || self.bulk_barriers[0] <= self.main_sent_count
-        });
-        let is_bulk = is_bulk_ready && (self.is_bulk_next || self.main_queue.is_empty());
-        self.is_bulk_next = !is_bulk;
-        let queue = if is_bulk { &self.bulk_queue } else { &self.main_queue };
+        if (std::mem::take(&mut self.is_bulk_next) || self.main_queue.is_empty())
+            && let Some(fragment) = self.bulk_queues.pop_fragment(self.main_sent_count)
+        {
+            return Some(WriterMessage::Fragment(fragment));
+        }
+        let queue = &self.main_queue;
         let (message, entry_count) = match queue.front()? {
-            entry @ Entry::Records(record) if entry.needs_fragments() => {
-                let mut bytes = record.0.slice(self.fragment_offset..);
-                let is_last = bytes.len() <= FRAGMENT_LENGTH;
-                bytes.truncate(FRAGMENT_LENGTH);
-                self.fragment_offset = if is_last { 0 } else { self.fragment_offset + bytes.len() };
-                (WriterMessage::Fragment { bytes, is_last }, usize::from(is_last))
-            }
             Entry::Records(_) | Entry::Commit(_) => build_append(queue),
             &Entry::Relay(recipient, notice) => (WriterMessage::Relay { recipient, notice }, 1),
+            &Entry::CancelFragments(slot) => (WriterMessage::CancelFragments(slot), 1),
             Entry::Attach(_) => merge_prefix(queue, WriterMessage::Attach, |entry| match entry {
                 Entry::Attach(attachment) => Some(Attachment::clone(attachment)),
                 _ => None,
@@ -131,22 +164,12 @@ impl Outbox {
                 },
             ),
         };
-        self.remove_entries(is_bulk, entry_count);
-        Some(message)
-    }
-
-    fn remove_entries(&mut self, is_bulk: bool, entry_count: usize) {
-        self.main_sent_count += if is_bulk { 0 } else { entry_count };
-        let queue = if is_bulk { &mut self.bulk_queue } else { &mut self.main_queue };
-        for entry in queue.drain(..entry_count) {
-            self.record_bytes -= entry.record_length();
-            if entry.needs_fragments() {
-                self.bulk_barriers.pop_front();
-            }
-            if is_bulk && let Some(count @ 2..) = self.bulk_entry_counts.remove(&entry.slot()) {
-                self.bulk_entry_counts.insert(entry.slot(), count - 1);
-            }
+        self.is_bulk_next = true;
+        self.main_sent_count += entry_count;
+        for entry in self.main_queue.drain(..entry_count) {
+            self.main_record_bytes -= entry.record_length();
         }
+        Some(message)
     }
 }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tercet_prefetch::prefetch_bytes_for_write;
 
 use super::links::{Links, Recipients};
-use super::outbox::Entry;
+use super::outbox::{Entry, FRAGMENT_LENGTH};
 use super::{Claim, SlotStatus};
 use crate::message::{Attachment, Promise, SlotProgress, Trust};
 use crate::{
@@ -21,6 +21,9 @@ pub(super) struct Replica {
     pub is_voter: bool,
     /// The slot's stream is open on the current connection.
     pub is_attached: bool,
+    /// A stream ended, and the replica has not caught up since. Sending a record again is no
+    /// progress: it could be refused every time.
+    pub was_detached: bool,
     /// From its promise, once it has made one.
     trust: Option<Trust>,
     pub durable_lsn: Lsn,
@@ -46,12 +49,16 @@ pub(super) struct SlotWriter {
     pub epoch: Epoch,
     pub phase: Phase,
     pub reported_status: SlotStatus,
+    /// See [`super::replica_set`].
+    pub is_isolated: bool,
+    pub replica_set_index: u32,
     pub replicas: [Replica; REPLICA_COUNT],
     pub last_lsn: Lsn,
     /// 0 until the `EpochStart` record commits.
     pub commit_lsn: Lsn,
     /// This epoch's uncommitted records, encoded.
     pub tail: SmallVec<[Bytes; 1]>,
+    pub tail_bytes: usize,
     /// The last record of the adopted log.
     pub adopted: LogPosition,
     pub lease_barrier: Time,
@@ -61,22 +68,26 @@ pub(super) struct SlotWriter {
 }
 
 impl SlotWriter {
-    pub fn new(slot: Slot, claim: &Claim, claim_timestamp_ms: u64) -> Self {
+    pub fn new(slot: Slot, claim: &Claim, replica_set_index: u32, claim_timestamp_ms: u64) -> Self {
         Self {
             slot,
             epoch: claim.epoch,
             phase: Phase::Fencing,
             reported_status: SlotStatus::Recovering,
+            is_isolated: false,
+            replica_set_index,
             replicas: claim.replicas.map(|node| Replica {
                 node,
                 is_voter: claim.learner != Some(node),
                 is_attached: false,
+                was_detached: false,
                 trust: None,
                 durable_lsn: 0,
             }),
             last_lsn: 0,
             commit_lsn: 0,
             tail: SmallVec::new(),
+            tail_bytes: 0,
             adopted: LogPosition::default(),
             lease_barrier: Time(0),
             released_epoch: claim.released_epoch,
@@ -156,50 +167,74 @@ impl SlotWriter {
     pub fn push_record(&mut self, lsn: Lsn, record: Bytes) {
         assert_eq!(lsn, self.last_lsn + 1, "gap in the log of slot {}", self.slot);
         self.last_lsn = lsn;
+        self.tail_bytes += record.len();
         self.tail.push(record);
     }
 
-    /// Returns the size of the records that this acknowledgement commits.
-    pub fn handle_acknowledgement(&mut self, node: NodeId, lsn: Lsn, links: &mut Links) -> usize {
+    /// `lsn` is at most `last_lsn`, unless the slot is fencing.
+    pub fn handle_acknowledgement(&mut self, node: NodeId, lsn: Lsn, links: &mut Links) {
         // Copies of an older epoch's record do not commit it: a replica counts only once it holds
         // this epoch's start.
-        let (slot, epoch, last_lsn) = (self.slot, self.epoch, self.last_lsn);
+        let (slot, epoch) = (self.slot, self.epoch);
         if self.phase == Phase::Fencing || lsn <= self.adopted.lsn {
-            return 0;
+            return;
         }
-        assert!(lsn <= last_lsn, "node {node} acknowledged {lsn} > {last_lsn} in slot {slot}");
-        let Some(replica) = self.find_replica(node) else { return 0 };
+        let is_current = lsn > self.commit_lsn || lsn == self.last_lsn;
+        let Some(replica) = self.find_replica(node) else { return };
+        replica.was_detached &= !is_current;
         let is_first_acknowledgement = replica.durable_lsn == 0;
         replica.durable_lsn = replica.durable_lsn.max(lsn);
 
-        let committed_bytes = self.advance_commit_lsn(links);
+        self.advance_commit_lsn(links);
         // During a replica change, the replaced node can still be part of a later claim.
         let holds_start = |replica: &Replica| replica.is_voter && replica.durable_lsn > 0;
         if is_first_acknowledgement && self.adopted.lsn > 0 && self.replicas.iter().all(holds_start)
         {
             links.broadcast(self.get_recipients(), || Entry::PruneHistory(slot, epoch));
         }
-        committed_bytes
     }
 
-    /// Returns the size of the newly committed records.
-    pub fn advance_commit_lsn(&mut self, links: &mut Links) -> usize {
+    pub fn advance_commit_lsn(&mut self, links: &mut Links) {
         let get_vote = |replica: &Replica| if replica.is_voter { replica.durable_lsn } else { 0 };
         let lsn = find_quorum_value(self.replicas.each_ref().map(get_vote));
         if lsn <= self.commit_lsn {
-            return 0;
+            return;
         }
         self.commit_lsn = lsn;
         let (slot, epoch) = (self.slot, self.epoch);
         links.broadcast(self.get_recipients(), || Entry::Commit(SlotProgress { slot, epoch, lsn }));
         let committed_count = self.tail.len() - (self.last_lsn - lsn) as usize;
         let lengths = self.tail.drain(..committed_count).map(|record| record.len());
-        let committed_bytes = lengths.sum();
+        self.tail_bytes -= lengths.sum::<usize>();
         if self.tail.is_empty() && self.tail.spilled() {
             // The heap buffer would be a cache miss for the next append.
             self.tail = SmallVec::new();
         }
-        committed_bytes
+    }
+
+    pub fn has_large_record(&self) -> bool {
+        self.tail.iter().any(|record| record.len() > FRAGMENT_LENGTH)
+    }
+
+    pub fn has_fragments_in_transit(&self, links: &Links) -> bool {
+        let mut outboxes =
+            self.replicas.iter().filter_map(|replica| links.get_outbox(replica.node));
+        outboxes.any(|outbox| outbox.has_fragments(self.slot))
+    }
+
+    /// The last time at which a quorum either had the first uncommitted record, or was working
+    /// through a queue that held it. That record was queued no later than `enqueue_time`.
+    pub fn find_progress_time(&self, links: &Links, enqueue_time: Time, now: Time) -> Time {
+        let get_time = |replica: &Replica| {
+            let is_counted = replica.is_voter && replica.is_attached && !replica.was_detached;
+            let outbox = links.get_outbox(replica.node).filter(|_| is_counted)?;
+            if replica.durable_lsn > self.commit_lsn {
+                return Some(now);
+            }
+            (outbox.delivery.delivered_time < enqueue_time || outbox.has_fragments(self.slot))
+                .then_some(outbox.delivery.progress_time)
+        };
+        find_quorum_value(self.replicas.each_ref().map(get_time)).unwrap_or_default()
     }
 
     #[inline]

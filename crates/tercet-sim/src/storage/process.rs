@@ -8,9 +8,11 @@ use std::time::Duration;
 use rand::RngExt;
 use tercet_engine::Result;
 use tercet_log::Time;
-use tercet_log::message::{Hello, LeaseRequest, ReadResponse, WriterMessage};
+use tercet_log::message::{Hello, LeaseRequest, ReadResponse, ReplicaMessage, WriterMessage};
 use tercet_simdisk::SimulatedFileSystem;
-use tercet_storage::node::{BatchOutcome, BatchWriter, CopyReceiver, StorageNode};
+use tercet_storage::node::{
+    BatchOutcome, BatchWriter, CopyReceiver, FragmentAssembler, FragmentError, StorageNode,
+};
 
 use crate::config::Config;
 use crate::context::{Context, HostId, Timer};
@@ -29,6 +31,7 @@ pub struct StorageProcess {
     max_disk_latency: Duration,
 
     lease_sockets: BTreeMap<Socket, Hello>,
+    assemblers: BTreeMap<Socket, FragmentAssembler<SimulatedFileSystem>>,
     copies: BTreeMap<Socket, (CopyReceiver<SimulatedFileSystem>, Time)>,
 }
 
@@ -71,6 +74,7 @@ impl StorageProcess {
             max_disk_latency: config.max_disk_latency,
 
             lease_sockets: BTreeMap::new(),
+            assemblers: BTreeMap::new(),
             copies: BTreeMap::new(),
         }
     }
@@ -138,6 +142,19 @@ impl StorageProcess {
             {
                 context.close(socket)
             }
+            Packet::Writer(WriterMessage::Fragment(fragment)) => {
+                let assembler = self.assemblers.entry(socket);
+                let assembler = assembler.or_insert_with(|| FragmentAssembler::new(socket.into()));
+                let receipt = match assembler.handle_fragment(node, &fragment) {
+                    Err(FragmentError::Engine(error)) => return Err(error),
+                    result => result.expect("a valid fragment"),
+                };
+                context.send(socket, Packet::Replica(ReplicaMessage::FragmentProcessed(receipt)));
+                self.needs_batch = true;
+            }
+            Packet::Writer(WriterMessage::CancelFragments(slot)) => {
+                self.assemblers.entry(socket).and_modify(|assembler| assembler.cancel_record(slot));
+            }
             Packet::Writer(message) => {
                 node.lock_replica()
                     .handle_message(socket.into(), message, now)
@@ -167,6 +184,7 @@ impl StorageProcess {
             }
             Packet::Closed => {
                 node.lock_replica().handle_disconnect(socket.into());
+                self.assemblers.remove(&socket);
                 if let Some(hello) = self.lease_sockets.remove(&socket) {
                     node.close_lease_connection(&hello, socket.into());
                     self.send_report(context, session);

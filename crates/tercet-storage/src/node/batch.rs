@@ -60,7 +60,10 @@ impl<F: FileSystem> BatchWriter<F> {
     pub fn take_batch(&mut self, node: &StorageNode<F>) -> bool {
         node.batch_timer.start();
         let mut batch = mem::take(&mut self.remaining_writes).into();
-        node.lock_replica().take_writes(&mut batch);
+        let mut replica = node.lock_replica();
+        replica.take_writes(&mut batch);
+        node.record_files.lock().drain(..).for_each(|file| self.writer.add_record_file(file));
+        drop(replica);
         self.remaining_writes = batch.into();
         self.remaining_writes.iter().any(|write| {
             !matches!(
@@ -92,6 +95,7 @@ impl<F: FileSystem> BatchWriter<F> {
                 }
                 Some(DiskWrite::DropSlots(slots)) => self.writer.remove_slots(&slots)?,
                 _ => {
+                    self.writer.remove_unused_record_files();
                     node.batch_timer.stop();
                     return Ok(BatchOutcome::Durable { wal_position: self.writer.wal_position() });
                 }

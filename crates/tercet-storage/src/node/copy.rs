@@ -52,6 +52,14 @@ impl<F: FileSystem> CopyReceiver<F> {
                 self.complete_snapshot_bytes = self.received_bytes;
                 self.get_builder(node)?.finish_slot(slot, lsn, history)
             }
+            ReadItem::Records(batch) => {
+                let records: Vec<_> = batch.decode().map_while(Result::ok).collect();
+                let files =
+                    records.iter().filter_map(|record| node.write_record_file(record).transpose());
+                let files: Vec<_> = files.collect::<Result<_>>()?;
+                node.offer_records(files, |replica| replica.handle_copy_records(self.id, &records));
+                Ok(())
+            }
             item => {
                 if let (ReadItem::Failed { .. }, Some(builder)) = (&item, &mut self.builder) {
                     builder.abandon_slot();

@@ -3,6 +3,7 @@
 mod batch;
 mod copy;
 mod digest;
+mod fragments;
 mod maintenance;
 mod read;
 mod recovery;
@@ -14,12 +15,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 pub use batch::{BatchOutcome, BatchWriter};
 pub use copy::CopyReceiver;
 pub use digest::SlotDigest;
+pub use fragments::{FragmentAssembler, FragmentError};
 use parking_lot::{Mutex, MutexGuard};
 pub use recovery::RecoveredDisk;
 use tercet_cluster::{HEALTH_TIMEOUT, StorageReport, Topology};
 use tercet_data::KeyHasher;
 use tercet_engine::fs::FileSystem;
-use tercet_engine::{Engine, EngineConfig, StagedSnapshot};
+use tercet_engine::{Engine, EngineConfig, RecordFile, StagedSnapshot};
 use tercet_log::durable::LogState;
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
 use tercet_log::replica::{
@@ -75,6 +77,8 @@ pub struct StorageNode<F: FileSystem> {
     has_down_peer: AtomicBool,
     has_lagging_peer: AtomicBool,
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
+    /// For the next batch. Locked after `replica`.
+    record_files: Mutex<Vec<RecordFile<F>>>,
     status: Mutex<NodeStatus>,
 }
 
@@ -105,6 +109,7 @@ impl<F: FileSystem> StorageNode<F> {
             has_down_peer: AtomicBool::new(false),
             has_lagging_peer: AtomicBool::new(false),
             staged_snapshots: Mutex::default(),
+            record_files: Mutex::default(),
             status: Mutex::default(),
         };
         node.apply_topology(topology, now);

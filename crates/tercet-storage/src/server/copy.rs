@@ -109,6 +109,7 @@ async fn receive_copy(
         }
         if matches!(request.operation, ReadOperation::ReadLog { .. }) {
             server.append.request_batch();
+            server.throttle_copy(response_bytes).await;
             queued_bytes += response_bytes;
             if queued_bytes >= MAX_QUEUED_BYTES {
                 queued_bytes = 0;

@@ -19,6 +19,7 @@ mod metrics;
 mod rate_limiter;
 mod read;
 mod scrub;
+mod throttle;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -137,7 +138,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         urgent_read_runtime: spawn_runtime("fetch")?,
         copy_runtime: spawn_runtime("copy")?,
         fetch_jobs,
-        append: AppendState::default(),
+        append: AppendState::new(&config),
         background: BackgroundState::new(&config, release_queue),
         copy_limiter: RateLimiter::new(config.catch_up_rate.as_u64()),
         scrub_limiter: RateLimiter::new(config.scrub_rate.as_u64()),

@@ -9,8 +9,8 @@ impl Harness {
         starts: &[(u32, Lsn)],
         lsns: impl IntoIterator<Item = Lsn>,
     ) {
-        let item = ReadItem::Records(build_batch(starts, lsns));
-        self.replica.handle_copy_item(request.request_id, item, self.now);
+        let records = Vec::from_iter(lsns.into_iter().map(|lsn| build_record(starts, lsn)));
+        self.replica.handle_copy_records(request.request_id, &records);
     }
 
     fn end_request(&mut self, request: &ReadRequest, item: ReadItem) {

@@ -160,12 +160,14 @@ fn request_never_creates_log() {
 }
 
 #[test]
-fn assembles_fragments() {
+fn drops_large_record_of_a_closed_connection() {
     let (mut harness, owner) = Harness::with_records(1);
-    let encoded = build_record(owner.starts, 2).as_bytes().clone();
-    harness.send(owner, WriterMessage::Fragment { bytes: encoded.slice(..9), is_last: false });
-    harness.send(owner, WriterMessage::Fragment { bytes: encoded.slice(9..), is_last: true });
+    harness.replica.handle_large_record(owner.connection, build_record(owner.starts, 2)).unwrap();
     assert_eq!(harness.sync().acknowledgements, [(1, 2)]);
+    harness.replica.handle_disconnect(owner.connection);
+    harness.replica.handle_large_record(owner.connection, build_record(owner.starts, 3)).unwrap();
+    harness.sync();
+    assert_eq!(harness.durable.last_lsn, 2);
 }
 
 #[test]
@@ -185,7 +187,6 @@ fn refuses_malformed_messages() {
         attach(&[(1, 1)], Lsn::MAX),
         WriterMessage::Fence(vec![(SlotRange::ALL, Epoch(2)); 5]),
         WriterMessage::Append { records: RecordBatch(vec![1; 40].into()), commits: Vec::new() },
-        WriterMessage::Fragment { bytes: build_batch(owner.starts, 2..=3).0, is_last: true },
     ] {
         let result = harness.replica.handle_message(owner.connection, message.clone(), harness.now);
         assert!(result.is_err(), "{message:?}");

@@ -201,6 +201,7 @@ impl Harness {
                 }
                 ReplicaMessage::Relayed(notice) => replies.notices.push((connection, notice)),
                 ReplicaMessage::DiskFull(_) => {}
+                other => panic!("only the driver sends {other:?}"),
             }
         }
         replies

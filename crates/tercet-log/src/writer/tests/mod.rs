@@ -1,11 +1,13 @@
+mod flow_control;
+
 use std::iter::from_fn;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::message::Attachment;
-use crate::{EpochHistory, RecordHeader};
+use crate::message::{Attachment, Fragment, FragmentReceipt};
+use crate::{EpochHistory, Lsn, RecordHeader};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -59,7 +61,8 @@ fn send_acknowledgement(writer: &mut Writer, node: NodeId, lsn: Lsn) -> Option<L
     let slots = vec![SlotProgress { slot: 0, epoch: EPOCH, lsn }];
     let mark = DiskMark::default();
     writer.events.clear();
-    writer.handle_message(node, ReplicaMessage::Acknowledged { slots, mark }, START);
+    let message = ReplicaMessage::Acknowledged { slots, mark, processed_bytes: 0 };
+    writer.handle_message(node, message, START);
     from_fn(|| writer.poll_event()).find_map(|event| match event {
         Event::Committed(progress) => Some(progress.lsn),
         _ => None,
@@ -70,19 +73,28 @@ fn take_messages(writer: &mut Writer, node: NodeId) -> Vec<WriterMessage> {
     from_fn(|| writer.poll_message(node)).collect()
 }
 
+fn build_receipt(fragment: &Fragment) -> ReplicaMessage {
+    let (slot, length) = (fragment.slot, fragment.bytes.len());
+    let is_last = fragment.offset + length == fragment.record_length;
+    ReplicaMessage::FragmentProcessed(FragmentReceipt { slot, length, is_last })
+}
+
 fn take_records(writer: &mut Writer, node: NodeId) -> Vec<Record> {
-    let (mut results, mut fragments) = (Vec::new(), Vec::new());
-    for message in take_messages(writer, node) {
+    let (mut results, mut fragments) = (Vec::new(), BTreeMap::<Slot, Vec<u8>>::new());
+    while let Some(message) = writer.poll_message(node) {
         match message {
             WriterMessage::Append { records, .. } => {
                 assert!(records.0.len() <= FRAGMENT_LENGTH);
                 results.extend(records.decode());
             }
-            WriterMessage::Fragment { bytes, is_last } => {
-                fragments.extend_from_slice(&bytes);
-                if is_last {
-                    results.push(Record::decode(&mut mem::take(&mut fragments).into()));
+            WriterMessage::Fragment(fragment) => {
+                let encoded = fragments.entry(fragment.slot).or_default();
+                assert_eq!(encoded.len(), fragment.offset);
+                encoded.extend_from_slice(&fragment.bytes);
+                if encoded.len() == fragment.record_length {
+                    results.push(Record::decode(&mut mem::take(encoded).into()));
                 }
+                writer.handle_message(node, build_receipt(&fragment), START);
             }
             other => panic!("unexpected {other:?}"),
         }
@@ -211,7 +223,7 @@ fn stays_stalled_after_commit_timeout_until_whole_tail_commits() {
     assert_eq!(send_acknowledgement(&mut writer, B, 2), Some(2));
     assert_eq!(writer.status(0), Some(SlotStatus::Stalled));
     send_acknowledgement(&mut writer, B, 3);
-    assert_eq!((writer.status(0), writer.uncommitted_bytes()), (Some(SlotStatus::Available), 0));
+    assert_eq!((writer.status(0), writer.uncommitted_bytes), (Some(SlotStatus::Available), 0));
 }
 
 #[test]
@@ -288,15 +300,81 @@ fn batch_sends_each_record_of_a_current_epoch_in_order_to_its_attached_replicas(
 #[test]
 fn disconnects_replica_only_when_committed_records_exceed_lag_limit() {
     let mut writer = start_serving();
-    append_payload(&mut writer, 0, &vec![0; MAX_REPLICA_LAG_BYTES]);
+    let record_count = MAX_REPLICA_LAG_BYTES >> 16;
+    (0..record_count).for_each(|_| drop(append_payload(&mut writer, 0, &[0; 1 << 16])));
     writer.events.clear();
     writer.handle_timeout(START);
     assert_eq!(writer.poll_event(), None);
     for node in [A, B] {
         take_messages(&mut writer, node);
-        send_acknowledgement(&mut writer, node, 2);
+        send_acknowledgement(&mut writer, node, 1 + record_count as Lsn);
     }
     writer.handle_timeout(START + TICK_INTERVAL);
     assert_eq!(Vec::from(writer.events.clone()), [Event::Disconnect(C)]);
     assert_eq!(writer.status(0), Some(SlotStatus::Available));
+}
+
+#[test]
+fn large_record_disconnects_only_a_silent_replica() {
+    let mut writer = start_serving();
+    append_payload(&mut writer, 0, &vec![0; 2 * MAX_REPLICA_LAG_BYTES]);
+    for node in [A, B] {
+        take_records(&mut writer, node);
+        send_acknowledgement(&mut writer, node, 2);
+    }
+    writer.handle_timeout(START);
+    writer.handle_message(C, ReplicaMessage::Throttled, START + COMMIT_TIMEOUT);
+    writer.handle_timeout(START + COMMIT_TIMEOUT);
+    assert_eq!(writer.poll_event(), None);
+    writer.handle_timeout(START + 2 * COMMIT_TIMEOUT);
+    assert_eq!(writer.poll_event(), Some(Event::Disconnect(C)));
+}
+
+#[test]
+fn new_claim_does_not_wait_for_a_large_record_of_the_old_epoch() {
+    let mut writer = start_serving();
+    append_payload(&mut writer, 0, &vec![0; 100 * FRAGMENT_LENGTH]);
+    assert!(take_messages(&mut writer, A).len() < 100);
+    let (slots, epoch, replicas) = (SlotRange::new(0, 0), Epoch(10), [A, B, C]);
+    writer.claim(&Claim { slots, epoch, replicas, learner: None, released_epoch: None }, 0);
+    let expected = [WriterMessage::CancelFragments(0), WriterMessage::Fence(vec![(slots, epoch)])];
+    assert_eq!(take_messages(&mut writer, A), expected);
+}
+
+#[test]
+fn claim_takes_two_round_trips_while_one_replica_is_not_connected() {
+    let mut writer = claim_slots(None);
+    writer.handle_disconnected(C);
+    for node in [A, B] {
+        assert!(matches!(take_messages(&mut writer, node)[..], [WriterMessage::Fence(_)]));
+    }
+    [A, B].into_iter().for_each(|node| send_promise(&mut writer, node, &[(1, 1)], 5, 0));
+    for node in [A, B] {
+        let messages = take_messages(&mut writer, node);
+        assert!(matches!(messages[..], [WriterMessage::Attach(_), WriterMessage::Append { .. }]));
+        send_acknowledgement(&mut writer, node, 6);
+    }
+    assert_eq!(writer.status(0), Some(SlotStatus::Available));
+}
+
+#[test]
+fn confirmation_of_unsent_data_closes_the_connection() {
+    let mut writer = start_serving();
+    append_payload(&mut writer, 0, b"value");
+    assert_eq!(send_acknowledgement(&mut writer, A, 2), None);
+    let slots = vec![SlotProgress { slot: 0, epoch: EPOCH, lsn: 3 }];
+    let receipt = FragmentReceipt { slot: 0, length: 1, is_last: true };
+    let messages = [
+        ReplicaMessage::Acknowledged { slots, mark: DiskMark::default(), processed_bytes: 0 },
+        ReplicaMessage::FragmentProcessed(receipt),
+    ];
+    for message in messages {
+        writer.handle_connected(B);
+        writer.events.clear();
+        writer.handle_message(B, message, START);
+        assert_eq!(Vec::from(writer.events.clone()), [Event::Disconnect(B)]);
+        assert_eq!(send_acknowledgement(&mut writer, B, 2), None);
+    }
+    assert_eq!(writer.count_protocol_errors(), 2);
+    assert_eq!(send_acknowledgement(&mut writer, C, 2), Some(2));
 }

@@ -1,0 +1,101 @@
+//! Overload, large records and replica sets without a quorum, in a real cluster.
+
+mod slow_link;
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use slow_link::{BYTES_PER_SECOND, start_slow_cluster};
+use tercet_controller_client::ControllerClient;
+use tercet_log::writer::COMMIT_TIMEOUT;
+use tercet_net::Network;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
+
+/// The limit of promise P5.
+const MAX_OUTAGE: Duration = Duration::from_secs(10);
+
+fn find_replicas(cluster: &Cluster, key: &str) -> [NodeIndex; 3] {
+    let slot =
+        cluster.connect().call_until_success(["CLUSTER", "KEYSLOT", key]).as_integer().unwrap();
+    let topology = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let addresses = cluster.get_addresses(Role::Controller);
+        ControllerClient::spawn(Network::default(), addresses).read_topology().await
+    });
+    topology.slots.get(slot as u16).unwrap().replicas.map(|node| {
+        let address = &topology.storage_nodes[&node].address;
+        cluster.nodes().iter().position(|node| node.address == *address).unwrap()
+    })
+}
+
+#[test]
+fn slot_without_quorum_does_not_block_other_replica_sets() {
+    let cluster = Cluster::builder().compute_nodes(1).storage_nodes(6).start();
+    let paused_nodes = &find_replicas(&cluster, "stalled")[..2];
+    let healthy_key = (0..)
+        .map(|index| format!("healthy:{index}"))
+        .find(|key| !find_replicas(&cluster, key).iter().any(|node| paused_nodes.contains(node)))
+        .unwrap();
+    let mut client = cluster.connect();
+    // The command is short, so that it executes within the lease, and its record is long.
+    client.call_until_success([&b"SET"[..], b"{stalled}:source", &vec![1; 70 << 20]]);
+    wait_until("a write with an unknown outcome", DEFAULT_TIMEOUT, || {
+        paused_nodes.iter().for_each(|&node| cluster.resume(node));
+        client.call_until_success(["DEL", "stalled"]);
+        let mut connection = client.connect_to_owner("stalled").unwrap();
+        paused_nodes.iter().for_each(|&node| cluster.pause(node));
+        let reply = connection.call(["COPY", "{stalled}:source", "stalled"]);
+        reply.as_error().unwrap().starts_with("UNKNOWNOUTCOME")
+    });
+
+    let mut connection = client.connect_to_owner(&healthy_key).unwrap();
+    connection.set_timeout(MAX_OUTAGE);
+    assert!(connection.call(["SET", &healthy_key, "value"]).is_ok());
+    paused_nodes.iter().for_each(|&node| cluster.resume(node));
+    assert_eq!(client.call_until_success(["STRLEN", "stalled"]).as_integer(), Some(70 << 20));
+}
+
+#[test]
+fn overload_slows_clients_down_without_errors() {
+    const CLIENT_COUNT: usize = 4;
+    const VALUE_LENGTH: usize = 8 << 10;
+    let cluster = start_slow_cluster();
+    let write_count =
+        2 * COMMIT_TIMEOUT.as_secs() as usize * BYTES_PER_SECOND / VALUE_LENGTH / CLIENT_COUNT;
+    let run_client = |client_index| {
+        let mut connection = cluster.connect().connect_to_owner("key").unwrap();
+        for index in 0..write_count {
+            let key = format!("{client_index}:{index}");
+            connection.send([b"SET", key.as_bytes(), &[7; VALUE_LENGTH]]).unwrap();
+        }
+        (0..write_count).for_each(|_| assert_eq!(connection.receive().unwrap().as_error(), None));
+    };
+    thread::scope(|scope| {
+        (0..CLIENT_COUNT).for_each(|index| drop(scope.spawn(move || run_client(index))));
+    });
+}
+
+#[test]
+fn large_record_commits_however_long_it_takes_while_other_slots_are_served() {
+    let mut cluster = start_slow_cluster();
+    let value = Vec::from_iter((0..5 * BYTES_PER_SECOND).map(|index| (index % 251) as u8));
+    let mut large_writer = cluster.connect().connect_to_owner("large").unwrap();
+    let mut small_writer = cluster.connect().connect_to_owner("small").unwrap();
+    thread::scope(|scope| {
+        let large_write = scope.spawn(|| large_writer.call([&b"SET"[..], b"large", &value]));
+        while !large_write.is_finished() {
+            let start = Instant::now();
+            assert_eq!(small_writer.call(["INCR", "small"]).as_error(), None);
+            assert!(start.elapsed() < COMMIT_TIMEOUT);
+        }
+        assert_eq!(large_write.join().unwrap().as_error(), None);
+    });
+
+    let nodes = [cluster.find_nodes(Role::Storage), cluster.find_nodes(Role::Compute)].concat();
+    cluster.kill_nodes(&nodes);
+    for index in nodes {
+        let address = cluster.node(index).address.clone();
+        cluster.node_mut(index).set_flag("--advertise", address);
+        cluster.restart(index);
+    }
+    assert!(cluster.connect().call_until_success(["GET", "large"]).as_bytes() == Some(&value));
+}

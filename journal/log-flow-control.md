@@ -1,0 +1,41 @@
+# Flow control: a window per replica set, and timeouts that follow progress
+
+**Problem.** One limit of 64 MiB covered all uncommitted records of a compute node, and every record had 3 s to commit.
+
+- A 70 MiB record of a slot without a quorum blocked every write of the node, with no timeout.
+- Below 21 MB/s per owner, a full queue takes longer than 3 s. Overload then ended in `UNKNOWNOUTCOME`: with links of 4 MiB/s,
+  every client of `overload_slows_clients_down_without_errors` got it.
+- A storage node stopped all appends while its flush lagged, which looked like a dead disk to owners and the controller.
+
+## What to limit
+
+| Option | Why not, or why |
+|---|---|
+| The same limit per replica set | Fixes the first fault only. A stalled slot still blocks its set, and 64 MiB is still seconds of delay. |
+| A smaller fixed limit | No size suits both a 5 MB/s disk shared by 60 owners and a bulk load over a 1 ms round trip. |
+| Unprocessed bytes per link | Stalled slots cost nothing, since a replica processes their records by holding them. But a replica that is catching up also looks fast, so beside one slow replica the queue has no bound. That is the usual state under overload. |
+| **Uncommitted bytes per replica set, within what it commits in 100 ms** | The delay under overload is about 100 ms at any rate. The window doubles with each round trip from 256 KiB. |
+
+The rate is scaled down when commits take longer than 100 ms. Otherwise one slow batch, which commits the whole window
+at once, would grow the window at any latency.
+
+A slot with a large record, or whose records the replicas have but do not acknowledge, leaves the window. It is charged at most
+8 MiB of a second budget, and its own writes wait beyond that. The size of a record is unknown at admission, so the ninth
+concurrent record of 8 MiB or more in one set does make other slots wait. Some bound on memory has to.
+
+## When a record times out
+
+Acknowledgements carry the bytes that the replica has processed. That tells a record in a moving queue from one that was
+delivered and cannot commit, and only the second kind, or a silent link, counts towards the 3 s. The first design counted any
+fragment in transit as progress. A full disk refuses a large record after each transfer, so that write would have waited forever;
+a record that is sent again now earns no progress.
+
+## The storage node's throttle
+
+While the flush lags, appends get one more memtable, at a rate proportional to the square of what is left. A rate proportional to
+the remainder itself falls to 3 KB/s after 10 s; the square still gives 0.5 MB/s. Traffic of 5 MB/s is not delayed for 8 s.
+
+## Results in simulated time
+
+`cargo test -p tercet-log flow_control`: at three times the capacity of replicas that take 1, 10 or 100 MB/s, goodput is at least 95%,
+no record takes 0.5 s, and none times out.
