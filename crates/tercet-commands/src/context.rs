@@ -36,6 +36,8 @@ pub enum Outcome {
     /// A key was not resident, and no reply was written. Keys before it may have been changed, so
     /// satisfy [`CommandSpec::visit_requirements`] before executing a write of several keys.
     NotResident,
+    /// The command was executed, but its reply exceeded the writer's limit and was discarded.
+    ReplyTooLarge { length: usize },
 }
 
 /// A command to retry whenever one of `keys` changes. On timeout, reply with a null array.
@@ -158,10 +160,12 @@ impl CommandSpec {
 
 #[inline]
 fn finish_reply(result: CommandResult, reply: &mut ReplyWriter, reply_offset: usize) -> Outcome {
-    let Err(error) = result else {
+    if result.is_ok() && reply.get_discarded_length() == 0 {
         return Outcome::Succeeded;
-    };
+    }
+    let length = reply.get_offset() - reply_offset + reply.get_discarded_length();
     reply.buffer.truncate(reply_offset);
+    let Err(error) = result else { return Outcome::ReplyTooLarge { length } };
     if matches!(error, CommandError::NotResident) {
         return Outcome::NotResident;
     }

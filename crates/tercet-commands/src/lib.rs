@@ -14,6 +14,7 @@
 
 mod arguments;
 mod context;
+mod cost;
 mod documentation;
 mod error;
 mod events;
@@ -30,6 +31,7 @@ mod syntax;
 mod table;
 
 pub use context::{BlockRequest, Context, Outcome};
+pub use cost::MAX_INLINE_COST;
 pub use documentation::render_documentation;
 pub use error::{CommandError, CommandResult};
 pub use events::{EventClasses, EventSink, KeyspaceEvent};

@@ -2,6 +2,7 @@
 
 use tercet_resp::ReplyWriter;
 
+use crate::cost::Extent;
 use crate::flags::parse_flag_names;
 use crate::keys::{KeyLocator, KeySpec};
 use crate::residency::Residency;
@@ -40,6 +41,7 @@ pub struct CommandSpec {
     /// Whether argument 1 is the only key, which lets routing skip `key_specs`.
     pub(crate) has_single_key: bool,
     pub(crate) residency: Residency,
+    pub(crate) extent: Extent,
     /// Whether the command counts as a use of its keys.
     pub(crate) touches_keys: bool,
     /// Command tips, separated by spaces.
@@ -86,6 +88,7 @@ impl CommandSpec {
             key_specs: Vec::new(),
             has_single_key: false,
             residency: Residency::WholeKey,
+            extent: Extent::from_name(name),
             touches_keys: true,
             tips: "",
             difference: "",

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use tercet_log::Time;
 use tercet_resp::{Protocol, ReplyWriter};
 
+use crate::client_memory::{ALLOWANCE_BYTES, ClientMemory};
+use crate::node::Node;
 use crate::replication::read_time;
 use crate::statistics::Counter;
 
@@ -62,6 +64,12 @@ pub(crate) struct ClientActivity {
     pub transaction_bytes: Counter,
     pub input_bytes: Counter,
     pub output_bytes: Counter,
+    /// The total in both directions.
+    pub transferred_bytes: Counter,
+    /// The memory that closing the connection frees, or 0 while a command or commit is pending.
+    pub reclaimable_bytes: Counter,
+    pub has_overdraft: AtomicBool,
+    pub awaits_memory: AtomicBool,
 }
 
 /// Encoded push messages that the connection's task has not taken yet.
@@ -70,6 +78,8 @@ struct Mailbox {
     messages: Vec<u8>,
     /// The length last taken. Allocating it at once saves the copies of growing the buffer.
     expected_length: usize,
+    /// Rounded down, so that few messages change it.
+    charged_bytes: usize,
     protocol: Protocol,
 }
 
@@ -87,7 +97,9 @@ pub(crate) struct Client {
     pub subscription_count: AtomicUsize,
     mailbox: Mutex<Mailbox>,
     max_mailbox_bytes: usize,
+    memory: &'static ClientMemory,
     has_messages: AtomicBool,
+    are_messages_deferred: AtomicBool,
     is_input_closed: AtomicBool,
     is_close_requested: AtomicBool,
     is_killed: AtomicBool,
@@ -101,13 +113,15 @@ impl Client {
             return;
         }
         if mailbox.messages.len() > self.max_mailbox_bytes {
-            let (client, limit) = (self.endpoints.remote, self.max_mailbox_bytes);
-            tracing::warn!(%client, limit, "closing a connection that exceeds --max-push-buffer");
-            mailbox.messages = Vec::new();
-            return self.kill();
+            return self.kill_for_memory(self.empty_mailbox(mailbox).len(), "--max-push-buffer");
         }
         mailbox.messages.reserve(std::mem::take(&mut mailbox.expected_length));
         write(&mut ReplyWriter::new(&mut mailbox.messages, mailbox.protocol));
+        let bytes = mailbox.messages.len() / ALLOWANCE_BYTES * ALLOWANCE_BYTES;
+        if !self.memory.try_replace_charge(mailbox.charged_bytes, bytes, self.memory.limit_bytes) {
+            return self.kill_for_memory(self.empty_mailbox(mailbox).len(), "--max-client-memory");
+        }
+        mailbox.charged_bytes = bytes;
         if !self.has_messages.load(Relaxed) {
             self.has_messages.store(true, Release);
             self.waker.wake_by_ref();
@@ -116,13 +130,23 @@ impl Client {
 
     #[inline]
     pub fn has_messages(&self) -> bool {
-        self.has_messages.load(Acquire)
+        self.has_messages.load(Acquire) && !self.are_messages_deferred.load(Relaxed)
+    }
+
+    /// Makes [`Self::has_messages`] false. Only the connection's task may call it.
+    pub fn set_messages_deferred(&self, is_deferred: bool) {
+        self.are_messages_deferred.store(is_deferred, Relaxed);
     }
 
     pub fn take_messages(&self) -> Vec<u8> {
         let mut mailbox = self.mailbox.lock();
         self.has_messages.store(false, Relaxed);
         mailbox.expected_length = mailbox.messages.len().min(MAX_EXPECTED_MAILBOX_BYTES);
+        self.empty_mailbox(&mut mailbox)
+    }
+
+    fn empty_mailbox(&self, mailbox: &mut Mailbox) -> Vec<u8> {
+        self.memory.release_charge(std::mem::take(&mut mailbox.charged_bytes));
         std::mem::take(&mut mailbox.messages)
     }
 
@@ -180,6 +204,13 @@ impl Client {
         self.request_close();
     }
 
+    #[cold]
+    pub fn kill_for_memory(&self, held_bytes: usize, flag: &str) {
+        let client = self.endpoints.remote;
+        tracing::warn!(%client, held_bytes, "closing a connection that exceeds {flag}");
+        self.kill();
+    }
+
     #[inline]
     pub fn is_killed(&self) -> bool {
         self.is_killed.load(Acquire)
@@ -193,12 +224,7 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn register(
-        &self,
-        endpoints: Endpoints,
-        waker: Waker,
-        max_mailbox_bytes: usize,
-    ) -> Arc<Client> {
+    pub fn register(&self, node: &'static Node, endpoints: Endpoints, waker: Waker) -> Arc<Client> {
         let client = Arc::new(Client {
             id: self.last_id.fetch_add(1, Relaxed) + 1,
             endpoints,
@@ -210,8 +236,10 @@ impl Clients {
             subscriptions: Mutex::default(),
             subscription_count: AtomicUsize::new(0),
             mailbox: Mutex::default(),
-            max_mailbox_bytes,
+            max_mailbox_bytes: node.config.max_push_buffer.as_u64() as usize,
+            memory: &node.client_memory,
             has_messages: AtomicBool::new(false),
+            are_messages_deferred: AtomicBool::new(false),
             is_input_closed: AtomicBool::new(false),
             is_close_requested: AtomicBool::new(false),
             is_killed: AtomicBool::new(false),

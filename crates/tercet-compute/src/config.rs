@@ -41,6 +41,11 @@ pub struct ComputeConfig {
     #[arg(long, value_name = "SIZE", default_value = "32MiB")]
     pub max_push_buffer: ByteSize,
 
+    /// Total size of the requests, replies and messages that connections hold
+    /// [default: an eighth of --max-memory, at least 128MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub max_client_memory: Option<ByteSize>,
+
     /// PEM certificate chain; makes clients connect with TLS
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_certificate: Option<PathBuf>,

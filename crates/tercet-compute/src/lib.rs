@@ -6,6 +6,7 @@
 
 mod acl;
 mod address_space;
+mod client_memory;
 mod clients;
 mod commands;
 mod config;

@@ -14,6 +14,7 @@ use tercet_scripting::ScriptCache;
 
 use crate::ComputeConfig;
 use crate::acl::AclLog;
+use crate::client_memory::ClientMemory;
 use crate::clients::Clients;
 use crate::commands::{RunningScripts, TopologyReplies};
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
@@ -58,6 +59,7 @@ pub(crate) struct Node {
     /// When memory was first found exhausted, on the monotonic clock, or 0.
     memory_exhaustion_ns: CachePadded<AtomicU64>,
     pub clients: Clients,
+    pub client_memory: ClientMemory,
     pub bus: Bus,
     pub outbox: Outbox,
     pub script_cache: ScriptCache,
@@ -79,9 +81,10 @@ impl Node {
     ) -> anyhow::Result<&'static Self> {
         let metadata = MetadataCache::new(network.default_password(), &controller.get_topology())?;
         let node: &Self = Box::leak(Box::new(Self {
-            // The event loops, the maintenance thread and the offload threads.
-            statistics: Statistics::new(config.thread_count() * 2 + 1),
+            // The event loops and the maintenance thread.
+            statistics: Statistics::new(config.thread_count() + 1),
             slot_history: SlotHistory::new(&controller.get_topology(), ownership.node_id),
+            client_memory: ClientMemory::new(&config, &ownership),
             config,
             start_time: read_time(),
             network,

@@ -1,6 +1,7 @@
 //! The resources that the connections of one thread share, so that an idle connection holds none.
 
 use std::cell::{OnceCell, RefCell};
+use std::ops::Deref;
 use std::time::Duration;
 
 use corosensei::stack::DefaultStack;
@@ -8,6 +9,7 @@ use quanta::Instant;
 use tercet_net::threads::spawn_runtime;
 use tercet_scripting::Interpreter;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use crate::node::Node;
 use crate::slots::Prefetcher;
@@ -16,6 +18,8 @@ use crate::statistics::ThreadStatistics;
 /// How long one task may run before the other tasks of its thread get a turn.
 pub(crate) const TIME_SLICE: Duration = Duration::from_micros(200);
 
+/// For each event loop. Further expensive commands wait, and keep their slots locked.
+const MAX_OFFLOAD_THREADS: usize = 8;
 const INITIAL_BUFFER_BYTES: usize = 512;
 const MAX_POOLED_BUFFER_BYTES: usize = 256 << 10;
 const MAX_POOL_BYTES: usize = 8 << 20;
@@ -37,12 +41,14 @@ pub(crate) struct Worker {
     pub script_turn: tokio::sync::Mutex<()>,
     pub prefetcher: RefCell<Prefetcher>,
     buffer_pool: RefCell<BufferPool>,
-    thread_index: usize,
-    offload_thread: OnceCell<Option<Handle>>,
+    pub thread_index: usize,
+    idle_offload_threads: RefCell<Vec<Handle>>,
+    offload_permits: Semaphore,
 }
 
 impl Worker {
-    /// Returns the calling thread's worker. `thread_index` selects its statistics.
+    /// Returns the calling thread's worker. `thread_index` selects its statistics, which an
+    /// offload thread must not change.
     pub fn get_current(node: &'static Node, thread_index: usize) -> &'static Self {
         thread_local! {
             static WORKER: OnceCell<&'static Worker> = const { OnceCell::new() };
@@ -55,20 +61,24 @@ impl Worker {
             prefetcher: RefCell::default(),
             buffer_pool: RefCell::default(),
             thread_index,
-            offload_thread: OnceCell::new(),
+            idle_offload_threads: RefCell::default(),
+            offload_permits: Semaphore::new(MAX_OFFLOAD_THREADS),
         };
         WORKER.with(|worker| *worker.get_or_init(|| Box::leak(Box::new(create_worker()))))
     }
 
-    /// Starts the thread for this event loop's long commands on first use. Returns its runtime and
-    /// its `thread_index`, unless it cannot be started.
-    pub fn get_offload_thread(&self) -> Option<(&Handle, usize)> {
-        let runtime = self.offload_thread.get_or_init(|| {
+    /// Returns a thread that runs nothing else until the guard is dropped, unless none can be started.
+    pub async fn acquire_offload_thread(&self) -> Option<impl Deref<Target = Handle>> {
+        let permit = self.offload_permits.acquire().await.expect("the semaphore is never closed");
+        let thread = self.idle_offload_threads.borrow_mut().pop().or_else(|| {
             spawn_runtime(format!("offload-{}", self.thread_index))
                 .inspect_err(|error| tracing::warn!(%error, "cannot start an offload thread"))
                 .ok()
-        });
-        Some((runtime.as_ref()?, self.node.statistics.threads.len() - 1 - self.thread_index))
+        })?;
+        Some(scopeguard::guard(thread, move |thread| {
+            self.idle_offload_threads.borrow_mut().push(thread);
+            drop(permit);
+        }))
     }
 
     #[inline]

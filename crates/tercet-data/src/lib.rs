@@ -35,6 +35,7 @@ pub use transaction::{
 pub use value::list::{End, ListView};
 pub use value::map::{HashView, SetView};
 pub use value::prefetch::{MemberPrefetch, ScoreChange};
+pub use value::size::KeySize;
 pub use value::sorted_set::SortedSetView;
 pub use value::string::MAX_STRING_BYTES;
 pub use value::{MAX_PACKED_COUNT, ValueType, ValueView};

@@ -15,12 +15,37 @@ pub enum Protocol {
 pub struct ReplyWriter<'a> {
     pub buffer: &'a mut Vec<u8>,
     pub protocol: Protocol,
+    max_length: usize,
+    discarded_length: usize,
 }
 
 impl<'a> ReplyWriter<'a> {
     #[inline]
     pub fn new(buffer: &'a mut Vec<u8>, protocol: Protocol) -> Self {
-        Self { buffer, protocol }
+        Self { buffer, protocol, max_length: usize::MAX, discarded_length: 0 }
+    }
+
+    /// Discards the strings, doubles and array headers that would add more than `max_bytes` to the
+    /// buffer. The reply is invalid if [`Self::get_discarded_length`] is not 0.
+    #[inline]
+    pub fn with_limit(self, max_bytes: usize) -> Self {
+        Self { max_length: self.buffer.len().saturating_add(max_bytes), ..self }
+    }
+
+    #[inline]
+    pub fn get_discarded_length(&self) -> usize {
+        self.discarded_length
+    }
+
+    /// Whether a line of `length` bytes fits. Otherwise counts it and `get_header_length()`.
+    #[inline]
+    fn check_limit(&mut self, length: usize, get_header_length: impl FnOnce() -> usize) -> bool {
+        let fits = self.buffer.len() + length <= self.max_length;
+        if !fits {
+            std::hint::cold_path();
+            self.discarded_length += get_header_length() + length + 2;
+        }
+        fits
     }
 
     #[inline]
@@ -72,6 +97,9 @@ impl<'a> ReplyWriter<'a> {
     #[inline]
     pub fn write_bulk(&mut self, bytes: impl AsRef<[u8]>) {
         let bytes = bytes.as_ref();
+        if !self.check_limit(bytes.len(), || count_digits(bytes.len()) + 3) {
+            return;
+        }
         self.buffer.reserve(bytes.len() + 16);
         self.write_header(b'$', bytes.len());
         self.write_raw(bytes);
@@ -131,7 +159,11 @@ impl<'a> ReplyWriter<'a> {
     #[inline]
     pub fn write_double_text(&mut self, text: &str) {
         let text = text.as_bytes();
-        if self.is_resp3() { self.write_line(b',', text) } else { self.write_bulk(text) }
+        if !self.is_resp3() {
+            self.write_bulk(text);
+        } else if self.check_limit(text.len(), || 1) {
+            self.write_line(b',', text);
+        }
     }
 
     pub fn write_big_number(&mut self, digits: &[u8]) {
@@ -155,7 +187,9 @@ impl<'a> ReplyWriter<'a> {
 
     #[inline]
     pub fn write_array_header(&mut self, element_count: usize) {
-        self.write_header(b'*', element_count);
+        if self.check_limit(0, || count_digits(element_count) + 1) {
+            self.write_header(b'*', element_count);
+        }
     }
 
     #[inline]
@@ -216,5 +250,36 @@ impl<'a> ReplyWriter<'a> {
         };
         self.buffer.extend(text.iter().map(sanitize));
         self.write_raw(b"\r\n");
+    }
+}
+
+fn count_digits(value: usize) -> usize {
+    value.checked_ilog10().map_or(1, |exponent| exponent as usize + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limited_writer_measures_what_it_discards() {
+        let write_reply = |protocol, max_bytes| {
+            let mut buffer = b"earlier".to_vec();
+            let mut reply = ReplyWriter::new(&mut buffer, protocol).with_limit(max_bytes);
+            for length in [0, 9, 10, 1000, 12_345, 3] {
+                reply.write_array_header(length);
+                reply.write_bulk(vec![b'x'; length]);
+                reply.write_double(length as f64 / 8.0);
+            }
+            (reply.get_offset(), reply.get_discarded_length())
+        };
+        for protocol in [Protocol::Resp2, Protocol::Resp3] {
+            let (expected_length, _) = write_reply(protocol, usize::MAX);
+            for max_bytes in (0..14_000).step_by(7) {
+                let (length, discarded_length) = write_reply(protocol, max_bytes);
+                assert_eq!(length + discarded_length, expected_length);
+                assert!(length <= max_bytes + 32, "{length} bytes exceed {max_bytes}");
+            }
+        }
     }
 }

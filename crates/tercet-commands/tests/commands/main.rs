@@ -1,6 +1,7 @@
 //! Behaviour that the differential test cannot compare: time, randomness, limits and metadata.
 
 mod blocking;
+mod cost;
 mod expiry;
 mod limits;
 mod metadata;

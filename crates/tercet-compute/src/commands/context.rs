@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quanta::Instant;
 use tercet_commands::{
-    BlockRequest, CommandError, CommandResult, CommandSpec, Handler, Outcome, find_command,
+    BlockRequest, CommandError, CommandResult, CommandSpec, Handler, find_command,
 };
 use tercet_log::Slot;
 use tercet_resp::ReplyWriter;
@@ -95,6 +95,8 @@ impl ServerContext<'_> {
         let (offset, start) = self.start_call(spec, arguments);
         let result = match spec.handler {
             Handler::Server(command) => {
+                // INFO may follow reads in one transaction.
+                self.execution.flush_statistics();
                 self.execute_server_command(command, spec, arguments).await.map(|()| None)
             }
             _ if self.execution.get_slot().is_some() => {
@@ -102,6 +104,9 @@ impl ServerContext<'_> {
             }
             _ => self.execute_without_slot(spec, arguments).await.map(|()| None),
         };
+        if self.session.awaited_reply_bytes.is_some() {
+            return None;
+        }
         let block_request = result.unwrap_or_else(|error| {
             self.reply.buffer.truncate(offset);
             self.write_error(error);
@@ -139,32 +144,6 @@ impl ServerContext<'_> {
         }
         _ = spec.execute_without_slot(&mut self.reply, arguments);
         Ok(())
-    }
-
-    /// Executes a command on the attached slot. A failed fetch rolls the execution back.
-    pub(super) async fn execute_data_command(
-        &mut self,
-        spec: &'static CommandSpec,
-        arguments: &[&[u8]],
-    ) -> CommandResult<Option<Box<BlockRequest>>> {
-        loop {
-            let outcome = if self.execution.is_long_running(spec, arguments) {
-                Box::pin(self.execution.offload_command(spec, arguments, &mut self.reply)).await
-            } else {
-                self.execution.execute_command(spec, arguments, &mut self.reply)
-            };
-            let block_request = match outcome {
-                Outcome::Succeeded | Outcome::Failed => None,
-                Outcome::WouldBlock(request) => Some(request),
-                Outcome::NotResident => {
-                    let result = Box::pin(self.execution.fetch_under_lock(spec, arguments)).await;
-                    result.inspect_err(|_: &CommandError| self.execution.roll_back())?;
-                    continue;
-                }
-            };
-            self.session.track_keys(self.execution, spec, arguments);
-            return Ok(block_request);
-        }
     }
 
     /// Returns the offset of the reply and the start time.

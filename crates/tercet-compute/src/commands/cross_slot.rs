@@ -155,7 +155,7 @@ impl ServerContext<'_> {
             time_slice.yield_if_exhausted().await;
         }
         results.has_written |= self.execution.has_written();
-        results.dependencies.extend(self.execution.finish()?);
+        results.dependencies.extend(self.execution.finish_without_stalling().await?);
         result
     }
 

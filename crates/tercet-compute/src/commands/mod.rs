@@ -8,6 +8,7 @@ mod config;
 mod connection;
 mod context;
 mod cross_slot;
+mod data_command;
 mod diagnostics;
 mod fence;
 mod info;

@@ -16,7 +16,7 @@ use crate::worker::TimeSlice;
 #[derive(Default)]
 pub(crate) struct QueuedTransaction {
     pub(super) commands: Vec<OwnedCommand>,
-    size_bytes: u64,
+    pub size_bytes: u64,
     pub access: Access,
     pub scope: Option<SlotScope>,
     /// A command was rejected, so EXEC must fail.
@@ -28,6 +28,7 @@ pub(crate) struct Watches {
     flag: WatchFlag,
     /// The WATCH commands that added a key.
     commands: Vec<OwnedCommand>,
+    pub size_bytes: usize,
 }
 
 impl Watches {
@@ -117,7 +118,10 @@ impl ServerContext<'_> {
             has_new_key |= self.execution.get_observers().add_watch(key, &watches.flag);
         }
         if has_new_key {
-            watches.commands.push(OwnedCommand::new(spec, self.execution.get_slot(), arguments));
+            let command = OwnedCommand::new(spec, self.execution.get_slot(), arguments);
+            // The slot's observers hold each key too.
+            watches.size_bytes += 2 * command.get_size_bytes();
+            watches.commands.push(command);
         }
         self.reply.write_ok();
         Ok(())
@@ -220,6 +224,7 @@ impl ServerContext<'_> {
         let mut time_slice = TimeSlice::start();
         for command in commands {
             let (spec, arguments) = (command.spec, command.get_arguments());
+            self.execution.input = command.get_shared_input();
             let element_offset = self.reply.get_offset();
             match self.session.check_permissions(spec, &arguments, self.origin) {
                 Ok(()) => drop(self.execute_command(spec, &arguments).await),

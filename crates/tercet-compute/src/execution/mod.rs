@@ -1,6 +1,5 @@
 //! Turns the commands executed under one slot lock into one log record (I2).
 
-mod cost;
 mod offload;
 mod outbox;
 mod owned_command;
@@ -21,7 +20,7 @@ use tercet_log::{Lsn, Record, RecordKind, Slot};
 use tercet_resp::ReplyWriter;
 
 pub(crate) use self::outbox::{Message, Outbox, PublishScope};
-pub(crate) use self::owned_command::OwnedCommand;
+pub(crate) use self::owned_command::{OwnedCommand, SharedInput};
 pub(crate) use self::residency::MissingKeys;
 pub(crate) use self::waiter::{Waiter, WaiterState, check_waiter_requirements};
 use crate::clients::ClientId;
@@ -32,6 +31,8 @@ use crate::settings::Settings;
 use crate::slots::{LockedSlot, Observers};
 use crate::statistics::Total;
 use crate::worker::Worker;
+
+const KEY_TOTALS: [Total; 3] = [Total::KeyspaceHits, Total::KeyspaceMisses, Total::ExpiredKeys];
 
 /// The record that must commit before a reply is sent (I1).
 pub(crate) struct CommitDependency {
@@ -95,6 +96,13 @@ pub(crate) struct Execution {
     pub uses_committed_view: bool,
     /// The setting of CLIENT NO-TOUCH.
     pub is_no_touch: bool,
+    /// The length at which the next command's reply is discarded.
+    pub max_reply_bytes: usize,
+    /// Holds the next command's arguments, if they are large.
+    pub input: Option<Arc<SharedInput>>,
+    was_offloaded: bool,
+    /// Indexed like [`KEY_TOTALS`]. Added to the statistics on the execution's own thread.
+    key_counts: [usize; 3],
     is_serving_waiters: bool,
     is_rolled_back: bool,
     /// Set by FLUSHALL. The message is sent last, so that it follows the replies of earlier reads.
@@ -131,6 +139,10 @@ impl Execution {
             messages: Vec::new(),
             uses_committed_view: false,
             is_no_touch: false,
+            max_reply_bytes: usize::MAX,
+            input: None,
+            was_offloaded: false,
+            key_counts: [0; 3],
             is_serving_waiters: false,
             is_rolled_back: false,
             invalidates_all_caches: false,
@@ -203,7 +215,8 @@ impl Execution {
             && spec.get_keys(arguments).all(|key| table.can_read_committed(key, self.now_ms));
         let (uses_committed_view, is_retry) = (self.uses_committed_view, self.is_serving_waiters);
         self.flags |= spec.flags;
-        let (statistics, is_no_touch) = (self.worker.statistics, self.is_no_touch);
+        let (max_reply_bytes, is_no_touch) = (self.max_reply_bytes, self.is_no_touch);
+        let mut lookup_counts = (0, 0);
         let log = &self.locked_slot.as_ref().expect("a slot is attached").log;
         let wall_clock_ms =
             (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
@@ -213,17 +226,20 @@ impl Execution {
             if uses_committed_view {
                 transaction.use_committed_view();
             }
-            let mut context =
-                Context::new(transaction, ReplyWriter::new(reply.buffer, reply.protocol));
+            let mut context = Context::new(
+                transaction,
+                ReplyWriter::new(reply.buffer, reply.protocol).with_limit(max_reply_bytes),
+            );
             (context.events, context.wall_clock_ms) = (events, wall_clock_ms);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);
-            if !spec.is_write() {
-                statistics.add(Total::KeyspaceHits, transaction.hit_count());
-                statistics.add(Total::KeyspaceMisses, transaction.miss_count());
+            if !spec.is_write() && !matches!(outcome, Outcome::ReplyTooLarge { .. }) {
+                lookup_counts = (transaction.hit_count(), transaction.miss_count());
             }
             (outcome, transaction.take_missed_key())
         });
+        self.key_counts[0] += lookup_counts.0;
+        self.key_counts[1] += lookup_counts.1;
         outcome
     }
 
@@ -271,7 +287,7 @@ impl Execution {
             transaction.enable_events();
         }
         let result = action(&mut transaction, self.events.as_mut(), owned.observers.as_deref_mut());
-        self.worker.statistics.add(Total::ExpiredKeys, transaction.expired_key_count());
+        self.key_counts[2] += transaction.expired_key_count();
         if let Some(sink) = &mut self.events {
             sink.collect_events(&mut transaction);
             Message::convert_events(sink, &mut self.messages);
@@ -383,6 +399,15 @@ impl Execution {
     }
 
     #[inline]
+    pub fn flush_statistics(&mut self) {
+        for (total, count) in KEY_TOTALS.into_iter().zip(std::mem::take(&mut self.key_counts)) {
+            if count > 0 {
+                self.worker.statistics.add(total, count);
+            }
+        }
+    }
+
+    #[inline]
     fn find_dependency(&self, is_write: bool) -> Option<CommitDependency> {
         let log = &self.locked_slot.as_ref()?.log;
         let lsn = log.last_lsn();
@@ -395,6 +420,7 @@ impl Drop for Execution {
     fn drop(&mut self) {
         assert!(self.effects.is_empty() || std::thread::panicking(), "changes were not logged");
         self.worker.recycle_buffer(std::mem::take(&mut self.effects));
+        self.flush_statistics();
         if self.invalidates_all_caches {
             self.worker.node.slots.tracking.invalidate_all_caches();
         }

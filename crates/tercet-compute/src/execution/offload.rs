@@ -1,17 +1,16 @@
-//! Runs commands that would take milliseconds on a second thread, so that they delay only their own
-//! slot. Handlers cannot be interrupted, so the cost is estimated beforehand.
+//! Runs expensive commands on other threads, so that they delay only their own slot.
 
 use std::mem::take;
 
-use tercet_commands::{CommandResult, CommandSpec, Outcome};
+use tercet_commands::{CommandResult, CommandSpec, MAX_INLINE_COST, Outcome};
 use tercet_resp::ReplyWriter;
 
 use super::{CommitDependency, Execution, OwnedCommand};
 use crate::slots::LockedSlot;
 use crate::worker::Worker;
 
-/// Copying and checksumming a record of this size takes about half a millisecond.
-const MIN_OFFLOADED_RECORD_BYTES: usize = 1 << 20;
+/// In units of [`MAX_INLINE_COST`], for executing one blocked command and waking its connection.
+const WAITER_COST: usize = 1024;
 
 impl Execution {
     /// Call before yielding the thread.
@@ -19,14 +18,34 @@ impl Execution {
         self.locked_slot.as_ref().map(LockedSlot::prepare_suspension);
     }
 
-    /// [`Self::execute_command`] on the worker's offload thread. The slot stays locked.
+    /// [`CommandSpec::estimate_cost`], plus the cost of serving the commands that this may unblock.
+    #[inline]
+    pub fn estimate_cost(&self, spec: &CommandSpec, arguments: &[&[u8]]) -> usize {
+        let locked = self.locked_slot.as_ref().expect("a slot is attached");
+        let cost = spec.estimate_cost(&locked.table, self.now_ms, arguments);
+        let Some(observers) = locked.observers.as_ref().filter(|_| spec.is_write()) else {
+            return cost;
+        };
+        let waiter_count: usize =
+            spec.get_keys(arguments).map(|key| observers.count_waiters(key)).sum();
+        // Each waiter gets a copy of a stream's entry, and a push serves one for each element.
+        cost.saturating_add(match spec.group {
+            "stream" => waiter_count.saturating_mul(cost.max(WAITER_COST)),
+            "list" | "sorted-set" if !spec.name.ends_with("store") => {
+                waiter_count.min(arguments.len()) * WAITER_COST
+            }
+            _ => waiter_count * WAITER_COST,
+        })
+    }
+
+    /// [`Self::execute_command`] on an offload thread. The slot stays locked.
     pub async fn offload_command(
         &mut self,
         spec: &'static CommandSpec,
         arguments: &[&[u8]],
         reply: &mut ReplyWriter<'_>,
     ) -> Outcome {
-        let command = OwnedCommand::new(spec, None, arguments);
+        let command = OwnedCommand::from_input(spec, None, arguments, self.input.as_ref());
         let (mut buffer, protocol) = (take(reply.buffer), reply.protocol);
         let execute = move |execution: &mut Self| {
             let reply = &mut ReplyWriter::new(&mut buffer, protocol);
@@ -34,12 +53,16 @@ impl Execution {
         };
         let outcome;
         (outcome, *reply.buffer) = self.run_offloaded(execute).await;
+        self.was_offloaded = true;
         outcome
     }
 
-    /// [`Self::finish`], on the offload thread if the record is large.
+    /// [`Self::finish`], on an offload thread if the record is large or may unblock many commands.
     pub async fn finish_without_stalling(&mut self) -> CommandResult<Option<CommitDependency>> {
-        if self.effects.len() < MIN_OFFLOADED_RECORD_BYTES {
+        let may_serve_waiters = self.was_offloaded
+            && self.has_written()
+            && self.locked_slot.as_ref().is_some_and(|locked| locked.observers.is_some());
+        if self.effects.len() <= MAX_INLINE_COST && !may_serve_waiters {
             return self.finish();
         }
         Box::pin(self.run_offloaded(Self::finish)).await
@@ -49,12 +72,11 @@ impl Execution {
         &mut self,
         action: impl FnOnce(&mut Self) -> R + Send + 'static,
     ) -> R {
-        let Some((runtime, thread_index)) = self.worker.get_offload_thread() else {
-            return action(self);
-        };
         self.prepare_suspension();
+        let Some(thread) = self.worker.acquire_offload_thread().await else { return action(self) };
         let (node, transfer, now) = (self.worker.node, self.take_transfer(), self.now);
-        let task = runtime.spawn(async move {
+        let thread_index = self.worker.thread_index;
+        let task = thread.spawn(async move {
             let worker = Worker::get_current(node, thread_index);
             let mut execution =
                 Execution::new(worker, None, &node.metadata.get_current().settings, now);
@@ -71,14 +93,14 @@ impl Execution {
     /// which may belong to another thread.
     fn take_transfer(&mut self) -> impl FnOnce(&mut Self) + Send + use<> {
         let slot_state = (self.locked_slot.take(), self.now_ms, self.uses_committed_view);
-        let client_state = (self.writer, self.is_no_touch);
+        let client_state = (self.writer, self.is_no_touch, self.max_reply_bytes);
         let changes = (take(&mut self.effects), self.flags, self.missed_key.take());
-        let notifications = (self.events.take(), take(&mut self.messages));
+        let results = (self.events.take(), take(&mut self.messages), take(&mut self.key_counts));
         move |target| {
             (target.locked_slot, target.now_ms, target.uses_committed_view) = slot_state;
-            (target.writer, target.is_no_touch) = client_state;
+            (target.writer, target.is_no_touch, target.max_reply_bytes) = client_state;
             (target.effects, target.flags, target.missed_key) = changes;
-            (target.events, target.messages) = notifications;
+            (target.events, target.messages, target.key_counts) = results;
         }
     }
 }

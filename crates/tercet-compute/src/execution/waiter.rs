@@ -13,6 +13,7 @@ use tercet_data::Residency;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::{CommitDependency, Execution, OwnedCommand};
+use crate::client_memory::ALLOWANCE_BYTES;
 use crate::clients::{BlockState, Client};
 use crate::slots::{Access, LockedSlot};
 
@@ -22,8 +23,8 @@ pub(crate) enum WaiterState {
         reply: Vec<u8>,
         dependency: Option<CommitDependency>,
     },
-    /// The connection must execute the command again itself, because the slot has moved, or a stream
-    /// has expired while another is not resident.
+    /// The connection must execute the command again itself, because the slot has moved, a stream has
+    /// expired while another is not resident, or the reply of a read is large.
     RetryRequested,
     Finished,
 }
@@ -129,13 +130,16 @@ impl Execution {
         let writer = &mut ReplyWriter::new(&mut reply, waiter.protocol);
         let arguments = waiter.command.get_arguments();
         self.writer = Some(waiter.client.id);
+        // A read loses nothing by a retry, which reserves memory for its reply.
+        self.max_reply_bytes =
+            if waiter.command.spec.is_pure_read() { ALLOWANCE_BYTES } else { usize::MAX };
         let outcome = self.execute_command(waiter.command.spec, &arguments, writer);
         let dependency = self.append_record(ready_keys);
         *state = match outcome {
             Outcome::WouldBlock(_) => return false,
             // Only an expiry skips the fetch, and it enables no pop.
             Outcome::NotResident if !waiter.is_stream_read() => return false,
-            Outcome::NotResident => WaiterState::RetryRequested,
+            Outcome::NotResident | Outcome::ReplyTooLarge { .. } => WaiterState::RetryRequested,
             Outcome::Succeeded | Outcome::Failed => WaiterState::Served { reply, dependency },
         };
         waiter.client.block_state.store(BlockState::NotBlocked);

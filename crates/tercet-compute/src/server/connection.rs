@@ -46,6 +46,9 @@ impl Connection {
             // A refusal must cover input whose readiness event the reactor has not collected yet.
             self.transport.add_readiness(EventFlags::IN);
         }
+        if !self.transport.may_have_input() || !self.session.poll_input_space() {
+            return Ok(0);
+        }
         let length = self.transport.receive(buffer)?;
         if length == Some(0) {
             self.session.handle_end_of_input();
@@ -55,6 +58,13 @@ impl Connection {
 
     #[inline]
     pub fn finish_turn(&mut self, input: &[u8]) -> io::Result<TurnEnd> {
+        let turn_end = self.execute_and_send(input);
+        self.session.update_memory_account();
+        turn_end
+    }
+
+    #[inline]
+    fn execute_and_send(&mut self, input: &[u8]) -> io::Result<TurnEnd> {
         let session = &mut self.session;
         session.advance(input);
         let output = match session.get_output() {
@@ -75,10 +85,11 @@ impl Connection {
             return Ok(TurnEnd::Yield);
         }
         if session.accepts_input() {
-            if self.transport.may_have_input() {
+            if !self.transport.may_have_input() {
+                session.handle_input_drained();
+            } else if session.poll_input_space() {
                 return Ok(TurnEnd::Yield);
             }
-            session.handle_input_drained();
         }
         Ok(TurnEnd::Wait)
     }

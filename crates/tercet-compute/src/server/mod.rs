@@ -27,6 +27,7 @@ use self::reactor::Reactor;
 use self::transport::Transport;
 use self::wake_queue::WakeQueue;
 use crate::ComputeConfig;
+use crate::client_memory::close_stalled_connections;
 use crate::clients::Endpoints;
 use crate::event_loops::EventLoops;
 use crate::node::Node;
@@ -114,6 +115,7 @@ impl ClientListener {
             .map(|index| spawn_reactor(worker.node, index, &event_loops))
             .collect::<io::Result<_>>()
             .expect("the kernel creates an epoll instance for each event loop");
+        tokio::task::spawn_local(close_stalled_connections(worker.node));
         loop {
             // A new registration, because the runtime never clears the readiness of a shutdown.
             let listener =

@@ -1,5 +1,6 @@
 //! Validates each request, and executes it at once if nothing needs waiting for.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use quanta::Instant;
@@ -13,7 +14,7 @@ use tercet_resp::Protocol;
 use super::replies::ReplyQueue;
 use super::{SessionState, SlotScope};
 use crate::commands::{Origin, make_abort_error, queue_command};
-use crate::execution::{OwnedCommand, PublishScope};
+use crate::execution::{OwnedCommand, PublishScope, SharedInput};
 use crate::replication::ClockReading;
 use crate::slots::{Access, LockedSlot};
 
@@ -33,6 +34,10 @@ pub(super) struct Batch {
     /// The previous command's slot. If two event loops alternated on a hot slot, each command would
     /// fetch its cache lines from the other core. Must be cleared before any other slot is locked.
     pub retained_slot: Option<LockedSlot>,
+    /// Holds the requests, if they are large.
+    pub input: Option<Arc<SharedInput>>,
+    /// A command that costs more, or whose reply is longer, becomes an operation.
+    pub max_cost: usize,
 }
 
 impl Batch {
@@ -85,7 +90,10 @@ impl Batch {
             }
             (Handler::Server(Exec | Discard | Multi | Watch | Quit | Reset), _) => {}
             _ if state.transaction.is_some() => {
-                queue_command(state, OwnedCommand::new(spec, slot, arguments))?;
+                queue_command(
+                    state,
+                    OwnedCommand::from_input(spec, slot, arguments, self.input.as_ref()),
+                )?;
                 let offset = replies.get_offset();
                 replies.get_writer(state.protocol).write_raw(b"+QUEUED\r\n");
                 replies.finish_reply(offset, None, state.finish_command());
@@ -110,7 +118,12 @@ impl Batch {
             }
             _ => {}
         }
-        Ok(Dispatch::Operation(OwnedCommand::new(spec, slot, arguments)))
+        Ok(Dispatch::Operation(OwnedCommand::from_input(
+            spec,
+            slot,
+            arguments,
+            self.input.as_ref(),
+        )))
     }
 
     /// Returns the command's slot.
@@ -207,10 +220,13 @@ impl Batch {
         execution.attach_slot(locked, self.now);
         let offset = replies.get_offset();
         let mut reply = replies.get_writer(state.protocol);
-        if execution.is_long_running(spec, arguments)
-            || matches!(
+        if spec.is_pure_read() {
+            execution.max_reply_bytes = self.max_cost;
+        }
+        if execution.estimate_cost(spec, arguments) > self.max_cost
+            || !matches!(
                 execution.execute_command(spec, arguments, &mut reply),
-                Outcome::NotResident | Outcome::WouldBlock(_)
+                Outcome::Succeeded | Outcome::Failed
             )
         {
             // At most an expiry or a new stream consumer is logged, on which the retry will depend.

@@ -8,25 +8,31 @@
 
 mod blocking;
 mod dispatch;
+mod memory_account;
 mod operation;
 mod parking;
 mod refusals;
 mod replies;
 mod state;
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use quanta::Instant;
+use tercet_commands::MAX_INLINE_COST;
 use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Limits, Protocol, RequestParser};
 
 use self::dispatch::{Batch, Dispatch};
+use self::memory_account::MemoryAccount;
 use self::operation::{Completion, Operation};
 pub(crate) use self::refusals::SlotScope;
 use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
+use crate::client_memory::ALLOWANCE_BYTES;
 use crate::clients::{Client, Endpoints};
+use crate::execution::SharedInput;
 use crate::replication::{ClockReading, read_clocks};
 use crate::statistics::Total;
 use crate::worker::{TIME_SLICE, Worker};
@@ -53,6 +59,7 @@ pub(crate) struct Session {
     state: Option<Box<SessionState>>,
     operation: Option<Operation>,
     replies: ReplyQueue,
+    memory_account: Rc<MemoryAccount>,
     sent_bytes: u64,
     parser: RequestParser,
     /// Input that was not executed in the turn that read it.
@@ -68,8 +75,7 @@ pub(crate) struct Session {
 impl Session {
     /// `waker` must schedule a call of [`Self::advance`].
     pub fn new(worker: &'static Worker, endpoints: Endpoints, waker: Waker) -> Self {
-        let max_mailbox_bytes = worker.node.config.max_push_buffer.as_u64() as usize;
-        let client = worker.node.clients.register(endpoints, waker, max_mailbox_bytes);
+        let client = worker.node.clients.register(worker.node, endpoints, waker);
         worker.statistics.add(Total::AcceptedConnections, 1);
         let state = Box::new(SessionState::new(worker, client.clone()));
         Self {
@@ -77,6 +83,7 @@ impl Session {
             client,
             parser: RequestParser::new(get_request_limits(&state)),
             arrival: state.arrival,
+            memory_account: state.memory_account.clone(),
             state: Some(state),
             operation: None,
             replies: ReplyQueue::new(worker),
@@ -92,6 +99,7 @@ impl Session {
     #[inline]
     pub fn queue_state(&self, queue: &mut PrefetchQueue) {
         queue.push_value(&*self.client);
+        queue.push_value(&*self.memory_account);
         self.state.as_deref().inspect(|&state| queue.push_value(state));
         self.replies.queue_replies(queue);
     }
@@ -128,6 +136,7 @@ impl Session {
         self.worker.statistics.add(Total::Reads, 1);
         self.worker.statistics.add(Total::InputBytes, received.len());
         self.client.activity.input_bytes.add(received.len() as u64);
+        self.client.activity.transferred_bytes.add(received.len() as u64);
         self.arrival
     }
 
@@ -137,7 +146,7 @@ impl Session {
         self.replies.start_batch();
         self.poll_operation();
         if self.input.is_empty() {
-            let consumed_length = self.execute_batch(received, now);
+            let consumed_length = self.execute_batch(received, None, now);
             self.input.extend_from_slice(&received[consumed_length..]);
         } else {
             self.execute_buffered_input(received, now);
@@ -156,8 +165,24 @@ impl Session {
 
     fn execute_buffered_input(&mut self, received: &[u8], now: Option<ClockReading>) {
         let mut input = std::mem::take(&mut self.input);
+        let required_length = self.input_offset + self.parser.get_required_length();
+        if required_length > MAX_INLINE_COST.max(input.capacity()) {
+            // Growing by steps would copy a large argument. Untouched pages take no memory.
+            input.reserve((required_length + READ_AHEAD_BYTES).saturating_sub(input.len()));
+        }
         input.extend_from_slice(received);
-        self.input_offset += self.execute_batch(&input[self.input_offset..], now);
+        if input.len() <= MAX_INLINE_COST {
+            self.input_offset += self.execute_batch(&input[self.input_offset..], None, now);
+        } else {
+            let mut shared = Arc::new(SharedInput { bytes: input, slots: &self.worker.node.slots });
+            self.input_offset +=
+                self.execute_batch(&shared.bytes[self.input_offset..], Some(&shared), now);
+            let Some(unshared) = Arc::get_mut(&mut shared) else {
+                self.input = shared.bytes[std::mem::take(&mut self.input_offset)..].to_vec();
+                return;
+            };
+            input = std::mem::take(&mut unshared.bytes);
+        }
         if self.input_offset * 2 < input.len() {
             self.input = input;
         } else {
@@ -168,14 +193,27 @@ impl Session {
 
     /// Returns the length of the requests that it consumed.
     #[inline]
-    fn execute_batch(&mut self, input: &[u8], now: Option<ClockReading>) -> usize {
+    fn execute_batch(
+        &mut self,
+        input: &[u8],
+        shared_input: Option<&Arc<SharedInput>>,
+        now: Option<ClockReading>,
+    ) -> usize {
         if input.is_empty() {
             return 0;
         }
         let start = Instant::now();
         let now = now.unwrap_or_else(read_clocks);
-        let mut batch =
-            Batch { now, arrival: self.arrival, command_start: start, retained_slot: None };
+        let max_cost =
+            if self.replies.is_memory_constrained() { ALLOWANCE_BYTES } else { MAX_INLINE_COST };
+        let mut batch = Batch {
+            now,
+            arrival: self.arrival,
+            command_start: start,
+            retained_slot: None,
+            input: shared_input.cloned(),
+            max_cost,
+        };
         let mut offset = 0;
         self.batch_end = loop {
             if offset == input.len() {
@@ -221,6 +259,8 @@ impl Session {
                         std::mem::take(&mut self.replies.has_unknown_outcome);
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     state.operation_scope.inspect(|&scope| self.replies.record_execution(scope));
+                    self.memory_account
+                        .set_operation_bytes(command.get_size_bytes() + state.get_retained_bytes());
                     self.operation = Some(operation::start(state, command, now));
                     self.poll_operation();
                     batch.command_start = Instant::now();
@@ -250,9 +290,8 @@ impl Session {
             self.replies.append_buffer(self.client.take_messages());
         }
         let is_suppressed = state.finish_command() && !is_push;
-        let offset = self.replies.get_offset();
-        self.replies.append_buffer(reply);
-        self.replies.finish_reply(offset, dependency, is_suppressed);
+        self.replies.append_reply(reply, dependency, is_suppressed);
+        self.memory_account.set_operation_bytes(0);
         self.parser.set_limits(get_request_limits(&state));
         self.state = Some(state);
         self.apply_late_refusals();
@@ -279,6 +318,28 @@ impl Session {
     #[inline]
     pub fn is_killed(&self) -> bool {
         self.client.is_killed()
+    }
+
+    /// Whether there is memory for more input. Otherwise the session is woken when there is.
+    #[inline]
+    pub fn poll_input_space(&self) -> bool {
+        self.input.len() + self.get_retained_bytes() <= ALLOWANCE_BYTES
+            || self.memory_account.poll_input_space()
+    }
+
+    #[inline]
+    fn get_retained_bytes(&self) -> usize {
+        self.state.as_ref().map_or(0, |state| state.get_retained_bytes())
+    }
+
+    /// Call at the end of each turn, when the output that the socket accepts has been sent.
+    #[inline]
+    pub fn update_memory_account(&self) {
+        let bytes = self.input.len() + self.get_retained_bytes() + self.replies.get_held_length();
+        self.memory_account.update(bytes, || {
+            let waits_for_node = self.operation.is_some() || self.replies.has_pending_commits();
+            !waits_for_node || !self.get_output().is_empty() || self.client.is_blocked()
+        });
     }
 
     #[inline]
@@ -329,6 +390,7 @@ impl Session {
         self.worker.statistics.add(Total::Writes, 1);
         self.worker.statistics.add(Total::OutputBytes, length);
         self.sent_bytes += length as u64;
+        self.client.activity.transferred_bytes.add(length as u64);
         self.replies.consume_output(length);
         self.client.activity.output_bytes.set(self.replies.get_unsent_length() as u64);
     }
@@ -385,6 +447,7 @@ impl Session {
         state.release_registrations().await;
         self.worker.node.clients.unregister(self.client.id);
         self.worker.recycle_buffer(std::mem::take(&mut self.input));
+        self.worker.recycle_buffer(self.client.take_messages());
     }
 
     #[inline]

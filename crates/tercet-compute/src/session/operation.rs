@@ -64,6 +64,7 @@ async fn run_command(
     let mut restart_count = 0;
     loop {
         let mut execution = state.create_execution(now, state.may_read_committed(spec));
+        execution.input = command.get_shared_input();
         let mut context = ServerContext {
             node: state.node,
             reply: ReplyWriter::new(reply, state.protocol),
@@ -87,6 +88,12 @@ async fn run_command(
             execution.finish()?;
             reply.clear();
             Box::pin(state.fetch_keys(slot, *keys)).await?;
+            continue;
+        }
+        if let Some(bytes) = state.awaited_reply_bytes.take() {
+            execution.finish()?;
+            reply.clear();
+            Box::pin(state.wait_for_reply_memory(bytes)).await?;
             continue;
         }
         let Some((request, duration)) = block_request else {
@@ -124,12 +131,10 @@ async fn finish_execution(
     reply: &mut Vec<u8>,
 ) -> CommandResult<Option<CommitDependency>> {
     let slot = execution.get_slot();
-    // Between an unlock on another thread and the reply, an invalidation could overtake that reply.
-    let result = if state.tracking.is_some() {
-        execution.finish()
-    } else {
-        execution.finish_without_stalling().await
-    };
+    // An invalidation that another thread causes meanwhile must not overtake the reply.
+    state.client.set_messages_deferred(state.tracking.is_some());
+    let result = execution.finish_without_stalling().await;
+    state.client.set_messages_deferred(false);
     if execution.side_effects.is_empty() {
         return result;
     }

@@ -10,6 +10,7 @@ use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::SlotScope;
+use crate::client_memory::ALLOWANCE_BYTES;
 use crate::execution::CommitDependency;
 use crate::replication::CommitError;
 use crate::statistics::Total;
@@ -23,6 +24,8 @@ const MAX_PREFETCHED_BYTES: usize = 1 << 10;
 const MIN_COMPACTION_BYTES: usize = 16 << 10;
 /// Up to this many sent bytes stay in the buffer, to save moving the rest of a large reply.
 const MAX_RETAINED_SENT_BYTES: usize = 2 << 20;
+/// More output than this is never copied or moved, which would block the event loop.
+const MAX_COPIED_BYTES: usize = 2 << 20;
 /// Bounds the share of the node's uncommitted records that one connection has.
 const MAX_PENDING_COUNT: usize = 4096;
 const RETAINED_PENDING_CAPACITY: usize = 16;
@@ -42,6 +45,8 @@ pub(super) struct ReplyQueue {
     sent_length: usize,
     batch_offset: usize,
     pending: VecDeque<PendingReply>,
+    /// A large reply that replaces `buffer` once that has been sent.
+    deferred: Option<Box<(Vec<u8>, Option<CommitDependency>)>>,
     next_sequence_number: u64,
     /// The pending replies of commands that wrote nothing.
     pending_read_count: usize,
@@ -61,6 +66,7 @@ impl ReplyQueue {
             sent_length: 0,
             batch_offset: 0,
             pending: VecDeque::new(),
+            deferred: None,
             next_sequence_number: 0,
             pending_read_count: 0,
             last_executions: BTreeMap::new(),
@@ -102,6 +108,24 @@ impl ReplyQueue {
         self.worker.recycle_buffer(encoded);
     }
 
+    /// Adds the reply of an operation.
+    pub fn append_reply(
+        &mut self,
+        mut encoded: Vec<u8>,
+        dependency: Option<CommitDependency>,
+        is_suppressed: bool,
+    ) {
+        if is_suppressed {
+            self.worker.recycle_buffer(std::mem::take(&mut encoded));
+        } else if encoded.len() > MAX_COPIED_BYTES && !self.is_empty() {
+            self.deferred = Some(Box::new((encoded, dependency)));
+            return;
+        }
+        let offset = self.get_offset();
+        self.append_buffer(encoded);
+        self.finish_reply(offset, dependency, false);
+    }
+
     /// Ends the reply that starts at `offset`.
     #[inline]
     pub fn finish_reply(
@@ -141,7 +165,7 @@ impl ReplyQueue {
     pub fn queue_replies(&self, queue: &mut PrefetchQueue) {
         if let (replies @ [_, ..], _) = self.pending.as_slices() {
             queue.push_value(&replies[..replies.len().min(RETAINED_PENDING_CAPACITY)]);
-            let length = self.get_unsent_length().min(MAX_PREFETCHED_BYTES);
+            let length = (self.buffer.len() - self.sent_length).min(MAX_PREFETCHED_BYTES);
             queue.push_value(&self.buffer[self.sent_length..][..length]);
         }
     }
@@ -263,10 +287,13 @@ impl ReplyQueue {
     #[inline]
     pub fn consume_output(&mut self, length: usize) {
         self.sent_length += length;
-        if self.is_empty() {
+        if self.pending.is_empty() && self.sent_length == self.buffer.len() {
             (self.sent_length, self.batch_offset) = (0, 0);
             self.worker.recycle_buffer(std::mem::take(&mut self.buffer));
             self.pending.shrink_to(RETAINED_PENDING_CAPACITY);
+            if let Some(deferred) = self.deferred.take() {
+                self.append_reply(deferred.0, deferred.1, false);
+            }
         } else if self.sent_length >= self.get_compaction_threshold() {
             self.remove_sent_bytes();
         }
@@ -275,12 +302,20 @@ impl ReplyQueue {
     #[inline]
     fn get_compaction_threshold(&self) -> usize {
         let unsent_length = self.get_unsent_length();
+        if unsent_length > MAX_COPIED_BYTES {
+            return usize::MAX;
+        }
         (16 * unsent_length).clamp(MIN_COMPACTION_BYTES, MAX_RETAINED_SENT_BYTES).max(unsent_length)
     }
 
     fn remove_sent_bytes(&mut self) {
         let length = std::mem::take(&mut self.sent_length);
-        self.buffer.drain(..length);
+        if length > MAX_COPIED_BYTES * 2 {
+            let unsent_bytes = self.buffer[length..].to_vec();
+            self.worker.recycle_buffer(std::mem::replace(&mut self.buffer, unsent_bytes));
+        } else {
+            self.buffer.drain(..length);
+        }
         self.batch_offset = self.batch_offset.saturating_sub(length);
         for reply in &mut self.pending {
             reply.range = reply.range.start - length..reply.range.end - length;
@@ -290,7 +325,17 @@ impl ReplyQueue {
 
     #[inline]
     pub fn get_unsent_length(&self) -> usize {
-        self.buffer.len() - self.sent_length
+        self.get_held_length() - self.sent_length
+    }
+
+    #[inline]
+    pub fn get_held_length(&self) -> usize {
+        self.buffer.len() + self.deferred.as_ref().map_or(0, |deferred| deferred.0.len())
+    }
+
+    #[inline]
+    pub fn is_memory_constrained(&self) -> bool {
+        self.worker.node.client_memory.is_constrained()
     }
 
     #[inline]
@@ -305,12 +350,26 @@ impl ReplyQueue {
 
     #[inline]
     pub fn is_buffer_full(&self) -> bool {
-        self.get_unsent_length() as u64 > self.worker.node.config.max_reply_buffer.as_u64()
+        let (length, unsent_length) = (self.get_held_length(), self.get_unsent_length());
+        // The sent part of a long buffer is held too, until the rest is short enough to move.
+        let length = if unsent_length > MAX_COPIED_BYTES { length } else { unsent_length };
+        length as u64 > self.worker.node.config.max_reply_buffer.as_u64()
+            || self.deferred.is_some()
+            || (length > ALLOWANCE_BYTES && self.is_memory_constrained())
     }
 
     /// Whether further commands must wait.
     #[inline]
     pub fn is_full(&self) -> bool {
         self.pending.len() >= MAX_PENDING_COUNT || self.is_buffer_full()
+    }
+}
+
+impl Drop for ReplyQueue {
+    fn drop(&mut self) {
+        self.worker.recycle_buffer(std::mem::take(&mut self.buffer));
+        if let Some(deferred) = self.deferred.take() {
+            self.worker.recycle_buffer(deferred.0);
+        }
     }
 }

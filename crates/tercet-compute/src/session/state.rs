@@ -1,5 +1,6 @@
 //! What a connection's commands can read and change.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Ha
 use tercet_log::Slot;
 use tercet_resp::{Protocol, ReplyWriter};
 
+use super::memory_account::MemoryAccount;
 use super::refusals::{Refusals, SlotScope};
 use crate::acl::User;
 use crate::clients::Client;
@@ -52,7 +54,10 @@ pub(crate) struct SessionState {
     /// A clock reading taken after the current operation's request arrived.
     pub arrival: ClockReading,
     pub(super) refusals: Refusals,
-    pub(super) operation_scope: Option<SlotScope>,
+    pub operation_scope: Option<SlotScope>,
+    pub memory_account: Rc<MemoryAccount>,
+    /// Set if the operation stopped before any write, and can start over once this is reserved.
+    pub awaited_reply_bytes: Option<usize>,
     /// When the current command was dispatched, an earlier reply was waiting for a commit.
     pub(super) has_pending_commits: bool,
     /// The current operation has ended a subscription.
@@ -67,6 +72,8 @@ impl SessionState {
         let mut state = Self {
             node: worker.node,
             worker,
+            memory_account: Rc::new(MemoryAccount::new(&worker.node.client_memory, client.clone())),
+            awaited_reply_bytes: None,
             client,
             user: metadata.users.get_default().clone(),
             metadata,
@@ -270,6 +277,13 @@ impl SessionState {
             self.client.set_flag('t', false);
             self.client.set_flag('B', false);
         }
+    }
+
+    /// The size of the requests that the connection retains.
+    #[inline]
+    pub(super) fn get_retained_bytes(&self) -> usize {
+        self.transaction.as_ref().map_or(0, |transaction| transaction.size_bytes as usize)
+            + self.watches.as_ref().map_or(0, |watches| watches.size_bytes)
     }
 
     pub fn begin_transaction(&mut self) {

@@ -90,6 +90,10 @@ impl Observers {
         }
     }
 
+    pub fn count_waiters(&self, key: &[u8]) -> usize {
+        self.waiters.get(key).map_or(0, BTreeMap::len)
+    }
+
     /// The oldest waiter on `key` whose sequence number is at least `min_sequence_number`.
     pub fn find_waiter(&self, key: &[u8], min_sequence_number: u64) -> Option<Arc<Waiter>> {
         Some(self.waiters.get(key)?.range(min_sequence_number..).next()?.1.clone())

@@ -192,6 +192,7 @@ impl Stream {
     fn push_chunk(&mut self, chunk: Chunk) {
         self.length += chunk.length;
         self.heap_bytes += chunk.bytes.capacity();
+        self.max_block_size.record_block(chunk.bytes.len());
         self.chunks.push_back(chunk);
     }
 

@@ -18,6 +18,7 @@ pub use self::group::{
     Consumer, ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, PendingEntry,
 };
 pub use self::id::StreamId;
+use crate::value::size::MaxBlockSize;
 
 /// The counters that outlive a stream's entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -36,6 +37,7 @@ pub struct Stream {
     metadata: StreamMetadata,
     groups: BTreeMap<Box<[u8]>, ConsumerGroup>,
     heap_bytes: usize,
+    pub(crate) max_block_size: MaxBlockSize,
 }
 
 impl Stream {

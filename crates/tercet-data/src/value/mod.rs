@@ -4,6 +4,7 @@
 pub(crate) mod list;
 pub(crate) mod map;
 pub(crate) mod prefetch;
+pub(crate) mod size;
 pub(crate) mod sorted_set;
 pub(crate) mod string;
 

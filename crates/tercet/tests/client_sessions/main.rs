@@ -1,7 +1,9 @@
 //! The compute node's front end, as clients of a real cluster see it.
 
 mod blocking;
+mod client_memory;
 mod cross_slot;
+mod expensive_commands;
 mod introspection;
 mod keyspace;
 mod owner_change;

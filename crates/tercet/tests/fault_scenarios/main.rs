@@ -36,6 +36,7 @@ define_scenario_tests! {
     kill_zone,
     pause_compute,
     kill_all,
+    pause_storage_quorum,
     pause_zone,
     repeated_takeover,
     restart_during_zone_loss,

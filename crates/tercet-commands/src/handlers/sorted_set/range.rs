@@ -10,7 +10,11 @@ use crate::handlers::finish_counted_change;
 use crate::handlers::pop::{apply_limit, iterate_from};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
-#[derive(Clone, Copy, PartialEq)]
+const MAX_PAGE_LENGTH: usize = 100;
+/// Above this many members, replacing a set with those that remain can be cheaper than removals.
+const MAX_REMOVAL_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum RangeKind {
     Rank,
     Score,
@@ -156,6 +160,20 @@ impl<'a> RangeQuery<'a> {
     }
 }
 
+/// Returns an upper bound of the members that a range command with `operands` visits.
+pub(crate) fn count_range_members(
+    set: SortedSetView,
+    operands: &[&[u8]],
+    fixed_form: Option<(RangeKind, End)>,
+) -> usize {
+    match RangeQuery::parse(operands, fixed_form, true) {
+        // A page of a leaderboard is not searched twice.
+        Ok(RangeQuery { limit: limit @ ..=MAX_PAGE_LENGTH, .. }) => limit,
+        Ok(query) => query.find_ranks(set).len(),
+        Err(_) => 0,
+    }
+}
+
 /// ZRANGE, or one of its older variants if there is a `fixed_form`.
 pub(crate) fn execute_zrange(
     context: &mut Context,
@@ -202,14 +220,35 @@ pub(crate) fn execute_zremrange(
     kind: RangeKind,
 ) -> CommandResult {
     let interval = Interval::parse(arguments[2], arguments[3], kind, End::Front)?;
-    let mut set = context.transaction.write_sorted_set(arguments[1])?;
-    let ranks = interval.find_ranks(set.view());
-    set.remove_range(ranks.clone());
-    drop(set);
+    let (key, class) = (arguments[1], EventClasses::SORTED_SET);
     let event = match kind {
         RangeKind::Rank => "zremrangebyrank",
         RangeKind::Score => "zremrangebyscore",
         RangeKind::Lex => "zremrangebylex",
     };
-    finish_counted_change(context, arguments[1], (EventClasses::SORTED_SET, event), ranks.len())
+    let deadline_ms =
+        context.transaction.get_metadata(key)?.and_then(|metadata| metadata.deadline_ms);
+    // A key is alive during the millisecond of its deadline, but cannot be given that deadline.
+    let expires_now = deadline_ms == Some(context.transaction.now_ms());
+    let mut set = context.transaction.write_sorted_set(key)?;
+    let (ranks, length) = (interval.find_ranks(set.view()), set.len());
+    if ranks.len() <= MAX_REMOVAL_COUNT.max(length / 2) || expires_now {
+        set.remove_range(ranks.clone());
+        drop(set);
+        return finish_counted_change(context, key, (class, event), ranks.len());
+    }
+    let entries =
+        copy_entries(set.view().range(0..ranks.start).chain(set.view().range(ranks.end..length)));
+    drop(set);
+    let transaction = &mut *context.transaction;
+    transaction.delete(key)?;
+    transaction.write_sorted_set(key)?.insert_all(&entries);
+    transaction.set_deadline(key, deadline_ms)?;
+    // The key was overwritten, so its creation is not an event.
+    transaction.take_events();
+    finish_counted_change(context, key, (class, event), ranks.len())?;
+    if entries.is_empty() {
+        context.emit_event(EventClasses::GENERIC, "del", key);
+    }
+    Ok(())
 }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::packed::{self, PackedList};
 use super::{End, remove_packed_matches};
 use crate::value::MAX_PACKED_BYTES;
+use crate::value::size::MaxBlockSize;
 
 struct Chunk {
     /// The index of the chunk's first element, plus an offset common to all chunks. An operation
@@ -35,6 +36,7 @@ pub(crate) struct ChunkedList {
     chunks: VecDeque<Chunk>,
     element_count: usize,
     chunk_bytes: usize,
+    pub(crate) max_block_size: MaxBlockSize,
 }
 
 impl ChunkedList {
@@ -71,6 +73,7 @@ impl ChunkedList {
         self.chunk_bytes -= bytes.capacity();
         packed::splice(bytes, range, element);
         self.chunk_bytes += bytes.capacity();
+        self.max_block_size.record_block(bytes.len());
     }
 
     /// Replaces `range` of one chunk with `element`, and renumbers the shorter side of the list.
@@ -96,6 +99,7 @@ impl ChunkedList {
 
     fn insert_chunk(&mut self, chunk_index: usize, start: isize, bytes: Vec<u8>) {
         self.chunk_bytes += bytes.capacity();
+        self.max_block_size.record_block(bytes.len());
         self.chunks.insert(chunk_index, Chunk { start, bytes });
     }
 

@@ -6,6 +6,7 @@ use tercet_prefetch::PrefetchQueue;
 
 use crate::hash_index::{HashIndex, Item, Position};
 use crate::thin_bytes::ThinBytes;
+use crate::value::size::MaxBlockSize;
 use crate::value::sorted_set::Tree;
 use crate::{hash_member, varint};
 
@@ -32,6 +33,7 @@ pub(crate) struct LargeMap {
     /// The least score in `deadlines`, which every access to the key checks.
     earliest_deadline_ms: Option<NonZeroU64>,
     pair_bytes: usize,
+    pub(crate) max_block_size: MaxBlockSize,
 }
 
 impl LargeMap {
@@ -42,6 +44,7 @@ impl LargeMap {
             deadlines: None,
             earliest_deadline_ms: None,
             pair_bytes: 0,
+            max_block_size: MaxBlockSize::default(),
         }
     }
 
@@ -136,6 +139,13 @@ impl LargeMap {
         Some((field, deadline_ms as u64))
     }
 
+    pub fn count_expired_fields(&self, now_ms: u64) -> usize {
+        let has_expired_field = crate::table::has_passed(self.earliest_deadline_ms(), now_ms);
+        let deadlines = self.deadlines.as_ref().filter(|_| has_expired_field);
+        deadlines
+            .map_or(0, |tree| tree.partition_point(|(_, deadline_ms)| deadline_ms < now_ms as f64))
+    }
+
     fn set_deadline(&mut self, field: &[u8], deadline_ms: Option<u64>) {
         if let Some(deadline_ms) = deadline_ms {
             let tree = self.deadlines.get_or_insert_with(|| Box::new(Tree::new(self.key_hash)));
@@ -153,6 +163,7 @@ impl LargeMap {
         let field = split_pair(&pair).0;
         self.set_deadline(field, deadline_ms);
         self.pair_bytes += pair.allocated_bytes();
+        self.max_block_size.record_block(pair.len());
         match self.find(field) {
             (_, Some(position)) => {
                 let old_pair = self.pairs.replace(position, pair);

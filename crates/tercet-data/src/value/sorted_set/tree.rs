@@ -14,6 +14,7 @@ use crate::hash_index::Position;
 use crate::thin_bytes::ThinBytes;
 use crate::value::MAX_PACKED_BYTES;
 use crate::value::prefetch::{ScoreChange, Step};
+use crate::value::size::MaxBlockSize;
 
 pub(super) const MAX_LEAF_ELEMENTS: usize = 64;
 /// A smaller leaf merges with a sibling if the result is at most three quarters full.
@@ -52,6 +53,7 @@ pub(crate) struct Tree {
     height: u32,
     /// Bytes of leaf contents and separators.
     content_bytes: usize,
+    pub(crate) max_block_size: MaxBlockSize,
 }
 
 fn get_separator_bytes(member: &[u8]) -> usize {
@@ -72,6 +74,7 @@ impl Tree {
             root_id: 0,
             height: 0,
             content_bytes: 0,
+            max_block_size: MaxBlockSize::default(),
         };
         let mut leaves = leaves.into_iter();
         let mut last_id =
@@ -316,6 +319,7 @@ impl Tree {
         self.content_bytes -= bytes.allocated_bytes();
         edit(bytes);
         self.content_bytes += bytes.allocated_bytes();
+        self.max_block_size.record_block(bytes.len());
     }
 
     /// Adds `change` to the element counts on the path from a leaf to the root.
@@ -331,6 +335,7 @@ impl Tree {
 
     fn allocate_leaf(&mut self, bytes: ThinBytes) -> u32 {
         self.content_bytes += bytes.allocated_bytes();
+        self.max_block_size.record_block(bytes.len());
         self.leaves.insert(Leaf { parent_id: None, bytes })
     }
 

@@ -1,0 +1,325 @@
+//! Bounds the cost of a command before it executes, because a handler cannot be interrupted.
+//!
+//! A command is charged for all of its keys, unless [`Extent::from_name`] knows a lower bound. So an
+//! omission makes a command slower, and never blocks an event loop.
+
+use tercet_data::{End, KeySize, SlotTable, ValueView};
+use tercet_resp::parse_integer;
+
+use crate::arguments::resolve_index_range;
+use crate::handlers::sorted_set::range::{RangeKind, count_range_members};
+use crate::{AclCategories, CommandSpec, KeyFlags};
+
+/// The unit of cost is about the time to copy a byte into new memory, so this is about 1 ms. A cost
+/// also bounds the length of a write's reply.
+pub const MAX_INLINE_COST: usize = 512 << 10;
+const READ_ELEMENT_COST: usize = 64;
+const WRITE_ELEMENT_COST: usize = 256;
+/// For the decompression and the parsing of each byte of a serialized value.
+const PAYLOAD_BYTE_COST: usize = 16;
+/// A read of so few elements is charged without a lookup. Its caller limits the reply's length.
+const MAX_UNMEASURED_COUNT: usize = 1024;
+const ALL: usize = usize::MAX;
+
+/// The stored data that a command visits.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Extent {
+    AllKeys,
+    /// None that it does not copy into the reply of a read. Replaced values are freed elsewhere.
+    Nothing,
+    /// `Nothing`, unless SET has the option `GET`.
+    SetOptions,
+    /// At most one element for each argument.
+    ElementPerArgument,
+    /// An optional count in argument 2, which may exceed the length if it is negative.
+    Count,
+    /// The option `COUNT` after `first_index`, times `factor` for each key.
+    CountOption {
+        first_index: usize,
+        default: usize,
+        factor: usize,
+    },
+    StreamRead,
+    StreamTrim,
+    ListRange {
+        is_complement: bool,
+    },
+    SortedSetRange(Option<(RangeKind, End)>),
+    Intersection,
+    Difference,
+    /// The padding and reallocation of a string that grows.
+    StringGrowth,
+    Payload,
+    /// The product of two strings' lengths.
+    Product,
+    /// Each element, once for each argument.
+    Sort,
+}
+
+impl Extent {
+    #[rustfmt::skip]
+    pub(crate) fn from_name(name: &str) -> Self {
+        use RangeKind::{Lex, Rank, Score};
+        let count_option = |first_index, default, factor| Self::CountOption { first_index, default, factor };
+        match name {
+            "del" | "unlink" | "exists" | "touch" | "type" | "memory|usage" | "object|encoding"
+            | "object|freq" | "object|idletime" | "object|refcount" | "expire" | "expireat"
+            | "pexpire" | "pexpireat" | "persist" | "ttl" | "pttl" | "expiretime" | "pexpiretime"
+            | "get" | "mget" | "getrange" | "substr" | "strlen" | "getbit" | "bitfield_ro" | "setex"
+            | "psetex" | "setnx" | "mset" | "msetnx" | "incr" | "incrby" | "decr" | "decrby"
+            | "hget" | "hmget" | "hexists" | "hlen" | "hstrlen" | "httl" | "hpttl" | "hexpiretime"
+            | "hpexpiretime" | "hset" | "hmset" | "hsetnx" | "hsetex" | "hdel" | "hincrby"
+            | "hincrbyfloat" | "llen" | "lindex" | "lpush" | "lpushx" | "rpush" | "rpushx" | "scard"
+            | "sismember" | "smismember" | "sadd" | "srem" | "smove" | "zcard" | "zcount"
+            | "zlexcount" | "zscore" | "zmscore" | "zrank" | "zrevrank" | "zadd" | "zincrby" | "zrem"
+            | "geoadd" | "geodist" | "geohash" | "geopos" | "xlen" | "xack" => Self::Nothing,
+            "set" => Self::SetOptions,
+            "hexpire" | "hexpireat" | "hpexpire" | "hpexpireat" | "hpersist" | "hgetex" | "hgetdel"
+            | "lset" | "lmove" | "blmove" | "rpoplpush" | "brpoplpush" | "blpop" | "brpop"
+            | "bzpopmin" | "bzpopmax" | "xclaim" | "xdel" => Self::ElementPerArgument,
+            "lpop" | "rpop" | "spop" | "zpopmin" | "zpopmax" | "srandmember" | "hrandfield"
+            | "zrandmember" => Self::Count,
+            "lmpop" | "blmpop" | "zmpop" | "bzmpop" => count_option(3, 1, 1),
+            "hscan" | "sscan" | "zscan" => count_option(3, 10, 2),
+            "xrange" | "xrevrange" => count_option(4, ALL, 1),
+            "xautoclaim" => count_option(6, 100, 10),
+            "xread" | "xreadgroup" => Self::StreamRead,
+            "xadd" | "xtrim" => Self::StreamTrim,
+            "lrange" | "ltrim" => Self::ListRange { is_complement: name == "ltrim" },
+            "zrange" | "zrangestore" => Self::SortedSetRange(None),
+            "zrevrange" => Self::SortedSetRange(Some((Rank, End::Back))),
+            "zremrangebyrank" => Self::SortedSetRange(Some((Rank, End::Front))),
+            "zrangebyscore" | "zremrangebyscore" => Self::SortedSetRange(Some((Score, End::Front))),
+            "zrevrangebyscore" => Self::SortedSetRange(Some((Score, End::Back))),
+            "zrangebylex" | "zremrangebylex" => Self::SortedSetRange(Some((Lex, End::Front))),
+            "zrevrangebylex" => Self::SortedSetRange(Some((Lex, End::Back))),
+            "sinter" | "sinterstore" | "sintercard" | "zinter" | "zinterstore" | "zintercard" => Self::Intersection,
+            "sdiff" | "sdiffstore" | "zdiff" | "zdiffstore" => Self::Difference,
+            "append" | "setrange" | "setbit" | "bitfield" => Self::StringGrowth,
+            "restore" => Self::Payload,
+            "lcs" => Self::Product,
+            "sort" | "sort_ro" => Self::Sort,
+            _ => Self::AllKeys,
+        }
+    }
+}
+
+impl CommandSpec {
+    /// Returns an upper bound of the cost, except that of copying the reply of a pure read.
+    #[inline]
+    pub fn estimate_cost(&self, table: &SlotTable, now_ms: u64, arguments: &[&[u8]]) -> usize {
+        let element_cost = if self.is_write() { WRITE_ELEMENT_COST } else { READ_ELEMENT_COST };
+        let argument_cost = arguments.iter().map(|argument| argument.len() + element_cost).sum();
+        // Any access deletes a hash's expired fields, but other families do not expect a hash.
+        let may_use_hash =
+            self.categories.intersects(AclCategories::HASH | AclCategories::KEYSPACE);
+        let needs_no_lookup = match self.extent {
+            Extent::Nothing => !may_use_hash || table.memory_bytes() < MAX_INLINE_COST / 8,
+            Extent::SetOptions => !arguments[3..].iter().any(|option| is_keyword(option, "get")),
+            _ => false,
+        };
+        if needs_no_lookup || argument_cost > 64 * MAX_INLINE_COST {
+            return argument_cost;
+        }
+        let estimate = Estimate { spec: self, table, now_ms, arguments, element_cost };
+        estimate.get_key_cost().saturating_add(argument_cost)
+    }
+}
+
+struct Estimate<'a> {
+    spec: &'a CommandSpec,
+    table: &'a SlotTable,
+    now_ms: u64,
+    arguments: &'a [&'a [u8]],
+    element_cost: usize,
+}
+
+impl<'a> Estimate<'a> {
+    fn get_key_cost(&self) -> usize {
+        let arguments = self.arguments;
+        match self.spec.extent {
+            Extent::AllKeys | Extent::SetOptions => self.charge_each_key(|_| ALL),
+            Extent::Nothing => self.charge_each_key(|_| 0),
+            Extent::ElementPerArgument => self.charge_each_key(|_| arguments.len()),
+            Extent::Count => match arguments.get(2).and_then(|count| parse_integer(count)) {
+                Some(count @ ..0) => (self.measure_key(arguments[1]))
+                    .map_or(0, |size| self.element_cost + size.element_bytes)
+                    .saturating_mul(count.unsigned_abs() as usize),
+                count => self.charge_each_key(|_| count.map_or(1, |count| count as usize)),
+            },
+            Extent::CountOption { first_index, default, factor } => {
+                let count = find_count(arguments.get(first_index..).unwrap_or(&[]), default);
+                self.charge_each_key(|_| count.saturating_mul(factor))
+            }
+            Extent::StreamRead => {
+                // A group or a consumer may be named `count`.
+                let first_index = if is_keyword(arguments[1], "group") { 4 } else { 1 };
+                let mut parts = arguments[first_index..].split(|word| is_keyword(word, "streams"));
+                let count = find_count(parts.next().unwrap_or(&[]), ALL);
+                self.charge_each_key(|_| count)
+            }
+            Extent::StreamTrim => {
+                self.charge_each_key(|size| count_trimmed_entries(size, arguments))
+            }
+            Extent::ListRange { is_complement } => self.charge_range(1, |size| {
+                let bounds = parse_integer(arguments[2]).zip(parse_integer(arguments[3]));
+                let length = bounds.map_or(0, |(start, stop)| {
+                    resolve_index_range(start, stop, size.element_count).len()
+                });
+                if is_complement { size.element_count - length } else { length }
+            }),
+            Extent::SortedSetRange(form) => {
+                let key_index = 1 + usize::from(self.spec.name == "zrangestore");
+                self.charge_range(key_index, |size| match size.value {
+                    ValueView::SortedSet(set) => {
+                        count_range_members(set, &arguments[key_index + 1..], form)
+                    }
+                    _ => 0,
+                })
+            }
+            Extent::Intersection => self.charge_intersection(),
+            Extent::Difference => {
+                let first = self.measure_sources().next().flatten();
+                let cost = first.map_or(0, |size| self.charge_elements(size, ALL));
+                cost.saturating_mul(self.measure_sources().count())
+            }
+            Extent::StringGrowth => self.charge_string_growth(),
+            Extent::Payload => arguments[3].len() * PAYLOAD_BYTE_COST,
+            Extent::Product => (self.measure_sources())
+                .map(|size| size.map_or(1, |size| size.memory_bytes))
+                .fold(2, usize::saturating_mul),
+            Extent::Sort => self.charge_each_key(|_| ALL).saturating_mul(arguments.len()),
+        }
+    }
+
+    fn measure_key(&self, key: &[u8]) -> Option<KeySize<'a>> {
+        self.table.measure_key(key, self.now_ms)
+    }
+
+    fn measure_sources(&self) -> impl Iterator<Item = Option<KeySize<'a>>> {
+        // The destination of SINTERSTORE has no flag `ACCESS`, and is only replaced.
+        let keys = self.spec.get_keys_with_flags(self.arguments);
+        keys.filter(|(_, flags)| flags.contains(KeyFlags::ACCESS))
+            .map(|(key, _)| self.measure_key(key))
+    }
+
+    fn charge_elements(&self, size: KeySize, count: usize) -> usize {
+        // A stream's memory includes its groups, which all of it must cover even if it is empty.
+        let bytes = count.saturating_mul(size.element_bytes).min(size.memory_bytes);
+        bytes
+            + count.min(size.element_count) * self.element_cost
+            + size.expired_field_count * WRITE_ELEMENT_COST
+    }
+
+    fn charge_each_key(&self, count_elements: impl Fn(KeySize) -> usize) -> usize {
+        let sizes = self.spec.get_keys(self.arguments).filter_map(|key| self.measure_key(key));
+        sizes
+            .map(|size| self.charge_elements(size, count_elements(size)))
+            .fold(0, usize::saturating_add)
+    }
+
+    /// `count_elements` may search the key, so it is called only if all of that is expensive.
+    fn charge_range(&self, key_index: usize, count_elements: impl Fn(KeySize) -> usize) -> usize {
+        let Some(size) = self.measure_key(self.arguments[key_index]) else { return 0 };
+        if size.element_count <= MAX_UNMEASURED_COUNT && self.spec.is_pure_read() {
+            return size.element_count * self.element_cost;
+        }
+        self.charge_elements(size, count_elements(size))
+    }
+
+    fn charge_intersection(&self) -> usize {
+        let Some(mut sizes) = self.measure_sources().collect::<Option<Vec<_>>>() else { return 0 };
+        sizes.sort_by_key(|size| size.element_count);
+        let Some(&smallest) = sizes.first() else { return 0 };
+        let cost = self.charge_elements(smallest, ALL).saturating_mul(sizes.len());
+        match self.arguments {
+            [.., option, limit]
+                if cost > MAX_INLINE_COST
+                    && self.spec.name.ends_with("card")
+                    && is_keyword(option, "limit")
+                    && let Some(limit @ 1..) = parse_integer(limit)
+                    && reaches_limit_early(&sizes, limit as usize) =>
+            {
+                0
+            }
+            _ => cost,
+        }
+    }
+
+    fn charge_string_growth(&self) -> usize {
+        let (length, capacity) = match self.measure_key(self.arguments[1]) {
+            Some(KeySize { value: ValueView::String(bytes), memory_bytes, .. }) => {
+                (bytes.len(), memory_bytes)
+            }
+            _ => (0, 0),
+        };
+        let parse_offset =
+            |argument: &[u8]| parse_integer(argument).map_or(0, |offset| offset.max(0) as usize);
+        let end = match (self.spec.name, self.arguments) {
+            ("append", [_, _, bytes]) => length + bytes.len(),
+            ("setrange", [_, _, offset, bytes]) => parse_offset(offset) + bytes.len(),
+            ("setbit", [_, _, offset, _]) => parse_offset(offset) / 8 + 1,
+            // In BITFIELD, an offset follows a type, and `#` multiplies it by at most 8 bytes.
+            (_, arguments) => (arguments[2..].windows(2))
+                .filter(|pair| matches!(pair[0], [b'i' | b'u' | b'I' | b'U', b'0'..=b'9', ..]))
+                .map(|pair| match pair[1] {
+                    [b'#', index @ ..] => parse_offset(index).saturating_mul(8).saturating_add(8),
+                    offset => parse_offset(offset) / 8 + 9,
+                })
+                .fold(0, usize::max),
+        };
+        // The memory includes headers and the key.
+        let may_reallocate =
+            end > length && end.saturating_add(self.arguments[1].len() + 256) > capacity;
+        if may_reallocate { end } else { end.saturating_sub(length) }
+    }
+}
+
+fn is_keyword(argument: &[u8], keyword: &str) -> bool {
+    argument.eq_ignore_ascii_case(keyword.as_bytes())
+}
+
+/// Returns the largest operand of `keyword` among `options`.
+fn find_operand(options: &[&[u8]], keyword: &str) -> Option<usize> {
+    let pairs = options.windows(2).filter(|pair| is_keyword(pair[0], keyword));
+    // A count of 0 or less means no limit, or an error.
+    pairs
+        .filter_map(|pair| parse_integer(pair[1]))
+        .map(|count| if count > 0 { count as usize } else { ALL })
+        .max()
+}
+
+fn find_count(options: &[&[u8]], default: usize) -> usize {
+    find_operand(options, "count").unwrap_or(default)
+}
+
+fn count_trimmed_entries(size: KeySize, arguments: &[&[u8]]) -> usize {
+    let count_entries = |index: usize| match &arguments[index..] {
+        [keyword, ..] if !is_keyword(keyword, "maxlen") && !is_keyword(keyword, "minid") => 0,
+        // Without LIMIT, this drops at most 100 chunks.
+        [_, b"~", ..] if find_operand(arguments, "limit").is_none() => 0,
+        [keyword, b"=", length, ..] | [keyword, length, ..] if is_keyword(keyword, "maxlen") => {
+            size.element_count.saturating_sub(parse_integer(length).unwrap_or(0) as usize)
+        }
+        _ => ALL,
+    };
+    (2..arguments.len()).map(count_entries).find(|&count| count > 0).unwrap_or(0)
+}
+
+/// Whether `limit` of the first members of the first of `sizes` are in all the others.
+fn reaches_limit_early(sizes: &[KeySize], limit: usize) -> bool {
+    let candidates: &mut dyn Iterator<Item = &[u8]> = match sizes[0].value {
+        ValueView::Set(set) => &mut set.iter(),
+        ValueView::SortedSet(set) => &mut set.iter().map(|(member, _)| member),
+        _ => return true,
+    };
+    let is_in_all = |member: &&[u8]| {
+        sizes[1..].iter().all(|size| match size.value {
+            ValueView::Set(set) => set.contains(member),
+            ValueView::SortedSet(set) => set.get_score(member).is_some(),
+            _ => true,
+        })
+    };
+    let max_count = MAX_INLINE_COST / (sizes[0].element_bytes + READ_ELEMENT_COST) / sizes.len();
+    limit <= max_count && candidates.take(max_count).filter(is_in_all).nth(limit - 1).is_some()
+}

@@ -1,0 +1,180 @@
+//! Walks the command table with large keys: whatever is estimated to be cheap must be cheap.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use tercet_commands::{Context, Handler, MAX_INLINE_COST, get_all_commands, resolve_command};
+use tercet_resp::{Protocol, ReplyWriter};
+
+use crate::{TestSlot, split_arguments};
+
+const MAX_INLINE_TIME: Duration = Duration::from_millis(5);
+
+/// Everyday commands, which must stay on the event loop. `s`, `h`, `l`, `t`, `z` and `x` are a large
+/// string, hash, list, set, sorted set and stream.
+const CHEAP_COMMANDS: &str = "\
+    get s|mget s s|getrange s 0 -1|substr s 0 9|strlen s|getbit s 9|setbit s 9 1|setrange s 9 v|\
+    bitfield s set u8 #9 1|bitfield_ro s get u8 0|set s v|setex s 9 v|psetex s 9 v|setnx s v|mset z v|\
+    msetnx s v|incr s|decr s|incrby s 1|decrby s 1|del z|unlink h|exists h|touch h|type h|ttl h|pttl h|\
+    expire z 9999|expireat z 9999|pexpire z 99999|pexpireat z 99999|persist z|expiretime z|\
+    pexpiretime z|memory usage z|object encoding t|object freq t|object idletime t|object refcount t|\
+    hget h 1|hmget h 1 2|hexists h 1|hlen h|hstrlen h 1|hset h 1 v|hmset h a v|hsetnx h b v|hdel h 2|\
+    hincrby h c 1|hincrbyfloat h d 1|hsetex h ex 999 fields 1 3 v|hgetex h persist fields 1 3|\
+    hgetdel h fields 1 4|hexpire h 999 fields 1 5|hpexpire h 99999 fields 1 5|hexpireat h 999 fields 1 5|\
+    hpexpireat h 99999 fields 1 5|httl h fields 1 5|hpttl h fields 1 5|hexpiretime h fields 1 5|\
+    hpexpiretime h fields 1 5|hpersist h fields 1 5|hrandfield h 10|hscan h 0 count 100|\
+    llen l|lindex l 99999|lset l 99999 v|lpush l v|lpushx l v|rpush l v|rpushx l v|lpop l|rpop l 100|\
+    blpop l 0|brpop l 0|lmpop 1 l left count 100|blmpop 0 1 l left|lmove l l left right|\
+    blmove l l left right 0|rpoplpush l l|brpoplpush l l 0|lrange l 0 99|ltrim l 1 -1|\
+    scard t|sismember t 1|smismember t 1 2|sadd t a|srem t 1|smove t small 2|spop t 10|srandmember t 10|\
+    sscan t 0|sinter t small|sinterstore t small t|sdiff small t|sintercard 2 t t limit 100|\
+    zcard z|zcount z -inf +inf|zlexcount z - +|zscore z 1|zmscore z 1 2|zrank z 99999|zrevrank z 9|\
+    zadd z 1 a|zincrby z 1 a|zrem z a|zpopmin z 10|zpopmax z|bzpopmin z 0|bzpopmax z 0|\
+    zmpop 1 z min count 10|bzmpop 0 1 z max|zrandmember z 10|zscan z 0|zrange z -10 -1|zrevrange z 0 99|\
+    zrangebyscore z -inf +inf limit 99999 10|zrevrangebyscore z 500 400|zrange z 500 400 byscore rev|\
+    zrangebylex z - + limit 0 10|zrangestore d z 0 99|zremrangebyrank z 0 99|zremrangebyscore z 0 500|\
+    zintercard 2 z t limit 10|geoadd z 1 1 a|geodist z a a|geohash z a|geopos z a|\
+    xlen x|xadd x * f v|xadd x maxlen ~ 9 * f v|xadd x maxlen 999999999 * f v|xdel x 50000-1|\
+    xrange x - + count 10|xrevrange x + - count 10|xread count 10 streams x 0|xack x g 60000-1|\
+    xreadgroup group g c count 10 streams x >|xclaim x g d 0 70000-1|xautoclaim x g d 0 0 count 10|\
+    pfadd p a|pfcount p|pfmerge p p";
+
+/// The worst cases of the commands that can take long. `o` has one very large element among small
+/// ones, `e` has expired fields, and `w` is a string of 10 KB.
+const OTHER_COMMANDS: &str = "\
+    append s v|setrange d 99999999 v|setbit d 999999999 1|bitfield d set u8 #99999999 1|bitcount s|\
+    bitpos s 1|bitop not d s|getdel s|getex s|getset s v|set s v get|delifeq s v|incrbyfloat s 1|lcs w w|\
+    copy z d|rename z d|renamenx z d|dump z|restore d 0 v|sort l|sort_ro small get s get s|sort_ro z alpha|\
+    hgetall h|hkeys h|hvals h|hrandfield h 99999999|hscan h 0 count 99999999|hget e 1|hlen e|exists e|\
+    lrange l 0 -1|ltrim l 0 0|lpop l 99999999|lmpop 1 l left count 99999999|blmpop 0 1 l left count 99999999|\
+    linsert l before a b|lrem l 0 a|lpos l a|lpop o|lrange o 0 0|lindex o 0|lmove o o left right|lset o 0 v|\
+    smembers t|spop t 99999999|srandmember small -9999999|sscan t 0 count 99999999|sunion t small|\
+    sunionstore d t|sinter t t|sinterstore d t t|sintercard 2 t t|sintercard 2 t t limit 99999999|\
+    sdiff t small|sdiffstore d t small|zrange z 0 -1|zrange z 1 -2 rev|zrevrange z 0 -1|\
+    zrangebyscore z 1 99999999 limit 0 -1|zrevrangebyscore z +inf 0|zrangebylex z [0 [a|\
+    zrevrangebylex z + -|zrangestore d z 0 -1|zremrangebyrank z 0 -9|zremrangebyscore z 9 +inf|\
+    zremrangebylex z - +|zpopmin z 99999999|zmpop 1 z min count 99999999|zrandmember z 99999999|\
+    zscan z 0 count 99999999|zunion 1 z|zunionstore d 1 z|zinter 2 z t|zinterstore d 2 z t|\
+    zintercard 1 z|zdiff 2 z small|zdiffstore d 2 z small|geosearch z fromlonlat -180 -85 byradius 999 km|\
+    geosearchstore d z fromlonlat -180 -85 byradius 999 km|georadius z -180 -85 999 km|\
+    georadius_ro z -180 -85 999 km|georadiusbymember z 9999 999 km|georadiusbymember_ro z 9999 999 km|\
+    xrange x 1 99999999|xrevrange x + -|xread streams x 0|xread count 0 streams x 0|\
+    xreadgroup group g c streams x 0|xreadgroup group count 1 streams x >|xtrim x maxlen 0|\
+    xtrim x minid 99999999|xtrim x maxlen ~ 0 limit 0|xadd x maxlen = 1 * f v|xsetid x 9999999999999|\
+    xautoclaim x g d 0 0 count 9999999|xpending x g - + 99999999|xinfo stream x full count 0|\
+    xinfo groups x|xinfo consumers x g|xgroup create x new 0|xgroup createconsumer x g new|\
+    xgroup setid x g 0|xgroup delconsumer x g c|xgroup destroy x g";
+
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+impl TestSlot {
+    /// Creates `key` unless it still has most of its memory.
+    fn create_large_key(&mut self, key: &str, length: usize) {
+        let is_large = |size: tercet_data::KeySize| size.memory_bytes > length;
+        if self.table.measure_key(key.as_bytes(), self.now_ms).is_some_and(is_large) {
+            return;
+        }
+        self.get_reply(&format!("del {key}"));
+        let mut add_elements = |prefix: &str, format_element: fn(usize) -> String| {
+            for start in (0..length).step_by(1000) {
+                let elements: String = (start..start + 1000).map(format_element).collect();
+                assert_eq!(self.get_reply(&format!("{prefix}{elements}")).as_error(), None);
+            }
+        };
+        match key {
+            "h" => add_elements("hset h", |index| format!(" {index} v")),
+            "e" => add_elements("hsetex e px 1 fields 1000", |index| format!(" {index} v")),
+            "l" | "o" => add_elements(&format!("rpush {key}"), |index| format!(" {index}")),
+            "t" => add_elements("sadd t", |index| format!(" {index}")),
+            "z" => add_elements("zadd z", |index| format!(" {index} {index}")),
+            _ => {}
+        }
+        match key {
+            "s" => drop(self.get_reply(&format!("setrange s {} v", 50 * length))),
+            "o" => drop(self.get_reply(&format!("lpush o {}", "v".repeat(50 * length)))),
+            "e" => self.now_ms += 2,
+            "x" => {
+                (1..=length)
+                    .for_each(|index| drop(self.get_reply(&format!("xadd x {index}-1 f v"))));
+                self.get_reply("xgroup create x count 0");
+                self.get_reply("xgroup create x g 0");
+                self.get_reply(&format!("xreadgroup group g c count {} streams x >", length / 2));
+            }
+            _ => {}
+        }
+    }
+
+    /// Executes `command` as an event loop would, if it is estimated to be cheap. Returns its CPU time.
+    fn execute_inline(&mut self, command: &str) -> Option<Duration> {
+        let (arguments, mut output) = (split_arguments(command), Vec::new());
+        let spec = resolve_command(&arguments).unwrap_or_else(|error| panic!("{command}: {error}"));
+        // These are freed on another thread.
+        drop((self.table.take_garbage(), std::mem::take(&mut self.effects)));
+        let start = read_cpu_time();
+        if spec.estimate_cost(&self.table, self.now_ms, &arguments) > MAX_INLINE_COST {
+            let duration = read_cpu_time() - start;
+            assert!(duration < MAX_INLINE_TIME, "the estimate of {command} took {duration:?}");
+            return None;
+        }
+        let max_reply_bytes = if spec.is_pure_read() { MAX_INLINE_COST } else { usize::MAX };
+        let reply = ReplyWriter::new(&mut output, Protocol::Resp2).with_limit(max_reply_bytes);
+        let mut transaction = self.table.begin(self.now_ms, &mut self.effects);
+        _ = spec.execute(&mut Context::new(&mut transaction, reply), &arguments);
+        let duration = read_cpu_time() - start;
+        assert!(output.len() <= MAX_INLINE_COST, "{command} replied with {} bytes", output.len());
+        Some(duration)
+    }
+}
+
+fn walk_command_table(length: usize) {
+    let mut slot = TestSlot::new();
+    slot.get_reply("sadd small 7 8 9");
+    slot.get_reply("setrange w 10000 v");
+    let cases = [(CHEAP_COMMANDS, true), (OTHER_COMMANDS, false)]
+        .map(|(commands, is_cheap)| commands.split('|').map(move |command| (command, is_cheap)));
+    let is_data_command =
+        |spec: &&&tercet_commands::CommandSpec| matches!(spec.handler, Handler::Data(_));
+    let mut untested_names: BTreeSet<_> =
+        get_all_commands().iter().filter(is_data_command).map(|spec| spec.name).collect();
+    for (command, is_cheap) in cases.into_iter().flatten() {
+        untested_names.remove(resolve_command(&split_arguments(command)).unwrap().name);
+        for key in command.split(' ').filter(|word| word.len() == 1 && "shltzxoe".contains(word)) {
+            slot.create_large_key(key, length);
+        }
+        slot.get_reply("del d");
+        let duration = slot.execute_inline(command);
+        assert!(duration.is_some() || !is_cheap, "{command} is estimated to be expensive");
+        assert!(duration < Some(MAX_INLINE_TIME), "{command} took {duration:?} on the event loop");
+    }
+    assert_eq!(untested_names, BTreeSet::new(), "these commands need a case");
+}
+
+#[test]
+fn cheap_commands_are_fast_on_keys_of_a_million_elements() {
+    walk_command_table(1_000_000);
+}
+
+#[test]
+#[ignore = "takes minutes and 5 GB of memory"]
+fn cheap_commands_are_fast_on_keys_of_ten_million_elements() {
+    walk_command_table(10_000_000);
+}
+
+#[test]
+fn removing_most_of_a_sorted_set_logs_only_the_rest() {
+    let mut slot = TestSlot::new();
+    slot.create_large_key("z", 10_000);
+    slot.assert_reply("PEXPIRE z 5000", "1");
+    slot.assert_reply("ZREMRANGEBYSCORE z 2 9998", "9997");
+    assert!(slot.effects.len() < 200, "the record has {} bytes", slot.effects.len());
+    assert_eq!(slot.get_event_names(), ["zremrangebyscore"]);
+    slot.assert_reply("ZRANGE z 0 -1", r#"["0", "1", "9999"]"#);
+    slot.assert_reply("PTTL z", "5000");
+    slot.create_large_key("z", 10_000);
+    slot.assert_reply("ZREMRANGEBYRANK z 0 -1", "10000");
+    assert_eq!(slot.get_event_names(), ["zremrangebyrank", "del"]);
+    slot.assert_reply("EXISTS z", "0");
+}

@@ -1,0 +1,126 @@
+//! Executes a data command within the limits on an event loop's time and on the memory of replies.
+
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+
+use tercet_commands::{
+    BlockRequest, CommandError, CommandResult, CommandSpec, MAX_INLINE_COST, Outcome,
+};
+
+use super::{Origin, ServerContext, make_coded_error};
+use crate::client_memory::ALLOWANCE_BYTES;
+use crate::session::{SessionState, SlotScope};
+
+/// A reply that repeats nothing is at most this many times the size of its keys in memory.
+const MAX_ENCODING_RATIO: usize = 4;
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
+
+fn make_memory_error() -> CommandError {
+    make_coded_error(
+        "OOM no memory for the reply, because connections have filled --max-client-memory",
+    )
+}
+
+impl ServerContext<'_> {
+    /// Executes a command on the attached slot. A failed fetch rolls the execution back.
+    pub(super) async fn execute_data_command(
+        &mut self,
+        spec: &'static CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult<Option<Box<BlockRequest>>> {
+        let mut measured_bytes = None;
+        loop {
+            let cost =
+                self.execution.estimate_cost(spec, arguments).max(measured_bytes.unwrap_or(0));
+            self.execution.max_reply_bytes = self.reserve_reply(spec, cost, measured_bytes)?;
+            let outcome = if cost > MAX_INLINE_COST {
+                Box::pin(self.execution.offload_command(spec, arguments, &mut self.reply)).await
+            } else {
+                self.execution.execute_command(spec, arguments, &mut self.reply)
+            };
+            let block_request = match outcome {
+                Outcome::Succeeded | Outcome::Failed => None,
+                Outcome::WouldBlock(request) => Some(request),
+                Outcome::NotResident => {
+                    let result = Box::pin(self.execution.fetch_under_lock(spec, arguments)).await;
+                    result.inspect_err(|_: &CommandError| self.execution.roll_back())?;
+                    continue;
+                }
+                Outcome::ReplyTooLarge { length } if spec.is_pure_read() => {
+                    measured_bytes = Some(length);
+                    continue;
+                }
+                Outcome::ReplyTooLarge { length } => {
+                    let message = format!(
+                        "The command was executed, but its reply of {length} bytes exceeds --max-client-memory"
+                    );
+                    return Err(CommandError::UnknownOutcome(message.into()));
+                }
+            };
+            self.session.track_keys(self.execution, spec, arguments);
+            return Ok(block_request);
+        }
+    }
+
+    /// Returns the length at which the reply is discarded. A read is then repeated with
+    /// `measured_bytes`. A write cannot be repeated, so its `cost` is reserved.
+    fn reserve_reply(
+        &mut self,
+        spec: &CommandSpec,
+        cost: usize,
+        measured_bytes: Option<usize>,
+    ) -> CommandResult<usize> {
+        let (memory, offset) = (&self.node.client_memory, self.reply.get_offset());
+        let table_bytes = self.execution.get_locked_slot().table.memory_bytes();
+        let max_total_bytes = memory.limit_bytes.max(MAX_ENCODING_RATIO * table_bytes);
+        let max_bytes = max_total_bytes.saturating_sub(offset);
+        if let Some(length) = measured_bytes.filter(|&length| length > max_bytes) {
+            let total_bytes = offset + length;
+            let message = format!(
+                "the reply has {total_bytes} bytes, but --max-client-memory limits it to {max_total_bytes}"
+            );
+            return Err(message.into());
+        }
+        // A repeated read may find other elements.
+        let bytes = cost.saturating_add(measured_bytes.unwrap_or(0) / 8).min(max_bytes);
+        let is_read = spec.is_pure_read();
+        let is_restartable = self.origin == Origin::Client
+            && (is_read || matches!(self.session.operation_scope, Some(SlotScope::One(_))));
+        let max_used_bytes =
+            if is_restartable { memory.get_threshold_bytes() } else { memory.limit_bytes };
+        let is_guess = is_read && measured_bytes.is_none();
+        let account = &self.session.memory_account;
+        let is_reserved = match self.origin {
+            // The interpreter takes the reply at once, and has a limit of its own.
+            Origin::Script => true,
+            _ if is_guess => account.try_reserve(offset + bytes, max_used_bytes),
+            _ => account.poll_reservation(offset + bytes, max_used_bytes),
+        };
+        match (is_reserved, is_read) {
+            (true, true) => Ok((bytes + ALLOWANCE_BYTES).min(max_bytes)),
+            (true, false) => Ok(max_bytes.max(ALLOWANCE_BYTES)),
+            (false, true) if is_guess => Ok(ALLOWANCE_BYTES.saturating_sub(offset)),
+            // Refusing one write would split its transaction.
+            (false, false) if !is_restartable => Ok(ALLOWANCE_BYTES),
+            (false, _) => {
+                self.session.awaited_reply_bytes = is_restartable.then_some(offset + bytes);
+                Err(make_memory_error())
+            }
+        }
+    }
+}
+
+impl SessionState {
+    /// Waits until `bytes` are reserved for the current operation. It must not hold a slot's lock.
+    pub async fn wait_for_reply_memory(&self, bytes: usize) -> CommandResult {
+        let threshold_bytes = self.node.client_memory.get_threshold_bytes();
+        let reservation = poll_fn(|_| {
+            let is_ready = self.client.is_killed()
+                || self.memory_account.poll_reservation(bytes, threshold_bytes);
+            if is_ready { Poll::Ready(()) } else { Poll::Pending }
+        });
+        tokio::time::timeout(MEMORY_TIMEOUT, reservation).await.map_err(|_| make_memory_error())?;
+        self.check_connected_after_delay()
+    }
+}

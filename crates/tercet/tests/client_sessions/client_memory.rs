@@ -1,0 +1,135 @@
+//! Whatever connections do, their buffers stay within `--max-client-memory`.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use tercet_resp::encode_request;
+use tercet_testkit::{Cluster, Role};
+
+use crate::support::{Client, configure_single_node};
+
+const LIMIT_BYTES: usize = 64 << 20;
+const VALUE_BYTES: usize = 2 << 20;
+const CONNECTION_COUNT: usize = 200;
+
+struct Node {
+    cluster: Cluster,
+    client: Client,
+    initial_bytes: usize,
+}
+
+impl Node {
+    /// The key `k` has [`VALUE_BYTES`].
+    fn start() -> Self {
+        let cluster = configure_single_node().env("TERCET_MAX_CLIENT_MEMORY", LIMIT_BYTES).start();
+        let mut client = Client::connect_to_first(&cluster);
+        client
+            .assert_replies(&format!("SETRANGE k {} x", VALUE_BYTES - 1), &VALUE_BYTES.to_string());
+        let mut node = Self { cluster, client, initial_bytes: 0 };
+        node.initial_bytes = node.read_peak_rss_bytes();
+        node
+    }
+
+    fn read_peak_rss_bytes(&self) -> usize {
+        let pid = self.cluster.node(self.cluster.find_nodes(Role::Compute)[0]).pid;
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+    }
+
+    /// Writes as much of `request` to each of many connections as they accept, and reads nothing.
+    fn send_without_reading(&self, request: &[u8]) -> Vec<TcpStream> {
+        let address = &self.cluster.get_addresses(Role::Compute)[0];
+        let send_request = |_| {
+            let mut stream = TcpStream::connect(address).unwrap();
+            stream.set_write_timeout(Some(Duration::from_millis(5))).unwrap();
+            _ = stream.write_all(request);
+            stream
+        };
+        (0..CONNECTION_COUNT).map(send_request).collect()
+    }
+
+    /// Checks that a well-behaved client is served, and that the memory stayed within its bound.
+    #[track_caller]
+    fn assert_bounded(&mut self) {
+        for _ in 0..20 {
+            self.client.assert_replies("SET small 1\nGET small", "+OK | '1'");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert_eq!(self.client.call("GET k").as_bytes().map(<[u8]>::len), Some(VALUE_BYTES));
+        let growth_bytes = self.read_peak_rss_bytes() - self.initial_bytes;
+        println!("the peak RSS grew by {} MiB", growth_bytes >> 20);
+        // The bound of docs/compute.md: the budget twice, the overdraft, and each connection's share.
+        assert!(growth_bytes < 3 * LIMIT_BYTES + (CONNECTION_COUNT << 19));
+    }
+}
+
+#[test]
+fn clients_that_do_not_read_their_replies() {
+    let mut node = Node::start();
+    let script = "EVAL 'return redis.call(\"GET\", KEYS[1])' 1 k\n";
+    for request in ["GET k\n", "MULTI\nGET k\nGET k\nEXEC\n", script] {
+        let _streams = node.send_without_reading(request.repeat(20).as_bytes());
+        node.assert_bounded();
+    }
+}
+
+#[test]
+fn clients_that_do_not_finish_their_requests() {
+    let mut node = Node::start();
+    let mut request = Vec::new();
+    encode_request(&mut request, &[&b"SET"[..], b"other", &vec![b'x'; 3 << 20]]);
+    let _streams = node.send_without_reading(&request[..request.len() - 1]);
+    node.assert_bounded();
+    let _streams = node.send_without_reading(&[b"MULTI\n", &request[..]].concat());
+    node.assert_bounded();
+}
+
+#[test]
+fn subscribers_that_do_not_read_their_messages() {
+    let mut node = Node::start();
+    let _streams = node.send_without_reading(b"SUBSCRIBE channel\n");
+    node.client.wait_for_reply("PUBSUB NUMSUB channel", &CONNECTION_COUNT.to_string());
+    let message = "x".repeat(20_000);
+    for _ in 0..400 {
+        node.client.call(&format!("PUBLISH channel {message}"));
+    }
+    node.assert_bounded();
+}
+
+#[test]
+fn command_that_repeats_a_value_gets_an_error() {
+    let mut node = Node::start();
+    let error = "-ERR the reply has...";
+    node.client.assert_replies(&format!("MGET{}", " k".repeat(1000)), error);
+    node.client.assert_replies(&format!("MGET small{}", " k".repeat(1000)), error);
+    let script = "redis.call(\"HSET\", KEYS[1], \"f\", redis.call(\"GET\", \"k\"))";
+    node.client.assert_replies(&format!("EVAL '{script}' 1 {{k}}hash"), "null");
+    node.client.assert_replies(&format!("HMGET {{k}}hash{}", " f".repeat(1000)), error);
+    let fields = " f".repeat(1000);
+    node.client
+        .assert_replies(&format!("HGETEX {{k}}hash FIELDS 1000{fields}"), "-UNKNOWNOUTCOME...");
+    node.assert_bounded();
+}
+
+#[test]
+fn concurrent_transfers_above_the_limit_all_complete() {
+    let node = Node::start();
+    let large_value = vec![b'x'; LIMIT_BYTES + VALUE_BYTES];
+    std::thread::scope(|scope| {
+        for index in 0..24 {
+            let mut client = Client::connect_to_first(&node.cluster);
+            let value =
+                &large_value[..if index == 0 { large_value.len() } else { 2 * VALUE_BYTES }];
+            scope.spawn(move || {
+                let key = index.to_string();
+                assert!(client.0.call([b"SET", key.as_bytes(), value]).is_ok());
+                client.send(&format!("PING\nGET {key}\nGET {key}\nPING"));
+                client.assert_received("+PONG");
+                (0..2).for_each(|_| assert!(client.receive().as_bytes() == Some(value)));
+                client.assert_received("+PONG");
+            });
+        }
+    });
+}

@@ -1,0 +1,65 @@
+//! An expensive command delays only its own slot.
+
+use std::time::Duration;
+
+use tercet_testkit::{Cluster, Role};
+
+use crate::support::{Client, configure_single_node};
+
+/// The CPU time of all event loops.
+fn read_event_loop_time(cluster: &Cluster) -> Duration {
+    let pid = cluster.node(cluster.find_nodes(Role::Compute)[0]).pid;
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let read_time = |thread: std::fs::DirEntry| {
+        let read_file = |name| std::fs::read_to_string(thread.path().join(name)).ok();
+        read_file("comm").filter(|name| name.starts_with("event-loop"))?;
+        Some(Duration::from_nanos(read_file("schedstat")?.split(' ').next()?.parse().ok()?))
+    };
+    threads.filter_map(read_time).reduce(|sum, time| sum + time).expect("there is an event loop")
+}
+
+fn run_expensive_commands(length: usize) {
+    let cluster = configure_single_node().threads(1).start();
+    let [mut client, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    for start in (0..length).step_by(10_000) {
+        let elements =
+            (start..start + 10_000).flat_map(|index| [index, index].map(|index| index.to_string()));
+        let request = Vec::from_iter(["ZADD".into(), "{t}z".into()].into_iter().chain(elements));
+        assert_eq!(client.0.call(request).as_integer(), Some(10_000));
+    }
+    let last_offset = 20 * length;
+    for command in [
+        "ZRANGE {t}z 0 -1 WITHSCORES",
+        "ZRANGEBYLEX {t}z [0 [a",
+        "ZSCAN {t}z 0 COUNT 99999999",
+        "GEOSEARCH {t}z FROMLONLAT -180 -85 BYRADIUS 999 km",
+        "EVAL 'return #redis.call(\"DUMP\", KEYS[1])' 1 {t}z",
+        &format!("SETRANGE {{t}}s {last_offset} x"),
+        "MGET {t}s {t}s {t}s",
+        &format!("ZREMRANGEBYSCORE {{t}}z 0 {}", length / 10),
+        "ZREMRANGEBYSCORE {t}z 0 99999999",
+    ] {
+        let start_time = read_event_loop_time(&cluster);
+        // The reply is suppressed, because sending it takes many short turns.
+        client.send(&format!("CLIENT REPLY SKIP\n{command}\nWAIT 1 0"));
+        other.assert_replies("SET other 1\nGET other", "+OK | '1'");
+        client.assert_received("1");
+        let duration = read_event_loop_time(&cluster) - start_time;
+        println!("{command}: {duration:?}");
+        // This is the sum of all turns, including those that send the record or copy a Lua string.
+        assert!(duration < Duration::from_nanos(25) * length as u32);
+    }
+    client.assert_replies("EXISTS {t}z\nSTRLEN {t}s", &format!("0 | {}", last_offset + 1));
+    assert_eq!(client.read_info_counter("total_error_replies"), 0);
+}
+
+#[test]
+fn event_loop_stays_free_with_a_million_members() {
+    run_expensive_commands(1_000_000);
+}
+
+#[test]
+#[ignore = "takes a minute and 3 GB of memory"]
+fn event_loop_stays_free_with_ten_million_members() {
+    run_expensive_commands(10_000_000);
+}
