@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
 use tokio::sync::Semaphore;
@@ -22,8 +22,9 @@ use crate::ownership::Ownership;
 pub(crate) const ALLOWANCE_BYTES: usize = 32 << 10;
 const MIN_DEFAULT_LIMIT_BYTES: u64 = 128 << 20;
 const DEFAULT_LIMIT_DIVISOR: u64 = 8;
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A connection is stalled if one [`CHECK_INTERVAL`] transfers less than this share of what it holds.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection is stalled if [`STALL_TIMEOUT`] transfers less than this share of what it holds.
 const MIN_PROGRESS_DIVISOR: u64 = 100;
 
 pub(crate) struct ClientMemory {
@@ -82,10 +83,11 @@ impl ClientMemory {
 /// While connections wait for memory, closes those that hold the most of it and make no progress.
 pub(crate) async fn close_stalled_connections(node: &'static Node) {
     let memory = &node.client_memory;
-    let mut transferred_bytes = HashMap::new();
+    // The time of each large connection's last progress, and its transferred bytes then.
+    let mut progress_marks = HashMap::new();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let previous_bytes = std::mem::take(&mut transferred_bytes);
+        let (previous_marks, now) = (std::mem::take(&mut progress_marks), Instant::now());
         if !memory.is_constrained() && memory.overdraft.available_permits() > 0 {
             continue;
         }
@@ -96,10 +98,13 @@ pub(crate) async fn close_stalled_connections(node: &'static Node) {
                 client.activity.reclaimable_bytes.get() + client.get_mailbox_bytes() as u64;
             let total_bytes = client.activity.transferred_bytes.get();
             if held_bytes > ALLOWANCE_BYTES as u64 {
-                transferred_bytes.insert(client.id, total_bytes);
-                let progress =
-                    previous_bytes.get(&client.id).map(|previous| total_bytes - previous);
-                if progress.is_some_and(|bytes| bytes < held_bytes / MIN_PROGRESS_DIVISOR) {
+                let is_current = |&(_, bytes): &(Instant, u64)| {
+                    total_bytes - bytes < held_bytes / MIN_PROGRESS_DIVISOR
+                };
+                let mark = previous_marks.get(&client.id).copied().filter(is_current);
+                let mark = mark.unwrap_or((now, total_bytes));
+                progress_marks.insert(client.id, mark);
+                if now - mark.0 >= STALL_TIMEOUT {
                     stalled_clients.push((held_bytes as usize, &**client));
                 }
             }
@@ -109,8 +114,7 @@ pub(crate) async fn close_stalled_connections(node: &'static Node) {
         if get_waiters().next().is_some() || memory.is_constrained() {
             close_largest_connections(memory, stalled_clients);
         }
-        // A release wakes nobody, so the waiters check again once those connections have closed.
-        tokio::time::sleep(CHECK_INTERVAL / 50).await;
+        // A release wakes nobody, so the waiters check again.
         get_waiters().for_each(|client| client.waker.wake_by_ref());
     }
 }

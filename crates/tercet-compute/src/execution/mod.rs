@@ -32,6 +32,8 @@ use crate::slots::{LockedSlot, Observers};
 use crate::statistics::Total;
 use crate::worker::Worker;
 
+/// Effects of this length describe at most a few thousand changes.
+const MAX_UNDONE_BYTES: usize = 64 << 10;
 const KEY_TOTALS: [Total; 3] = [Total::KeyspaceHits, Total::KeyspaceMisses, Total::ExpiredKeys];
 
 /// The record that must commit before a reply is sent (I1).
@@ -341,14 +343,22 @@ impl Execution {
         dependency
     }
 
-    /// Undoes the writes, which costs a reload of the slot, and drops the deferred messages.
+    /// Undoes the writes, and drops the deferred messages. If the writes are too many to undo on an
+    /// event loop, or some have no undo record, that costs a reload of the slot.
     pub fn roll_back(&mut self) {
         self.is_rolled_back = true;
         self.messages.clear();
-        if self.has_written() || self.is_record_too_large() {
-            self.effects.clear();
-            self.worker.node.slots.abandon(self.locked_slot.take().expect("a slot is attached"));
+        if !self.has_written() && !self.is_record_too_large() {
+            return;
         }
+        let slots = &self.worker.node.slots;
+        let mut locked = self.locked_slot.take().expect("a slot is attached");
+        if self.effects.len() <= MAX_UNDONE_BYTES && locked.table.roll_back_unsealed() {
+            slots.finish_table_update(locked.slot, &mut locked.table);
+        } else {
+            slots.abandon(locked);
+        }
+        self.effects.clear();
     }
 
     /// Logs the changes so far, if any, as one record.

@@ -20,9 +20,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use quanta::Instant;
-use tercet_commands::MAX_INLINE_COST;
+use tercet_commands::{Handler, MAX_INLINE_COST};
 use tercet_prefetch::PrefetchQueue;
-use tercet_resp::{Limits, Protocol, RequestParser};
+use tercet_resp::{Limits, Protocol, ReplyWriter, RequestParser};
 
 use self::dispatch::{Batch, Dispatch};
 use self::memory_account::MemoryAccount;
@@ -258,7 +258,9 @@ impl Session {
                     state.has_unknown_outcome |=
                         std::mem::take(&mut self.replies.has_unknown_outcome);
                     state.operation_scope = state.find_scope(command.spec, command.slot);
-                    state.operation_scope.inspect(|&scope| self.replies.record_execution(scope));
+                    let is_read = command.spec.is_pure_read()
+                        && matches!(command.spec.handler, Handler::Data(_));
+                    self.replies.running_scope = state.operation_scope.filter(|_| !is_read);
                     self.memory_account
                         .set_operation_bytes(command.get_size_bytes() + state.get_retained_bytes());
                     self.operation = Some(operation::start(state, command, now));
@@ -283,11 +285,27 @@ impl Session {
     }
 
     fn finish_operation(&mut self, completion: Completion) {
-        let Completion { mut state, reply, dependency, is_push } = completion;
+        let Completion { mut state, mut reply, mut dependency, is_push } = completion;
         self.operation = None;
         if std::mem::take(&mut state.has_unsubscribed) {
             // After the confirmation, a RESP2 client would take a message for a reply.
             self.replies.append_buffer(self.client.take_messages());
+        }
+        let is_read = self.replies.running_scope.take().is_none();
+        if let Some(scope) = state.operation_scope.filter(|&scope| !state.refusals.contains(scope))
+        {
+            // Only a read can have started before an earlier one was refused.
+            if let Some(error) = self.replies.find_late_refusal(scope) {
+                dependency = None;
+                reply.clear();
+                state.write_rejection(
+                    None,
+                    error,
+                    &mut ReplyWriter::new(&mut reply, state.protocol),
+                );
+            } else if !is_read || dependency.is_none() {
+                self.replies.record_execution(scope);
+            }
         }
         let is_suppressed = state.finish_command() && !is_push;
         self.replies.append_reply(reply, dependency, is_suppressed);
@@ -297,7 +315,6 @@ impl Session {
         self.apply_late_refusals();
     }
 
-    /// A running operation cannot be affected, since it would have prevented the refusal.
     #[inline]
     fn apply_late_refusals(&mut self) {
         if !self.replies.late_refusals.is_empty()

@@ -65,6 +65,11 @@ impl Refusals {
         self.find_error(SlotScope::One(slot)).cloned().map_or(Ok(()), Err)
     }
 
+    #[inline]
+    pub fn contains(&self, scope: SlotScope) -> bool {
+        self.is_active() && self.find_error(scope).is_some()
+    }
+
     fn find_error(&self, scope: SlotScope) -> Option<&CommandError> {
         let mut maps = std::iter::once(&self.errors)
             .chain(self.expiring.as_ref().map(|expiring| &expiring.errors));
@@ -74,7 +79,7 @@ impl Refusals {
     /// Refuses the rest of the pipeline's commands in `scope`, if clients retry `error`.
     pub fn record_error(&mut self, scope: SlotScope, error: &CommandError) {
         // A refusal that renewed itself would never end on a multiplexed connection.
-        if !error.is_retryable() || self.find_error(scope).is_some() {
+        if !error.is_retryable() || self.contains(scope) {
             return;
         }
         // `error` may name a slot, and MOVED would redirect the others.

@@ -52,6 +52,8 @@ pub(super) struct ReplyQueue {
     pending_read_count: usize,
     /// While there are such replies, `next_sequence_number` at the latest execution in each scope.
     last_executions: BTreeMap<SlotScope, u64>,
+    /// The scope of the running operation, unless it is a read, whose reply can still be replaced.
+    pub running_scope: Option<SlotScope>,
     /// The retryable errors that have replaced replies. They must refuse the next commands.
     pub late_refusals: BTreeMap<Slot, CommandError>,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
@@ -70,6 +72,7 @@ impl ReplyQueue {
             next_sequence_number: 0,
             pending_read_count: 0,
             last_executions: BTreeMap::new(),
+            running_scope: None,
             late_refusals: BTreeMap::new(),
             has_unknown_outcome: false,
         }
@@ -160,6 +163,14 @@ impl ReplyQueue {
         }
     }
 
+    #[inline]
+    pub fn find_late_refusal(&self, scope: SlotScope) -> Option<&CommandError> {
+        match scope {
+            SlotScope::One(slot) => self.late_refusals.get(&slot),
+            SlotScope::All => self.late_refusals.values().next(),
+        }
+    }
+
     /// The first prefetch step for [`Self::poll_commits`] and the send that follows it.
     #[inline]
     pub fn queue_replies(&self, queue: &mut PrefetchQueue) {
@@ -246,7 +257,11 @@ impl ReplyQueue {
         let error = reply.dependency.describe_failure(self.worker.node, error);
         let slot = reply.dependency.log.slot();
         let has_later_execution = [SlotScope::One(slot), SlotScope::All].iter().any(|scope| {
-            self.last_executions.get(scope).is_some_and(|&number| number > reply.sequence_number)
+            self.running_scope == Some(*scope)
+                || self
+                    .last_executions
+                    .get(scope)
+                    .is_some_and(|&number| number > reply.sequence_number)
         });
         if !error.is_retryable() || !has_later_execution {
             return error;

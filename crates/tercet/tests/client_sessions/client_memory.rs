@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use tercet_resp::encode_request;
-use tercet_testkit::{Cluster, Role};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::support::{Client, configure_single_node};
 
@@ -57,7 +57,12 @@ impl Node {
             self.client.assert_replies("SET small 1\nGET small", "+OK | '1'");
             std::thread::sleep(Duration::from_millis(50));
         }
-        assert_eq!(self.client.call("GET k").as_bytes().map(<[u8]>::len), Some(VALUE_BYTES));
+        wait_until("the stalled connections are closed", DEFAULT_TIMEOUT, || {
+            let reply = self.client.call("GET k");
+            let is_refused = reply.as_error().is_some_and(|error| error.starts_with("OOM"));
+            assert!(is_refused || reply.as_bytes().is_some_and(|value| value.len() == VALUE_BYTES));
+            !is_refused
+        });
         let growth_bytes = self.read_peak_rss_bytes() - self.initial_bytes;
         println!("the peak RSS grew by {} MiB", growth_bytes >> 20);
         // The bound of docs/compute.md: the budget twice, the overdraft, and each connection's share.
@@ -65,14 +70,25 @@ impl Node {
     }
 }
 
+fn ignore_replies(request: &str) {
+    let mut node = Node::start();
+    let _streams = node.send_without_reading(request.repeat(20).as_bytes());
+    node.assert_bounded();
+}
+
 #[test]
 fn clients_that_do_not_read_their_replies() {
-    let mut node = Node::start();
-    let script = "EVAL 'return redis.call(\"GET\", KEYS[1])' 1 k\n";
-    for request in ["GET k\n", "MULTI\nGET k\nGET k\nEXEC\n", script] {
-        let _streams = node.send_without_reading(request.repeat(20).as_bytes());
-        node.assert_bounded();
-    }
+    ignore_replies("GET k\n");
+}
+
+#[test]
+fn clients_that_do_not_read_the_replies_of_transactions() {
+    ignore_replies("MULTI\nGET k\nGET k\nEXEC\n");
+}
+
+#[test]
+fn clients_that_do_not_read_the_replies_of_scripts() {
+    ignore_replies("EVAL 'return redis.call(\"GET\", KEYS[1])' 1 k\n");
 }
 
 #[test]

@@ -63,3 +63,23 @@ fn event_loop_stays_free_with_a_million_members() {
 fn event_loop_stays_free_with_ten_million_members() {
     run_expensive_commands(10_000_000);
 }
+
+#[test]
+fn killed_script_is_undone_without_a_reload_unless_it_wrote_much() {
+    let cluster = configure_single_node().start();
+    let [mut client, mut watcher] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    client.assert_replies("CONFIG SET script-time-limit 500\nSET {t}1 old", "+OK | +OK");
+    // A watch fails if its slot is reloaded.
+    for (write_count, expected) in [(10, "[]"), (10_000, "null")] {
+        watcher.wait_for_reply("WATCH {t}other", "+OK");
+        let writes = format!(
+            "for index = 1, {write_count} do redis.call(\"SET\", \"{{t}}\" .. index, 1) end"
+        );
+        client.assert_replies(
+            &format!("EVAL '{writes} while true do end' 1 t"),
+            "-ERR Script killed...",
+        );
+        client.wait_for_reply("MGET {t}1 {t}2", "[\"old\", null]");
+        watcher.assert_replies("MULTI\nEXEC", &format!("+OK | {expected}"));
+    }
+}

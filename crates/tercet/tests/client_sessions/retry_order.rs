@@ -33,7 +33,7 @@ fn run_without_quorum(cluster: &Cluster, pipelines: &[&str]) -> Vec<Vec<String>>
 fn reply_that_waited_for_a_commit_is_retryable_only_if_no_later_command_executed() {
     let (unknown, down) = ("UNKNOWNOUTCOME", "CLUSTERDOWN");
     let script = "EVAL 'return redis.call(\"INCR\", \"{t}count\")' 0";
-    let cases: [(&str, &[&str]); 6] = [
+    let cases: [(&str, &[&str]); 7] = [
         ("SET {t}lock new NX\nINCR {t}count", &[unknown, unknown]),
         (
             "GET {t}count\nGET {t}lock\nINCR {t}count\nGET {t}lock",
@@ -41,10 +41,13 @@ fn reply_that_waited_for_a_commit_is_retryable_only_if_no_later_command_executed
         ),
         ("GET {t}count\nMULTI\nINCR {t}count\nEXEC", &[unknown, "none", "none", unknown]),
         (&format!("GET {{t}}count\n{script}"), &[unknown, unknown]),
+        ("INCR {t}count\nGET {t}count\nGETRANGE {t}large 0 -1", &[unknown, down, down]),
         ("GET {t}count\nMSET {t}a 1 {u}a 1", &[unknown, unknown]),
         ("SET {t}lock new NX\nINCR {u}count\nGET {t}count", &[down, unknown, down]),
     ];
     let cluster = start_single_node();
+    // A read of this value becomes an operation on another thread.
+    cluster.connect().call_until_success(["SETRANGE", "{t}large", "2000000", "x"]);
     let mut codes = Vec::new();
     wait_until("the pipelines execute before the lease ends", DEFAULT_TIMEOUT, || {
         codes = run_without_quorum(&cluster, &cases.map(|case| case.0));

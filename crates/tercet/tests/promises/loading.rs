@@ -73,7 +73,8 @@ fn script_whose_fetch_fails_logs_nothing() {
         });
         assert!(reply.as_error().is_some(), "the script returned {reply:?}");
         assert_eq!(client.call_until_success(["GET", "{t}counter"]), Value::Null);
-        cluster.read_log(index).contains("undo unlogged changes")
+        let statistics = client.call_until_success(["INFO", "commandstats"]);
+        statistics.as_str().unwrap().contains("cmdstat_incr:calls=1,")
     });
     assert_eq!(client.call_until_success(["DBSIZE"]), 2000.into());
 }
