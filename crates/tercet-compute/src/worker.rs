@@ -2,12 +2,14 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::ops::Deref;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use corosensei::stack::DefaultStack;
 use quanta::Instant;
-use tercet_net::threads::spawn_runtime;
+use tercet_net::threads::spawn_configured_runtime;
 use tercet_scripting::Interpreter;
+use tikv_jemalloc_ctl::{Access, Name};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -21,7 +23,7 @@ pub(crate) const TIME_SLICE: Duration = Duration::from_micros(200);
 /// For each event loop. Further expensive commands wait, and keep their slots locked.
 const MAX_OFFLOAD_THREADS: usize = 8;
 const INITIAL_BUFFER_BYTES: usize = 512;
-const MAX_POOLED_BUFFER_BYTES: usize = 256 << 10;
+pub(crate) const MAX_POOLED_BUFFER_BYTES: usize = 256 << 10;
 const MAX_POOL_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
@@ -71,9 +73,11 @@ impl Worker {
     pub async fn acquire_offload_thread(&self) -> Option<impl Deref<Target = Handle>> {
         let permit = self.offload_permits.acquire().await.expect("the semaphore is never closed");
         let thread = self.idle_offload_threads.borrow_mut().pop().or_else(|| {
-            spawn_runtime(format!("offload-{}", self.thread_index))
-                .inspect_err(|error| tracing::warn!(%error, "cannot start an offload thread"))
-                .ok()
+            spawn_configured_runtime(format!("offload-{}", self.thread_index), |_| {
+                use_offload_arena()
+            })
+            .inspect_err(|error| tracing::warn!(%error, "cannot start an offload thread"))
+            .ok()
         })?;
         Some(scopeguard::guard(thread, move |thread| {
             self.idle_offload_threads.borrow_mut().push(thread);
@@ -104,6 +108,19 @@ impl Worker {
             _ => {}
         }
     }
+}
+
+/// Makes the calling thread allocate from the arena that all offload threads share. With one arena
+/// each, every thread would retain the pages of its own freed replies.
+fn use_offload_arena() {
+    static ARENA: OnceLock<u32> = OnceLock::new();
+    let [creation, selection] = [c"arenas.create", c"thread.arena"].map(|name| {
+        // SAFETY: both controls have the type `unsigned`, any thread may use them, and jemalloc
+        // validates the arena's index.
+        unsafe { Name::<u32>::new(name.to_bytes_with_nul()) }.expect("the name is valid")
+    });
+    let arena = ARENA.get_or_init(|| creation.read().expect("jemalloc creates an arena"));
+    selection.write(*arena).expect("the arena exists");
 }
 
 /// Divides a long computation into turns of [`TIME_SLICE`].

@@ -14,7 +14,7 @@ use crate::client_memory::ALLOWANCE_BYTES;
 use crate::execution::CommitDependency;
 use crate::replication::CommitError;
 use crate::statistics::Total;
-use crate::worker::Worker;
+use crate::worker::{MAX_POOLED_BUFFER_BYTES, Worker};
 
 /// Ready replies of at least this size do not wait for the rest of their batch.
 const MAX_COALESCED_BYTES: usize = 32 << 10;
@@ -103,7 +103,10 @@ impl ReplyQueue {
     }
 
     pub fn append_buffer(&mut self, mut encoded: Vec<u8>) {
-        if self.buffer.is_empty() {
+        let unused_bytes = encoded.capacity() - encoded.len();
+        let is_oversized =
+            unused_bytes > MAX_POOLED_BUFFER_BYTES && encoded.len() < MAX_POOLED_BUFFER_BYTES;
+        if self.buffer.is_empty() && !is_oversized {
             std::mem::swap(&mut self.buffer, &mut encoded);
         } else {
             self.buffer.extend_from_slice(&encoded);
@@ -325,7 +328,8 @@ impl ReplyQueue {
 
     fn remove_sent_bytes(&mut self) {
         let length = std::mem::take(&mut self.sent_length);
-        if length > MAX_COPIED_BYTES * 2 {
+        // Only the length is charged to the connection, so a large buffer must not stay.
+        if length > MAX_POOLED_BUFFER_BYTES {
             let unsent_bytes = self.buffer[length..].to_vec();
             self.worker.recycle_buffer(std::mem::replace(&mut self.buffer, unsent_bytes));
         } else {
