@@ -29,3 +29,10 @@ metadata: {name: tercet-storage}
 spec:
   maxUnavailable: 1
   selector: {matchLabels: {app: tercet, role: storage}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: tercet-compute}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: tercet, role: compute}}

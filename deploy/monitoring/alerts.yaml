@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "No controller leads, so takeovers wait"
           runbook: docs/runbook.md#no-controller-leads
+      - alert: TercetMovesFrozen
+        expr: tercet_controller_moves_frozen == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "Moves have been frozen for a day, so restarted nodes get no slots back"
+          runbook: docs/runbook.md#a-node-is-down
       - alert: TercetDiskFull
         expr: tercet_storage_disk_full == 1
         labels: {severity: critical}

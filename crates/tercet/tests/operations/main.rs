@@ -2,6 +2,7 @@
 
 mod documented_commands;
 mod idle_connections;
+mod ipv6;
 mod monitoring;
 mod rolling_restart;
 mod secrets;
