@@ -45,6 +45,9 @@ pub struct SlotCounts {
     /// Slots with fewer than three reachable replicas.
     pub under_replicated: usize,
     pub in_handoff: usize,
+    /// Slots that wait for a handoff to their preferred node, which is up.
+    #[serde(default)]
+    pub displaced: usize,
     pub in_replica_change: usize,
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tercet_log::{NodeId, Time};
 
 use super::Round;
-use super::latency_survey::{LatencySurvey, NodeSample};
+use super::latency_statistics::{LatencyStatistics, NodeSample};
 use super::timers::ConditionTimers;
 use crate::LeaderCommand;
 
@@ -59,14 +59,14 @@ impl DegradationDetector {
     }
 
     pub fn plan_commands(&mut self, round: &mut Round) {
-        let (survey, now) = (LatencySurvey::new(round), round.now);
+        let (latencies, now) = (LatencyStatistics::new(round), round.now);
         let nodes = &round.topology.compute_nodes;
         self.evacuating_nodes.retain(|id| nodes.get(id).is_some_and(|node| node.is_degraded));
 
         let mut new_nodes = Vec::new();
-        for (&zone, samples) in &survey.zones {
-            self.plan_recoveries(round, &survey, samples);
-            let selected_nodes = self.select_slow_nodes(now, &survey, zone, samples);
+        for (&zone, samples) in &latencies.zones {
+            self.plan_recoveries(round, &latencies, samples);
+            let selected_nodes = self.select_slow_nodes(now, &latencies, zone, samples);
             // Each selection assumes that it is the only one.
             if selected_nodes.len() > new_nodes.len() {
                 new_nodes = selected_nodes;
@@ -86,14 +86,19 @@ impl DegradationDetector {
         self.last_spike_time.take_if(|time| now >= *time + SPIKE_RETENTION);
     }
 
-    fn plan_recoveries(&mut self, round: &mut Round, survey: &LatencySurvey, zone: &[NodeSample]) {
+    fn plan_recoveries(
+        &mut self,
+        round: &mut Round,
+        latencies: &LatencyStatistics,
+        zone: &[NodeSample],
+    ) {
         let now = round.now;
-        let are_targets_overloaded = survey.are_targets_overloaded(zone);
+        let are_targets_overloaded = latencies.are_targets_overloaded(zone);
         for sample in zone.iter().filter(|sample| sample.node.is_degraded) {
-            let (node, round_trip) = (sample.id, sample.report.min_quorum_round_trip);
-            if round_trip > survey.threshold {
+            let node = sample.id;
+            if latencies.is_slow(sample) {
                 self.evacuating_nodes.insert(node);
-            } else if round_trip <= survey.threshold / 2 {
+            } else if !sample.is_slower_than(latencies.threshold / 2) {
                 self.evacuating_nodes.remove(&node);
             }
             let history = (self.histories.entry(node))
@@ -103,7 +108,7 @@ impl DegradationDetector {
             if is_reverted {
                 history.exemption_end_time = now + EXEMPTION_DURATION * history.backoff_factor;
             }
-            let has_recovered = round_trip <= survey.threshold / 4 * 3
+            let has_recovered = !sample.is_slower_than(latencies.threshold / 4 * 3)
                 && self.fast_nodes.observe_key(node, now)
                     >= RECOVERY_DELAY * history.backoff_factor;
             if is_reverted || has_recovered {
@@ -116,7 +121,7 @@ impl DegradationDetector {
     fn select_slow_nodes(
         &mut self,
         now: Time,
-        survey: &LatencySurvey,
+        latencies: &LatencyStatistics,
         zone: &str,
         samples: &[NodeSample],
     ) -> Vec<NodeId> {
@@ -126,7 +131,7 @@ impl DegradationDetector {
         let candidates = Vec::from_iter(samples.iter().filter(is_candidate));
         let mut slowdowns = Vec::new();
         for &sample in &candidates {
-            if survey.is_slow(sample) {
+            if latencies.is_slow(sample) {
                 slowdowns.push((sample, self.slow_nodes.observe_key(sample.id, now)));
             } else if self.slow_nodes.contains_key(&sample.id) {
                 self.last_spike_time = Some(now);
@@ -135,23 +140,23 @@ impl DegradationDetector {
         slowdowns.retain(|&(_, duration)| duration >= DETECTION_DELAY);
 
         let slow_path_count =
-            slowdowns.iter().filter(|(sample, _)| survey.has_slow_path(sample)).count();
+            slowdowns.iter().filter(|(sample, _)| latencies.has_slow_path(sample)).count();
         let evacuating_count =
             samples.iter().filter(|sample| self.is_evacuating(sample.id)).count();
         if slow_path_count > 0
-            && survey.is_zone_majority(slow_path_count + evacuating_count, zone)
-            && survey.can_evacuate_zone(zone)
+            && latencies.is_zone_majority(slow_path_count + evacuating_count, zone)
+            && latencies.can_evacuate_zone(zone)
         {
             return candidates.iter().map(|sample| sample.id).collect();
         }
-        if slowdowns.is_empty() || !survey.can_evacuate_node() {
+        if slowdowns.is_empty() || !latencies.can_evacuate_node() {
             return Vec::new();
         }
         let selected = slowdowns.into_iter().find(|&(sample, duration)| {
-            let is_clear = self.last_spike_time.is_none() && !survey.is_busiest(sample);
-            !survey.is_busy(sample)
+            let is_clear = self.last_spike_time.is_none() && !latencies.is_busiest(sample);
+            !latencies.is_busy(sample)
                 && (is_clear || duration >= EXTENDED_DETECTION_DELAY)
-                && !survey.has_slow_slots(sample)
+                && !latencies.has_slow_slots(sample)
         });
         Vec::from_iter(selected.map(|(sample, _)| sample.id))
     }

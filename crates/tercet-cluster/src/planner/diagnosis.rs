@@ -80,6 +80,7 @@ fn find_activities(status: &ClusterStatus) -> Vec<String> {
     let activities = [
         describe_slots(counts.claiming, "being claimed in a new epoch"),
         describe_slots(counts.in_handoff, "being handed off to another compute node"),
+        describe_slots(counts.displaced, "waiting to move to the preferred node"),
         describe_slots(counts.in_replica_change, "being copied to another storage node"),
         describe_slots(partly_resident_count, "partly in memory; other keys are fetched on demand"),
         (status.cold_large_key_count > 0).then(|| {

@@ -9,7 +9,7 @@ mod degradation;
 mod diagnosis;
 mod distribution;
 mod handoff;
-mod latency_survey;
+mod latency_statistics;
 mod liveness;
 mod membership;
 mod recipients;

@@ -61,16 +61,17 @@ impl Planner {
 
 /// Whether no handoff or replica change is in progress or due.
 fn is_final(topology: &Topology, placement: &Placement) -> bool {
-    let is_active = |node| topology.compute_nodes[&node].is_active();
-    let owner = placement.assigned_owner.node;
     let mut replicas = placement.replicas.iter().map(|node| &topology.storage_nodes[node]);
     placement.handoff.is_none()
         && placement.replica_change.is_none()
-        && is_active(owner)
-        && (owner == placement.preferred_node
-            || !is_active(placement.preferred_node)
-            || topology.are_moves_frozen)
+        && topology.compute_nodes[&placement.assigned_owner.node].is_active()
+        && (topology.are_moves_frozen || !is_displaced(topology, placement))
         && replicas.all(|node| !node.is_draining && !node.is_superseded)
+}
+
+fn is_displaced(topology: &Topology, placement: &Placement) -> bool {
+    placement.assigned_owner.node != placement.preferred_node
+        && topology.compute_nodes[&placement.preferred_node].is_active()
 }
 
 fn add_ranges(status: &mut ClusterStatus, topology: &Topology, liveness: &Liveness) {
@@ -92,6 +93,10 @@ fn add_ranges(status: &mut ClusterStatus, topology: &Topology, liveness: &Livene
             (state_count, true),
             (&mut counts.under_replicated, reachable_replica_count < REPLICA_COUNT),
             (&mut counts.in_handoff, placement.handoff.is_some()),
+            (
+                &mut counts.displaced,
+                placement.handoff.is_none() && is_displaced(topology, placement),
+            ),
             (&mut counts.in_replica_change, placement.replica_change.is_some()),
         ] {
             *count += usize::from(applies) * range.slot_count();

@@ -28,6 +28,8 @@ fn restarted_node_gets_all_slots_at_once_after_as_long_as_it_was_down() {
         cluster.get_node_mut(node).state = ProcessState::Killed;
         cluster.run_for(down_seconds * SECOND);
         cluster.restart_compute_node(node);
+        let activities = cluster.get_status().activities;
+        assert_eq!(activities, ["2731 slots are waiting to move to the preferred node."]);
         let elapsed = cluster.run_until(|cluster| cluster.count_slots(node) > 0);
         assert_eq!(elapsed.as_secs(), expected_seconds);
         assert_eq!(cluster.get_topology().get_advertised_ranges(), expected);

@@ -25,12 +25,21 @@ pub struct NodeSample<'a> {
     operation_rate: u64,
 }
 
-pub struct LatencySurvey<'a> {
+impl NodeSample<'_> {
+    /// Whether every recent round trip to a storage quorum exceeded `round_trip`.
+    pub fn is_slower_than(&self, round_trip: Duration) -> bool {
+        self.report.min_quorum_round_trip > round_trip
+    }
+}
+
+pub struct LatencyStatistics<'a> {
     pub zones: BTreeMap<&'a str, Vec<NodeSample<'a>>>,
     /// The quorum round trip above which a node is slow. It is relative, so nothing moves when all
     /// zones are slow.
     pub threshold: Duration,
     min_threshold: Duration,
+    /// The nodes that are above half of `threshold`.
+    delayed_nodes: BTreeSet<NodeId>,
     topology: &'a Topology,
     liveness: &'a Liveness<'a>,
     /// Of the active nodes that are not slow.
@@ -38,7 +47,7 @@ pub struct LatencySurvey<'a> {
     max_operation_rate: u64,
 }
 
-impl<'a> LatencySurvey<'a> {
+impl<'a> LatencyStatistics<'a> {
     pub fn new(round: &Round<'a>) -> Self {
         let Round { topology, liveness, config, .. } = *round;
         let mut zones = BTreeMap::<&str, Vec<_>>::new();
@@ -63,10 +72,12 @@ impl<'a> LatencySurvey<'a> {
         let threshold =
             medians.min().unwrap_or_default().saturating_mul(SLOWDOWN_FACTOR).max(min_threshold);
         let rates = (zones.values().flatten())
-            .filter(|sample| sample.node.is_active())
-            .filter(|sample| sample.report.min_quorum_round_trip <= threshold)
+            .filter(|sample| sample.node.is_active() && !sample.is_slower_than(threshold))
             .map(|sample| sample.operation_rate);
+        let delayed_samples =
+            zones.values().flatten().filter(|sample| sample.is_slower_than(threshold / 2));
         Self {
+            delayed_nodes: delayed_samples.map(|sample| sample.id).collect(),
             median_operation_rate: find_median(rates.clone()).unwrap_or(0),
             max_operation_rate: rates.max().unwrap_or(0),
             zones,
@@ -82,7 +93,7 @@ impl<'a> LatencySurvey<'a> {
     }
 
     pub fn is_slow(&self, sample: &NodeSample) -> bool {
-        sample.report.min_quorum_round_trip > self.threshold
+        sample.is_slower_than(self.threshold)
     }
 
     /// Whether the node's own traffic may be what slows it. That would follow its slots.
@@ -104,17 +115,15 @@ impl<'a> LatencySurvey<'a> {
     /// Whether the cause is likely to be in the node's slots or their replicas: it has them from a
     /// degraded node that is fast without them, or most other users of the replicas are slow too.
     pub fn has_slow_slots(&self, sample: &NodeSample) -> bool {
-        let slow_nodes: BTreeSet<_> = (self.iter_samples())
-            .filter(|other| other.report.min_quorum_round_trip > self.threshold / 2)
-            .map(|other| other.id)
-            .collect();
         let placements = self.topology.slots.ranges().iter().map(|(_, placement)| placement);
         placements.filter(|placement| placement.assigned_owner.node == sample.id).any(|placement| {
             let source = placement.preferred_node;
             let mut peers = self.liveness.find_connected_nodes(placement.replicas);
             peers.retain(|&id| id != sample.id);
-            (self.topology.compute_nodes[&source].is_degraded && !slow_nodes.contains(&source))
-                || 2 * peers.iter().filter(|id| slow_nodes.contains(id)).count() > peers.len()
+            (self.topology.compute_nodes[&source].is_degraded
+                && !self.delayed_nodes.contains(&source))
+                || 2 * peers.iter().filter(|id| self.delayed_nodes.contains(id)).count()
+                    > peers.len()
         })
     }
 
@@ -169,8 +178,8 @@ fn are_overloaded<'a>(
     samples: impl Iterator<Item = &'a NodeSample<'a>> + Clone,
     max_round_trip: Duration,
 ) -> bool {
-    let overloaded_count = (samples.clone().map(|sample| sample.report))
-        .filter(|report| report.is_saturated || report.min_quorum_round_trip > max_round_trip)
+    let overloaded_count = (samples.clone())
+        .filter(|sample| sample.report.is_saturated || sample.is_slower_than(max_round_trip))
         .count();
     overloaded_count > 0 && 3 * overloaded_count >= samples.count()
 }
