@@ -1,5 +1,7 @@
 # Placement with few ranges
 
+Failures no longer scatter slots: see [placement-groups.md](placement-groups.md). Preferred nodes and balancing are as described here.
+
 ## Problem
 
 A failed node's slots are scattered, so that they load quickly. `CLUSTER SLOTS` must still have under four
