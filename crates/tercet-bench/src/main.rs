@@ -125,7 +125,7 @@ fn main() -> anyhow::Result<()> {
         Command::Merge { files, fault_at, phases } => {
             let mut merged = Report { label: "merged".to_owned(), ..Report::default() };
             for path in &files {
-                read_reports(path)?.into_iter().try_for_each(|report| merged.merge(report))?;
+                read_reports(path)?.into_iter().for_each(|report| merged.merge(report));
             }
             merged.phases = summarize_phases(&phases, &merged);
             if let Some(fault_time) = fault_at {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::report::Report;
 use crate::statistics::Outcomes;
 
-pub const WINDOW_DURATION: Duration = Duration::from_millis(50);
+const WINDOW_DURATION: Duration = Duration::from_millis(50);
 /// The time after a fault that its figures cover.
 const FAULT_PERIOD: Duration = Duration::from_secs(60);
 /// A window is late if more than this percentage of its requests are.
@@ -57,6 +57,12 @@ impl Timeline {
         for (&index, &window) in &other.0 {
             self.0.entry(index).or_default().add(window);
         }
+    }
+
+    /// Moves each window later by `delay`, to the nearest window.
+    pub fn shift(&mut self, delay: Duration) {
+        let window_count = get_window_index(delay + WINDOW_DURATION / 2);
+        self.0 = self.0.iter().map(|(index, &window)| (index + window_count, window)).collect();
     }
 
     /// Returns the total length of the late windows in `indexes`.
@@ -163,7 +169,23 @@ mod tests {
             |requests| Report { affected_timeline: build_timeline(requests), ..Report::default() };
         let mut report = build_report(&[(2000, Late, 1), (3000, Late, 2)]);
         assert_eq!(get_figure(&report, "recovery s"), 0.1);
-        report.merge(build_report(&[(2000, OnTime, 100), (3000, OnTime, 100)])).unwrap();
+        report.merge(build_report(&[(2000, OnTime, 100), (3000, OnTime, 100)]));
         assert_eq!(get_figure(&report, "recovery s"), 0.05);
+    }
+
+    #[test]
+    fn windows_of_a_late_generator_are_aligned_in_either_order() {
+        let build_report = |start_ms, offset_ms| Report {
+            start_time_utc: Some(std::time::UNIX_EPOCH + Duration::from_millis(start_ms)),
+            affected_timeline: build_timeline(&[(offset_ms, Late, 1)]),
+            ..Report::default()
+        };
+        let (early, late) = (build_report(0, 2000), build_report(1240, 760));
+        for (mut report, other) in [(early.clone(), late.clone()), (late, early)] {
+            report.merge(other);
+            assert_eq!(report.start_time_utc, Some(std::time::UNIX_EPOCH));
+            assert_eq!(get_figure(&report, "recovery s"), 0.05);
+            assert_eq!(get_figure(&report, "late before the fault s"), 0.0);
+        }
     }
 }

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::phase::{Phase, format_phases};
-use crate::recovery::{Timeline, WINDOW_DURATION};
+use crate::recovery::Timeline;
 use crate::resources::{UsageByRole, sum_usage};
 use crate::statistics::{Latencies, Outcomes, Summary};
 
@@ -122,15 +122,23 @@ impl Report {
         self.series.iter().map(|second| get_value(&second.unaffected)).fold(0.0, f64::max)
     }
 
-    /// Adds the report of a generator that started at the same time.
-    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
-        self.start_time_utc = self.start_time_utc.or(other.start_time_utc);
-        if let Some((own_time, other_time)) = self.start_time_utc.zip(other.start_time_utc) {
-            let skew = own_time.duration_since(other_time).unwrap_or_else(|error| error.duration());
-            ensure!(
-                skew < WINDOW_DURATION,
-                "the generators started {skew:.1?} apart; give them the same --warmup, and a --start-at in the future"
-            );
+    /// Makes the offsets relative to `start_time`, which is not after the report's own start.
+    fn move_start(&mut self, start_time: SystemTime) {
+        let own_time = self.start_time_utc.replace(start_time).unwrap_or(start_time);
+        let delay = own_time.duration_since(start_time).unwrap_or_default();
+        self.affected_timeline.shift(delay);
+        self.unaffected_timeline.shift(delay);
+        self.outages.iter_mut().for_each(|outage| outage.start_seconds += delay.as_secs_f64());
+        let second_count = delay.as_secs_f64().round() as usize;
+        self.series.splice(0..0, std::iter::repeat_n(Second::default(), second_count));
+    }
+
+    /// Adds the report of a generator that ran at the same time.
+    pub fn merge(&mut self, mut other: Self) {
+        if let Some(start_time) = self.start_time_utc.into_iter().chain(other.start_time_utc).min()
+        {
+            self.move_start(start_time);
+            other.move_start(start_time);
         }
         self.affected_timeline.merge(&other.affected_timeline);
         self.unaffected_timeline.merge(&other.unaffected_timeline);
@@ -163,7 +171,6 @@ impl Report {
             second.rss_bytes += other_second.rss_bytes;
         }
         self.error_samples.extend(other.error_samples);
-        Ok(())
     }
 
     /// Returns the figures that [`format_reports`] omits.
@@ -367,18 +374,8 @@ mod tests {
             Report { outages: (0..).zip(outages).map(build_outage).collect(), ..Report::default() }
         };
         let mut report = build_report([(1.0, 4.0), (1.0, 0.5)]);
-        report.merge(build_report([(2.0, 1.0), (2.0, 1.5)])).unwrap();
+        report.merge(build_report([(2.0, 1.0), (2.0, 1.5)]));
         let durations = Vec::from_iter(report.outages.iter().map(|outage| outage.duration_seconds));
         assert_eq!((durations, report.max_unavailability_seconds), (vec![2.0, 1.5], 2.0));
-    }
-
-    #[test]
-    fn reports_with_different_start_times_are_not_merged() {
-        let build_report = |offset_ms| Report {
-            start_time_utc: Some(SystemTime::UNIX_EPOCH + Duration::from_millis(offset_ms)),
-            ..Report::default()
-        };
-        assert!(build_report(100).merge(build_report(101)).is_ok());
-        assert!(build_report(100).merge(build_report(0)).is_err());
     }
 }

@@ -38,8 +38,8 @@ pub(super) const COLD_CASES: &[Case] = &[
         --rate 25000 --threads 2 --cold --env TERCET_MAX_LOAD_RATE=1MB"),
     ("cold-get", ALONE, with_string_reads!("--cold --env TERCET_MAX_LOAD_RATE=1MB")),
     ("resident-get", ALONE, with_string_reads!("")),
-    // The data takes 15.7 GB when all of it is resident.
-    ("quarter-memory", WITH_ASYNC, "--players 15000000 --rate 300000 --warmup 20s --duration 20s --env TERCET_MAX_MEMORY=655MB"),
+    // The data takes 15.5 GB when all of it is resident.
+    ("quarter-memory", WITH_ASYNC, "--players 15000000 --rate 300000 --warmup 20s --duration 20s --env TERCET_MAX_MEMORY=645MB"),
 ];
 
 #[rustfmt::skip]

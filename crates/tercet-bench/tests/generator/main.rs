@@ -171,6 +171,6 @@ fn generators_with_one_start_time_are_merged() {
         (measure_after(Duration::ZERO), thread.join().unwrap())
     });
     let expected_count = report.summary.success_count + late_report.summary.success_count;
-    report.merge(late_report).unwrap();
+    report.merge(late_report);
     assert_eq!(report.series[0].all.success_count, expected_count);
 }
