@@ -4,7 +4,7 @@
 10 s. A scaled-down list tail took 4.6 s, and a sorted set of 30M members 7.8 s.
 
 Unless stated, the figures here are from 3 compute and 3 storage nodes on 8 cores of a machine whose other cores and
-disk were busy. CPU time varied by up to 1.5x between equal runs. `docs/performance.md` has the reference cluster.
+disk were busy. CPU time varied by up to 1.5x between equal runs. [performance-first-release.md](performance-first-release.md#takeover) has the reference cluster.
 
 ## Roofline for 14M keys (1.9 GB of effects)
 
