@@ -108,7 +108,17 @@ fn run_benchmarks(shell: &Shell, arguments: &[String]) -> anyhow::Result<()> {
     if !arguments.is_empty() {
         return Ok(build_command().args(arguments).run()?);
     }
-    for suite in ["takeover", "recovery", "cold", "latency", "throughput", "memory", "commands"] {
+    for suite in [
+        "recovery",
+        "cold",
+        "takeover",
+        "recovery",
+        "cold",
+        "latency",
+        "throughput",
+        "memory",
+        "commands",
+    ] {
         build_command().arg(suite).run()?;
     }
     Ok(())
