@@ -138,3 +138,29 @@ repetition, 4 of 34 runs failed. In their logs the primary never saw a request. 
 every node listed three replicas, but gossip carries only a node's role; the replica's primary comes in the
 replica's own next ping, 3.8 s after the request in one run. The test now waits for that, and asks once: 42 of 42
 runs passed. Epoch collisions, the first guess, played no part.
+
+## Later releases
+
+**Problem.** The importer refused the files of Redis 8.10 and 8.12 and Valkey 9.2, and a live import ended at
+the first command of a later release, possibly hours into the copy.
+
+Reading the command lists was not enough; the replication streams of real servers showed more:
+
+- Redis keeps `LIMIT` when it makes an approximate trim exact, which its own parser allows only from a primary.
+- It replicates `HIMPORT SET` as a `RESTORE` whose checksum is zero, and options after a `FIELDS` clause as they came.
+- Valkey sends an old replica an old RDB version, but answers `FUNCTION DUMP` in its newest. That is why it
+  failed only at the cut-over.
+
+| Where to handle a later command | Verdict |
+|---|---|
+| Translate it in the importer | Used only for forms that no client sends. `LMOVEM` and `XACKDEL` depend on the data, and the clients that sent them would fail after the cut-over |
+| **Implement it** | 20,000 random commands against Redis 8.12 differed in one error text, since corrected, and in `SORT ALPHA` of values with NUL bytes. 900 of them are now a test |
+
+Not built: the expiry of set members, arrays and path hashes, which need new kinds of stored values.
+
+To find these before copying, `INFO commandstats` shows what clients write now, and costs nothing. Only a
+snapshot shows what they wrote earlier, so one is read first, but only from a source that can have such types.
+Files are now always read twice.
+
+No `DUMP` of a hash with field deadlines suits both products: Valkey refuses Redis's type 24, and its own type
+22 has another layout in Redis. Tools send a plain `DUMP`, so the choice is a setting and not an option.

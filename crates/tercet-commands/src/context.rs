@@ -1,6 +1,7 @@
 //! Execution of one command.
 
 use tercet_data::Transaction;
+use tercet_rdb::Dialect;
 use tercet_resp::ReplyWriter;
 
 use crate::{
@@ -19,6 +20,8 @@ pub struct Context<'a, 't> {
     pub is_no_touch: bool,
     /// The actual time, if an import has stopped the transaction's clock.
     pub wall_clock_ms: Option<u64>,
+    /// The format of DUMP.
+    pub dialect: Dialect,
     pub(crate) block_request: Option<Box<BlockRequest>>,
 }
 
@@ -60,6 +63,7 @@ impl<'a, 't> Context<'a, 't> {
             is_retry: false,
             is_no_touch: false,
             wall_clock_ms: None,
+            dialect: Dialect::Redis,
             block_request: None,
         }
     }

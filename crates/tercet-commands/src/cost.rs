@@ -27,7 +27,7 @@ pub(crate) enum Extent {
     AllKeys,
     /// None that it does not copy into the reply of a read. Replaced values are freed elsewhere.
     Nothing,
-    /// `Nothing`, unless SET has the option `GET`.
+    /// `Nothing`, unless SET has the option `GET` or compares a digest.
     SetOptions,
     /// At most one element for each argument.
     ElementPerArgument,
@@ -66,7 +66,7 @@ impl Extent {
             | "object|freq" | "object|idletime" | "object|refcount" | "expire" | "expireat"
             | "pexpire" | "pexpireat" | "persist" | "ttl" | "pttl" | "expiretime" | "pexpiretime"
             | "get" | "mget" | "getrange" | "substr" | "strlen" | "getbit" | "bitfield_ro" | "setex"
-            | "psetex" | "setnx" | "mset" | "msetnx" | "incr" | "incrby" | "decr" | "decrby"
+            | "psetex" | "setnx" | "mset" | "msetnx" | "msetex" | "incr" | "incrby" | "decr" | "decrby"
             | "hget" | "hmget" | "hexists" | "hlen" | "hstrlen" | "httl" | "hpttl" | "hexpiretime"
             | "hpexpiretime" | "hset" | "hmset" | "hsetnx" | "hsetex" | "hdel" | "hincrby"
             | "hincrbyfloat" | "llen" | "lindex" | "lpush" | "lpushx" | "rpush" | "rpushx" | "scard"
@@ -76,7 +76,7 @@ impl Extent {
             "set" => Self::SetOptions,
             "hexpire" | "hexpireat" | "hpexpire" | "hpexpireat" | "hpersist" | "hgetex" | "hgetdel"
             | "lset" | "lmove" | "blmove" | "rpoplpush" | "brpoplpush" | "blpop" | "brpop"
-            | "bzpopmin" | "bzpopmax" | "xclaim" | "xdel" => Self::ElementPerArgument,
+            | "bzpopmin" | "bzpopmax" | "xclaim" | "xdel" | "xdelex" | "xackdel" | "xnack" | "zmovemember" => Self::ElementPerArgument,
             "lpop" | "rpop" | "spop" | "zpopmin" | "zpopmax" | "srandmember" | "hrandfield"
             | "zrandmember" => Self::Count,
             "lmpop" | "blmpop" | "zmpop" | "bzmpop" => count_option(3, 1, 1),
@@ -115,7 +115,9 @@ impl CommandSpec {
             self.categories.intersects(AclCategories::HASH | AclCategories::KEYSPACE);
         let needs_no_lookup = match self.extent {
             Extent::Nothing => !may_use_hash || table.memory_bytes() < MAX_INLINE_COST / 8,
-            Extent::SetOptions => !arguments[3..].iter().any(|option| is_keyword(option, "get")),
+            Extent::SetOptions => !arguments[3..].iter().any(|option| {
+                ["get", "ifdeq", "ifdne"].iter().any(|name| is_keyword(option, name))
+            }),
             _ => false,
         };
         if needs_no_lookup || argument_cost > 64 * MAX_INLINE_COST {
@@ -294,6 +296,13 @@ fn find_count(options: &[&[u8]], default: usize) -> usize {
 }
 
 fn count_trimmed_entries(size: KeySize, arguments: &[&[u8]]) -> usize {
+    // These examine the entries one by one, and can spare any number of them.
+    if arguments[2..]
+        .iter()
+        .any(|option| is_keyword(option, "acked") || is_keyword(option, "delref"))
+    {
+        return ALL;
+    }
     let count_entries = |index: usize| match &arguments[index..] {
         [keyword, ..] if !is_keyword(keyword, "maxlen") && !is_keyword(keyword, "minid") => 0,
         // Without LIMIT, this drops at most 100 chunks.

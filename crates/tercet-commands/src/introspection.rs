@@ -257,9 +257,10 @@ fn write_key_spec(reply: &mut ReplyWriter, key_spec: &KeySpec) {
             let relative_last = if last < 0 { last } else { last - first as isize };
             (build_index(first), build_range(relative_last as i64, step, 0))
         }
-        KeyLocator::Counted(index) => {
+        KeyLocator::Counted(index) | KeyLocator::CountedPairs(index) => {
+            let step = if key_spec.locator == KeyLocator::Counted(index) { 1 } else { 2 };
             let fields =
-                vec![("keynumidx", 0.into()), ("firstkey", 1.into()), ("keystep", 1.into())];
+                vec![("keynumidx", 0.into()), ("firstkey", 1.into()), ("keystep", step.into())];
             (build_index(index), build_step("keynum", fields))
         }
         KeyLocator::AfterKeyword(keyword, start) => {

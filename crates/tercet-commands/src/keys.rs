@@ -8,7 +8,7 @@ use tercet_resp::{hash_slot, parse_integer};
 use crate::arguments::check_length;
 use crate::{CommandError, CommandResult, CommandSpec, KeyFlags};
 
-const MAX_COLLECTION_KEY_BYTES: usize = 4096;
+pub const MAX_COLLECTION_KEY_BYTES: usize = 4096;
 
 /// Where a group of keys is in the arguments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,13 +22,15 @@ pub(crate) enum KeyLocator {
     },
     /// A key count at this index, followed by the keys.
     Counted(usize),
+    /// A pair count at this index, followed by the keys, each with its value.
+    CountedPairs(usize),
     /// The argument after the last occurrence of a keyword at or after this index.
     AfterKeyword(&'static str, usize),
     /// The first half of the arguments after `STREAMS`, which is at or after this index.
     Streams(usize),
     /// The `STORE` argument of SORT.
     SortDestination,
-    /// The keys that SORT derives from `BY` and `GET` patterns, which a cluster refuses.
+    /// The keys that SORT derives from `BY` and `GET` patterns, which it does not declare.
     SortPatterns,
     /// Argument 3 of MIGRATE or, if that is empty, the arguments after `KEYS`.
     Migrate,
@@ -43,7 +45,11 @@ pub(crate) struct KeySpec {
 impl KeyLocator {
     /// Returns no index if `arguments` is malformed, which the handler reports.
     fn find_indexes(self, arguments: &[&[u8]]) -> StepBy<Range<usize>> {
-        let step = if let Self::Range { step, .. } = self { step } else { 1 };
+        let step = match self {
+            Self::Range { step, .. } => step,
+            Self::CountedPairs(_) => 2,
+            _ => 1,
+        };
         let range = self.find_range(arguments).filter(|range| range.end <= arguments.len());
         range.unwrap_or_default().step_by(step)
     }
@@ -57,6 +63,9 @@ impl KeyLocator {
             }
             Self::Counted(index) => {
                 (index + 1, parse_integer(arguments.get(index)?)?.try_into().ok()?)
+            }
+            Self::CountedPairs(index) => {
+                (index + 1, parse_integer(arguments.get(index)?)?.checked_mul(2)?.try_into().ok()?)
             }
             Self::AfterKeyword(keyword, start) => {
                 let operand_counts = [("STORE", 1), ("STOREDIST", 1), ("COUNT", 1)];
@@ -174,7 +183,11 @@ impl CommandSpec {
             arguments[start..].iter().any(|argument| argument.eq_ignore_ascii_case(name.as_bytes()))
         };
         match self.name {
-            "set" if !has_option(3, "GET") && !has_option(3, "IFEQ") => {
+            "set"
+                if !["GET", "IFEQ", "IFNE", "IFDEQ", "IFDNE"]
+                    .iter()
+                    .any(|name| has_option(3, name)) =>
+            {
                 KeyFlags::OW | KeyFlags::UPDATE
             }
             "bitfield" if !has_option(2, "SET") && !has_option(2, "INCRBY") => {

@@ -90,7 +90,8 @@ impl CommandSpec {
         match self.residency {
             Residency::Nothing => {}
             Residency::SetOptions => {
-                let reading_options = ["NX", "XX", "GET", "KEEPTTL", "IFEQ"];
+                let reading_options =
+                    ["NX", "XX", "GET", "KEEPTTL", "IFEQ", "IFNE", "IFDEQ", "IFDNE"];
                 if arguments[3..].iter().any(|option| is_any_of(option, &reading_options)) {
                     visit(arguments[1], Requirement::WholeKey);
                 }

@@ -46,7 +46,7 @@ pub struct CommandSpec {
     pub(crate) touches_keys: bool,
     /// Command tips, separated by spaces.
     pub(crate) tips: &'static str,
-    /// How the command differs from Redis 7.2; empty if it does not.
+    /// How the command differs from Redis 7.4; empty if it does not.
     pub(crate) difference: &'static str,
     /// Whether the command has no meaning in Tercet and always fails.
     pub is_refused: bool,

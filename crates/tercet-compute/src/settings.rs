@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use tercet_commands::EventClasses;
+use tercet_commands::{Dialect, EventClasses};
 use tercet_resp::{Limits, parse_integer};
 
 use self::ParameterKind::{Choice, Constant, Events, Flag, Integer, Percentiles, Size, Text};
@@ -57,6 +57,7 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["tracking-table-max-keys"], "1000000", Integer(0)),
     define(&["timeout"], "0", Integer(0)),
     define(&["import-clock-ms"], "0", Integer(0)),
+    define(&["dump-format"], "redis", Choice(&["redis", "valkey"])),
     define(&["acllog-max-len"], "128", Integer(0)),
     define(&["maxmemory"], "0", Size),
 
@@ -194,6 +195,7 @@ pub(crate) struct Settings {
     pub idle_timeout: Duration,
     /// Commands and expiry see no later Unix time, so that a lagging import can still renew keys.
     pub max_clock_ms: u64,
+    pub dump_dialect: Dialect,
     pub tracking_max_key_count: usize,
     pub acl_log_max_length: usize,
     pub max_memory_bytes: u64,
@@ -223,6 +225,11 @@ impl Settings {
             script_time_limit: get_limit("script-time-limit"),
             idle_timeout: get_limit("timeout").saturating_mul(1000),
             max_clock_ms: get_text("import-clock-ms").parse().map_or(u64::MAX, NonZeroU64::get),
+            dump_dialect: if get_text("dump-format") == "valkey" {
+                Dialect::Valkey
+            } else {
+                Dialect::Redis
+            },
             tracking_max_key_count: get_count("tracking-table-max-keys"),
             acl_log_max_length: get_count("acllog-max-len"),
             max_memory_bytes: get_text("maxmemory").parse().map_or(u64::MAX, NonZeroU64::get),

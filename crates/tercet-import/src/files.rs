@@ -1,12 +1,13 @@
 //! Import of RDB files.
 
 use std::fs::File;
-use std::io::BufReader;
-use std::path::PathBuf;
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tercet_loader::ClusterClient;
@@ -19,16 +20,31 @@ use crate::{ImportArgs, print_line};
 pub const MAX_CONCURRENT_FILES: usize = 8;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
+/// Removes the compression of a whole file, which Valkey 9.2 can apply.
+fn open_file(path: &Path) -> Result<Box<dyn Read>> {
+    const ENVELOPE_BYTES: usize = 7;
+    let mut input = BufReader::new(File::open(path)?);
+    let &[b'V', b'C', b'S', 1, codec, 0, 1, ..] = input.fill_buf()? else {
+        return Ok(Box::new(input));
+    };
+    input.consume(ENVELOPE_BYTES);
+    Ok(match codec {
+        1 => Box::new(lz4_flex::frame::FrameDecoder::new(input)),
+        2 => Box::new(zstd::Decoder::with_buffer(input)?),
+        _ => bail!("compression codec {codec} is not supported"),
+    })
+}
+
 /// Calls `read_file` for each file, on at most `thread_count` threads.
 pub async fn read_files(
     paths: &[PathBuf],
     thread_count: usize,
-    read_file: impl Fn(BufReader<File>) -> Result<()> + Clone + Send + 'static,
+    read_file: impl Fn(BufReader<Box<dyn Read>>) -> Result<()> + Clone + Send + 'static,
 ) -> Result<()> {
     let read_path = async |path: &PathBuf| {
         let (owned_path, read_file) = (path.clone(), read_file.clone());
         let reader = tokio::task::spawn_blocking(move || {
-            read_file(BufReader::with_capacity(READ_BUFFER_BYTES, File::open(owned_path)?))
+            read_file(BufReader::with_capacity(READ_BUFFER_BYTES, open_file(&owned_path)?))
         });
         reader.await?.with_context(|| path.display().to_string())
     };
@@ -37,12 +53,13 @@ pub async fn read_files(
 
 pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()> {
     let start = Instant::now();
-    if args.overwrite {
-        // The checksum is at the end of a file, and damaged values must not replace good ones.
-        read_files(&args.rdb, MAX_CONCURRENT_FILES, check_snapshot)
-            .await
-            .context("nothing was written")?;
-    }
+    // The checksum is at the end of a file, and any key can be of a type that Tercet lacks.
+    let libraries = Arc::default();
+    let check_file = move |input| check_snapshot(input, Arc::as_ref(&libraries));
+    // A pipe can be read only once.
+    let paths: Vec<_> =
+        args.rdb.iter().filter(|path| args.overwrite || path.is_file()).cloned().collect();
+    read_files(&paths, MAX_CONCURRENT_FILES, check_file).await.context("nothing was written")?;
     let total_bytes = args.rdb.iter().flat_map(std::fs::metadata).map(|file| file.len()).sum();
     let session = Session::start(args, client.clone(), read_wall_clock_ms()).await?;
     let (sink, reader_sink) = (session.sink.clone(), session.sink.clone());

@@ -12,11 +12,11 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::clock::{release_import_clock, set_import_clock};
 use crate::libraries::Libraries;
+use crate::preflight::check_shard;
 use crate::session::{POLL_INTERVAL, Session, Sink, run_with_progress};
 use crate::source::follower::{Follower, Progress};
 use crate::source::replication::Position;
 use crate::source::topology::{Info, Shard};
-use crate::source::upstream::Upstream;
 use crate::{ImportArgs, print_line};
 
 /// A cut-over is refused unless the source has taken no write for this long.
@@ -28,19 +28,26 @@ struct Migration {
     followers: Vec<Arc<Follower>>,
     sink: Arc<Sink>,
     client: ClusterClient,
+    /// Loaded before the keys, since Tercet could refuse one.
+    first_libraries: Libraries,
 }
 
 pub async fn follow_source(args: &ImportArgs, client: ClusterClient) -> Result<()> {
     let cut_over_requests = signal(SignalKind::user_defined1())?;
     let shards = Shard::discover_all(args).await?;
-    try_join_all(shards.iter().map(Upstream::select)).await?;
+    let check = async {
+        try_join_all(shards.iter().map(check_shard)).await?;
+        read_libraries(&shards).await
+    };
+    let first_libraries = check.await.context("nothing was written")?;
     let times_ms = try_join_all(shards.iter().map(Shard::read_time_ms)).await?;
     let clock_ms = times_ms.into_iter().min().expect("a shard exists") - CLOCK_MARGIN_MS;
     let session = Session::start(args, client.clone(), clock_ms.try_into()?).await?;
     let sink = session.sink.clone();
     let followers = shards.into_iter().map(|shard| Follower::new(shard, sink.clone())).collect();
-    let migration = Migration { followers, sink, client };
+    let migration = Migration { followers, sink, client, first_libraries };
     let import = async {
+        migration.first_libraries.load_into(&migration.client).await?;
         // As on a replica, only the source may expire keys. Otherwise a key would be lost whenever
         // the command that extends its TTL arrives after the old deadline.
         set_import_clock(&migration.client, clock_ms).await?;
@@ -70,6 +77,18 @@ pub async fn follow_source(args: &ImportArgs, client: ClusterClient) -> Result<(
         migration.sum_progress(|progress| progress.write_count)
     ));
     Ok(())
+}
+
+async fn read_libraries(shards: impl IntoIterator<Item = &Shard>) -> Result<Libraries> {
+    let mut libraries = Libraries::default();
+    for shard in shards {
+        let reply = shard.connect_to_primary().await?.call(&["FUNCTION", "DUMP"]).await?;
+        // Redis 6.2 has no functions.
+        if !reply.as_error().is_some_and(|error| error.starts_with("ERR unknown command")) {
+            libraries.add_dump(&reply)?;
+        }
+    }
+    Ok(libraries)
 }
 
 /// Returns the bytes of the primary's stream up to `end` that `follower` has not queued.
@@ -139,16 +158,9 @@ impl Migration {
     }
 
     async fn copy_libraries(&self) -> Result<()> {
-        let mut libraries = Libraries::default();
-        for follower in &self.followers {
-            let reply =
-                follower.shard.connect_to_primary().await?.call(&["FUNCTION", "DUMP"]).await?;
-            // Redis 6.2 has no functions.
-            if !reply.as_error().is_some_and(|error| error.starts_with("ERR unknown command")) {
-                libraries.add_dump(&reply)?;
-            }
-        }
-        libraries.load_into(&self.client).await.map(drop)
+        let libraries =
+            read_libraries(self.followers.iter().map(|follower| &follower.shard)).await?;
+        libraries.replace_in(&self.client, &self.first_libraries).await
     }
 
     async fn format_progress(&self) -> String {

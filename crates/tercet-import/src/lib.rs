@@ -10,6 +10,7 @@ mod clock;
 mod files;
 mod follow;
 mod libraries;
+mod preflight;
 mod session;
 mod source;
 mod verify;

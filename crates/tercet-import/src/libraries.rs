@@ -35,6 +35,26 @@ impl Libraries {
         libraries.map(|(header, _)| &header[..])
     }
 
+    /// Loads these libraries in place of `previous`. The cluster keeps any others that it has.
+    pub async fn replace_in(&self, client: &ClusterClient, previous: &Self) -> Result<()> {
+        let mut result = Self::read_from(client).await?;
+        let current = result.clone();
+        result.0.retain(|header, _| !previous.0.contains_key(header));
+        result.0.extend(self.0.clone());
+        if result.0 == current.0 {
+            return Ok(());
+        }
+        let payload = tercet_rdb::encode_library_payload(result.0.values().map(Vec::as_slice));
+        let request = [&b"FUNCTION"[..], b"RESTORE", &payload, b"FLUSH"];
+        client.change_metadata(&request).await.context("cannot load the function libraries")
+    }
+
+    pub async fn read_from(client: &ClusterClient) -> Result<Self> {
+        let mut libraries = Self::default();
+        libraries.add_dump(&client.query_each_node(&["FUNCTION", "DUMP"]).await?[0])?;
+        Ok(libraries)
+    }
+
     /// Returns the number of libraries.
     pub async fn load_into(&self, client: &ClusterClient) -> Result<usize> {
         for (header, code) in &self.0 {

@@ -3,12 +3,9 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tercet_rdb::{decode_value, finish_payload};
+use tercet_rdb::{PORTABLE_VERSION, decode_value, finish_payload};
 
 use crate::{Pipeline, quote_bytes};
-
-/// Tercet decodes a payload by its type byte, whatever its version.
-const PAYLOAD_VERSION: u16 = 11;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Write {
@@ -81,7 +78,8 @@ impl Batch {
             match item.write {
                 Write::Create { deadline_ms } => {
                     data.clone_into(&mut payload);
-                    finish_payload(&mut payload, PAYLOAD_VERSION);
+                    // Tercet decodes a payload by its type byte, whatever its version.
+                    finish_payload(&mut payload, PORTABLE_VERSION);
                     let mut buffer = itoa::Buffer::new();
                     let deadline = buffer.format(deadline_ms.unwrap_or(0)).as_bytes();
                     let arguments = [b"RESTORE", key, deadline, &payload, b"ABSTTL", b"REPLACE"];

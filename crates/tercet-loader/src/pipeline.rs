@@ -1,6 +1,6 @@
 //! Encoded commands for one slot.
 
-use tercet_rdb::RdbValue;
+use tercet_rdb::{Dialect, RdbValue};
 use tercet_resp::{DoubleBuffer, Protocol, ReplyWriter, encode_request};
 
 /// A larger collection is written in parts, so that no request exceeds the server's limit or
@@ -87,7 +87,7 @@ impl Pipeline {
             self.add_command(&[b"DEL", key]);
             self.add_elements(key, value, deadline_ms);
         } else {
-            let payload = value.encode_payload();
+            let payload = value.encode_payload(Dialect::Redis);
             self.add_command(&[b"RESTORE", key, deadline, &payload, b"REPLACE", b"ABSTTL"]);
         }
     }

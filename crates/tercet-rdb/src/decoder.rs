@@ -5,7 +5,8 @@ use std::io::{ErrorKind, Read};
 
 use crate::format::*;
 use crate::packed::{
-    decode_intset, decode_listpack, decode_signed, decode_ziplist, format_integer, parse_number,
+    decode_intset, decode_listpack, decode_signed, decode_ziplist, decode_zipmap, format_integer,
+    parse_number,
 };
 use crate::{Bytes, HashField, RdbError, RdbValue, Result};
 
@@ -151,7 +152,21 @@ impl<R: Read> Decoder<R> {
             HASH | HASH_WITH_DEADLINES | VALKEY_HASH_WITH_DEADLINES => {
                 RdbValue::Hash(require_elements(self.read_plain_hash(type_byte)?)?)
             }
-            HASH_ZIPLIST | HASH_LISTPACK | HASH_LISTPACK_WITH_DEADLINES => {
+            HASH_LISTPACK_WITH_TEMPLATE | HASH_ARRAY_WITH_TEMPLATE => {
+                self.read_hash_with_template(type_byte)?
+            }
+            ROARING_BITMAP => RdbValue::String(self.read_bitmap()?),
+            SET_LISTPACK_WITH_DEADLINES => {
+                // A set keeps this encoding after its last deadline has been removed.
+                let _min_deadline_ms = self.read_time()?;
+                let members = map_tuples(self.read_elements(type_byte)?, |[member, deadline]| {
+                    (*deadline == *b"0")
+                        .then_some(member)
+                        .ok_or(RdbError::UnsupportedType(type_byte))
+                });
+                RdbValue::Set(require_elements(members?)?)
+            }
+            HASH_ZIPMAP | HASH_ZIPLIST | HASH_LISTPACK | HASH_LISTPACK_WITH_DEADLINES => {
                 RdbValue::Hash(require_elements(self.read_packed_hash(type_byte)?)?)
             }
             STREAM
@@ -170,6 +185,7 @@ impl<R: Read> Decoder<R> {
         let nodes = match type_byte {
             LIST | SET => return self.read_sequence(Self::read_string),
             SET_INTSET => return decode_intset(&self.read_string()?),
+            HASH_ZIPMAP => return decode_zipmap(&self.read_string()?),
             LIST_ZIPLIST | SORTED_SET_ZIPLIST | HASH_ZIPLIST => {
                 return decode_ziplist(&self.read_string()?);
             }
@@ -184,6 +200,19 @@ impl<R: Read> Decoder<R> {
             _ => return decode_listpack(&self.read_string()?),
         };
         Ok(nodes.into_iter().flatten().collect())
+    }
+
+    /// Returns the string that has the same bits.
+    fn read_bitmap(&mut self) -> Result<Bytes<'static>> {
+        let length = self.read_length()?;
+        let offsets = roaring::RoaringTreemap::deserialize_from(&self.read_string()?[..]).ok();
+        let fits = |offsets: &roaring::RoaringTreemap| {
+            length <= MAX_STRING_BYTES && offsets.max().is_none_or(|offset| offset / 8 < length)
+        };
+        let offsets = offsets.filter(fits).ok_or(RdbError::Invalid("bitmap"))?;
+        let mut bytes = vec![0; length as usize];
+        offsets.iter().for_each(|offset| bytes[(offset / 8) as usize] |= 0x80 >> (offset % 8));
+        Ok(Bytes::Owned(bytes))
     }
 
     fn read_text_score(&mut self) -> Result<f64> {

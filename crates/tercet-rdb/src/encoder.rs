@@ -1,6 +1,24 @@
 //! Encoding of DUMP payloads.
 
+use crate::format::PORTABLE_VERSION;
 use crate::{HashField, RdbValue, format};
+
+/// Redis and Valkey encode field deadlines differently, and refuse each other's versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dialect {
+    Redis,
+    Valkey,
+}
+
+impl Dialect {
+    /// The first version with field deadlines: that of Redis 7.4 or of Valkey 9.0.
+    pub(crate) fn get_version(self) -> u16 {
+        match self {
+            Self::Redis => 12,
+            Self::Valkey => 80,
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Encoder {
@@ -9,11 +27,19 @@ pub(crate) struct Encoder {
 
 impl RdbValue<'_> {
     /// Returns the payload of DUMP and RESTORE: the type, the value, the version and a checksum.
-    pub fn encode_payload(&self) -> Vec<u8> {
+    pub fn encode_payload(&self, dialect: Dialect) -> Vec<u8> {
         let mut encoder = Encoder::default();
-        encoder.write_value(self);
-        let version = if encoder.output[0] == format::HASH_WITH_DEADLINES { 12 } else { 11 };
-        encoder.finish_payload(version)
+        encoder.write_value(self, dialect);
+        encoder.finish_payload(self.get_min_version(dialect))
+    }
+
+    pub(crate) fn get_min_version(&self, dialect: Dialect) -> u16 {
+        match self {
+            Self::Hash(fields) if fields.iter().any(|field| field.deadline_ms.is_some()) => {
+                dialect.get_version()
+            }
+            _ => PORTABLE_VERSION,
+        }
     }
 }
 
@@ -24,7 +50,7 @@ pub fn encode_library_payload<'a>(sources: impl IntoIterator<Item = &'a [u8]>) -
         encoder.output.push(format::FUNCTION_LIBRARY);
         encoder.write_string(source);
     }
-    encoder.finish_payload(11)
+    encoder.finish_payload(PORTABLE_VERSION)
 }
 
 /// Turns a type byte and an encoded value into a payload for RESTORE.
@@ -67,7 +93,7 @@ impl Encoder {
         elements.iter().for_each(|element| write_element(self, element));
     }
 
-    fn write_value(&mut self, value: &RdbValue) {
+    pub(crate) fn write_value(&mut self, value: &RdbValue, dialect: Dialect) {
         match value {
             RdbValue::String(bytes) => {
                 self.output.push(format::STRING);
@@ -88,6 +114,19 @@ impl Encoder {
                     encoder.write_string(member);
                     encoder.output.extend(score.to_le_bytes());
                 })
+            }
+            RdbValue::Hash(fields)
+                if value.get_min_version(dialect) == Dialect::Valkey.get_version() =>
+            {
+                self.write_collection(
+                    format::VALKEY_HASH_WITH_DEADLINES,
+                    fields,
+                    |encoder, field| {
+                        encoder.write_string(&field.name);
+                        encoder.write_string(&field.value);
+                        encoder.output.extend(field.deadline_ms.unwrap_or(u64::MAX).to_le_bytes());
+                    },
+                )
             }
             RdbValue::Hash(fields) => self.write_hash(fields),
             RdbValue::Stream(stream) => self.write_stream(stream),

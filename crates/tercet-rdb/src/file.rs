@@ -7,20 +7,24 @@ use crate::encoder::Encoder;
 use crate::format::*;
 use crate::packed::parse_number;
 use crate::recording_reader::RecordingReader;
-use crate::{RdbError, RdbValue, Result};
+use crate::template::Templates;
+use crate::{Dialect, RdbError, RdbValue, Result};
 
 /// Lower bytes are value types.
-const MIN_OPCODE: u8 = 0xf0;
+const MIN_OPCODE: u8 = NO_EVICTION;
+const NO_EVICTION: u8 = 0xf1;
+const HASH_TEMPLATE: u8 = 0xf2;
+/// In a file of Valkey, the slots of an unfinished migration.
+const KEY_METADATA: u8 = 0xf3;
 const SLOT_INFO: u8 = 0xf4;
 const MODULE_METADATA: u8 = 0xf7;
 const IDLE_TIME: u8 = 0xf8;
 const FREQUENCY: u8 = 0xf9;
 const AUXILIARY_FIELD: u8 = 0xfa;
 const DATABASE_SIZE: u8 = 0xfb;
-const DEADLINE_MILLISECONDS: u8 = 0xfc;
 const DEADLINE_SECONDS: u8 = 0xfd;
-const SELECT_DATABASE: u8 = 0xfe;
-const END_OF_FILE: u8 = 0xff;
+
+const FIRST_VERSION_WITH_CHECKSUM: u16 = 5;
 
 const MODULE_NAME_ALPHABET: &[u8; 64] =
     b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
@@ -57,7 +61,7 @@ fn get_layout(type_byte: u8) -> Option<(&'static [Field], &'static [Field])> {
     use Field::{Fixed, Length, String, TextScore};
     Some(match type_byte {
         STRING | LIST_ZIPLIST | SET_INTSET | SORTED_SET_ZIPLIST | HASH_ZIPLIST | HASH_LISTPACK
-        | SORTED_SET_LISTPACK | SET_LISTPACK => (&[String], &[]),
+        | HASH_ZIPMAP | SORTED_SET_LISTPACK | SET_LISTPACK => (&[String], &[]),
         HASH_LISTPACK_WITH_DEADLINES => (&[Fixed(8), String], &[]),
         LIST | SET | LIST_OF_ZIPLISTS => (&[], &[String]),
         LIST_OF_LISTPACKS => (&[], &[Length, String]),
@@ -73,6 +77,9 @@ fn get_layout(type_byte: u8) -> Option<(&'static [Field], &'static [Field])> {
 /// Reads no byte past the end of the file, so the input may be a replication stream.
 pub struct FileReader<R> {
     decoder: Decoder<RecordingReader<R>>,
+    version: u16,
+    is_valkey: bool,
+    templates: Templates,
     key: KeyHeader,
     stream_database: u64,
     type_byte: u8,
@@ -88,9 +95,13 @@ impl<R: BufRead> FileReader<R> {
         let mut decoder = Decoder { input: RecordingReader::new(input) };
         let header: [u8; 9] = decoder.read_array()?;
         let version = header.strip_prefix(b"REDIS").or(header.strip_prefix(b"VALKEY"));
-        check_version(parse_number(version.ok_or(RdbError::Invalid("file header"))?)?)?;
+        let version = parse_number(version.ok_or(RdbError::Invalid("file header"))?)?;
+        check_version(version)?;
         Ok(Self {
             decoder,
+            version,
+            is_valkey: header.starts_with(b"VALKEY"),
+            templates: Templates::new(),
             key: KeyHeader::default(),
             stream_database: 0,
             type_byte: STRING,
@@ -123,6 +134,18 @@ impl<R: BufRead> FileReader<R> {
             decoder.input.restart_recording();
             let [opcode] = decoder.read_array()?;
             match opcode {
+                NO_EVICTION => {}
+                HASH_TEMPLATE if !self.is_valkey => {
+                    let id = decoder.read_length()?;
+                    self.templates.insert(id, decoder.read_sequence(Decoder::read_string)?);
+                }
+                KEY_METADATA if self.is_valkey => return Err(RdbError::UnfinishedSlotMigration),
+                KEY_METADATA => {
+                    for _ in 0..decoder.read_length()? {
+                        let _class = self.decoder.read_array::<4>()?;
+                        self.skip_module_fields()?;
+                    }
+                }
                 SLOT_INFO => decoder.skip_lengths(3)?,
                 DATABASE_SIZE => decoder.skip_lengths(2)?,
                 IDLE_TIME => decoder.skip_lengths(1)?,
@@ -143,6 +166,10 @@ impl<R: BufRead> FileReader<R> {
                     return Ok(Some(FileEntry::FunctionLibrary(decoder.read_string()?.into())));
                 }
                 MODULE_METADATA => return self.read_module_metadata().map(Some),
+                END_OF_FILE if self.version < FIRST_VERSION_WITH_CHECKSUM => {
+                    decoder.input.consume_input();
+                    return Ok(None);
+                }
                 END_OF_FILE => {
                     let actual = decoder.input.compute_checksum();
                     // A server with `rdbchecksum no` writes zero.
@@ -166,7 +193,12 @@ impl<R: BufRead> FileReader<R> {
 
     /// Decodes the whole value of the current key.
     pub fn read_value(&mut self) -> Result<RdbValue<'static>> {
-        self.decoder.read_value(self.type_byte)
+        match self.type_byte {
+            HASH_LISTPACK_BY_TEMPLATE_ID | HASH_ARRAY_BY_TEMPLATE_ID => {
+                self.decoder.read_hash_by_template_id(self.type_byte, &self.templates)
+            }
+            _ => self.decoder.read_value(self.type_byte),
+        }
     }
 
     /// Reads elements of the current key's value until they exceed `part_bytes`, without decoding
@@ -176,6 +208,11 @@ impl<R: BufRead> FileReader<R> {
     pub fn read_value_part(&mut self, part_bytes: usize) -> Result<bool> {
         self.decoder.input.restart_recording();
         self.part.output.clear();
+        if matches!(self.type_byte, HASH_LISTPACK_BY_TEMPLATE_ID | HASH_ARRAY_BY_TEMPLATE_ID) {
+            let value = self.read_value()?;
+            self.part.write_value(&value, Dialect::Redis);
+            return Ok(false);
+        }
         self.part.output.push(self.type_byte);
         match get_layout(self.type_byte) {
             None => _ = self.read_value()?,
@@ -244,9 +281,13 @@ impl<R: BufRead> FileReader<R> {
         let get_character =
             |index| MODULE_NAME_ALPHABET[(module_id >> (58 - 6 * index)) as usize % 64];
         let name = (0..9).map(get_character).map(char::from).collect();
+        self.skip_module_fields().map(|()| FileEntry::ModuleMetadata(name))
+    }
+
+    fn skip_module_fields(&mut self) -> Result<()> {
         loop {
             let field = match self.decoder.read_length()? {
-                0 => return Ok(FileEntry::ModuleMetadata(name)),
+                0 => return Ok(()),
                 1 | 2 => Field::Length,
                 3 => Field::Fixed(4),
                 4 => Field::Fixed(8),

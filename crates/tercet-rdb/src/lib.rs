@@ -1,8 +1,8 @@
 //! Redis's RDB format, as used in DUMP payloads and snapshot files.
 //!
 //! The decoder reads every encoding of strings, lists, sets, sorted sets, hashes and streams that
-//! Redis 6.2 to 8 and Valkey 7 to 9 write. It trusts no length in its input. The encoder writes
-//! the plain encodings of RDB version 11 (Redis 7.2), or version 12 for a hash with field deadlines.
+//! Redis up to 8.12 and Valkey up to 9.2 write. It trusts no length in its input. The encoder writes
+//! the plain encodings of RDB version 11 (Redis 7.2), and one [`Dialect`] of field deadlines.
 
 #![forbid(unsafe_code)]
 
@@ -14,12 +14,14 @@ mod format;
 mod packed;
 mod recording_reader;
 mod stream;
+mod template;
 mod value;
 
 pub use bytes::Bytes;
 pub use decoder::{decode_library_payload, decode_payload, decode_value};
-pub use encoder::{encode_library_payload, finish_payload};
+pub use encoder::{Dialect, encode_library_payload, finish_payload};
 pub use file::{FileEntry, FileReader, KeyHeader};
+pub use format::PORTABLE_VERSION;
 pub use value::{HashField, MAX_FIELD_DEADLINE_MS, RdbValue};
 
 /// Input that cannot be decoded.
@@ -31,9 +33,10 @@ pub enum RdbError {
     ChecksumMismatch,
     #[error("RDB version {0} is not supported")]
     UnsupportedVersion(u16),
-    /// Module data, or a type or opcode from a newer server.
-    #[error("RDB type {0} is not supported: it comes from a module or a newer server")]
+    #[error("RDB type {0} is not supported: it is {kind}", kind = format::describe_type(*.0))]
     UnsupportedType(u8),
+    #[error("the server wrote the RDB data while it was importing slots from another")]
+    UnfinishedSlotMigration,
     #[error("RDB data has an invalid {0}")]
     Invalid(&'static str),
 }

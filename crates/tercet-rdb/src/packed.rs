@@ -1,4 +1,4 @@
-//! The packed containers that RDB embeds as strings: listpack, ziplist and intset.
+//! The packed containers that RDB embeds as strings: listpack, ziplist, zipmap and intset.
 
 use crate::{Bytes, RdbError, Result};
 
@@ -32,6 +32,25 @@ fn take_string(input: &mut &[u8], length: u32) -> Option<Bytes<'static>> {
 
 fn take_integer(input: &mut &[u8], width: usize) -> Option<Bytes<'static>> {
     Some(format_integer(decode_signed(input.split_off(..width)?)))
+}
+
+/// Decodes the names and values of a small hash of Redis 2.4.
+pub(crate) fn decode_zipmap(bytes: &[u8]) -> Result<Vec<Bytes<'static>>> {
+    let decode = || {
+        let (mut input, mut elements) = (bytes.get(1..)?, Vec::new());
+        loop {
+            let length = match take_array(&mut input)? {
+                [TERMINATOR] => return input.is_empty().then_some(elements),
+                [254] => u32::from_le_bytes(take_array(&mut input)?),
+                [length] => length.into(),
+            };
+            let is_value = elements.len() % 2 == 1;
+            let [padding_bytes] = if is_value { take_array(&mut input)? } else { [0] };
+            elements.push(take_string(&mut input, length)?);
+            input.split_off(..padding_bytes.into())?;
+        }
+    };
+    decode().ok_or(RdbError::Invalid("zipmap"))
 }
 
 /// Decodes a container that starts with its size in 4 bytes and ends with the terminator.

@@ -17,13 +17,13 @@ const COMMANDS_WITH_SIDE_EFFECTS: [&str; 3] = ["publish", "spublish", "pfcount"]
 
 /// Pushes the part of the API that is also available while a library loads.
 pub(crate) fn push_common_api_table(lua: Lua) {
-    lua.push_string("7.2.4");
+    lua.push_string("7.4.0");
     lua.wrap_in_table("REDIS_VERSION");
     lua.set_functions(&[("log", write_log)]);
     set_constants(
         lua,
         &[
-            ("REDIS_VERSION_NUM", 0x07_02_04),
+            ("REDIS_VERSION_NUM", 0x07_04_00),
             ("LOG_DEBUG", 0),
             ("LOG_VERBOSE", 1),
             ("LOG_NOTICE", 2),

@@ -164,6 +164,34 @@ fn combine_bytes(result: &mut [u8], operand: &[u8], operation: impl Fn(u8, u8) -
     padding.iter_mut().for_each(|target| *target = operation(*target, 0));
 }
 
+fn apply_bit_operation(name: &[u8], result: &mut [u8], operands: &[&[u8]]) {
+    fn combine_all(result: &mut [u8], operands: &[&[u8]], operation: impl Fn(u8, u8) -> u8) {
+        operands.iter().for_each(|operand| combine_bytes(result, operand, &operation));
+    }
+    match name {
+        b"AND" => combine_all(result, operands, |left, right| left & right),
+        b"OR" => combine_all(result, operands, |left, right| left | right),
+        b"XOR" | b"NOT" => combine_all(result, operands, |left, right| left ^ right),
+        b"ONE" => {
+            let mut repeated = vec![0; result.len()];
+            for operand in operands {
+                for ((seen, repeated), byte) in result.iter_mut().zip(&mut repeated).zip(*operand) {
+                    (*repeated, *seen) = (*repeated | *seen & byte, *seen | byte);
+                }
+            }
+            combine_bytes(result, &repeated, |seen, repeated| seen & !repeated);
+        }
+        _ => {
+            apply_bit_operation(b"OR", result, &operands[1..]);
+            match name {
+                b"DIFF" => combine_bytes(result, operands[0], |others, first| first & !others),
+                b"DIFF1" => combine_bytes(result, operands[0], |others, first| others & !first),
+                _ => combine_bytes(result, operands[0], |others, first| others & first),
+            }
+        }
+    }
+}
+
 pub(crate) fn execute_bitop(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (destination, sources) = (arguments[2], &arguments[3..]);
     let operation = Keyword::new(arguments[1]);
@@ -171,8 +199,14 @@ pub(crate) fn execute_bitop(context: &mut Context, arguments: &[&[u8]]) -> Comma
         b"NOT" if sources.len() > 1 => {
             return Err("BITOP NOT must be called with a single source key.".into());
         }
+        name @ (b"DIFF" | b"DIFF1" | b"ANDOR") if sources.len() < 2 => {
+            let name = name.escape_ascii();
+            return Err(
+                format!("BITOP {name} must be called with at least two source keys.").into()
+            );
+        }
         b"AND" | b"NOT" => 0xff,
-        b"OR" | b"XOR" => 0,
+        b"OR" | b"XOR" | b"DIFF" | b"DIFF1" | b"ANDOR" | b"ONE" => 0,
         _ => return Err(CommandError::Syntax),
     };
     let values = context.transaction.get_values(sources.iter().copied())?.into_iter();
@@ -184,13 +218,7 @@ pub(crate) fn execute_bitop(context: &mut Context, arguments: &[&[u8]]) -> Comma
     let operands = operands.collect::<CommandResult<Vec<_>>>()?;
     let mut result =
         vec![initial_byte; operands.iter().map(|operand| operand.len()).max().unwrap_or(0)];
-    for operand in operands {
-        match &*operation {
-            b"AND" => combine_bytes(&mut result, operand, |left, right| left & right),
-            b"OR" => combine_bytes(&mut result, operand, |left, right| left | right),
-            _ => combine_bytes(&mut result, operand, |left, right| left ^ right),
-        }
-    }
+    apply_bit_operation(&operation, &mut result, &operands);
     context.reply.write_count(result.len());
     if result.is_empty() {
         return delete_key(context, destination).map(drop);

@@ -9,8 +9,8 @@ use crate::arguments::{Options, parse_integer};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 pub(crate) fn execute_dump(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let value = context.transaction.get_value(arguments[1])?;
-    context.reply.write_optional_bulk(value.map(|view| RdbValue::from(view).encode_payload()));
+    let value = context.transaction.get_value(arguments[1])?.map(RdbValue::from);
+    context.reply.write_optional_bulk(value.map(|value| value.encode_payload(context.dialect)));
     Ok(())
 }
 

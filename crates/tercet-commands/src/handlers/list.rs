@@ -11,7 +11,7 @@ use crate::arguments::{
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 /// Returns the new length.
-fn push_elements(
+pub(super) fn push_elements(
     context: &mut Context,
     key: &[u8],
     end: End,
@@ -39,7 +39,7 @@ pub(crate) fn execute_pushx(context: &mut Context, arguments: &[&[u8]], end: End
     Ok(())
 }
 
-fn emit_pop_event(context: &mut Context, key: &[u8], end: End) {
+pub(super) fn emit_pop_event(context: &mut Context, key: &[u8], end: End) {
     context.emit_event(EventClasses::LIST, if end == End::Front { "lpop" } else { "rpop" }, key);
 }
 

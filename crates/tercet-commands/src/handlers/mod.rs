@@ -2,6 +2,7 @@
 
 pub(crate) mod bitfield;
 pub(crate) mod bitmap;
+pub(crate) mod conditional_string;
 pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod geo;
@@ -11,11 +12,13 @@ pub(crate) mod hyperloglog;
 pub(crate) mod key;
 pub(crate) mod lcs;
 pub(crate) mod list;
+pub(crate) mod list_move;
 mod pop;
 mod sampling;
 pub(crate) mod scan;
 pub(crate) mod set;
 pub(crate) mod sort;
+mod sort_pattern;
 pub(crate) mod sorted_set;
 pub(crate) mod stream;
 pub(crate) mod string;

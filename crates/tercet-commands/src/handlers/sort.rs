@@ -1,10 +1,12 @@
-//! SORT and SORT_RO, with the restrictions of a Redis 7.2 cluster.
+//! SORT and SORT_RO, with the restrictions of a Redis 7.4 cluster.
 
 use std::ops::Range;
 
-use tercet_data::{End, ValueView};
+use tercet_data::{End, Transaction, ValueView};
+use tercet_resp::hash_slot;
 
 use super::pop::apply_limit;
+use super::sort_pattern::Pattern;
 use super::store_collection;
 use crate::arguments::{Options, parse_double};
 use crate::{CommandError, CommandResult, Context, EventClasses};
@@ -15,13 +17,15 @@ struct SortOptions<'a> {
     is_alphabetic: bool,
     /// `BY` with a pattern that has no `*` keeps the stored order.
     keeps_order: bool,
+    weight_pattern: Option<Pattern<'a>>,
+    output_patterns: Vec<Pattern<'a>>,
     offset: usize,
     limit: Option<usize>,
     destination: Option<&'a [u8]>,
 }
 
 impl<'a> SortOptions<'a> {
-    fn parse(mut options: Options<'a>, allows_store: bool) -> CommandResult<Self> {
+    fn parse(mut options: Options<'a>, slot: u16, allows_store: bool) -> CommandResult<Self> {
         let mut parsed = Self::default();
         while let Some(keyword) = options.take_keyword() {
             match &*keyword {
@@ -33,14 +37,17 @@ impl<'a> SortOptions<'a> {
                     parsed.limit = options.take_integer()?.try_into().ok();
                 }
                 b"STORE" if allows_store => parsed.destination = Some(options.take_operand()?),
-                b"BY" => {
-                    if options.take_operand()?.contains(&b'*') {
-                        return Err("BY option of SORT denied in Cluster mode.".into());
+                b"BY" => match options.take_operand()? {
+                    text if text.contains(&b'*') => {
+                        let message = "BY option of SORT denied in Cluster mode.";
+                        parsed.weight_pattern = Some(Pattern::parse(text, slot).ok_or(message)?);
                     }
-                    parsed.keeps_order = true;
-                }
-                b"GET" if !options.remaining.is_empty() => {
-                    return Err("GET option of SORT denied in Cluster mode.".into());
+                    _ => parsed.keeps_order = true,
+                },
+                b"GET" => {
+                    let pattern = Pattern::parse(options.take_operand()?, slot);
+                    let message = "GET option of SORT denied in Cluster mode.";
+                    parsed.output_patterns.push(pattern.ok_or(message)?);
                 }
                 _ => return Err(CommandError::Syntax),
             }
@@ -73,11 +80,15 @@ fn parse_score(element: &[u8]) -> Option<f64> {
     parse_double(&text[start..]).ok().filter(|score| !score.is_subnormal())
 }
 
-fn sort_numerically(elements: &mut Vec<&[u8]>) -> CommandResult {
+/// Sorts by the scores of `weights`, which has one text for each element.
+fn sort_numerically<'a>(
+    elements: &mut Vec<&[u8]>,
+    weights: impl Iterator<Item = &'a [u8]>,
+) -> CommandResult {
     let mut entries = Vec::with_capacity(elements.len());
-    for element in elements.drain(..) {
+    for (element, weight) in elements.drain(..).zip(weights) {
         let score =
-            parse_score(element).ok_or("One or more scores can't be converted into double")?;
+            parse_score(weight).ok_or("One or more scores can't be converted into double")?;
         // Adding zero converts -0 to 0, which `total_cmp` would otherwise distinguish.
         entries.push((score + 0.0, element));
     }
@@ -88,13 +99,42 @@ fn sort_numerically(elements: &mut Vec<&[u8]>) -> CommandResult {
     Ok(())
 }
 
+fn sort_elements(
+    transaction: &mut Transaction,
+    elements: &mut Vec<&[u8]>,
+    options: &SortOptions,
+) -> CommandResult {
+    let Some(pattern) = &options.weight_pattern else {
+        if options.is_alphabetic {
+            elements.sort_unstable();
+            return Ok(());
+        }
+        return sort_numerically(elements, elements.clone().into_iter());
+    };
+    let weights = elements.iter().map(|element| pattern.read_value(transaction, element));
+    let weights = weights.collect::<CommandResult<Vec<_>>>()?;
+    if !options.is_alphabetic {
+        let texts = weights.iter().map(|weight| weight.as_deref().unwrap_or_default());
+        return sort_numerically(elements, texts);
+    }
+    // Equal weights keep the stored order, also after the reversal for DESC.
+    let mut entries: Vec<_> = weights.into_iter().zip(elements.drain(..)).collect();
+    if options.is_descending {
+        entries.reverse();
+    }
+    entries.sort_by(|left, right| left.0.cmp(&right.0));
+    elements.extend(entries.into_iter().map(|(_, element)| element));
+    Ok(())
+}
+
 pub(crate) fn execute_sort(
     context: &mut Context,
     arguments: &[&[u8]],
     allows_store: bool,
 ) -> CommandResult {
-    let mut options = SortOptions::parse(Options::new(&arguments[2..]), allows_store)?;
-    let mut elements: Vec<_> = match context.transaction.get_value(arguments[1])? {
+    let slot = hash_slot(arguments[1]);
+    let mut options = SortOptions::parse(Options::new(&arguments[2..]), slot, allows_store)?;
+    let elements: Vec<_> = match context.transaction.get_value(arguments[1])? {
         None => Vec::new(),
         Some(ValueView::List(list)) => list.range(options.take_input_range(list.len())).collect(),
         Some(ValueView::SortedSet(set)) => {
@@ -102,29 +142,42 @@ pub(crate) fn execute_sort(
         }
         Some(ValueView::Set(set)) => {
             // A set has no order to keep, so a defined order is used instead.
-            options.is_alphabetic |= std::mem::take(&mut options.keeps_order);
+            if std::mem::take(&mut options.keeps_order) {
+                (options.is_alphabetic, options.weight_pattern) = (true, None);
+            }
             set.iter().collect()
         }
         Some(_) => return Err(CommandError::WrongType),
     };
-    match (options.keeps_order, options.is_alphabetic) {
-        (true, _) => {}
-        (false, true) => elements.sort_unstable(),
-        (false, false) => sort_numerically(&mut elements)?,
+    // The patterns read other keys, so the elements cannot stay borrowed from the table.
+    let (bytes, lengths) =
+        (elements.concat(), Vec::from_iter(elements.iter().map(|element| element.len())));
+    let mut remaining = &bytes[..];
+    let mut elements: Vec<_> =
+        lengths.into_iter().filter_map(|length| remaining.split_off(..length)).collect();
+    if !options.keeps_order {
+        sort_elements(context.transaction, &mut elements, &options)?;
     }
     if options.is_descending {
         elements.reverse();
     }
-    let elements =
-        elements.into_iter().skip(options.offset).take(options.limit.unwrap_or(usize::MAX));
+    if options.output_patterns.is_empty() {
+        options.output_patterns.push(Pattern::Element);
+    }
+    let mut values = Vec::new();
+    for element in elements.iter().skip(options.offset).take(options.limit.unwrap_or(usize::MAX)) {
+        for pattern in &options.output_patterns {
+            values.push(pattern.read_value(context.transaction, element)?);
+        }
+    }
     let Some(destination) = options.destination else {
-        context.reply.write_bulk_array(elements);
+        context.reply.write_array_header(values.len());
+        values.into_iter().for_each(|value| context.reply.write_optional_bulk(value));
         return Ok(());
     };
-    let elements: Vec<_> = elements.map(<[u8]>::to_vec).collect();
     store_collection(context, destination, (EventClasses::LIST, "sortstore"), |transaction| {
         let mut list = transaction.write_list(destination)?;
-        elements.iter().for_each(|element| list.push(End::Back, element));
-        Ok(elements.len())
+        values.iter().for_each(|value| list.push(End::Back, value.as_deref().unwrap_or_default()));
+        Ok(values.len())
     })
 }

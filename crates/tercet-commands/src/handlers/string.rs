@@ -3,6 +3,7 @@
 use rustc_apfloat::Float;
 use tercet_data::{AccessError, ExpiryUpdate, MAX_STRING_BYTES};
 
+use super::conditional_string::Comparison;
 use super::expiry::{self, ExpiryOption, TimeFormat};
 use super::key::delete_key;
 use crate::arguments::{Options, parse_integer, resolve_string_range};
@@ -17,7 +18,7 @@ pub(crate) fn execute_get(context: &mut Context, arguments: &[&[u8]]) -> Command
 }
 
 #[inline]
-fn set_string(
+pub(super) fn set_string(
     context: &mut Context,
     key: &[u8],
     value: &[u8],
@@ -37,7 +38,7 @@ enum SetCondition<'a> {
     Always,
     IfAbsent,
     IfPresent,
-    IfEqual(&'a [u8]),
+    Compared(Comparison<'a>),
 }
 
 pub(crate) fn execute_set(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
@@ -51,7 +52,9 @@ pub(crate) fn execute_set(context: &mut Context, arguments: &[&[u8]]) -> Command
         match (&*keyword, condition) {
             (b"NX", Always | IfAbsent) => condition = IfAbsent,
             (b"XX", Always | IfPresent) => condition = IfPresent,
-            (b"IFEQ", Always) => condition = IfEqual(options.take_operand()?),
+            (keyword @ [b'I', b'F', ..], Always) => {
+                condition = Compared(Comparison::parse(keyword, &mut options)?)
+            }
             (b"GET", _) => returns_old_value = true,
             (keyword, _) => expiry.parse_option(keyword, &mut options, ExpiryOption::KeepTtl)?,
         }
@@ -64,7 +67,7 @@ pub(crate) fn execute_set(context: &mut Context, arguments: &[&[u8]]) -> Command
         Always => true,
         IfAbsent => !context.transaction.contains_key(key)?,
         IfPresent => context.transaction.contains_key(key)?,
-        IfEqual(expected) => context.transaction.get_string(key)? == Some(expected),
+        Compared(comparison) => comparison.accepts_value(context.transaction.get_string(key)?),
     };
     if is_allowed {
         set_string(context, key, arguments[2], expiry)?;

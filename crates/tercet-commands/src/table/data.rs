@@ -9,23 +9,22 @@ use crate::handlers::geo::search::{self, Syntax};
 use crate::handlers::hash::Projection;
 use crate::handlers::set::SetOperation::*;
 use crate::handlers::sorted_set::range::RangeKind::*;
-use crate::handlers::sorted_set::{algebra, range};
-use crate::handlers::stream::{group, info, pending, read};
+use crate::handlers::sorted_set::{algebra, moves, range};
+use crate::handlers::stream::{group, info, pending, read, references};
 use crate::handlers::{
-    bitfield, bitmap, dump, expiry, geo, hash, hash_expiry, hyperloglog, key, lcs, list, scan, set,
-    sort, sorted_set, stream, string,
+    bitfield, bitmap, conditional_string, dump, expiry, geo, hash, hash_expiry, hyperloglog, key,
+    lcs, list, list_move, scan, set, sort, sorted_set, stream, string,
 };
 use crate::keys::KeyLocator::*;
 use crate::residency::Residency::*;
 use crate::{CommandSpec, DataHandler, Handler};
 
-const LATER_COMMAND: &str = "Not in Redis 7.2. Behaves as in Valkey 9.";
-const FIELD_DEADLINES: &str =
-    "Not in Redis 7.2. Behaves as in Valkey 9, with deadlines below 2^53 milliseconds.";
+const LATER_COMMAND: &str = "Behaves as in Valkey 9.";
+const REDIS_8_COMMAND: &str = "Behaves as in Redis 8.";
+const FIELD_DEADLINES: &str = "Behaves as in Valkey 9, with deadlines below 2^53 milliseconds.";
 const SAMPLE_LIMIT: &str =
     "A negative count is limited to 16,777,216 members and a reply of 512 MiB.";
-const SORT_ORDER: &str =
-    "`ALPHA` compares bytes in any locale. A set with `BY nosort` is in `ALPHA` order.";
+const SORT_ORDER: &str = "`ALPHA` compares bytes in any locale. A set with `BY nosort` is in `ALPHA` order. A refused pattern has the error text of Redis 7.2.";
 
 /// Makes a [`DataHandler`] from a handler whose third parameter selects a variant of the command.
 macro_rules! bind {
@@ -75,7 +74,7 @@ fn define_key_commands() -> Vec<CommandSpec> {
             .with_tips("request_policy:multi_shard response_policy:agg_sum").with_residency(Metadata),
         define_data("dump", 2, "readonly @keyspace", dump::execute_dump)
             .with_key("RO access").with_tips("nondeterministic_output")
-            .with_difference("Uncompressed RDB version 11, or 12 for a hash with field deadlines."),
+            .with_difference("Uncompressed RDB version 11. A hash with field deadlines has the format of Redis 7.4, or of Valkey 9 after `CONFIG SET dump-format valkey`."),
         define_data("exists", -2, "readonly fast @keyspace", key::execute_exists).without_touch()
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RO")
             .with_tips("request_policy:multi_shard response_policy:agg_sum").with_residency(Metadata),
@@ -140,6 +139,10 @@ fn define_string_commands() -> Vec<CommandSpec> {
         define_data("decr", 2, "write denyoom fast @string", |context, arguments| string::add_integer(context, arguments[1], -1))
             .with_key("RW access update"),
         define_data("decrby", 3, "write denyoom fast @string", string::execute_decrby).with_key("RW access update"),
+        define_data("delex", -2, "write fast @string", conditional_string::execute_delex)
+            .with_key("RW access delete").with_difference(REDIS_8_COMMAND),
+        define_data("digest", 2, "readonly fast @string", conditional_string::execute_digest)
+            .with_key("RO access").with_difference(REDIS_8_COMMAND),
         define_data("delifeq", 3, "write fast @string", string::execute_delifeq)
             .with_key("RM delete").with_difference(LATER_COMMAND),
         define_data("get", 2, "readonly fast @string", string::execute_get).with_key("RO access"),
@@ -158,6 +161,8 @@ fn define_string_commands() -> Vec<CommandSpec> {
         define_data("mset", -3, "write denyoom @string", string::execute_mset)
             .with_keys(Range { first: 1, last: -1, step: 2 }, "OW update")
             .with_tips("request_policy:multi_shard response_policy:all_succeeded").with_residency(Nothing),
+        define_data("msetex", -4, "write denyoom @string", conditional_string::execute_msetex)
+            .with_keys(CountedPairs(1), "OW update").with_residency(Metadata).with_difference(REDIS_8_COMMAND),
         define_data("msetnx", -3, "write denyoom @string", string::execute_msetnx)
             .with_keys(Range { first: 1, last: -1, step: 2 }, "OW insert").with_residency(Metadata),
         define_data("psetex", 4, "write denyoom @string", bind!(string::execute_setex, Milliseconds))
@@ -244,6 +249,8 @@ fn define_list_commands() -> Vec<CommandSpec> {
             .with_key("RW access delete").with_keys(Index(2), "RW insert"),
         define_data("blmpop", -5, "write blocking @list", |context, arguments| list::execute_lmpop(context, &arguments[2..], Some(arguments[1])))
             .with_keys(Counted(2), "RW access delete"),
+        define_data("blmovem", -6, "write denyoom blocking @list", bind!(list_move::execute_lmovem, true))
+            .with_key("RW access delete").with_keys(Index(2), "RW insert").with_difference(REDIS_8_COMMAND),
         define_data("blpop", -3, "write blocking @list", bind!(list::execute_blocking_pop, Front))
             .with_keys(Range { first: 1, last: -2, step: 1 }, "RW access delete"),
         define_data("brpop", -3, "write blocking @list", bind!(list::execute_blocking_pop, Back))
@@ -257,6 +264,8 @@ fn define_list_commands() -> Vec<CommandSpec> {
             .with_key("RW access delete").with_keys(Index(2), "RW insert"),
         define_data("lmpop", -4, "write @list", |context, arguments| list::execute_lmpop(context, &arguments[1..], None))
             .with_keys(Counted(1), "RW access delete"),
+        define_data("lmovem", -5, "write denyoom @list", bind!(list_move::execute_lmovem, false))
+            .with_key("RW access delete").with_keys(Index(2), "RW insert").with_difference(REDIS_8_COMMAND),
         define_data("lpop", -2, "write fast @list", bind!(list::execute_pop, Front)).with_key("RW access delete"),
         define_data("lpos", -3, "readonly @list", list::execute_lpos).with_key("RO access"),
         define_data("lpush", -3, "write denyoom fast @list", bind!(list::execute_push, Front)).with_key("RW insert"),
@@ -316,6 +325,8 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
     vec![
         define_data("bzmpop", -5, "write blocking @sortedset", |context, arguments| sorted_set::execute_zmpop(context, &arguments[2..], Some(arguments[1])))
             .with_keys(Counted(2), "RW access delete"),
+        define_data("bzmove", -5, "write denyoom blocking @sortedset", bind!(moves::execute_zmove, true))
+            .with_key("RW access delete").with_keys(Index(2), "RW update").with_difference(REDIS_8_COMMAND),
         define_data("bzpopmax", -3, "write blocking fast @sortedset", bind!(sorted_set::execute_blocking_pop, Back))
             .with_keys(Range { first: 1, last: -2, step: 1 }, "RW access delete"),
         define_data("bzpopmin", -3, "write blocking fast @sortedset", bind!(sorted_set::execute_blocking_pop, Front))
@@ -344,6 +355,10 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
             .with_keys(Counted(1), "RW access delete"),
         define_data("zmscore", -3, "readonly fast @sortedset", sorted_set::execute_zmscore)
             .with_key("RO access").with_residency(Members { first: 2, step: 1 }),
+        define_data("zmove", -4, "write denyoom @sortedset", bind!(moves::execute_zmove, false))
+            .with_key("RW access delete").with_keys(Index(2), "RW update").with_difference(REDIS_8_COMMAND),
+        define_data("zmovemember", -6, "write denyoom @sortedset", moves::execute_zmovemember)
+            .with_key("RW access delete").with_keys(Index(2), "RW update").with_difference(REDIS_8_COMMAND),
         define_data("zpopmax", -2, "write fast @sortedset", bind!(sorted_set::execute_pop, Back))
             .with_key("RW access delete"),
         define_data("zpopmin", -2, "write fast @sortedset", bind!(sorted_set::execute_pop, Front))
@@ -446,6 +461,8 @@ fn define_geo_commands() -> Vec<CommandSpec> {
 fn define_stream_commands() -> Vec<CommandSpec> {
     vec![
         define_data("xack", -4, "write fast @stream", pending::execute_xack).with_key("RW update"),
+        define_data("xackdel", -6, "write fast @stream", bind!(references::execute_delete, true))
+            .with_key("RW update delete").with_difference(REDIS_8_COMMAND),
         define_data("xadd", -5, "write denyoom fast @stream", stream::execute_xadd)
             .with_key("RW update").with_tips("nondeterministic_output")
             .with_difference("`~` removes whole chunks of 100 entries or 4 KiB in Tercet's encoding."),
@@ -476,6 +493,10 @@ fn define_stream_commands() -> Vec<CommandSpec> {
             define_data("xinfo|stream", -3, "readonly @stream", info::execute_xinfo_stream)
                 .with_keys(Index(2), "RO access").with_difference("The `radix-tree` fields count Tercet's chunks."),
         ]),
+        define_data("xdelex", -5, "write fast @stream", bind!(references::execute_delete, false))
+            .with_key("RW delete").with_difference(REDIS_8_COMMAND),
+        define_data("xnack", -7, "write fast @stream", references::execute_xnack).with_key("RW update")
+            .with_difference("As in Redis 8, but released entries belong to a consumer with an empty name."),
         define_data("xlen", 2, "readonly fast @stream", stream::execute_xlen).with_key("RO"),
         define_data("xpending", -3, "readonly @stream", pending::execute_xpending)
             .with_key("RO access").with_tips("nondeterministic_output"),

@@ -38,7 +38,8 @@ const CHEAP_COMMANDS: &str = "\
     xlen x|xadd x * f v|xadd x maxlen ~ 9 * f v|xadd x maxlen 999999999 * f v|xdel x 50000-1|\
     xrange x - + count 10|xrevrange x + - count 10|xread count 10 streams x 0|xack x g 60000-1|\
     xreadgroup group g c count 10 streams x >|xclaim x g d 0 70000-1|xautoclaim x g d 0 0 count 10|\
-    pfadd p a|pfcount p|pfmerge p p";
+    xdelex x ids 1 50001-1|xackdel x g ids 1 50002-1|xnack x g fail ids 1 50003-1|msetex 1 s v|\
+    zmovemember z d members 1 777|pfadd p a|pfcount p|pfmerge p p";
 
 /// The worst cases of the commands that can take long. `o` has one very large element among small
 /// ones, `e` has expired fields, and `w` is a string of 10 KB.
@@ -64,6 +65,9 @@ const OTHER_COMMANDS: &str = "\
     xtrim x minid 99999999|xtrim x maxlen ~ 0 limit 0|xadd x maxlen = 1 * f v|xsetid x 9999999999999|\
     xautoclaim x g d 0 0 count 9999999|xpending x g - + 99999999|xinfo stream x full count 0|\
     xinfo groups x|xinfo consumers x g|xgroup create x new 0|xgroup createconsumer x g new|\
+    digest s|set s v ifdeq 0123456789abcdef|delex s ifdeq 0123456789abcdef|zmove z d byscore 0 +inf|\
+    lmovem l d left left count 99999999 obo|blmovem l d left left 0 count 99999999 bulk|\
+    bzmove z d min 0 count 99999999|xtrim x maxlen ~ 999999 acked|\
     xgroup setid x g 0|xgroup delconsumer x g c|xgroup destroy x g";
 
 fn read_cpu_time() -> Duration {

@@ -3,6 +3,7 @@
 mod blocking;
 mod cost;
 mod expiry;
+mod later_commands;
 mod limits;
 mod metadata;
 mod sampling;

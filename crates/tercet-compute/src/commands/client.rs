@@ -184,6 +184,13 @@ impl ServerContext<'_> {
                 ("user", _) => filters.push(Box::new(move |client| {
                     client.details.lock().user_name.as_bytes() == value
                 })),
+                ("maxage", _) => match parse_integer(value) {
+                    Ok(seconds @ 1..) => filters.push(Box::new(move |client| {
+                        read_time().duration_since(client.creation_time).as_secs() >= seconds as u64
+                    })),
+                    Ok(_) => return Err("maxage should be greater than 0".into()),
+                    Err(_) => return Err("maxage is not an integer or out of range".into()),
+                },
                 ("skipme", "yes") => skipped_id = Some(self.session.client.id),
                 ("skipme", "no") => skipped_id = None,
                 _ => return Err(CommandError::Syntax),

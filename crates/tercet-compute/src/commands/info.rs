@@ -11,7 +11,7 @@ use crate::replication::read_time;
 use crate::statistics::Total;
 
 /// The version whose commands are implemented. Clients select features by it.
-pub(super) const REDIS_VERSION: &str = "7.2.4";
+pub(super) const REDIS_VERSION: &str = "7.4.0";
 
 /// The title, whether plain INFO includes the section, and its writer.
 type Section = (&'static str, bool, fn(&Node, &mut Report));

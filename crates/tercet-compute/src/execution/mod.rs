@@ -88,6 +88,7 @@ pub(crate) struct Execution {
     /// Fixed, so that no key expires in the middle of a transaction or script.
     now_ms: u64,
     max_clock_ms: u64,
+    dump_dialect: tercet_commands::Dialect,
     effects: Vec<u8>,
     /// The flags of all commands executed.
     flags: CommandFlags,
@@ -135,6 +136,7 @@ impl Execution {
             now,
             now_ms: 0,
             max_clock_ms: settings.max_clock_ms,
+            dump_dialect: settings.dump_dialect,
             effects: worker.take_buffer(),
             flags: CommandFlags::empty(),
             events: has_events.then(|| EventSink { setting: event_classes, events: Vec::new() }),
@@ -222,6 +224,7 @@ impl Execution {
         let log = &self.locked_slot.as_ref().expect("a slot is attached").log;
         let wall_clock_ms =
             (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
+        let dump_dialect = self.dump_dialect;
         let outcome;
         (outcome, self.missed_key) = self.access_table(|transaction, events, _| {
             transaction.allow_partial_keys(uses_partial_key);
@@ -233,6 +236,7 @@ impl Execution {
                 ReplyWriter::new(reply.buffer, reply.protocol).with_limit(max_reply_bytes),
             );
             (context.events, context.wall_clock_ms) = (events, wall_clock_ms);
+            context.dialect = dump_dialect;
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);
             if !spec.is_write() && !matches!(outcome, Outcome::ReplyTooLarge { .. }) {

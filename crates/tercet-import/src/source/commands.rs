@@ -1,9 +1,10 @@
 //! Translation of replicated commands into writes to single slots.
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail};
 use tercet_commands::resolve_command;
-use tercet_resp::{encode_request, parse_integer};
+use tercet_resp::encode_request;
 
+use super::rewrite::rewrite_command;
 use super::topology::RESHARDING_ERROR;
 
 #[derive(Debug, PartialEq)]
@@ -12,6 +13,7 @@ pub enum CommandKind {
     /// A write that an idle source also sends, when a key or field expires.
     Deletion,
     Flush,
+    FlushSlots(Vec<u16>),
     Select(u64),
     /// A Pub/Sub message or a change of the script cache, which no server stores.
     Ephemeral,
@@ -30,12 +32,20 @@ pub struct SourceState {
 pub fn translate_command(
     arguments: &[&[u8]],
     request: &[u8],
-    SourceState { now_ms, is_redis_6 }: SourceState,
+    source: SourceState,
     mut emit: impl FnMut(&[u8], &[u8]) -> Result<()>,
 ) -> Result<CommandKind> {
-    let is_named = |name: &&[u8]| arguments[0].eq_ignore_ascii_case(name);
-    ensure!(![&b"CLUSTER"[..], b"RESTORE-ASKING"].iter().any(is_named), RESHARDING_ERROR);
-    let spec = resolve_command(arguments).map_err(|_| anyhow!("Tercet does not support it"))?;
+    let mut rewritten = Vec::new();
+    let spec = match resolve_command(arguments) {
+        Ok(spec) if spec.group != "cluster" && spec.name != "restore-asking" => spec,
+        // This differs only in the encoding of the result.
+        _ if arguments[0].eq_ignore_ascii_case(b"BITROAROP") => {
+            let arguments = [&[&b"BITOP"[..]], &arguments[1..]].concat();
+            encode_request(&mut rewritten, &arguments);
+            return translate_command(&arguments, &rewritten, source, emit);
+        }
+        _ => return classify_foreign_command(arguments)?.context("Tercet does not support it"),
+    };
     let kind = match spec.get_root_name() {
         "ping" | "replconf" | "multi" | "exec" | "function" => return Ok(CommandKind::Control),
         "publish" | "spublish" | "script" => return Ok(CommandKind::Ephemeral),
@@ -45,72 +55,65 @@ pub fn translate_command(
         _ => CommandKind::Write,
     };
     let key = spec.get_keys(arguments).next().context("Tercet does not support it")?;
-    let mut rewritten = Vec::new();
-    if spec.get_slot(arguments).is_err() {
-        // Only a standalone source sends these. It replicates MSETNX only if that succeeded.
-        let (name, arguments_per_key) = match spec.name {
-            "del" | "unlink" => (arguments[0], 1),
-            "mset" | "msetnx" => (&b"SET"[..], 2),
-            _ => bail!("its keys are in different slots"),
-        };
-        for group in arguments[1..].chunks(arguments_per_key) {
-            rewritten.clear();
-            encode_request(&mut rewritten, &[&[name], group].concat());
-            emit(group[0], &rewritten)?;
-        }
-    } else if is_redis_6 && spec.name == "xclaim" {
-        encode_request(&mut rewritten, &[arguments, &[b"KEEPDELETED"]].concat());
-        emit(key, &rewritten)?;
-    } else if rewrite_relative_expiry(spec.name, arguments, now_ms, &mut rewritten).is_some() {
-        emit(key, &rewritten)?;
-    } else {
-        emit(key, request)?;
+    if spec.get_slot(arguments).is_ok() {
+        emit(key, rewrite_command(spec.name, arguments, source).as_deref().unwrap_or(request))?;
+        return Ok(kind);
+    }
+    // Only a standalone source sends these. It replicates them only if their conditions held.
+    let (name, arguments_per_key, (groups, options)) = match spec.name {
+        "del" | "unlink" => (arguments[0], 1, (&arguments[1..], &[][..])),
+        "mset" | "msetnx" => (&b"SET"[..], 2, (&arguments[1..], &[][..])),
+        "msetex" => (&b"SET"[..], 2, arguments[2..].split_at(2 * spec.get_keys(arguments).count())),
+        _ => bail!("its keys are in different slots"),
+    };
+    let is_condition =
+        |option: &[u8]| [b"NX", b"XX"].iter().any(|name| option.eq_ignore_ascii_case(*name));
+    let options: Vec<_> = options.iter().copied().filter(|option| !is_condition(option)).collect();
+    for group in groups.chunks(arguments_per_key) {
+        rewritten.clear();
+        encode_request(&mut rewritten, &[&[name], group, &options].concat());
+        emit(group[0], &rewritten)?;
     }
     Ok(kind)
 }
 
-/// Redis 6.2 replicates relative TTLs, which the target would add to its stopped clock. Returns
-/// `None` if the command has none.
-fn rewrite_relative_expiry(
-    name: &str,
-    arguments: &[&[u8]],
-    now_ms: u64,
-    output: &mut Vec<u8>,
-) -> Option<()> {
-    let convert = |index: usize, is_seconds: bool| {
-        let ttl_ms =
-            parse_integer(arguments.get(index)?)?.saturating_mul(if is_seconds { 1000 } else { 1 });
-        Some(ttl_ms.saturating_add_unsigned(now_ms).to_string().into_bytes())
-    };
-    let find_option = |start_index: usize, option: &[u8]| {
-        (start_index..arguments.len()).find(|&index| arguments[index].eq_ignore_ascii_case(option))
-    };
-    let mut encode = |parts: &[&[&[u8]]]| encode_request(output, &parts.concat());
-    match name {
-        "expire" | "pexpire" => {
-            encode(&[&[b"PEXPIREAT", arguments[1], &convert(2, name == "expire")?]]);
+/// Handles the commands that Tercet lacks and that change no value, or only delete slots.
+fn classify_foreign_command(arguments: &[&[u8]]) -> Result<Option<CommandKind>> {
+    let parse_slot = |text: &[u8]| anyhow::Ok(str::from_utf8(text)?.parse::<u16>()?);
+    Ok(Some(match (&arguments[0].to_ascii_lowercase()[..], &arguments[1..]) {
+        (b"cluster", [name, slot, ..]) if name.eq_ignore_ascii_case(b"flushslot") => {
+            CommandKind::FlushSlots(vec![parse_slot(slot)?])
         }
-        "setex" | "psetex" => {
-            encode(&[&[
-                b"SET",
-                arguments[1],
-                arguments[3],
-                b"PXAT",
-                &convert(2, name == "setex")?,
-            ]]);
+        (b"sflush", operands) => {
+            let mut slots = Vec::new();
+            for [first, last] in operands.as_chunks().0 {
+                slots.extend(parse_slot(first)?..=parse_slot(last)?);
+            }
+            CommandKind::FlushSlots(slots)
         }
-        "set" => {
-            let seconds_index = find_option(3, b"EX");
-            let index = seconds_index.or_else(|| find_option(3, b"PX"))?;
-            let deadline = convert(index + 1, seconds_index.is_some())?;
-            encode(&[&arguments[..index], &[b"PXAT", &deadline], &arguments[index + 2..]]);
-        }
-        "restore" if arguments[2] != b"0" && find_option(4, b"ABSTTL").is_none() => {
-            encode(&[&arguments[..2], &[&convert(2, false)?], &arguments[3..], &[b"ABSTTL"]]);
-        }
-        _ => return None,
-    }
-    Some(())
+        (b"cluster" | b"restore-asking" | b"trimslots", _) => bail!(RESHARDING_ERROR),
+        (b"bitconvert" | b"bless" | b"xcfgset" | b"xidmprecord", _) => CommandKind::Control,
+        _ => return Ok(None),
+    }))
+}
+
+/// Whether the writes of a command that Tercet lacks can be imported all the same. `name` is as in
+/// `INFO commandstats`.
+pub fn is_translated_command(name: &str) -> bool {
+    const NAMES: [&str; 11] = [
+        "restore-asking",
+        "bitconvert",
+        "bitroarop",
+        "bless",
+        "cluster",
+        "himport",
+        "increx",
+        "sflush",
+        "trimslots",
+        "xcfgset",
+        "xidmprecord",
+    ];
+    name.split('|').next().is_some_and(|root_name| NAMES.contains(&root_name))
 }
 
 #[cfg(test)]
@@ -141,8 +144,13 @@ mod tests {
             ("SET a v NX ex 2 GET", "a: SET a v NX PXAT 7000 GET"),
             ("SET a v PX 2", "a: SET a v PXAT 5002"),
             ("SET EX PX PXAT 9", "EX: SET EX PX PXAT 9"),
-            ("RESTORE a 2 payload REPLACE", "a: RESTORE a 5002 payload REPLACE ABSTTL"),
-            ("RESTORE a 0 payload", "a: RESTORE a 0 payload"),
+            ("XADD s MAXLEN = 2 LIMIT 9 IDMP p i 1-1 LIMIT 3", "s: XADD s MAXLEN = 2 1-1 LIMIT 3"),
+            ("XTRIM s MINID = 1-1 LIMIT 9 ACKED", "s: XTRIM s MINID = 1-1 ACKED"),
+            ("HSETEX h FIELDS 1 f v PXAT 9", "h: HSETEX h PXAT 9 FIELDS 1 f v"),
+            ("HPEXPIREAT h 9 FIELDS 1 NX GT", "h: HPEXPIREAT h 9 GT FIELDS 1 NX"),
+            ("MSETEX 2 a 1 b 2 NX PXAT 9", "a: SET a 1 PXAT 9, b: SET b 2 PXAT 9"),
+            ("BITROAROP NOT a a", "a: BITOP NOT a a"),
+            ("BLESS SET a NO-EVICT", ""),
             ("MSETNX a 1 b 2", "a: SET a 1, b: SET b 2"),
             ("DEL a b", "a: DEL a, b: DEL b"),
             ("XGROUP CREATE s g 0", "s: XGROUP CREATE s g 0"),
@@ -150,6 +158,18 @@ mod tests {
             ("REPLCONF GETACK *", ""),
         ] {
             assert_eq!(translate_text(command).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn restore_gets_a_checksum_and_an_absolute_deadline() {
+        let mut payload = b"value".to_vec();
+        tercet_rdb::finish_payload(&mut payload, tercet_rdb::PORTABLE_VERSION);
+        for (ttl, deadline, suffix) in [("0", "0", ""), ("2", "5002", " ABSTTL")] {
+            assert_eq!(
+                translate_text(&format!("RESTORE a {ttl} value0000000000 REPLACE")).unwrap(),
+                format!("a: RESTORE a {deadline} {} REPLACE{suffix}", payload.escape_ascii())
+            );
         }
     }
 

@@ -168,6 +168,13 @@ impl Follower {
                     self.clear_slots();
                 }
             }
+            CommandKind::FlushSlots(slots) => {
+                let is_owned = |slot: &u16| self.shard.slots.check_contains(*slot).is_ok();
+                slots
+                    .into_iter()
+                    .filter(is_owned)
+                    .for_each(|slot| self.sink.queue.push_clear(slot));
+            }
             CommandKind::Select(database) => progress.database = database,
             CommandKind::Ephemeral => progress.ephemeral_command_count += 1,
             CommandKind::Deletion | CommandKind::Control => {}

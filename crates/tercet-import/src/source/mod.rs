@@ -3,6 +3,7 @@
 pub mod commands;
 pub mod follower;
 pub mod replication;
+mod rewrite;
 pub mod snapshot;
 pub mod topology;
 pub mod upstream;

@@ -78,7 +78,7 @@ impl ReplicationStream {
     ) -> Result<Self> {
         read_text(&mut connection, &["REPLCONF", "capa", "eof", "capa", "psync2"]).await?;
         // Otherwise Valkey uses an RDB version without field deadlines. Redis replies with an error.
-        connection.call(&["REPLCONF", "version", "9.0.0"]).await?;
+        connection.call(&["REPLCONF", "version", "9.2.0"]).await?;
         let (replication_id, offset) = match &resume_position {
             Some(position) => (&*position.replication_id, (position.offset + 1).to_string()),
             None => ("?", "-1".to_owned()),

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use tercet_commands::MAX_COLLECTION_KEY_BYTES;
 use tercet_loader::{BATCH_BYTES, Write, quote_bytes};
 use tercet_rdb::{FileEntry, FileReader};
 use tercet_resp::{Limits, hash_slot};
@@ -51,10 +52,26 @@ pub fn check_database(database: u64) -> Result<()> {
     Ok(())
 }
 
-/// Verifies the structure and the checksum.
-pub fn check_snapshot(input: impl BufRead) -> Result<()> {
-    read_snapshot(input, &Mutex::default(), |reader| {
-        while reader.read_value_part(PART_BYTES)? {}
+/// Reads part of the current value, and returns whether more remains.
+fn read_checked_part(reader: &mut FileReader<impl BufRead>, part_bytes: usize) -> Result<bool> {
+    let has_more = reader.read_value_part(part_bytes)?;
+    let length = reader.get_value_part().len();
+    ensure!(
+        length <= MAX_VALUE_BYTES,
+        "its {length} bytes exceed the limit of {MAX_VALUE_BYTES} for a string or stream"
+    );
+    Ok(has_more)
+}
+
+/// Verifies the structure, the checksum, and that Tercet can store every key.
+pub fn check_snapshot(input: impl BufRead, libraries: &Mutex<Libraries>) -> Result<()> {
+    read_snapshot(input, libraries, |reader| {
+        let length = reader.get_key().name.len();
+        ensure!(
+            length <= MAX_COLLECTION_KEY_BYTES,
+            "its name has {length} bytes, but the limit is {MAX_COLLECTION_KEY_BYTES}"
+        );
+        while read_checked_part(reader, PART_BYTES)? {}
         Ok(())
     })
     .map(drop)
@@ -74,13 +91,8 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
         while has_more {
             let is_first = matches!(write, Write::Create { .. });
             has_more =
-                reader.read_value_part(if is_first { FIRST_PART_BYTES } else { PART_BYTES })?;
+                read_checked_part(reader, if is_first { FIRST_PART_BYTES } else { PART_BYTES })?;
             let part = reader.get_value_part();
-            ensure!(
-                part.len() <= MAX_VALUE_BYTES,
-                "its {} bytes exceed the limit of {MAX_VALUE_BYTES} for a string or stream",
-                part.len()
-            );
             if !is_expired {
                 sink.queue.push_write(slot, write, &reader.get_key().name, part);
             }

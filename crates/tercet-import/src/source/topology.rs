@@ -90,6 +90,15 @@ pub async fn read_text(connection: &mut Connection, arguments: &[&str]) -> Resul
 pub struct Info(String);
 
 impl Info {
+    pub fn new(text: String) -> Self {
+        Self(text)
+    }
+
+    /// Returns the rest of the name, and the value, of each field whose name starts with `prefix`.
+    pub fn iter_fields<'a>(&'a self, prefix: &str) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.0.lines().filter_map(move |line| line.strip_prefix(prefix)?.split_once(':'))
+    }
+
     pub async fn read(connection: &mut Connection) -> Result<Self> {
         read_text(connection, &["INFO"]).await.map(Self)
     }

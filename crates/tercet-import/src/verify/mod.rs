@@ -138,8 +138,7 @@ impl Verification {
     }
 
     async fn compare_libraries(&self, client: &ClusterClient) -> Result<()> {
-        let mut target_libraries = Libraries::default();
-        target_libraries.add_dump(&client.query_each_node(&["FUNCTION", "DUMP"]).await?[0])?;
+        let target_libraries = Libraries::read_from(client).await?;
         for header in self.libraries.lock().find_differences(&target_libraries) {
             self.report_difference("Library", header, "is missing or different in the target");
         }

@@ -1,21 +1,24 @@
 //! Each fixture is the snapshot of a real server after `redis-cli < fixtures/populate.txt`, with
 //! packed hashes, sets and sorted sets limited to 2 entries. A server refuses the commands it lacks.
+//! Redis 8.12 also ran `fixtures/encodings.txt` by itself, for `redis-8.12-encodings.rdb`.
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_data::stream::StreamId;
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_rdb::{
-    FileEntry, FileReader, KeyHeader, RdbError, RdbValue, decode_library_payload, decode_payload,
-    decode_value, encode_library_payload,
+    Dialect, FileEntry, FileReader, KeyHeader, RdbError, RdbValue, decode_library_payload,
+    decode_payload, decode_value, encode_library_payload,
 };
 
 /// The file, its number of function libraries, and whether it has field deadlines.
-const FIXTURES: [(&[u8], usize, bool); 4] = [
+const FIXTURES: [(&[u8], usize, bool); 6] = [
     (include_bytes!("fixtures/redis-6.2.rdb"), 0, false),
     (include_bytes!("fixtures/redis-7.2.rdb"), 1, false),
     (include_bytes!("fixtures/redis-8.8.rdb"), 1, true),
     (include_bytes!("fixtures/valkey-9.1.rdb"), 1, true),
+    (include_bytes!("fixtures/redis-8.12.rdb"), 1, true),
+    (include_bytes!("fixtures/valkey-9.2.rdb"), 1, true),
 ];
 
 const EXPECTED_KEYS: &str = "\
@@ -112,6 +115,32 @@ fn reads_and_reencodes_the_snapshots_of_each_server() {
         let payload = encode_library_payload(libraries.iter().map(Vec::as_slice));
         assert_eq!(decode_library_payload(&payload).unwrap(), libraries);
     }
+}
+
+#[test]
+fn reads_templates_and_roaring_bitmaps_as_plain_values() {
+    let file = include_bytes!("fixtures/redis-8.12-encodings.rdb");
+    let (mut reader, mut lines) = (FileReader::new(&file[..]).unwrap(), Vec::new());
+    while reader.read_entry().unwrap().is_some() {
+        assert!(!reader.read_value_part(0).unwrap());
+        let value = format_value(&decode_value(reader.get_value_part()).unwrap());
+        lines.push(format!("{} {value}", reader.get_key().name.escape_ascii()));
+    }
+    lines.sort();
+    let expected = ["array a=1 b=0123456789", "bits \\x04@\\x00", "packed a=1 b=2", "set a b"];
+    assert_eq!(lines, expected);
+    let payload =
+        b"\x1d\0\r\r\0\0\0\x02\0\x81x\x02\x81y\x02\xff\r\r\0\0\0\x03\0\0\x01\x01\x01\x02\x01\xff";
+    assert_eq!(format_value(&decode_value(payload).unwrap()), "x=1 y=2");
+}
+
+#[test]
+fn reads_an_early_file_that_has_no_checksum() {
+    let zipmap = b"\x09\x01h\x0e\x02\x01a\x01\x02x..\x01b\x01\0y\xff";
+    let file = [b"REDIS0003\xfe\0", &zipmap[..], b"\0\x01k\x01v\xff"].concat();
+    let keys = read_entries(&file).unwrap().keys;
+    assert_eq!(Vec::from_iter(keys.iter().map(|key| format_value(&key.1))), ["a=x b=y", "v"]);
+    assert!((0..file.len()).all(|length| read_entries(&file[..length]).is_err()));
 }
 
 #[test]
@@ -243,7 +272,7 @@ fn mutated_payload_is_refused_or_replays_to_the_stored_value() {
                 .begin(1, &mut effects)
                 .get_value(key)
                 .unwrap()
-                .map(|view| RdbValue::from(view).encode_payload())
+                .map(|view| RdbValue::from(view).encode_payload(Dialect::Valkey))
         });
         let [stored, replayed] = [stored, replayed]
             .map(|payload| Some(format_value(&decode_payload(&payload?).unwrap())));

@@ -45,7 +45,9 @@ fn imports_every_type_and_verify_finds_each_kind_of_difference() {
 fn imports_the_files_of_each_server_version() {
     let cluster = Cluster::start();
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../tercet-rdb/tests/codec/fixtures");
-    for name in ["redis-6.2", "redis-7.2", "redis-8.8", "valkey-9.1"] {
+    let redis_names = ["redis-6.2", "redis-7.2", "redis-8.8", "redis-8.12"];
+    let valkey_names = ["valkey-9.1", "valkey-9.2", "valkey-9.2-lz4"];
+    for name in [&redis_names[..], &valkey_names].concat() {
         let path = format!("{}/{name}.rdb", fixtures.display());
         cluster.run_command(&["import", "--overwrite", "--rdb", &path]);
         let output = cluster.run_command(&["import", "--verify", "--rdb", &path]);
@@ -72,6 +74,10 @@ fn errors_name_the_key_or_offset() {
         assert_fails_with(cluster.build_command(&["import", "--rdb", &path]), expected);
         client.call_until_success(["DEL", "k"]);
     }
+    std::fs::write(&path, [&b"REDIS0014\0\x01k\x01v\x1c\x01a"[..], end].concat()).unwrap();
+    let import = cluster.build_command(&["import", "--rdb", &path]);
+    assert_fails_with(import, "nothing was written");
+    assert_eq!(client.call_until_success(["GET", "k"]), Value::Null);
     client.call_until_success(["SET", "k", "intact"]);
     std::fs::write(&path, b"REDIS0011\0\x01k\x01v\xff12345678").unwrap();
     let overwrite = cluster.build_command(&["import", "--overwrite", "--rdb", &path]);

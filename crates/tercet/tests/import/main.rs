@@ -6,6 +6,7 @@ mod data_set;
 mod files;
 mod holding_proxy;
 mod late_requests;
+mod later_releases;
 mod live_source;
 mod source_safety;
 mod streams;

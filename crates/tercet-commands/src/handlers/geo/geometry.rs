@@ -7,7 +7,7 @@ const EARTH_RADIUS_METERS: f64 = 6_372_797.560856;
 const MERCATOR_EXTENT_METERS: f64 = 20_037_726.37;
 const RADIANS_PER_DEGREE: f64 = std::f64::consts::PI / 180.0;
 const MAX_LONGITUDE: f64 = 180.0;
-const MAX_LATITUDE: f64 = 85.05112878;
+pub(super) const MAX_LATITUDE: f64 = 85.05112878;
 /// The bits of each coordinate in a score.
 const SCORE_PRECISION: u32 = 26;
 

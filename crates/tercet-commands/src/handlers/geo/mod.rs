@@ -1,6 +1,7 @@
 //! Geospatial commands. An index is a sorted set whose scores are 52-bit geohashes.
 
 mod geometry;
+mod polygon;
 pub(crate) mod search;
 
 use tercet_resp::ReplyWriter;

@@ -4,8 +4,9 @@ use tercet_data::SortedSetView;
 use tercet_resp::ReplyWriter;
 
 use super::geometry::{Point, Shape};
+use super::polygon::Polygon;
 use super::{parse_point, parse_unit, write_distance, write_point};
-use crate::arguments::{Options, parse_double};
+use crate::arguments::{Options, parse_count, parse_double};
 use crate::handlers::sorted_set::{copy_entries, store_entries};
 use crate::{CommandError, CommandResult, Context};
 
@@ -22,6 +23,7 @@ struct Query<'a> {
     center: Option<Point>,
     is_centered_on_member: bool,
     shape: Option<Shape>,
+    polygon: Option<Polygon>,
     unit_meters: f64,
     includes_distance: bool,
     includes_hash: bool,
@@ -99,7 +101,10 @@ impl<'a> Query<'a> {
                     self.stores_distance = &*keyword == b"STOREDIST";
                 }
                 b"STOREDIST" if syntax == Syntax::SearchStore => self.stores_distance = true,
-                _ if !is_search => return Err(CommandError::Syntax),
+                _ if !is_search || self.polygon.is_some() => return Err(CommandError::Syntax),
+                b"BYPOLYGON" if self.center.is_none() && self.shape.is_none() => {
+                    self.parse_polygon(&mut options)?
+                }
                 b"FROMMEMBER" if self.center.is_none() || self.is_centered_on_member => {
                     self.center_on_member(set, options.take_operand()?)?
                 }
@@ -125,7 +130,7 @@ impl<'a> Query<'a> {
             format!("{subject} is not compatible with WITHDIST, WITHHASH and WITHCOORD options")
         } else if is_search && self.center.is_none() {
             format!("exactly one of FROMMEMBER or FROMLONLAT can be specified for {command_name}")
-        } else if is_search && self.shape.is_none() {
+        } else if is_search && self.shape.is_none() && self.polygon.is_none() {
             format!("exactly one of BYRADIUS and BYBOX can be specified for {command_name}")
         } else if self.accepts_any && self.count.is_none() {
             "the ANY argument requires COUNT argument".into()
@@ -166,6 +171,16 @@ impl<'a> Query<'a> {
         Ok(())
     }
 
+    fn parse_polygon(&mut self, options: &mut Options) -> CommandResult {
+        let message = "GEOSEARCH BYPOLYGON must have at least 3 vertices";
+        let count = parse_count(options.take_operand()?, 3, message)?;
+        let operands = options.take_operands(count.saturating_mul(2)).map_err(|_| message)?;
+        let polygon = Polygon::new(operands.chunks(2).map(parse_point).collect::<Result<_, _>>()?);
+        (self.center, self.unit_meters) = (Some(polygon.compute_center()), 1.0);
+        self.polygon = Some(polygon);
+        Ok(())
+    }
+
     fn count_attributes(&self) -> usize {
         usize::from(self.includes_distance)
             + usize::from(self.includes_hash)
@@ -173,18 +188,24 @@ impl<'a> Query<'a> {
     }
 
     fn find_matches<'s>(&self, set: Option<SortedSetView<'s>>) -> Vec<Match<'s>> {
-        let (Some(set), Some(center), Some(shape)) = (set, self.center, self.shape) else {
+        let (Some(set), Some(center)) = (set, self.center) else {
             return Vec::new();
+        };
+        let score_ranges = match (&self.polygon, self.shape) {
+            (Some(polygon), _) => polygon.find_score_ranges(center),
+            (None, shape) => shape.map_or(Vec::new(), |shape| shape.find_score_ranges(center)),
+        };
+        let compute_distance_within = |point| match &self.polygon {
+            Some(polygon) => polygon.contains_point(point).then(|| center.compute_distance(point)),
+            None => self.shape?.compute_distance_within(center, point),
         };
         let count = self.count.unwrap_or(usize::MAX);
         let find_rank = |limit| set.partition_point(|score, _| score < limit);
-        let mut matches: Vec<_> = shape
-            .find_score_ranges(center)
+        let mut matches: Vec<_> = score_ranges
             .into_iter()
             .flat_map(|scores| set.range(find_rank(scores.start)..find_rank(scores.end)))
             .filter_map(|(member, score)| {
-                let distance_meters =
-                    shape.compute_distance_within(center, Point::from_score(score))?;
+                let distance_meters = compute_distance_within(Point::from_score(score))?;
                 Some(Match { member, score, distance_meters })
             })
             .take(if self.accepts_any { count } else { usize::MAX })

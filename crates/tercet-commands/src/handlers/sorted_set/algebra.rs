@@ -24,6 +24,8 @@ struct Input<'a> {
     value: Option<ValueView<'a>>,
     length: usize,
     weight: f64,
+    /// Set by `AGGREGATE COUNT`: every score counts as 1.
+    ignores_scores: bool,
 }
 
 impl<'a> Input<'a> {
@@ -34,7 +36,11 @@ impl<'a> Input<'a> {
             Some(ValueView::SortedSet(set)) => set.len(),
             Some(_) => return Err(CommandError::WrongType),
         };
-        Ok(Self { value, length, weight: 1.0 })
+        Ok(Self { value, length, weight: 1.0, ignores_scores: false })
+    }
+
+    fn apply_weight(&self, score: f64) -> f64 {
+        if self.ignores_scores { self.weight } else { score * self.weight }
     }
 
     /// Returns a function from a member to its score, for about `lookup_count` calls.
@@ -44,7 +50,7 @@ impl<'a> Input<'a> {
             _ => None,
         };
         move |member| match &self.value {
-            Some(ValueView::SortedSet(set)) => Some(set.get_score(member)? * self.weight),
+            Some(ValueView::SortedSet(set)) => Some(self.apply_weight(set.get_score(member)?)),
             _ => contains.as_ref()?(member).then_some(self.weight),
         }
     }
@@ -60,7 +66,7 @@ impl<'a> Input<'a> {
             .flatten()
             .map(|member| (member, 1.0))
             .chain(entries.into_iter().flatten());
-        entries.map(|(member, score)| (member, score * self.weight))
+        entries.map(|(member, score)| (member, self.apply_weight(score)))
     }
 }
 
@@ -142,8 +148,10 @@ fn evaluate_operation<'a>(
                 }
             }
             b"AGGREGATE" if operation != SetOperation::Difference => {
-                aggregate = match &*Keyword::new(options.take_operand()?) {
-                    b"SUM" => add_scores,
+                let name = Keyword::new(options.take_operand()?);
+                inputs.iter_mut().for_each(|input| input.ignores_scores = &*name == b"COUNT");
+                aggregate = match &*name {
+                    b"SUM" | b"COUNT" => add_scores,
                     b"MIN" => |total, score| if score < total { score } else { total },
                     b"MAX" => |total, score| if score > total { score } else { total },
                     _ => return Err(CommandError::Syntax),

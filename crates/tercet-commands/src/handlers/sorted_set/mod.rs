@@ -1,6 +1,7 @@
 //! Sorted-set commands on individual members, and pops.
 
 pub(crate) mod algebra;
+pub(crate) mod moves;
 pub(crate) mod range;
 
 use smallvec::SmallVec;

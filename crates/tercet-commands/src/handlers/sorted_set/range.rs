@@ -23,7 +23,7 @@ pub(crate) enum RangeKind {
 
 /// A position between members.
 #[derive(Clone, Copy)]
-enum Boundary<'a> {
+pub(super) enum Boundary<'a> {
     Start,
     End,
     BeforeScore(f64),
@@ -63,14 +63,19 @@ impl<'a> Boundary<'a> {
 }
 
 #[derive(Clone, Copy)]
-enum Interval<'a> {
+pub(super) enum Interval<'a> {
     Ranks(i64, i64),
     Between(Boundary<'a>, Boundary<'a>),
 }
 
 impl<'a> Interval<'a> {
     /// `start` is the bound nearer to `origin`.
-    fn parse(start: &'a [u8], stop: &'a [u8], kind: RangeKind, origin: End) -> CommandResult<Self> {
+    pub(super) fn parse(
+        start: &'a [u8],
+        stop: &'a [u8],
+        kind: RangeKind,
+        origin: End,
+    ) -> CommandResult<Self> {
         let (minimum, maximum) = if origin == End::Front { (start, stop) } else { (stop, start) };
         if kind != RangeKind::Rank {
             return Ok(Self::Between(
@@ -87,7 +92,7 @@ impl<'a> Interval<'a> {
         })
     }
 
-    fn find_ranks(self, set: SortedSetView) -> Range<usize> {
+    pub(super) fn find_ranks(self, set: SortedSetView) -> Range<usize> {
         match self {
             Self::Ranks(start, stop) => resolve_index_range(start, stop, set.len()),
             Self::Between(minimum, maximum) => {

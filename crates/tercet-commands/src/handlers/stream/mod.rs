@@ -5,6 +5,7 @@ mod id;
 pub(crate) mod info;
 pub(crate) mod pending;
 pub(crate) mod read;
+pub(crate) mod references;
 mod trim;
 
 use tercet_data::End;

@@ -107,6 +107,10 @@ impl<'a> ReadRequest<'a> {
             (b"$", None) => {
                 Ok(stream.map_or(StreamId::MIN, |stream| stream.get_metadata().last_id))
             }
+            (b"+", None) => {
+                let last_id = stream.and_then(Stream::get_last_entry_id);
+                Ok(last_id.map_or(StreamId::MIN, |id| u128::from(id).saturating_sub(1).into()))
+            }
             (b">", Some(_)) => Ok(StreamId::MAX),
             (b"$", Some(_)) => {
                 Err("The $ ID is meaningless in the context of XREADGROUP: you want \
@@ -269,7 +273,7 @@ pub(crate) fn execute_xread(
 
     if stream_count == 0 && request.is_blocking {
         context.request_block(request.keys, request.timeout_ms).rewritten_arguments =
-            request.ids.contains(&&b"$"[..]).then(|| {
+            request.ids.iter().any(|&id| id == b"$" || id == b"+").then(|| {
                 let prefix = arguments[..arguments.len() - cursors.len()]
                     .iter()
                     .map(|argument| argument.to_vec());

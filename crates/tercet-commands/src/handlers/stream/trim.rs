@@ -4,6 +4,7 @@ use tercet_data::stream::{MAX_CHUNK_ENTRY_COUNT, Stream, StreamDelta, StreamId};
 
 use super::apply_delta;
 use super::id::parse_id;
+use super::references::{Deletion, ReferencePolicy};
 use crate::arguments::{Keyword, Options, parse_integer};
 use crate::{CommandResult, Context, EventClasses};
 
@@ -21,6 +22,7 @@ pub(super) struct TrimOptions {
     /// Whether only whole chunks are removed.
     is_approximate: bool,
     limit: Option<usize>,
+    policy: Option<ReferencePolicy>,
 }
 
 impl TrimOptions {
@@ -40,6 +42,13 @@ impl TrimOptions {
             usize::try_from(parse_integer(argument)?)
                 .map_err(|_| format!("The {name} argument must be >= 0.").into())
         };
+        if self.policy.is_none()
+            && let Some(keyword) = options.remaining.first()
+            && let Some(policy) = ReferencePolicy::from_keyword(&Keyword::new(keyword))
+        {
+            self.policy = Some(policy);
+            return options.take_operand().map(|_| true);
+        }
         let [keyword, first_operand, ..] = *options.remaining else {
             return Ok(false);
         };
@@ -97,17 +106,48 @@ impl TrimOptions {
         removable_count
     }
 
+    /// Deletes entries one by one, since `policy` can spare any of them. Returns their number.
+    fn delete_entries(
+        &self,
+        context: &mut Context,
+        key: &[u8],
+        threshold: Threshold,
+        policy: ReferencePolicy,
+    ) -> CommandResult<usize> {
+        let limit = self.limit.unwrap_or(if self.is_approximate { DEFAULT_LIMIT } else { 0 });
+        let (mut next_id, mut count) = (Some(StreamId::MIN), 0);
+        while (limit == 0 || count < limit)
+            && let Some(stream) = context.transaction.get_stream(key)?
+            && let Some(id) = next_id.and_then(|id| Some(stream.iter_from(id).next()?.id))
+            && match threshold {
+                Threshold::MaxLength(length) => stream.len() > length,
+                Threshold::MinId(min_id) => id < min_id,
+            }
+        {
+            count += usize::from(policy.delete_entry(context, key, id)? == Deletion::Deleted);
+            next_id = id.get_successor();
+        }
+        Ok(count)
+    }
+
     /// Returns the number of removed entries.
     pub(super) fn trim_stream(&self, context: &mut Context, key: &[u8]) -> CommandResult<usize> {
         let Some(threshold) = self.threshold else {
             return Ok(0);
         };
-        let count = context
-            .transaction
-            .get_stream(key)?
-            .map_or(0, |stream| self.count_removable_entries(stream, threshold));
+        let count = match self.policy.unwrap_or_default() {
+            ReferencePolicy::Keep => {
+                let stream = context.transaction.get_stream(key)?;
+                let count =
+                    stream.map_or(0, |stream| self.count_removable_entries(stream, threshold));
+                if count > 0 {
+                    apply_delta(context, key, StreamDelta::Trim(count))?;
+                }
+                count
+            }
+            policy => self.delete_entries(context, key, threshold, policy)?,
+        };
         if count > 0 {
-            apply_delta(context, key, StreamDelta::Trim(count))?;
             context.emit_event(EventClasses::STREAM, "xtrim", key);
         }
         Ok(count)

@@ -1,0 +1,49 @@
+//! The `BY` and `GET` patterns of SORT, which name other keys of the same slot.
+
+use tercet_data::{Transaction, ValueView};
+use tercet_resp::hash_slot;
+
+use crate::CommandResult;
+
+pub(super) enum Pattern<'a> {
+    /// `#`
+    Element,
+    /// `prefix*suffix`, optionally followed by `->field`.
+    Key { prefix: &'a [u8], suffix: &'a [u8], field: Option<&'a [u8]> },
+}
+
+impl<'a> Pattern<'a> {
+    /// Returns `None` unless a hash tag before the `*` puts every key in `slot`.
+    pub(super) fn parse(text: &'a [u8], slot: u16) -> Option<Self> {
+        if text == b"#" {
+            return Some(Self::Element);
+        }
+        let (prefix, rest) = text.split_at(text.iter().position(|&byte| byte == b'*')?);
+        let tag = &prefix[prefix.iter().position(|&byte| byte == b'{')? + 1..];
+        let tag_length = tag.iter().position(|&byte| byte == b'}')?;
+        if tag_length == 0 || hash_slot(prefix) != slot {
+            return None;
+        }
+        let arrow_index = rest.windows(2).position(|bytes| bytes == b"->");
+        Some(match arrow_index.filter(|index| index + 2 < rest.len()) {
+            Some(index) => {
+                Self::Key { prefix, suffix: &rest[1..index], field: Some(&rest[index + 2..]) }
+            }
+            None => Self::Key { prefix, suffix: &rest[1..], field: None },
+        })
+    }
+
+    /// Returns `None` if the key or the field is absent, or the key has another type.
+    pub(super) fn read_value(
+        &self,
+        transaction: &mut Transaction,
+        element: &[u8],
+    ) -> CommandResult<Option<Vec<u8>>> {
+        let Self::Key { prefix, suffix, field } = *self else { return Ok(Some(element.to_vec())) };
+        Ok(match (transaction.get_value(&[prefix, element, suffix].concat())?, field) {
+            (Some(ValueView::String(value)), None) => Some(value.to_vec()),
+            (Some(ValueView::Hash(hash)), Some(field)) => hash.get(field).map(<[u8]>::to_vec),
+            _ => None,
+        })
+    }
+}

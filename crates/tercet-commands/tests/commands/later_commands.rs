@@ -1,0 +1,49 @@
+//! The commands and options that the differential test's servers lack.
+
+use tercet_commands::Outcome;
+use tercet_resp::Value;
+
+use crate::TestSlot;
+
+/// Each line has a random command and the reply of Redis 8.12, with `|` for the line ends.
+const TRANSCRIPT: &str = include_str!("redis-8.12-transcript.txt");
+
+#[test]
+fn replies_equal_those_of_redis_8() {
+    let mut slot = TestSlot::new();
+    for (index, line) in TRANSCRIPT.lines().enumerate() {
+        let (command, reply) = line.split_once(" => ").unwrap();
+        let expected = Value::parse(reply.replace('|', "\r\n").as_bytes()).unwrap().unwrap().0;
+        assert_eq!(slot.get_reply(command), expected, "line {}: {command}", index + 1);
+    }
+}
+
+#[test]
+fn moves_block_until_the_source_has_enough_elements() {
+    let mut slot = TestSlot::new();
+    for (command, write) in [
+        ("BLMOVEM a b LEFT RIGHT 0 EXACTLY 2 BULK", "RPUSH a 1"),
+        ("BLMOVEM a b LEFT RIGHT 0 EXACTLY 2 BULK", "RPUSH a 2"),
+        ("BZMOVE y z MAX 0 COUNT 2", "ZADD y 1 a"),
+    ] {
+        assert!(matches!(slot.execute_command(command).0, Outcome::WouldBlock(_)), "{command}");
+        slot.get_reply(write);
+    }
+    for (command, expected_count) in
+        [("BLMOVEM a b LEFT RIGHT 0 EXACTLY 2 BULK", 2), ("BZMOVE y z MAX 0 COUNT 2", 1)]
+    {
+        assert_eq!(slot.get_reply(command).as_array().unwrap().len(), expected_count);
+    }
+    slot.assert_reply("EXISTS a y", "0");
+}
+
+#[test]
+fn sort_reads_only_keys_of_its_own_slot() {
+    let mut slot = TestSlot::new();
+    for pattern in ["{b}*", "{a*}", "*{a}", "{}{a}*", "a*"] {
+        for option in ["BY", "GET"] {
+            let reply = slot.get_reply(&format!("SORT a {option} {pattern}"));
+            assert!(reply.as_error().unwrap().contains("denied in Cluster mode"), "{pattern}");
+        }
+    }
+}
