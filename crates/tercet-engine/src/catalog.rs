@@ -104,6 +104,7 @@ impl<F: FileSystem> Catalog<F> {
 
     pub fn update_counters(&self, shared: &Shared<F>) {
         shared.counters.run_bytes.set(self.runs.values().map(|run| run.file_length).sum());
+        shared.counters.index_bytes.set(self.runs.values().map(|run| run.get_memory_bytes()).sum());
         shared.counters.run_file_count.set(self.runs.len() as u64);
     }
 }

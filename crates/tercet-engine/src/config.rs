@@ -23,7 +23,7 @@ pub struct EngineConfig {
     pub merge_fan_in: usize,
     /// The uncompressed size of a data block.
     pub block_bytes: usize,
-    /// The size of the one read that all bulk scans together may have in flight.
+    /// The size of the reads of a scan, and of `read_log` in the WAL.
     pub scan_read_bytes: usize,
     /// The input size of one compaction step, unless a single slot is larger.
     pub compaction_step_bytes: u64,
@@ -45,7 +45,7 @@ impl Default for EngineConfig {
             checkpoint_min_tail_bytes: 0,
             max_space_overhead_percent: 45,
             merge_fan_in: 8,
-            block_bytes: 16 << 10,
+            block_bytes: 4 << 10,
             scan_read_bytes: 128 << 10,
             compaction_step_bytes: 128 * MIB,
             reserved_bytes: 256 * MIB,

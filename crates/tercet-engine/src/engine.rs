@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -14,13 +15,12 @@ use crate::log_writer::LogWriter;
 use crate::read::WalIndex;
 use crate::record_file::RecordFiles;
 use crate::recovery::recover;
-use crate::run::ScanLimiter;
 use crate::slot_table::SlotTable;
 use crate::statistics::{Counters, EngineStatistics, SharedU64};
 use crate::wal::Wal;
 
-const MIN_BLOCKS_PER_TRANSFER: usize = 8;
-const MAX_BLOCKS_PER_TRANSFER: usize = 32;
+const MIN_BLOCKS_PER_TRANSFER: usize = 32;
+const MAX_BLOCKS_PER_TRANSFER: usize = 128;
 const TRANSFER_TO_BATCH_RATIO: usize = 8;
 
 /// A handle for reads and background steps, usable from any thread.
@@ -56,6 +56,8 @@ pub(crate) struct Shared<F: FileSystem> {
     pub peak_memtable_factor: SharedU64,
     pub wal_index: WalIndex,
     pub record_files: RecordFiles,
+    /// The input of [`Engine::run_index_step`].
+    pub fenced_slots: Mutex<BTreeSet<Slot>>,
     pub is_flush_requested: AtomicBool,
     pub is_disk_full: AtomicBool,
     /// The last flush was caused by a threshold and not by a request.
@@ -65,7 +67,6 @@ pub(crate) struct Shared<F: FileSystem> {
     /// Something changed since the planner last found no work. Planning visits every section.
     pub needs_planning: AtomicBool,
     pub flush_lock: Mutex<()>,
-    pub scan_limiter: Arc<ScanLimiter>,
     pub planner: Mutex<Planner>,
     pub backlog: Backlog,
     pub next_scrub_id: Mutex<u64>,
@@ -193,6 +194,7 @@ impl<F: FileSystem> Engine<F> {
             wal_bytes: wal.get_segment_range().count() as u64 * wal.segment_bytes
                 + self.shared.record_files.count_bytes(),
             run_bytes: counters.run_bytes.get(),
+            index_bytes: counters.index_bytes.get(),
             run_file_count: counters.run_file_count.get(),
             appended_bytes_total: counters.appended_bytes.get(),
             wal_written_bytes_total: counters.wal_written_bytes.get(),

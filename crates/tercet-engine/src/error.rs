@@ -23,7 +23,7 @@ pub enum EngineError {
 
     /// Another release wrote the file. The data is intact and must not be discarded.
     #[error(
-        "{file_name} has format version {version}, but this release supports only version \
+        "{file_name} has format version {version}, but this release supports only versions 1 to \
          {FORMAT_VERSION}"
     )]
     UnsupportedVersion { file_name: String, version: u32 },
@@ -35,6 +35,10 @@ pub enum EngineError {
     /// The read can succeed later, or on another replica.
     #[error("commit_lsn {commit_lsn} of slot {slot} is less than min_lsn {min_lsn}")]
     Behind { slot: Slot, commit_lsn: Lsn, min_lsn: Lsn },
+
+    /// The read's [`Pacer`](crate::Pacer) ended it.
+    #[error("the read was cancelled")]
+    Cancelled,
 }
 
 impl EngineError {

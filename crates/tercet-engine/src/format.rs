@@ -2,12 +2,12 @@
 
 use crate::error::{EngineError, Result};
 
-/// The version of every file that this crate writes.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version that this crate writes. It reads all earlier ones.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Call after verifying the checksum, so that corruption is not mistaken for another version.
 pub(crate) fn check_version(file_name: &str, version: u32) -> Result<()> {
-    if version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&version) {
         return Err(EngineError::UnsupportedVersion { file_name: file_name.into(), version });
     }
     Ok(())

@@ -10,7 +10,7 @@
 //! [`Engine`], and all I/O goes through [`fs::FileSystem`], so a simulator can run it
 //! deterministically.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod background;
 mod catalog;
@@ -22,6 +22,7 @@ pub mod fs;
 mod log_writer;
 mod memtable;
 mod merge;
+mod pacer;
 mod read;
 mod record_file;
 mod recovery;
@@ -39,7 +40,8 @@ pub use engine::Engine;
 pub use error::{EngineError, Result};
 pub use format::{FORMAT_VERSION, is_engine_file};
 pub use log_writer::LogWriter;
-pub use read::{ScanRequest, Scanner};
+pub use pacer::Pacer;
+pub use read::{Fetch, ScanRequest, Scanner};
 pub use record_file::{RecordFile, RecordFileWriter};
 pub use selection::Selection;
 pub use snapshot::{SnapshotBuilder, SnapshotSlot, StagedSnapshot};

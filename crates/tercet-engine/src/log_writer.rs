@@ -68,6 +68,8 @@ impl<F: FileSystem> LogWriter<F> {
         };
         let appended_bytes = self.shared.slots.enqueue_writes(writes, first_sequence);
         self.shared.counters.appended_bytes.add(appended_bytes as u64);
+        let fences = writes.iter().filter(|write| matches!(write, LogWrite::Fence { .. }));
+        self.shared.fenced_slots.lock().extend(fences.map(LogWrite::slot));
         self.shared.applied_position.set(self.wal_position());
         Ok(())
     }

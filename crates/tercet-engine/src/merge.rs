@@ -104,9 +104,9 @@ impl<F: FileSystem> Merger<'_, F> {
                 .is_some_and(|head| head.opcode.class() == EffectClass::Replacement)
         };
         let sources = &self.sources[self.sources.iter().rposition(is_replacement).unwrap_or(0)..];
-        let large_sizes =
-            sources.iter().filter_map(|&index| cursors[index].find_large_key_bytes(key_hash));
-        if !output.start_key(key, large_sizes.sum()) {
+        let large_keys =
+            sources.iter().filter_map(|&index| cursors[index].find_large_key(key_hash, key));
+        if !output.start_key(key, large_keys.map(|large_key| large_key.byte_count).sum()) {
             return output.drain();
         }
 

@@ -38,7 +38,6 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         )?,
         fs,
         slots: SlotTable::new(config.memtable_bytes as usize),
-        scan_limiter: crate::run::ScanLimiter::new(config.scan_read_bytes),
         config,
         catalog: Mutex::new(Catalog {
             runs: BTreeMap::new(),
@@ -55,6 +54,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         peak_memtable_factor: SharedU64::new(1),
         wal_index: Default::default(),
         record_files: Default::default(),
+        fenced_slots: Mutex::default(),
         is_flush_requested: false.into(),
         is_disk_full: false.into(),
         is_busy: false.into(),

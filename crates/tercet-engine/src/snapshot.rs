@@ -42,9 +42,11 @@ struct LastEffect {
 
 impl<F: FileSystem> Engine<F> {
     pub fn create_snapshot_builder(&self) -> Result<SnapshotBuilder<F>> {
+        let mut writer = RunWriter::create(&self.shared)?;
+        writer.start_section(true);
         Ok(SnapshotBuilder {
             shared: self.shared.clone(),
-            writer: RunWriter::create(&self.shared)?,
+            writer,
             slots: Vec::new(),
             section_indexes: BTreeMap::new(),
             current: None,
@@ -91,13 +93,13 @@ impl<F: FileSystem> SnapshotBuilder<F> {
         });
         self.section_indexes.insert(slot, self.slots.len());
         self.slots.push(SnapshotSlot { slot, lsn, history });
-        self.current = None;
+        self.abandon_slot();
         Ok(())
     }
 
     /// Discards the effects added since the last `finish_slot`.
     pub fn abandon_slot(&mut self) {
-        self.writer.abandon_section();
+        self.writer.start_section(true);
         self.current = None;
     }
 
@@ -115,8 +117,7 @@ impl<F: FileSystem> SnapshotBuilder<F> {
     }
 
     /// Makes the finished slots durable. No slot changes until the snapshot is installed.
-    pub fn finish(mut self) -> Result<StagedSnapshot<F>> {
-        self.abandon_slot();
+    pub fn finish(self) -> Result<StagedSnapshot<F>> {
         let run = self.writer.finish(&mut |_| {})?;
         run.is_staged.store(true, Ordering::Release);
         let snapshot =

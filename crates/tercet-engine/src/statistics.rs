@@ -6,6 +6,8 @@ pub struct EngineStatistics {
     pub memtable_bytes: u64,
     pub wal_bytes: u64,
     pub run_bytes: u64,
+    /// The memory of the runs' directories and indexes.
+    pub index_bytes: u64,
     pub run_file_count: u64,
     pub appended_bytes_total: u64,
     pub wal_written_bytes_total: u64,
@@ -54,6 +56,7 @@ pub(crate) struct Counters {
     pub run_bytes: SharedU64,
     /// `run_bytes` without the estimated garbage.
     pub live_bytes: SharedU64,
+    pub index_bytes: SharedU64,
     pub run_file_count: SharedU64,
     pub run_written_bytes: SharedU64,
     pub run_read_bytes: SharedU64,

@@ -3,10 +3,11 @@
 //! [`node`] joins the replica state machine to the storage engine. It has no threads, sockets or
 //! clocks, so the simulator runs it too. `server` adds those.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod config;
 pub mod node;
+mod scheduler;
 mod server;
 
 pub use config::StorageConfig;

@@ -193,6 +193,15 @@ impl<'a> Effect<'a> {
         }
     }
 
+    /// The length to which the effect can extend a string without containing the bytes, or 0.
+    #[inline]
+    pub fn get_padded_length(&self) -> u64 {
+        match self.opcode {
+            Opcode::SetRange => varint::read(&mut { self.body }).unwrap_or(0),
+            _ => 0,
+        }
+    }
+
     pub(crate) fn to_error(self) -> EffectError {
         EffectError::NotApplicable { opcode: self.opcode, key_hash: self.key_hash }
     }

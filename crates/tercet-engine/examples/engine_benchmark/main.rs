@@ -169,7 +169,7 @@ fn read_selection(
 /// Runs are written with direct I/O, so the page cache starts cold.
 fn measure_fetches(arguments: &Arguments, engine: &Engine) {
     let workload = arguments.workload;
-    let mut scanner = engine.create_scanner();
+    let mut scanner = engine.create_scanner(Default::default());
     let mut fetch_key = |member_range| {
         let player = rand::random_range(0..1_000_000);
         let session_key = format_session_key(player);
@@ -209,7 +209,7 @@ fn measure_scan(arguments: &Arguments, engine: &Engine) {
                 _ => (0..1, Selection::Range(range)),
             };
             scope.spawn(move || {
-                let mut scanner = engine.create_scanner();
+                let mut scanner = engine.create_scanner(Default::default());
                 let sizes = slots.map(|slot| read_selection(&mut scanner, slot, selection, None));
                 byte_count.fetch_add(sizes.sum(), Ordering::Relaxed);
             });

@@ -10,7 +10,7 @@ use crate::engine::Engine;
 use crate::error::Result;
 use crate::fs::FileSystem;
 use crate::merge::{MergeOutput, merge_cursors};
-use crate::run::{CHECKPOINT_LEVEL, CursorPool, RunWriter, ScanLimiter, Section, SectionHeader};
+use crate::run::{CHECKPOINT_LEVEL, CursorPool, RunWriter, Section, SectionHeader};
 use crate::selection::Selection;
 
 impl<F: FileSystem> Engine<F> {
@@ -49,14 +49,13 @@ impl<F: FileSystem> Engine<F> {
         let mut pool = CursorPool::default();
         for task in &step.tasks {
             step_guard.start_task(sum_disk_bytes(&task.inputs));
-            pool.limiter = Some(ScanLimiter::new(shared.get_transfer_bytes()));
+            pool.max_readahead_bytes = shared.get_transfer_bytes();
             if let Err(error) = run_task(task, &mut pool, &mut output) {
                 let SectionHeader { slot, generation, .. } = *task.inputs[0];
                 if !shared.record_slot_error(slot, generation, &error) {
                     return Err(error);
                 }
                 tracing::error!(%error, slot, "cannot compact a slot");
-                output.writer.abandon_section();
             }
         }
         let run = output.writer.finish(output.pace)?;
@@ -110,6 +109,7 @@ fn run_task<F: FileSystem>(
     if header.level == CHECKPOINT_LEVEL {
         header.log_bytes = 0;
     }
+    output.writer.start_section(is_complete);
     let open_cursor = |input: &Section<F>| pool.open(input.clone(), Selection::ALL);
     let mut cursors = task.inputs.iter().map(open_cursor).collect::<Result<Vec<_>>>()?;
     let flow = merge_cursors(header.slot, &mut cursors, Selection::ALL, is_complete, output)?;

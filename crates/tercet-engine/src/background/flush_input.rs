@@ -73,7 +73,6 @@ impl<'a, F: FileSystem> FlushInput<'a, F> {
                 // The records are kept in the state file, and the other slots are unaffected.
                 Err(error @ EngineError::InvalidEffects { .. }) => {
                     tracing::error!(%error, "cannot flush a slot");
-                    writer.abandon_section();
                 }
                 Err(error) => return Err(error),
             }
@@ -103,13 +102,14 @@ fn write_section<F: FileSystem>(
         log_bytes: records.iter().map(|record| record.len() as u64).sum(),
         superseded_large_key_bytes: 0,
     };
+    writer.start_section(header.base_lsn == 0);
     let mut write_result = Ok(());
     let reduce_result = sorted.reduce(&mut |effect| {
         if effect.class() == EffectClass::Replacement {
             for contents in input.sections_with_large_keys.iter().map(Section::contents) {
-                if let Some(key_bytes) = contents.find_large_key_bytes(effect.key_hash) {
+                if let Some(large_key) = contents.find_large_key(effect.key_hash, effect.key) {
                     header.superseded_large_key_bytes +=
-                        contents.estimate_compressed_bytes(key_bytes);
+                        contents.estimate_compressed_bytes(large_key.byte_count);
                 }
             }
         }

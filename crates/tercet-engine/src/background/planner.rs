@@ -292,7 +292,7 @@ fn can_checkpoint<F: FileSystem>(sections: &[Section<F>], config: &EngineConfig)
 /// smaller than its target, so each replacement also counts as one of the oldest section's keys.
 fn estimate_garbage_bytes<F: FileSystem>(sections: &[Section<F>]) -> u64 {
     let oldest = sections[0].contents();
-    let large_key_bytes: u64 = oldest.large_keys.iter().map(|&(_, key_bytes)| key_bytes).sum();
+    let large_key_bytes: u64 = oldest.large_keys.iter().map(|key| key.byte_count).sum();
     let mean_key_bytes = oldest
         .estimate_compressed_bytes(oldest.uncompressed_bytes - large_key_bytes)
         / oldest.key_count.max(1);

@@ -24,7 +24,7 @@ impl<F: FileSystem> Engine<F> {
         };
         *next_id = run.id + 1;
 
-        let mut buffers = <[ReadBuffer; 2]>::default();
+        let mut buffer = ReadBuffer::default();
         for section in run.get_sections() {
             let is_live = || {
                 shared
@@ -35,15 +35,15 @@ impl<F: FileSystem> Engine<F> {
                     .any(|live| live.is_same(&section))
             };
             if is_live()
-                && let Err(error) = verify_section(&section, &mut buffers, pace)
+                && let Err(error) = verify_section(&section, &mut buffer, pace)
                 && is_live()
             {
                 tracing::error!(%error, slot = section.slot, "scrub found an unreadable block");
                 shared.record_slot_error(section.slot, section.generation, &error);
             }
         }
-        if let Err(error) = run.read_directory() {
-            tracing::error!(%error, "scrub found an unreadable run directory");
+        if let Err(error) = run.verify_metadata() {
+            tracing::error!(%error, "scrub found a run's directory or index unreadable");
             run.needs_rewrite.store(true, Ordering::Relaxed);
             shared.request_planning();
         }
@@ -85,22 +85,17 @@ impl<F: FileSystem> Engine<F> {
 
 fn verify_section<F: FileSystem>(
     section: &Section<F>,
-    [data_buffer, index_buffer]: &mut [ReadBuffer; 2],
+    buffer: &mut ReadBuffer,
     pace: &mut dyn FnMut(usize),
 ) -> Result<()> {
     let contents = section.contents();
     let mut offset = contents.data_offset;
     while offset < contents.data_end() {
-        let block_length = section.run.read_block(offset, contents.data_end(), data_buffer)?.len();
-        pace(block_length);
-        offset += block_length as u64;
-    }
-    for block in contents.partitions.iter().map(|partition| partition.index_block) {
-        section.run.read_block(
-            block.offset,
-            block.offset + u64::from(block.length),
-            index_buffer,
-        )?;
+        let end = contents.data_end().min(offset + buffer.max_readahead_bytes as u64);
+        pace((end - offset) as usize);
+        while offset < end {
+            offset += section.run.read_block(offset, contents.data_end(), buffer)?.len() as u64;
+        }
     }
     Ok(())
 }

@@ -4,9 +4,9 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::fs::{AtFlags, FallocateFlags, OFlags, StatxFlags};
 
-use super::{File, FileSystem, ReleaseQueue};
+use super::{File, FileSystem, PAGE_SIZE, ReleaseQueue};
 
 /// A directory on a file system that supports `O_DIRECT`.
 #[derive(Clone)]
@@ -62,9 +62,12 @@ impl LocalFileSystem {
             TryLockError::WouldBlock => io::ErrorKind::NotFound.into(),
             TryLockError::Error(error) => error,
         })?;
-        // Cached reads are point lookups, for which readahead only adds latency.
-        rustix::fs::fadvise(&cached, 0, None, Advice::Random)?;
-        Ok(LocalFile { direct, cached })
+        // Before Linux 6.1 the field is 0.
+        let status = rustix::fs::statx(&direct, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)?;
+        let read_alignment = Some(status.stx_dio_offset_align as usize)
+            .filter(|&alignment| PAGE_SIZE.is_multiple_of(alignment))
+            .unwrap_or(PAGE_SIZE);
+        Ok(LocalFile { direct, cached, read_alignment })
     }
 }
 
@@ -135,8 +138,9 @@ pub(super) fn measure_available_bytes(file: &fs::File) -> io::Result<u64> {
 }
 
 pub struct LocalFile {
-    direct: fs::File,
+    pub(super) direct: fs::File,
     cached: fs::File,
+    read_alignment: usize,
 }
 
 impl File for LocalFile {
@@ -146,6 +150,10 @@ impl File for LocalFile {
 
     fn read_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.direct.read_exact_at(buffer, offset)
+    }
+
+    fn get_read_alignment(&self) -> usize {
+        self.read_alignment
     }
 
     fn write_direct(&self, offset: u64, data: &[u8]) -> io::Result<()> {

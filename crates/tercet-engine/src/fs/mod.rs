@@ -3,6 +3,8 @@
 mod aligned;
 mod atomic;
 mod local;
+#[allow(unsafe_code)]
+mod read_queue;
 mod release_queue;
 
 use std::io;
@@ -10,6 +12,7 @@ use std::io;
 pub use aligned::AlignedBuffer;
 pub use atomic::{read_checked_file, write_checked_file};
 pub use local::{LocalFile, LocalFileSystem};
+pub use read_queue::ReadQueue;
 pub use release_queue::ReleaseQueue;
 
 /// The alignment of the offset, length and buffer address of direct I/O.
@@ -37,8 +40,13 @@ pub trait FileSystem: Send + Sync + 'static {
 pub trait File: Send + Sync + 'static {
     /// Fills `buffer` through the page cache, at any alignment.
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// Fills `buffer`, bypassing the page cache. Arguments are aligned to [`PAGE_SIZE`].
+    /// Fills `buffer`, bypassing the page cache. Its address is aligned to [`PAGE_SIZE`], and its
+    /// length and `offset` to [`Self::get_read_alignment`].
     fn read_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// A divisor of [`PAGE_SIZE`].
+    fn get_read_alignment(&self) -> usize {
+        PAGE_SIZE
+    }
     /// Writes all of `data`, bypassing the page cache. Arguments are aligned to [`PAGE_SIZE`].
     fn write_direct(&self, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Extends an empty file with `length` zeros and reserves their space, without writing them.

@@ -1,7 +1,7 @@
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
-use tercet_data::effect::{Effect, EffectClass, EffectError};
+use tercet_data::effect::{Effect, EffectClass, EffectError, decode_effects};
 use tercet_log::{Lsn, Record};
 
 use crate::format::read_u32;
@@ -19,15 +19,26 @@ pub struct Chunk {
 /// Effect offsets, built by the first read that selects a part of the slot.
 #[derive(Default)]
 pub struct ChunkIndex {
-    entries: Vec<(IndexKey, u32)>,
+    /// The sort key, offset and length of each effect.
+    entries: Vec<(IndexKey, u32, u32)>,
     clear_offsets: Vec<u32>,
 }
 
 impl ChunkIndex {
-    fn find_offsets(&self, range: RangeInclusive<IndexKey>) -> impl Iterator<Item = u32> {
-        let start = self.entries.partition_point(|(key, _)| key < range.start());
-        let entries = self.entries[start..].iter().take_while(move |(key, _)| key <= range.end());
-        entries.map(|&(_, offset)| offset)
+    fn find_range(&self, range: RangeInclusive<IndexKey>) -> impl Iterator<Item = (u32, u32)> {
+        let start = self.entries.partition_point(|(key, ..)| key < range.start());
+        let entries = self.entries[start..].iter().take_while(move |(key, ..)| key <= range.end());
+        entries.map(|&(_, offset, length)| (offset, length))
+    }
+
+    /// The offset and length of at least the effects of `selection`.
+    pub fn find_effects(&self, selection: Selection<'_>) -> impl Iterator<Item = (u32, u32)> {
+        let (keys, members) = (selection.key_range(), selection.member_range());
+        let key_level = IndexKey::new(keys.first, 0);
+        let key_level_effects = (members.first > 0).then(|| self.find_range(key_level..=key_level));
+        let range =
+            IndexKey::new(keys.first, members.first)..=IndexKey::new(keys.last, members.last);
+        self.find_range(range).chain(key_level_effects.into_iter().flatten())
     }
 }
 
@@ -96,13 +107,7 @@ impl Chunk {
         mut visit: impl FnMut(Effect<'a>, u32),
     ) -> Result<(), EffectError> {
         let index = self.get_index()?;
-        let (keys, members) = (selection.key_range(), selection.member_range());
-        let key_level = IndexKey::new(keys.first, 0);
-        let key_level_offsets =
-            (members.first > 0).then(|| index.find_offsets(key_level..=key_level));
-        let range =
-            IndexKey::new(keys.first, members.first)..=IndexKey::new(keys.last, members.last);
-        let offsets = index.find_offsets(range).chain(key_level_offsets.into_iter().flatten());
+        let offsets = index.find_effects(selection).map(|(offset, _)| offset);
         let end = self.find_end(last_lsn);
         for offset in offsets.chain(index.clear_offsets.iter().copied()) {
             if (offset as usize) < end {
@@ -110,6 +115,22 @@ impl Chunk {
             }
         }
         Ok(())
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Decodes effects from the start, up to the first invalid one.
+    pub fn iterate_effects(&self) -> impl Iterator<Item = Effect<'_>> {
+        split_records(&self.records)
+            .flat_map(|record| decode_effects(&record[Record::HEADER_LENGTH..]))
+            .map_while(Result::ok)
+    }
+
+    /// The index, if it is built and valid.
+    pub fn find_index(&self) -> Option<&ChunkIndex> {
+        self.index.get()?.as_ref().ok()
     }
 
     pub fn get_index(&self) -> Result<&ChunkIndex, EffectError> {
@@ -121,7 +142,11 @@ impl Chunk {
         index.entries.reserve((self.last_lsn - self.base_lsn) as usize);
         self.visit_all(self.last_lsn, |effect, offset| match effect.class() {
             EffectClass::Clear => index.clear_offsets.push(offset),
-            _ => index.entries.push((IndexKey::from_effect(&effect), offset)),
+            _ => index.entries.push((
+                IndexKey::from_effect(&effect),
+                offset,
+                effect.encoded.len() as u32,
+            )),
         })?;
         index.entries.sort_unstable();
         Ok(index)

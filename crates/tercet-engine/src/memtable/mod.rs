@@ -4,6 +4,7 @@
 //! read. Sorting is left to the reader or the flush.
 
 mod chunk;
+mod estimate;
 mod sort;
 
 use std::sync::Arc;
@@ -13,15 +14,18 @@ pub use chunk::split_records;
 pub use sort::SortedEffects;
 use tercet_log::Lsn;
 
-/// Bounds what a reader copies under the slot lock and searches linearly.
-const MAX_OPEN_CHUNK_BYTES: usize = 256 << 10;
-/// A fetch searches a smaller open chunk linearly, and seals and indexes a larger one.
+/// A fetch searches every chunk, so their size grows with the memtable, within these limits.
+const MIN_CHUNK_BYTES: usize = 256 << 10;
+const MAX_CHUNK_BYTES: usize = 16 << 20;
+const MEMTABLE_TO_CHUNK_RATIO: usize = 16;
+/// A reader copies and searches a smaller open chunk linearly, and seals and indexes a larger one.
 const MAX_SEARCHED_BYTES: usize = 16 << 10;
 
 #[derive(Clone)]
 pub struct Memtable {
     sealed: Vec<Arc<Chunk>>,
     open: Vec<u8>,
+    max_open_bytes: usize,
     /// The LSN before the first record.
     base_lsn: Lsn,
     last_lsn: Lsn,
@@ -29,12 +33,18 @@ pub struct Memtable {
 
 impl Memtable {
     pub fn new(base_lsn: Lsn) -> Self {
-        Self { sealed: Vec::new(), open: Vec::new(), base_lsn, last_lsn: base_lsn }
+        Self {
+            sealed: Vec::new(),
+            open: Vec::new(),
+            max_open_bytes: MIN_CHUNK_BYTES,
+            base_lsn,
+            last_lsn: base_lsn,
+        }
     }
 
     /// `records` are the encoded records after `base_lsn`, up to `last_lsn`.
     pub fn from_records(base_lsn: Lsn, last_lsn: Lsn, records: Vec<u8>) -> Self {
-        let mut memtable = Self { sealed: Vec::new(), open: records, base_lsn, last_lsn };
+        let mut memtable = Self { open: records, last_lsn, ..Self::new(base_lsn) };
         memtable.seal();
         memtable
     }
@@ -46,17 +56,17 @@ impl Memtable {
     /// `capacity_hint` is the expected size of this and the following records.
     #[inline]
     pub fn append(&mut self, record: &[u8], capacity_hint: usize) {
-        if self.open.len() + record.len() > MAX_OPEN_CHUNK_BYTES {
+        if self.open.len() + record.len() > self.max_open_bytes {
             self.seal();
+            let sealed_bytes: usize = self.sealed.iter().map(|chunk| chunk.byte_count()).sum();
+            self.max_open_bytes =
+                (sealed_bytes / MEMTABLE_TO_CHUNK_RATIO).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
         }
         if self.open.is_empty() {
-            self.open.reserve(capacity_hint.min(MAX_OPEN_CHUNK_BYTES).max(record.len()));
+            self.open.reserve(capacity_hint.min(MIN_CHUNK_BYTES).max(record.len()));
         }
         self.open.extend_from_slice(record);
         self.last_lsn += 1;
-        if self.open.len() > MAX_OPEN_CHUNK_BYTES {
-            self.seal();
-        }
     }
 
     /// Makes all records immutable, so that a snapshot copies none.
@@ -99,14 +109,10 @@ impl Memtable {
         MemtableSnapshot { chunks }
     }
 
-    pub fn create_snapshot_for_fetch(&mut self) -> MemtableSnapshot {
+    pub fn create_snapshot(&mut self) -> MemtableSnapshot {
         if self.open.len() > MAX_SEARCHED_BYTES {
             self.seal();
         }
-        self.create_snapshot()
-    }
-
-    pub fn create_snapshot(&self) -> MemtableSnapshot {
         let mut copy = self.clone();
         copy.seal();
         MemtableSnapshot { chunks: copy.sealed }

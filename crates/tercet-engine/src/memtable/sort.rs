@@ -118,6 +118,10 @@ impl<'a> SortedEffects<'a> {
         Ok(sorted)
     }
 
+    pub fn iterate_effects(&self) -> impl Iterator<Item = Effect<'a>> {
+        self.entries.iter().map(SortEntry::decode)
+    }
+
     /// Emits the reduced effects. Deletes are dropped if `is_complete` is set.
     pub fn reduce(mut self, emit: &mut impl FnMut(Effect<'_>)) -> Result<(), EffectError> {
         let mut reducer = Reducer::new(self.is_complete);

@@ -6,17 +6,17 @@ use std::ops::{ControlFlow, Range};
 use tercet_log::durable::LogWrite;
 use tercet_log::message::{ReadError, ReadItem};
 use tercet_log::{EpochHistory, LogPosition, Lsn, Record, RecordBatch, SLOT_COUNT, Slot};
-use tercet_prefetch::prefetch_bytes;
+use tercet_prefetch::{Lookahead, prefetch_bytes};
 
 use super::ITEM_BYTES;
 use super::wal_index::decode_appends;
 use crate::engine::Engine;
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::fs::{FileSystem, PAGE_SIZE};
+use crate::pacer::Pacer;
 use crate::wal::{Entry, WalReader};
 
 const MAX_SORTED_BYTES: usize = 16 << 20;
-const PREFETCH_DISTANCE: usize = 16;
 const MAX_PREFETCH_BYTES: usize = 512;
 
 /// The flushed records of one slot that remain to be found in the WAL.
@@ -63,13 +63,13 @@ impl RecordSorter {
         });
         let get_bytes =
             |offsets: &Range<u32>| &self.encoded[offsets.start as usize..offsets.end as usize];
-        let mut later_records = self.records.iter().skip(PREFETCH_DISTANCE);
+        let mut lookahead = Lookahead::new(self.records.iter().map(|record| get_bytes(&record.1)));
         for group in self.records.chunk_by(|a, b| a.0 == b.0) {
             let range = ranges.get_mut(&group[0].0).expect("only requested slots are added");
             for (_, offsets, position) in group {
-                if let Some(bytes) = later_records.next().map(|later| get_bytes(&later.1)) {
+                lookahead.prefetch_next(|bytes| {
                     prefetch_bytes(bytes.as_ptr(), bytes.len().min(MAX_PREFETCH_BYTES));
-                }
+                });
                 if range.is_next(*position) {
                     range.next_lsn += 1;
                     output.add_records(get_bytes(offsets));
@@ -84,11 +84,12 @@ impl RecordSorter {
 impl<F: FileSystem> Engine<F> {
     /// Emits each slot's durable records from the given LSN on, then `LogEnd`, or `Failed` with
     /// `TooOld` if a record is neither in memory nor readable from the WAL. One pass over the WAL
-    /// serves all slots, and reports its progress with empty `Records` items. `Break` cancels the read.
+    /// serves all slots. `Break` cancels the read.
     pub fn read_log(
         &self,
         starts: &[(Slot, Lsn)],
         committed_only: bool,
+        pacer: &Pacer,
         emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
     ) {
         let mut output =
@@ -102,8 +103,10 @@ impl<F: FileSystem> Engine<F> {
             };
             let mut ranges: BTreeMap<_, _> = starts.iter().filter_map(read_memtable).collect();
             output.emit_items();
-            if let Err(error) = self.read_flushed_records(&mut ranges, &mut output) {
-                tracing::warn!(%error, "cannot read the retained WAL");
+            match self.read_flushed_records(&mut ranges, pacer, &mut output) {
+                Ok(()) => {}
+                Err(EngineError::Cancelled) => return,
+                Err(error) => tracing::warn!(%error, "cannot read the retained WAL"),
             }
             starts.retain(|&slot, lsn| {
                 let Some(range) = ranges.get(&slot) else { return false };
@@ -125,7 +128,7 @@ impl<F: FileSystem> Engine<F> {
         committed_only: bool,
         output: &mut LogOutput<'_>,
     ) -> Option<FlushedRange> {
-        let data = self.shared.slots.lock(slot);
+        let mut data = self.shared.slots.lock(slot);
         let log = &data.state.log;
         if next_lsn <= data.memtable.base_lsn() {
             return Some(FlushedRange {
@@ -151,6 +154,7 @@ impl<F: FileSystem> Engine<F> {
     fn read_flushed_records(
         &self,
         ranges: &mut BTreeMap<Slot, FlushedRange>,
+        pacer: &Pacer,
         output: &mut LogOutput<'_>,
     ) -> Result<()> {
         if ranges.is_empty() {
@@ -160,6 +164,7 @@ impl<F: FileSystem> Engine<F> {
         let end_position = self.shared.flushed_position.get();
         let mut reader = WalReader::new(wal, end_position);
         reader.min_read_length = self.shared.config.scan_read_bytes.next_multiple_of(PAGE_SIZE);
+        reader.pacer = pacer.clone();
         let mut starts = ranges.iter().map(|(&slot, range)| (slot, range.next_lsn)).collect();
         reader.position =
             self.shared.wal_index.find_start_position(wal, &mut starts, &mut reader)?;
@@ -177,7 +182,7 @@ impl<F: FileSystem> Engine<F> {
             min_lsns[usize::from(slot)] = range.next_lsn;
         }
         let max_sorted_bytes = MAX_SORTED_BYTES.min(self.shared.config.memtable_bytes as usize / 4);
-        let (mut sorter, mut reported_position) = (RecordSorter::default(), reader.position);
+        let mut sorter = RecordSorter::default();
         let result = loop {
             match reader.read_batch(end_position) {
                 Ok(Some(batch)) if !output.is_cancelled => decode_appends(batch)
@@ -197,10 +202,6 @@ impl<F: FileSystem> Engine<F> {
             }
             if sorter.encoded.len() >= max_sorted_bytes {
                 sorter.emit_records(ranges, output);
-            }
-            if reader.position - reported_position >= self.shared.config.max_unflushed_wal_bytes {
-                reported_position = reader.position;
-                output.emit_item(ReadItem::Records(RecordBatch::default()));
             }
         };
         sorter.emit_records(ranges, output);

@@ -1,10 +1,14 @@
 //! The read interface. A reader holds a slot's lock only to take a snapshot of it.
 
+mod fetch;
+mod large_keys;
 mod log;
+mod output;
 mod prepare;
 mod scan;
 mod wal_index;
 
+pub use fetch::Fetch;
 pub use scan::{ScanRequest, Scanner};
 pub use wal_index::WalIndex;
 

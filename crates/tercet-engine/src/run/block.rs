@@ -40,19 +40,27 @@ pub fn is_block_valid(block: &[u8], run_id: u64, offset: u64) -> bool {
         && read_u32(block, 0) == compute_block_checksum(block, run_id, offset)
 }
 
-/// Replaces `output` with the contents of a valid block. Returns whether it could be decompressed.
-pub fn decode_block(block: &[u8], output: &mut Vec<u8>) -> bool {
+/// Returns the contents of a valid block, which are in `buffer` exactly if they were compressed.
+pub fn get_contents<'a>(block: &'a [u8], buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
     let (stored, length) = (&block[HEADER_LENGTH..], read_u32(block, 8) as usize);
     if stored.len() == length {
-        output.clear();
-        output.extend_from_slice(stored);
-        return true;
+        buffer.clear();
+        return Some(stored);
     }
     if length > stored.len() * MAX_COMPRESSION_RATIO {
-        return false;
+        return None;
     }
-    output.resize(length, 0);
-    lz4_flex::block::decompress_into(stored, output).is_ok_and(|actual| actual == length)
+    buffer.resize(length, 0);
+    (lz4_flex::block::decompress_into(stored, buffer).ok()? == length).then_some(buffer)
+}
+
+/// Replaces `output` with the contents of a valid block. Returns whether it could be decompressed.
+pub fn decode_block(block: &[u8], output: &mut Vec<u8>) -> bool {
+    let is_valid = get_contents(block, output).is_some();
+    if output.is_empty() {
+        output.extend_from_slice(&block[HEADER_LENGTH..]);
+    }
+    is_valid
 }
 
 /// Compresses blocks, and backs off exponentially while they are incompressible.

@@ -1,15 +1,16 @@
 //! Forward iteration over sorted effects, in a section or in memory.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use tercet_data::effect::{Effect, Opcode};
+use tercet_log::HashRange;
 
-use super::block::{HEADER_LENGTH, decode_block};
-use super::index::IndexBlock;
-use super::{BlockHandle, ReadBuffer, ScanLimiter, Section};
+use super::block::decode_block;
+use super::file::MIN_READAHEAD_BYTES;
+use super::{LargeKey, ReadBuffer, Section};
 use crate::error::Result;
 use crate::fs::FileSystem;
+use crate::pacer::Pacer;
 use crate::selection::{IndexKey, Selection};
 
 const MAX_POOLED_BUFFER_COUNT: usize = 32;
@@ -18,7 +19,6 @@ const MAX_POOLED_BLOCK_BYTES: usize = 256 << 10;
 #[derive(Default)]
 struct Buffers {
     direct: ReadBuffer,
-    cached: Vec<u8>,
     /// The uncompressed current block.
     block: Vec<u8>,
 }
@@ -29,7 +29,9 @@ struct Buffers {
 pub struct CursorPool {
     /// Run IDs and their buffers, least recently used first.
     buffers: VecDeque<(u64, Buffers)>,
-    pub limiter: Option<Arc<ScanLimiter>>,
+    /// The most bytes that one read adds to the required ones.
+    pub max_readahead_bytes: usize,
+    pub pacer: Pacer,
 }
 
 impl CursorPool {
@@ -49,10 +51,20 @@ impl CursorPool {
             }
             None => Buffers::default(),
         };
-        buffers.direct.limiter.clone_from(&self.limiter);
+        let extent = match selection {
+            Selection::Key { key_hash, .. } if !section.may_contain_key(key_hash) => 0..0,
+            _ => section.find_extent(selection.key_range()),
+        };
+        buffers.direct.pacer.clone_from(&self.pacer);
+        buffers.direct.min_readahead_bytes =
+            if selection.member_range() == HashRange::ALL { MIN_READAHEAD_BYTES } else { 0 };
+        buffers.direct.max_readahead_bytes = self.max_readahead_bytes;
+        buffers.direct.readahead_end =
+            if selection == Selection::ALL { u64::MAX } else { extent.end };
         let mut cursor = Cursor {
             is_complete: section.base_lsn == 0,
-            next_block_offset: section.contents().data_offset,
+            next_block_offset: extent.start,
+            end_offset: extent.end,
             section: Some(section),
             buffers,
             head: None,
@@ -65,7 +77,7 @@ impl CursorPool {
         let Cursor { section: Some(section), buffers, .. } = cursor else { return };
         // Buffers that grew for one large value are not kept.
         let capacity = buffers.block.capacity().max(buffers.direct.capacity());
-        if capacity <= buffers.direct.max_readahead_bytes() + MAX_POOLED_BLOCK_BYTES {
+        if capacity <= buffers.direct.max_readahead_bytes + MAX_POOLED_BLOCK_BYTES {
             self.buffers.push_back((section.run.id, buffers));
         }
     }
@@ -94,6 +106,8 @@ pub struct Cursor<F: FileSystem> {
     pub is_complete: bool,
     section: Option<Section<F>>,
     next_block_offset: u64,
+    /// No later block has an effect of the selection.
+    end_offset: u64,
     buffers: Buffers,
     head: Option<Head>,
 }
@@ -102,8 +116,14 @@ impl<F: FileSystem> Cursor<F> {
     /// Iterates over reduced effects in memory.
     pub fn from_effects(effects: Vec<u8>, is_complete: bool) -> Result<Self> {
         let buffers = Buffers { block: effects, ..Buffers::default() };
-        let mut cursor =
-            Self { is_complete, section: None, next_block_offset: 0, buffers, head: None };
+        let mut cursor = Self {
+            is_complete,
+            section: None,
+            next_block_offset: 0,
+            end_offset: 0,
+            buffers,
+            head: None,
+        };
         cursor.decode_head(0)?;
         Ok(cursor)
     }
@@ -138,8 +158,8 @@ impl<F: FileSystem> Cursor<F> {
     }
 
     #[inline]
-    pub fn find_large_key_bytes(&self, key_hash: u64) -> Option<u64> {
-        self.section.as_ref()?.contents().find_large_key_bytes(key_hash)
+    pub fn find_large_key(&self, key_hash: u64, key: &[u8]) -> Option<&LargeKey> {
+        self.section.as_ref()?.contents().find_large_key(key_hash, key)
     }
 
     #[inline]
@@ -166,12 +186,16 @@ impl<F: FileSystem> Cursor<F> {
         let is_before_target = |cursor: &Self| {
             cursor.get_head_of_key(key_hash, key).is_some_and(|head| head.index_key < target)
         };
-        if self.find_large_key_bytes(key_hash).is_some() && is_before_target(self) {
-            match self.find_block(target, false)? {
-                Some(block) if block.offset < self.next_block_offset => {}
-                Some(block) => self.load_block(Some(block))?,
-                None => self.head = None,
-            }
+        let member_range = HashRange { first: member_hash, last: member_hash };
+        if is_before_target(self)
+            && let Some(section) = &self.section
+            && let Some(large_key) = self.find_large_key(key_hash, key)
+            && let Some(blocks) = large_key.find_member_blocks(member_range)
+            && let offset = section.get_extent(blocks).start
+            && offset >= self.next_block_offset
+        {
+            self.next_block_offset = offset;
+            self.load_next_block()?;
         }
         while is_before_target(self) {
             self.advance()?;
@@ -181,14 +205,10 @@ impl<F: FileSystem> Cursor<F> {
 
     fn seek_start(&mut self, selection: Selection<'_>) -> Result<()> {
         let (key_hash, key) = match selection {
-            Selection::Range(range) if range.first == 0 => return self.load_block(None),
             Selection::Range(range) => (range.first, None),
             Selection::Key { key_hash, key, .. } => (key_hash, Some(key)),
         };
-        let Some(block) = self.find_block(IndexKey::new(key_hash, 0), key.is_some())? else {
-            return Ok(());
-        };
-        self.load_block(Some(block))?;
+        self.load_next_block()?;
         let target = (key_hash, key.unwrap_or_default());
         while self.head.is_some() && (self.effect().key_hash, self.effect().key) < target {
             self.advance()?;
@@ -199,34 +219,13 @@ impl<F: FileSystem> Cursor<F> {
         Ok(())
     }
 
-    /// Finds the first block that ends at `target` or later.
-    fn find_block(&mut self, target: IndexKey, uses_filter: bool) -> Result<Option<BlockHandle>> {
-        let section = self.section.as_ref().expect("only sections have an index");
-        let partitions = &section.contents().partitions;
-        let partition_index = partitions.partition_point(|partition| partition.last_key < target);
-        let Some(partition) = partitions.get(partition_index) else { return Ok(None) };
-        let handle = partition.index_block;
-        let block = section.run.read_cached_block(handle, &mut self.buffers.cached)?;
-        let create_error = || section.run.create_error(handle.offset, "invalid index block");
-        let index = IndexBlock::parse(&block[HEADER_LENGTH..]).ok_or_else(create_error)?;
-        if uses_filter && !index.may_contain(target.key_hash) {
-            return Ok(None);
-        }
-        index.find_block(target).map(Some).ok_or_else(create_error)
-    }
-
-    /// Moves to the start of `seek_target`, or else of the next block. Seeks use the page cache,
-    /// and sequential reads bypass it.
-    fn load_block(&mut self, seek_target: Option<BlockHandle>) -> Result<()> {
+    fn load_next_block(&mut self) -> Result<()> {
         self.head = None;
-        let Some(section) = &self.section else { return Ok(()) };
-        let offset = seek_target.map_or(self.next_block_offset, |handle| handle.offset);
-        let data_end = section.contents().data_end();
-        let block = match seek_target {
-            Some(handle) => section.run.read_cached_block(handle, &mut self.buffers.cached)?,
-            None if offset >= data_end => return Ok(()),
-            None => section.run.read_block(offset, data_end, &mut self.buffers.direct)?,
+        let offset = self.next_block_offset;
+        let Some(section) = self.section.as_ref().filter(|_| offset < self.end_offset) else {
+            return Ok(());
         };
+        let block = section.run.read_block(offset, self.end_offset, &mut self.buffers.direct)?;
         if !decode_block(block, &mut self.buffers.block) || self.buffers.block.is_empty() {
             return Err(section.run.create_error(offset, "invalid block contents"));
         }
@@ -238,7 +237,7 @@ impl<F: FileSystem> Cursor<F> {
     fn decode_head(&mut self, offset: usize) -> Result<()> {
         let block = &self.buffers.block;
         if offset == block.len() {
-            return self.load_block(None);
+            return self.load_next_block();
         }
         let Ok(effect) = Effect::decode(&block[offset..]) else {
             let section = self.section.as_ref().expect("the reducer emits valid effects");

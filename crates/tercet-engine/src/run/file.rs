@@ -7,22 +7,23 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use parking_lot::Mutex;
+use tercet_data::effect::{Effect, decode_effects};
 
 use super::block::{self, HEADER_LENGTH};
+use super::format_1::{self, PartitionFilters};
 use super::{BlockHandle, Section, SectionContents, SectionHeader};
 use crate::error::{EngineError, IoContext, Result};
 use crate::format::{
     FORMAT_VERSION, FileKind, check_version, compute_checksum, deserialize, read_u32, read_u64,
 };
 use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
+use crate::pacer::Pacer;
 use crate::statistics::{Counters, SharedU64};
 
 const MAGIC: [u8; 4] = *b"TCTR";
 pub const FOOTER_LENGTH: usize = 24;
-const MIN_READAHEAD_BYTES: usize = 32 << 10;
-/// The limit for reads without a [`ScanLimiter`].
-const MAX_READAHEAD_BYTES: usize = 128 << 10;
+pub const MIN_READAHEAD_BYTES: usize = 32 << 10;
+const DEFAULT_MAX_READAHEAD_BYTES: usize = 128 << 10;
 
 pub type Directory = Vec<(SectionHeader, SectionContents)>;
 
@@ -37,34 +38,33 @@ pub fn encode_footer(directory: BlockHandle) -> [u8; FOOTER_LENGTH] {
     footer
 }
 
-/// Lets all scans of an engine have one read in flight. A WAL write or a fetch waits behind the
-/// bytes in the disk's queue, so these set its latency (`journal/takeover-loading.md`).
-pub struct ScanLimiter {
-    lock: Mutex<()>,
-    max_readahead_bytes: usize,
-}
-
-impl ScanLimiter {
-    pub fn new(max_readahead_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { lock: Mutex::new(()), max_readahead_bytes })
-    }
-}
-
 /// The bytes of one run that were last read directly. Readahead doubles while reads are sequential.
-#[derive(Default)]
 pub struct ReadBuffer {
     bytes: AlignedBuffer,
     range: Range<u64>,
-    pub limiter: Option<Arc<ScanLimiter>>,
+    pub min_readahead_bytes: usize,
+    pub max_readahead_bytes: usize,
+    /// Readahead stops at this offset.
+    pub readahead_end: u64,
+    pub pacer: Pacer,
+}
+
+impl Default for ReadBuffer {
+    fn default() -> Self {
+        Self {
+            bytes: AlignedBuffer::default(),
+            range: 0..0,
+            min_readahead_bytes: MIN_READAHEAD_BYTES,
+            max_readahead_bytes: DEFAULT_MAX_READAHEAD_BYTES,
+            readahead_end: u64::MAX,
+            pacer: Pacer::default(),
+        }
+    }
 }
 
 impl ReadBuffer {
     pub fn capacity(&self) -> usize {
         self.bytes.len()
-    }
-
-    pub fn max_readahead_bytes(&self) -> usize {
-        self.limiter.as_ref().map_or(MAX_READAHEAD_BYTES, |limiter| limiter.max_readahead_bytes)
     }
 
     /// Prepares the buffer for use with another run.
@@ -78,16 +78,21 @@ pub struct Run<F: FileSystem> {
     pub name: String,
     pub file_length: u64,
     pub directory: Directory,
+    /// The fences and filters of all sections. Empty if it was unreadable.
+    index: Box<[u8]>,
+    /// By section index. Empty unless the run has format 1.
+    pub(super) format_1_filters: Vec<PartitionFilters>,
     /// The disk bytes of all sections.
     section_bytes: u64,
     /// The disk bytes of the sections that slots refer to.
     pub live_bytes: SharedU64,
     /// The run is a snapshot that may still be installed.
     pub is_staged: AtomicBool,
-    /// The directory on disk is corrupt, so compaction must copy the live sections.
+    /// The run has an old format, or its metadata on disk is corrupt, so compaction must copy the
+    /// live sections.
     pub needs_rewrite: AtomicBool,
-    file: F::File,
-    counters: Arc<Counters>,
+    pub file: F::File,
+    pub counters: Arc<Counters>,
 }
 
 impl<F: FileSystem> Run<F> {
@@ -99,6 +104,8 @@ impl<F: FileSystem> Run<F> {
             file_length: file.get_length().context("stat", &name)?,
             name,
             directory: Vec::new(),
+            index: Box::default(),
+            format_1_filters: Vec::new(),
             section_bytes: 0,
             live_bytes: SharedU64::default(),
             is_staged: AtomicBool::new(false),
@@ -106,7 +113,7 @@ impl<F: FileSystem> Run<F> {
             file,
             counters,
         };
-        run.directory = run.read_directory()?;
+        run.load_metadata()?;
         run.directory.shrink_to_fit();
         run.section_bytes =
             run.directory.iter().map(|(_, contents)| contents.get_disk_bytes()).sum();
@@ -121,7 +128,61 @@ impl<F: FileSystem> Run<F> {
         (0..self.directory.len()).map(|index| Section::new(self, index))
     }
 
-    pub fn read_directory(&self) -> Result<Directory> {
+    /// The memory that the directory and the index take.
+    pub fn get_memory_bytes(&self) -> u64 {
+        (self.index.len() + size_of_val(&self.directory[..])) as u64
+    }
+
+    #[inline]
+    pub(super) fn get_index_bytes(&self, range: &Range<u32>) -> &[u8] {
+        self.index.get(range.start as usize..range.end as usize).unwrap_or_default()
+    }
+
+    fn load_metadata(&mut self) -> Result<()> {
+        let (version, encoded) = self.read_directory_block()?;
+        if version == 1 {
+            let (directory, index, filters) = format_1::convert_directory(self, &encoded)?;
+            (self.directory, self.index, self.format_1_filters) =
+                (directory, index.into(), filters);
+        } else {
+            let index_block;
+            (index_block, self.directory) = deserialize(&self.name, &encoded)?;
+            match self.read_contents(index_block) {
+                Ok(index) => self.index = index,
+                Err(error) => {
+                    tracing::error!(%error, "cannot read a run's index; rewriting the run");
+                    *self.needs_rewrite.get_mut() = true;
+                }
+            }
+        }
+        *self.needs_rewrite.get_mut() |= version < FORMAT_VERSION;
+        let is_valid = |(header, contents): &(SectionHeader, SectionContents)| {
+            usize::from(header.slot) < tercet_log::SLOT_COUNT
+                && header.base_lsn <= header.last_lsn
+                && contents.data_offset.saturating_add(contents.data_length) <= self.file_length
+        };
+        if !self.directory.iter().all(is_valid) {
+            return Err(self.create_error(0, "invalid directory"));
+        }
+        Ok(())
+    }
+
+    /// Checks that a restart could read the directory and the index.
+    pub fn verify_metadata(&self) -> Result<()> {
+        let (version, encoded) = self.read_directory_block()?;
+        if version > 1 {
+            self.read_contents(deserialize(&self.name, &encoded)?)?;
+        }
+        Ok(())
+    }
+
+    fn read_contents(&self, handle: BlockHandle) -> Result<Box<[u8]>> {
+        let (extent, mut buffer) = (handle.get_extent(), ReadBuffer::default());
+        Ok(self.read_block(extent.start, extent.end, &mut buffer)?[HEADER_LENGTH..].into())
+    }
+
+    /// Returns the format version and the encoded directory.
+    fn read_directory_block(&self) -> Result<(u32, Box<[u8]>)> {
         if self.file_length == 0 || !self.file_length.is_multiple_of(PAGE_SIZE as u64) {
             return Err(self.create_error(self.file_length, "file is truncated"));
         }
@@ -131,20 +192,10 @@ impl<F: FileSystem> Run<F> {
         if footer[20..] != MAGIC || read_u32(footer, 16) != compute_checksum(&footer[..16]) {
             return Err(self.create_error(footer_offset, "invalid footer"));
         }
-        check_version(&self.name, read_u32(footer, 12))?;
-        let offset = read_u64(footer, 0);
-        let end = offset.saturating_add(read_u32(footer, 8).into());
-        let block = self.read_block(offset, end, &mut buffer)?;
-        let directory: Directory = deserialize(&self.name, &block[HEADER_LENGTH..])?;
-        let is_valid = |(header, contents): &(SectionHeader, SectionContents)| {
-            usize::from(header.slot) < tercet_log::SLOT_COUNT
-                && header.base_lsn <= header.last_lsn
-                && contents.data_offset.saturating_add(contents.data_length) <= offset
-        };
-        if !directory.iter().all(is_valid) {
-            return Err(self.create_error(offset, "invalid directory"));
-        }
-        Ok(directory)
+        let version = read_u32(footer, 12);
+        check_version(&self.name, version)?;
+        let handle = BlockHandle { offset: read_u64(footer, 0), length: read_u32(footer, 8) };
+        Ok((version, self.read_contents(handle)?))
     }
 
     /// Returns the verified block at `offset`, which must not extend past `end`.
@@ -161,25 +212,23 @@ impl<F: FileSystem> Run<F> {
         self.verify_block(self.read_direct(offset, length, buffer)?, offset)
     }
 
-    /// Returns a verified block, read through the page cache.
-    pub fn read_cached_block<'a>(
+    /// Verifies and decodes `blocks`, which were read from `offset`. Returns `None` if they are
+    /// invalid.
+    pub fn visit_effects(
         &self,
-        handle: BlockHandle,
-        buffer: &'a mut Vec<u8>,
-    ) -> Result<&'a [u8]> {
-        let end = handle.offset.saturating_add(handle.length.into());
-        self.read_cached(handle.offset..end, buffer)?;
-        self.verify_block(buffer, handle.offset)
-    }
-
-    /// Reads unverified bytes through the page cache.
-    pub fn read_cached(&self, range: Range<u64>, buffer: &mut Vec<u8>) -> Result<()> {
-        let length = range.end - range.start;
-        self.check_range(range.start, length as usize)?;
-        buffer.resize(length as usize, 0);
-        self.file.read_cached(range.start, buffer).context("read", &self.name)?;
-        self.counters.run_read_bytes.add(length);
-        Ok(())
+        mut blocks: &[u8],
+        mut offset: u64,
+        scratch: &mut Vec<u8>,
+        mut visit: impl FnMut(Effect<'_>),
+    ) -> Option<()> {
+        while !blocks.is_empty() {
+            let block =
+                blocks.split_off(..block::get_block_length(blocks.get(..HEADER_LENGTH)?))?;
+            let contents = block::get_contents(self.verify_block(block, offset).ok()?, scratch)?;
+            decode_effects(contents).try_for_each(|effect| effect.map(&mut visit)).ok()?;
+            offset += block.len() as u64;
+        }
+        Some(())
     }
 
     fn verify_block<'a>(&self, block: &'a [u8], offset: u64) -> Result<&'a [u8]> {
@@ -219,8 +268,8 @@ impl<F: FileSystem> Run<F> {
         let previous = if is_sequential { previous } else { start..start };
         let retained = (start - previous.start) as usize..(previous.end - previous.start) as usize;
         let readahead =
-            (2 * retained.end).max(MIN_READAHEAD_BYTES).min(buffer.max_readahead_bytes());
-        let end = required.end.max(previous.end + readahead as u64);
+            (2 * retained.end).max(buffer.min_readahead_bytes).min(buffer.max_readahead_bytes);
+        let end = required.end.max((previous.end + readahead as u64).min(buffer.readahead_end));
         let end = end.next_multiple_of(PAGE_SIZE as u64).min(self.file_length);
         let length = (end - start) as usize;
         if buffer.bytes.len() < length {
@@ -232,7 +281,7 @@ impl<F: FileSystem> Run<F> {
             buffer.bytes.copy_within(retained.clone(), 0);
         }
         let target = &mut buffer.bytes[retained.len()..length];
-        let _guard = buffer.limiter.as_ref().map(|limiter| limiter.lock.lock());
+        buffer.pacer.pace_work(target.len())?;
         self.file.read_direct(previous.end, target).context("read", &self.name)?;
         self.counters.run_read_bytes.add(target.len() as u64);
         buffer.range = start..end;

@@ -1,91 +1,92 @@
-//! Index block layout, little-endian: entry count (4 bytes); for each data block its last key hash
-//! (8), last member hash (8), offset (8) and length (4); a Bloom filter of the key hashes.
+//! Maps hashes to data blocks. The index stays in memory, so it keeps only prefixes of hashes.
+//!
+//! A section has one *fence* per data block, little-endian: the top 31 bits of the block's last key
+//! hash and a bit that is set unless the next block starts with the same prefix (4 bytes), then the
+//! block's end offset in the section (5).
 
-use super::BlockHandle;
-use crate::format::{read_u32, read_u64};
-use crate::selection::IndexKey;
+use std::ops::Range;
 
-const ENTRY_LENGTH: usize = 28;
-/// With `PROBE_COUNT`, a false positive rate of about 1%.
-const FILTER_BITS_PER_KEY: usize = 10;
-const PROBE_COUNT: u32 = 5;
+use serde::{Deserialize, Serialize};
+use tercet_log::HashRange;
 
-#[derive(Default)]
-pub struct IndexBuilder {
-    pub entries: Vec<(IndexKey, BlockHandle)>,
-    key_hashes: Vec<u64>,
+use crate::format::read_u32;
+
+pub const FENCE_LENGTH: usize = 9;
+
+fn get_key_prefix(key_hash: u64) -> u32 {
+    (key_hash >> 32) as u32 & !1
 }
 
-impl IndexBuilder {
-    #[inline]
-    pub fn add_key_hash(&mut self, key_hash: u64) {
-        if self.key_hashes.last() != Some(&key_hash) {
-            self.key_hashes.push(key_hash);
+pub fn get_member_prefix(member_hash: u64) -> u32 {
+    (member_hash >> 32) as u32
+}
+
+/// `next_key_hash` is the first hash of the next block, if there is one.
+pub fn encode_fence(
+    last_key_hash: u64,
+    next_key_hash: Option<u64>,
+    end_offset: u64,
+    output: &mut Vec<u8>,
+) {
+    assert!(end_offset < 1 << 40, "end_offset {end_offset} exceeds 1 TiB");
+    let prefix = get_key_prefix(last_key_hash);
+    let is_last_of_prefix = next_key_hash.map(get_key_prefix) != Some(prefix);
+    output.extend_from_slice(&(prefix | u32::from(is_last_of_prefix)).to_le_bytes());
+    output.extend_from_slice(&end_offset.to_le_bytes()[..5]);
+}
+
+pub struct Fences<'a>(pub &'a [[u8; FENCE_LENGTH]]);
+
+impl Fences<'_> {
+    /// The indexes of the blocks that can hold a key of `key_range`.
+    pub fn find_blocks(&self, key_range: HashRange) -> Range<usize> {
+        let (first, last) = (get_key_prefix(key_range.first), get_key_prefix(key_range.last));
+        let start = self.0.partition_point(|fence| read_u32(fence, 0) < first);
+        let is_continued = |fence: &[u8; FENCE_LENGTH]| read_u32(fence, 0) <= last;
+        match self.0.get(start).is_some_and(is_continued) {
+            true => start..start + self.0[start..].partition_point(is_continued) + 1,
+            false => start..start + 1,
         }
     }
 
-    /// Returns the contents of the index block, and resets the builder.
-    pub fn finish(&mut self) -> Vec<u8> {
-        let filter_offset = 4 + self.entries.len() * ENTRY_LENGTH;
-        let filter_length = (self.key_hashes.len() * FILTER_BITS_PER_KEY).div_ceil(8).max(8);
-        let mut contents = Vec::with_capacity(filter_offset + filter_length);
-        contents.extend_from_slice(&(self.entries.len() as u32).to_le_bytes());
-        for (last_key, block) in self.entries.drain(..) {
-            for field in [last_key.key_hash, last_key.member_hash, block.offset] {
-                contents.extend_from_slice(&field.to_le_bytes());
-            }
-            contents.extend_from_slice(&block.length.to_le_bytes());
-        }
-        contents.resize(filter_offset + filter_length, 0);
-        let filter = &mut contents[filter_offset..];
-        for key_hash in self.key_hashes.drain(..) {
-            for (index, mask) in generate_probes(key_hash, filter_length) {
-                filter[index] |= mask;
-            }
-        }
-        contents
+    /// The offsets of `blocks` in the section. Indexes past the last block are ignored.
+    pub fn get_extent(&self, blocks: Range<usize>) -> Range<u64> {
+        let get_start = |index: usize| {
+            self.0[..index.min(self.0.len())]
+                .last()
+                .map_or(0, |&[.., a, b, c, d, e]| u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]))
+        };
+        get_start(blocks.start)..get_start(blocks.end)
     }
 }
 
-pub struct IndexBlock<'a> {
-    entries: &'a [[u8; ENTRY_LENGTH]],
-    filter: &'a [u8],
+/// What the directory holds of a key that spans many blocks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LargeKey {
+    pub hash: u64,
+    /// The uncompressed size of the key's effects in the section.
+    pub byte_count: u64,
+    /// `None` if it is long, or the run has format 1.
+    pub name: Option<Box<[u8]>>,
+    pub has_replacement: bool,
+    /// A copy of the replacement and the deltas, if they are short.
+    pub key_effects: Option<Box<[u8]>>,
+    pub first_block: u32,
+    /// For each block that ends with an effect of the key, the prefix of that effect's member hash,
+    /// or 0. Empty if they are unknown.
+    pub member_fences: Box<[u32]>,
 }
 
-impl<'a> IndexBlock<'a> {
-    pub fn parse(contents: &'a [u8]) -> Option<Self> {
-        let (entry_count, rest) = contents.split_first_chunk()?;
-        let entries_length = u32::from_le_bytes(*entry_count) as usize * ENTRY_LENGTH;
-        let (entries, filter) = rest.split_at_checked(entries_length)?;
-        (!filter.is_empty()).then_some(Self { entries: entries.as_chunks().0, filter })
+impl LargeKey {
+    /// The indexes of the blocks that can hold a member of `member_range`. The key-level effects
+    /// count as members with the hash 0.
+    pub fn find_member_blocks(&self, member_range: HashRange) -> Option<Range<usize>> {
+        let fences = &self.member_fences;
+        let start = fences.partition_point(|&fence| fence < get_member_prefix(member_range.first));
+        let last = fences.partition_point(|&fence| fence <= get_member_prefix(member_range.last));
+        let first_block = self.first_block as usize;
+        (!fences.is_empty()).then_some(first_block + start..first_block + last + 1)
     }
-
-    pub fn may_contain(&self, key_hash: u64) -> bool {
-        generate_probes(key_hash, self.filter.len())
-            .all(|(index, mask)| self.filter[index] & mask != 0)
-    }
-
-    /// The first data block whose last key is at least `target`.
-    pub fn find_block(&self, target: IndexKey) -> Option<BlockHandle> {
-        let index = self.entries.partition_point(|entry| {
-            IndexKey::new(read_u64(entry, 0), read_u64(entry, 8)) < target
-        });
-        let entry = self.entries.get(index)?;
-        Some(BlockHandle { offset: read_u64(entry, 16), length: read_u32(entry, 24) })
-    }
-}
-
-/// Yields byte indexes and bit masks by double hashing.
-#[inline]
-fn generate_probes(key_hash: u64, filter_length: usize) -> impl Iterator<Item = (usize, u8)> {
-    // The hashes of one partition share their high bits, so they are mixed again.
-    let mixed = key_hash.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let (start, step) = ((mixed >> 32) as u32, mixed as u32);
-    (0..PROBE_COUNT).map(move |probe_index| {
-        let hash = start.wrapping_add(step.wrapping_mul(probe_index));
-        let bit_index = (u64::from(hash) * (filter_length as u64 * 8)) >> 32;
-        ((bit_index / 8) as usize, 1 << (bit_index % 8))
-    })
 }
 
 #[cfg(test)]
@@ -96,18 +97,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn filter_has_no_false_negatives_and_few_false_positives() {
+    fn extent_is_exactly_the_blocks_that_hold_a_hash() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
-        let mut generate_hash = || random.random::<u64>() >> 20;
-        let key_hashes: Vec<u64> = (0..4000).map(|_| generate_hash()).collect();
-        let mut builder = IndexBuilder::default();
-        key_hashes.iter().for_each(|&hash| builder.add_key_hash(hash));
-        let contents = builder.finish();
-        let block = IndexBlock::parse(&contents).unwrap();
-
-        assert!(key_hashes.iter().all(|&hash| block.may_contain(hash)));
-        let false_positive_count =
-            (0..100_000).filter(|_| block.may_contain(generate_hash())).count();
-        assert!(false_positive_count < 1500, "false_positive_count {false_positive_count}");
+        let mut hashes: Vec<u64> = (0..3000).map(|_| random.random_range(0..1500) << 50).collect();
+        hashes.sort_unstable();
+        let (blocks, mut fences) = (hashes.as_chunks::<3>().0, Vec::new());
+        for (index, block) in blocks.iter().enumerate() {
+            let next_hash = blocks.get(index + 1).map(|next| next[0]);
+            encode_fence(block[2], next_hash, (index as u64 + 1) << 30, &mut fences);
+        }
+        let fences = Fences(fences.as_chunks().0);
+        for &hash in &hashes {
+            let first = blocks.iter().position(|block| block.contains(&hash)).unwrap() as u64;
+            let last = blocks.iter().rposition(|block| block.contains(&hash)).unwrap() as u64;
+            let actual =
+                fences.get_extent(fences.find_blocks(HashRange { first: hash, last: hash }));
+            assert_eq!(actual, first << 30..(last + 1) << 30);
+        }
+        assert_eq!(fences.get_extent(fences.find_blocks(HashRange::ALL)), 0..1000 << 30);
     }
 }

@@ -1,27 +1,30 @@
 //! Run files: immutable containers of sections.
 //!
-//! Layout: each section's data blocks, all index blocks, the directory block, zero padding, and a
-//! footer at the end of the last page. The index blocks are together so that one cached page
-//! serves lookups in many small slots.
+//! Layout: each section's data blocks, the index block, the directory block, zero padding, and a
+//! footer at the end of the last page. All but the data blocks stay in memory.
 
 mod block;
 mod cursor;
 mod file;
+mod filter;
+mod format_1;
 mod index;
+mod section_builder;
 mod writer;
 
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 pub use cursor::{Cursor, CursorPool};
-pub use file::{ReadBuffer, Run, ScanLimiter};
+pub use file::{ReadBuffer, Run};
+pub use filter::{FilterEntry, KeyContent};
+use index::Fences;
+pub use index::LargeKey;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use tercet_log::{Lsn, Slot};
+use tercet_log::{HashRange, Lsn, Slot};
 pub use writer::RunWriter;
 
 use crate::fs::FileSystem;
-use crate::selection::IndexKey;
 
 /// The level of a checkpoint. A flush writes level 0, and a merge the next level of its inputs.
 pub const CHECKPOINT_LEVEL: u8 = u8::MAX;
@@ -33,11 +36,14 @@ pub struct BlockHandle {
     pub length: u32,
 }
 
-/// Consecutive data blocks that share an index block.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Partition {
-    pub last_key: IndexKey,
-    pub index_block: BlockHandle,
+impl BlockHandle {
+    fn get_extent(self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length.into())
+    }
+}
+
+fn convert_range(range: Range<usize>) -> Range<u32> {
+    range.start as u32..u32::try_from(range.end).expect("a run's index is shorter than 4 GiB")
 }
 
 /// What a section represents: the reduced effects of one slot's records in an LSN range.
@@ -63,9 +69,13 @@ pub struct SectionContents {
     pub uncompressed_bytes: u64,
     pub key_count: u64,
     pub replacement_count: u64,
-    pub partitions: SmallVec<[Partition; 1]>,
-    /// The hash and uncompressed size of each key that spans many blocks, in ascending order.
-    pub large_keys: Vec<(u64, u64)>,
+    /// Offsets in the run's index.
+    pub fences: Range<u32>,
+    /// Offsets in the run's index. A complete section has no filter: it would spare a read only for
+    /// absent keys, and take most of the memory.
+    pub filter: Range<u32>,
+    /// In ascending order of hash.
+    pub large_keys: Box<[LargeKey]>,
 }
 
 impl SectionContents {
@@ -75,14 +85,16 @@ impl SectionContents {
 
     pub fn get_disk_bytes(&self) -> u64 {
         const DIRECTORY_ENTRY_BYTES: u64 = 48;
-        let index_lengths = self.partitions.iter().map(|partition| partition.index_block.length);
-        self.data_length + index_lengths.map(u64::from).sum::<u64>() + DIRECTORY_ENTRY_BYTES
+        self.data_length + (self.fences.len() + self.filter.len()) as u64 + DIRECTORY_ENTRY_BYTES
     }
 
+    /// The entry of `key`, or one with its hash and an unknown name.
     #[inline]
-    pub fn find_large_key_bytes(&self, key_hash: u64) -> Option<u64> {
-        let index = self.large_keys.binary_search_by_key(&key_hash, |&(hash, _)| hash).ok()?;
-        Some(self.large_keys[index].1)
+    pub fn find_large_key(&self, key_hash: u64, key: &[u8]) -> Option<&LargeKey> {
+        let start = self.large_keys.partition_point(|large_key| large_key.hash < key_hash);
+        (self.large_keys[start..].iter())
+            .take_while(|large_key| large_key.hash == key_hash)
+            .find(|large_key| large_key.name.as_deref().is_none_or(|name| name == key))
     }
 
     /// Scales an uncompressed size by the section's compression ratio.
@@ -96,16 +108,50 @@ impl SectionContents {
 pub struct Section<F: FileSystem> {
     pub run: Arc<Run<F>>,
     index: usize,
+    /// A copy of `contents().filter`, which spares a fetch one cache miss per section.
+    filter: Range<u32>,
 }
 
 impl<F: FileSystem> Section<F> {
     pub fn new(run: &Arc<Run<F>>, index: usize) -> Self {
-        Self { run: run.clone(), index }
+        Self { run: run.clone(), index, filter: run.directory[index].1.filter.clone() }
     }
 
     #[inline]
     pub fn contents(&self) -> &SectionContents {
         &self.run.directory[self.index].1
+    }
+
+    /// Whether the section may have `entry` of the key with `key_hash`.
+    #[inline]
+    pub fn may_contain(&self, key_hash: u64, entry: FilterEntry) -> bool {
+        match self.run.format_1_filters.get(self.index) {
+            Some(filters) => filters.may_contain(key_hash),
+            None => entry.may_be_in(self.run.get_index_bytes(&self.filter)),
+        }
+    }
+
+    pub fn may_contain_key(&self, key_hash: u64) -> bool {
+        [KeyContent::Replacement, KeyContent::Update]
+            .into_iter()
+            .any(|content| self.may_contain(key_hash, FilterEntry::for_key(key_hash, content)))
+    }
+
+    /// The file offsets of the blocks that can hold a key of `key_range`.
+    pub fn find_extent(&self, key_range: HashRange) -> Range<u64> {
+        self.get_extent(self.get_fences().find_blocks(key_range))
+    }
+
+    /// The file offsets of `blocks`, or of all blocks if the run's index was unreadable.
+    pub fn get_extent(&self, blocks: Range<usize>) -> Range<u64> {
+        let (contents, fences) = (self.contents(), self.get_fences());
+        let extent =
+            if fences.0.is_empty() { 0..contents.data_length } else { fences.get_extent(blocks) };
+        contents.data_offset + extent.start..contents.data_offset + extent.end
+    }
+
+    fn get_fences(&self) -> Fences<'_> {
+        Fences(self.run.get_index_bytes(&self.contents().fences).as_chunks().0)
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
@@ -127,7 +173,7 @@ impl<F: FileSystem> Section<F> {
 
 impl<F: FileSystem> Clone for Section<F> {
     fn clone(&self) -> Self {
-        Self::new(&self.run, self.index)
+        Self { run: self.run.clone(), index: self.index, filter: self.filter.clone() }
     }
 }
 

@@ -1,19 +1,15 @@
 use std::sync::Arc;
 
-use tercet_data::effect::{Effect, EffectClass};
+use tercet_data::effect::Effect;
 
 use super::block::{Compressor, HEADER_LENGTH, encode_block};
 use super::file::{Directory, FOOTER_LENGTH, encode_footer};
-use super::index::IndexBuilder;
-use super::{BlockHandle, Partition, Run, SectionContents, SectionHeader};
+use super::section_builder::SectionBuilder;
+use super::{BlockHandle, Run, SectionHeader};
 use crate::engine::Shared;
 use crate::error::{IoContext, Result};
 use crate::format::{FileKind, serialize};
 use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
-use crate::selection::IndexKey;
-
-const BLOCKS_PER_PARTITION: usize = 32;
-const BLOCKS_PER_LARGE_KEY: usize = 16;
 
 /// Builds one run file. Dropping an unfinished writer removes the file.
 ///
@@ -30,13 +26,10 @@ pub struct RunWriter<F: FileSystem> {
     write_length: usize,
     compressor: Compressor,
     directory: Directory,
-    /// The index block of each partition of `directory` and `section`, in order.
-    index_blocks: Vec<Vec<u8>>,
-    section: SectionContents,
-    index: IndexBuilder,
+    /// The fences and filters of the sections in `directory`.
+    index: Vec<u8>,
+    section: SectionBuilder,
     block: Vec<u8>,
-    last_effect_offset: usize,
-    key: CurrentKey,
 }
 
 /// A growable buffer that direct writes can use without a copy.
@@ -60,16 +53,6 @@ impl PendingBytes {
     }
 }
 
-#[derive(Default)]
-struct CurrentKey {
-    hash: u64,
-    bytes: Vec<u8>,
-    /// 0 before a section's first key.
-    effect_bytes: u64,
-    /// The previous key has the same hash.
-    is_collision: bool,
-}
-
 impl<F: FileSystem> RunWriter<F> {
     pub fn create(shared: &Arc<Shared<F>>) -> Result<Self> {
         let id = shared.allocate_id();
@@ -85,12 +68,9 @@ impl<F: FileSystem> RunWriter<F> {
             write_length: shared.get_transfer_bytes(),
             compressor: Compressor::default(),
             directory: Vec::new(),
-            index_blocks: Vec::new(),
-            section: SectionContents::default(),
-            index: IndexBuilder::default(),
+            index: Vec::new(),
+            section: SectionBuilder::new(shared.config.block_bytes),
             block: Vec::new(),
-            last_effect_offset: 0,
-            key: CurrentKey::default(),
         })
     }
 
@@ -103,95 +83,45 @@ impl<F: FileSystem> RunWriter<F> {
     }
 
     pub fn is_section_empty(&self) -> bool {
-        self.section.key_count == 0
+        self.section.is_empty()
     }
 
     pub fn end_offset(&self) -> u64 {
         self.written_length + self.pending.length as u64
     }
 
+    /// Starts a section, in place of any unfinished one, whose blocks stay unreferenced.
+    /// `is_complete` states that its `base_lsn` will be 0.
+    pub fn start_section(&mut self, is_complete: bool) {
+        self.block.clear();
+        self.section.reset(self.end_offset(), is_complete);
+    }
+
     /// Adds the current section's next effect in storage order.
     #[inline]
     pub fn add_effect(&mut self, effect: Effect<'_>) {
         if self.block.len() + effect.encoded.len() > self.shared.config.block_bytes {
-            self.finish_block();
+            self.finish_block(Some(effect.key_hash));
         }
-        let has_same_hash = self.key.effect_bytes > 0 && self.key.hash == effect.key_hash;
-        if !has_same_hash || self.key.bytes != effect.key {
-            self.finish_key();
-            self.key.hash = effect.key_hash;
-            effect.key.clone_into(&mut self.key.bytes);
-            self.key.is_collision = has_same_hash;
-            self.section.key_count += 1;
-            self.section.replacement_count += u64::from(effect.class() == EffectClass::Replacement);
-        }
-        self.key.effect_bytes += effect.encoded.len() as u64;
-        self.index.add_key_hash(effect.key_hash);
-        self.last_effect_offset = self.block.len();
+        self.section.add_effect(effect);
         self.block.extend_from_slice(effect.encoded);
     }
 
-    fn finish_key(&mut self) {
-        let effect_bytes = std::mem::take(&mut self.key.effect_bytes);
-        self.section.uncompressed_bytes += effect_bytes;
-        if effect_bytes >= (self.shared.config.block_bytes * BLOCKS_PER_LARGE_KEY) as u64 {
-            self.section.large_keys.push((self.key.hash, effect_bytes));
-        }
-    }
-
-    fn finish_block(&mut self) {
+    fn finish_block(&mut self, next_key_hash: Option<u64>) {
         if self.block.is_empty() {
             return;
-        }
-        let last_effect = Effect::decode(&self.block[self.last_effect_offset..]);
-        let mut last_key =
-            IndexKey::from_effect(&last_effect.expect("the block holds whole effects"));
-        if self.key.is_collision {
-            // Keeps the index sorted. Seeks within this key degrade to a linear search.
-            last_key.member_hash = u64::MAX;
         }
         let offset = self.end_offset();
         let stored = self.compressor.compress(&self.block);
         let output = self.pending.add_bytes(HEADER_LENGTH + stored.len());
         encode_block(stored, self.block.len(), self.id, offset, output);
+        self.section.add_block(&self.block, self.end_offset(), next_key_hash);
         self.block.clear();
-        self.index.entries.push((last_key, self.create_handle(offset)));
-        if self.index.entries.len() == BLOCKS_PER_PARTITION {
-            self.finish_partition();
-        }
-    }
-
-    fn create_handle(&self, offset: u64) -> BlockHandle {
-        BlockHandle { offset, length: (self.end_offset() - offset) as u32 }
-    }
-
-    fn finish_partition(&mut self) {
-        if let Some(&(last_key, _)) = self.index.entries.last() {
-            self.section
-                .partitions
-                .push(Partition { last_key, index_block: BlockHandle::default() });
-            self.index_blocks.push(self.index.finish());
-        }
     }
 
     pub fn finish_section(&mut self, header: SectionHeader) {
-        let contents = self.take_section();
-        self.directory.push((header, contents));
-    }
-
-    /// Leaves the current section's blocks unreferenced.
-    pub fn abandon_section(&mut self) {
-        let partition_count = self.take_section().partitions.len();
-        self.index_blocks.truncate(self.index_blocks.len() - partition_count);
-    }
-
-    fn take_section(&mut self) -> SectionContents {
-        self.finish_block();
-        self.finish_key();
-        self.finish_partition();
-        let data_offset = self.end_offset();
-        self.section.data_length = data_offset - self.section.data_offset;
-        std::mem::replace(&mut self.section, SectionContents { data_offset, ..Default::default() })
+        self.finish_block(None);
+        self.directory.push((header, self.section.finish(&mut self.index)));
     }
 
     /// Writes the buffered blocks, once they fill a write.
@@ -222,18 +152,15 @@ impl<F: FileSystem> RunWriter<F> {
         let offset = self.end_offset();
         let output = self.pending.add_bytes(HEADER_LENGTH + contents.len());
         encode_block(contents, contents.len(), self.id, offset, output);
-        self.create_handle(offset)
+        BlockHandle { offset, length: (self.end_offset() - offset) as u32 }
     }
 
     /// Makes the file and its name durable, and opens it for reading.
     pub fn finish(mut self, pace: &mut dyn FnMut(usize)) -> Result<Arc<Run<F>>> {
-        let mut directory = std::mem::take(&mut self.directory);
-        let partitions = directory.iter_mut().flat_map(|(_, contents)| &mut contents.partitions);
-        for (partition, contents) in partitions.zip(std::mem::take(&mut self.index_blocks)) {
-            partition.index_block = self.add_uncompressed_block(&contents);
-            self.write_pending(pace)?;
-        }
-        let footer = encode_footer(self.add_uncompressed_block(&serialize(&directory)));
+        let index = std::mem::take(&mut self.index);
+        let index_block = self.add_uncompressed_block(&index);
+        let directory = serialize(&(index_block, &self.directory));
+        let footer = encode_footer(self.add_uncompressed_block(&directory));
         let length = (self.pending.length + FOOTER_LENGTH).next_multiple_of(PAGE_SIZE);
         self.pending.add_bytes(length - FOOTER_LENGTH - self.pending.length).fill(0);
         self.pending.add_bytes(FOOTER_LENGTH).copy_from_slice(&footer);

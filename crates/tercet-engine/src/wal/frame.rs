@@ -5,11 +5,12 @@
 //! The position invalidates the old frames of a recycled segment. The salt keeps a client's value
 //! from being mistaken for a frame.
 
-use crate::format::{FORMAT_VERSION, compute_checksum, read_u32, read_u64};
+use crate::format::{compute_checksum, read_u32, read_u64};
 use crate::fs::PAGE_SIZE;
 
 const MAGIC: [u8; 4] = *b"TCTW";
-const VERSION: [u8; 2] = (FORMAT_VERSION as u16).to_le_bytes();
+/// The last format version that changed the layout of frames.
+const VERSION: [u8; 2] = 1u16.to_le_bytes();
 pub const HEADER_LENGTH: usize = 32;
 
 #[derive(Clone, Copy)]

@@ -5,6 +5,7 @@ use super::frame::{Frame, HEADER_LENGTH};
 use crate::error::{EngineError, IoContext, Result};
 use crate::format::FileKind;
 use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
+use crate::pacer::Pacer;
 
 const MAX_IDLE_READ_LENGTH: usize = 2 << 20;
 
@@ -22,6 +23,7 @@ pub struct WalReader<'a, F: FileSystem> {
     /// The size of a read that a WAL write may have to wait for: a multiple of the page size, and
     /// by default a whole segment.
     pub min_read_length: usize,
+    pub pacer: Pacer,
     read_length: usize,
     /// The WAL's durable position at the previous read.
     observed_position: u64,
@@ -38,6 +40,7 @@ impl<'a, F: FileSystem> WalReader<'a, F> {
             wal,
             position,
             min_read_length: buffer.len(),
+            pacer: Pacer::default(),
             read_length: 0,
             observed_position: 0,
             buffer,
@@ -118,6 +121,7 @@ impl<'a, F: FileSystem> WalReader<'a, F> {
                 (2 * self.read_length).min(MAX_IDLE_READ_LENGTH).max(self.min_read_length);
             let start = self.buffered_length;
             let end = self.buffer.len().min(start + self.read_length);
+            self.pacer.pace_work(end - start)?;
             file.read_direct(start as u64, &mut self.buffer[start..end])
                 .context("read", &format_name())?;
             self.buffered_length = end;

@@ -97,7 +97,7 @@ fn refuses_unknown_format_version_and_changes_nothing() {
     assert_eq!(
         message,
         format!(
-            "manifest has format version 99, but this release supports only version {FORMAT_VERSION}"
+            "manifest has format version 99, but this release supports only versions 1 to {FORMAT_VERSION}"
         )
     );
     assert_eq!(std::fs::read(&path).unwrap(), manifest);

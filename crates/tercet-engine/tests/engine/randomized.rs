@@ -5,6 +5,7 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tercet_data::effect::decode_effects;
 use tercet_data::hash_member;
 use tercet_engine::{EngineConfig, EngineError, Result, ScanRequest, Scanner, Selection};
 use tercet_log::durable::{LogState, LogWrite};
@@ -44,7 +45,7 @@ impl Simulation {
             fs: disk.mount(),
             disk,
             config,
-            scanner: node.engine.create_bulk_scanner(),
+            scanner: node.engine.create_scanner(Default::default()),
             node,
             model: SLOTS.map(|slot| ModelSlot::new(slot, hash_mask)).into(),
             alternative_model: None,
@@ -148,10 +149,17 @@ impl Simulation {
         let model = &self.model[random.random_range(0..SLOTS.len())];
         let key = generate_key(random);
         let bit_count = random.random_range(0..4);
-        let range = HashRange::from_prefix(random.random_range(0..1 << bit_count), bit_count);
-        let selection = match random.random() {
+        let mut range = HashRange::from_prefix(random.random_range(0..1 << bit_count), bit_count);
+        let selection = match random.random_bool(0.3) {
             true => Selection::Range(range),
             false => {
+                // Often a single member.
+                let effects = model.get_effects(model.state.last_lsn);
+                let hashes: Vec<u64> = (decode_effects(&effects).flatten())
+                    .filter_map(|effect| effect.member_hash().filter(|_| effect.key == key))
+                    .collect();
+                let hash = hashes.get(random.random_range(0..=2 * hashes.len()));
+                range = hash.map_or(range, |&hash| HashRange { first: hash, last: hash });
                 Selection::Key { key_hash: model.hash_key(&key), key: &key, member_range: range }
             }
         };
@@ -159,7 +167,9 @@ impl Simulation {
         let max_key_bytes = random.random_bool(0.3).then_some(1000);
         let request =
             ScanRequest { commit_lsn, max_key_bytes, ..create_request(model.slot, selection) };
-        let output = collect_scan(&mut self.scanner, request)?;
+        let fetched = random.random::<bool>().then(|| collect_fetch(&self.node.engine, request));
+        let output =
+            fetched.flatten().map_or_else(|| collect_scan(&mut self.scanner, request), Ok)?;
         assert_eq!(output.lsn, Some(commit_lsn));
 
         let mut actual = build_keyspace(&output.effects);
@@ -221,7 +231,7 @@ impl Simulation {
         self.disk.set_error_probability(0.0);
         self.disk.set_capacity(u64::MAX);
         self.node = self.crash_and_open().unwrap();
-        self.scanner = self.node.engine.create_scanner();
+        self.scanner = self.node.engine.create_scanner(Default::default());
         self.must_restart = false;
         assert!(self.node.writer.wal_position() >= wal_position);
 

@@ -1,11 +1,13 @@
+use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tercet_data::effect::Opcode;
 use tercet_data::hash_member;
-use tercet_engine::fs::LocalFileSystem;
-use tercet_engine::{EngineConfig, EngineError, ScanRequest, Selection};
-use tercet_log::HashRange;
+use tercet_engine::fs::{AlignedBuffer, File, LocalFileSystem};
+use tercet_engine::{EngineConfig, EngineError, Pacer, ScanRequest, Selection};
+use tercet_log::durable::LogWrite;
 use tercet_log::message::{ReadError, ReadItem};
+use tercet_log::{Epoch, HashRange, Incarnation};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
 
 use crate::support::*;
@@ -47,21 +49,81 @@ fn measure_scan(
     (output, node.engine.get_statistics().run_read_bytes_total - previous_bytes)
 }
 
-#[test]
-fn preparing_fetches_reads_only_indexes_and_changes_no_result() {
-    let mut node = create_node_with_large_key();
-    node.commit(1, (0..1000).map(|index| encode_set(&index.to_string(), b"unflushed"))).unwrap();
-    let before = node.engine.get_statistics();
-    node.engine.prepare_fetches(&[0, 1, 2]).unwrap();
-    let read_bytes =
-        node.engine.get_statistics().run_read_bytes_total - before.run_read_bytes_total;
-    assert!((1..before.run_bytes / 20).contains(&read_bytes), "read_bytes {read_bytes}");
-
-    node.commit(1, [encode_set("1", b"newest")]).unwrap();
-    for (key, expected) in [("1", "newest"), ("999", "unflushed"), ("1000", "value")] {
-        let output = node.scan(create_request(1, select_key(key, HashRange::ALL))).unwrap();
-        assert_eq!(output.effects, encode_set(key, expected.as_bytes()));
+/// Returns the output, and the sizes of the disk reads.
+fn measure_fetch(
+    node: &TestNode<SimulatedFileSystem>,
+    selection: Selection<'_>,
+) -> (Vec<u8>, Vec<u64>) {
+    let mut fetch = node.engine.start_fetch(create_request(1, selection)).unwrap();
+    let mut read_sizes = Vec::new();
+    while let Some(read_id) = fetch.poll_read() {
+        let (file, range) = fetch.get_read(read_id);
+        let mut buffer = AlignedBuffer::new((range.end - range.start) as usize);
+        file.read_direct(range.start, &mut buffer).unwrap();
+        read_sizes.push(buffer.len() as u64);
+        fetch.handle_read(read_id, Some(&buffer), &mut Vec::new());
     }
+    let mut output = ScanOutput::default();
+    fetch.finish().unwrap().into_iter().for_each(|item| _ = output.add_item(item));
+    (output.effects, read_sizes)
+}
+
+#[test]
+fn small_key_or_member_costs_one_read() {
+    let mut node = create_node_with_large_key();
+    node.commit(1, (0..1000).map(|index| encode_set(&index.to_string(), b"newer"))).unwrap();
+    node.flush();
+    node.commit(1, (0..100).map(|index| encode_set(&index.to_string(), b"unflushed"))).unwrap();
+    let mut read_sizes = Vec::new();
+    for index in 0..5000 {
+        let key = index.to_string();
+        let (effects, sizes) = measure_fetch(&node, select_key(&key, HashRange::ALL));
+        let expected = [(100, "unflushed"), (1000, "newer"), (5000, "value")];
+        let (_, expected) = expected.into_iter().find(|&(end, _)| index < end).unwrap();
+        assert_eq!(effects, encode_set(&key, expected.as_bytes()));
+        read_sizes.extend(sizes);
+    }
+    assert!((4900..4950).contains(&read_sizes.len()), "{} reads", read_sizes.len());
+
+    // The oldest section has no filter, so a member that it lacks costs a second read.
+    let previous_count = read_sizes.len();
+    for index in 0..5000 {
+        let member = generate_bytes(index, 16);
+        let hash = hash_member(HASHER.hash_key(b"board"), &member);
+        let selection = select_key("board", HashRange { first: hash, last: hash });
+        let (effects, sizes) = measure_fetch(&node, selection);
+        let expected = [(member, index.to_string().into_bytes())];
+        assert_eq!(build_keyspace(&effects)[&b"board"[..]].1, expected.into());
+        assert!(index % 5 > 0 || sizes.len() <= 2);
+        read_sizes.extend(sizes);
+    }
+    assert!(read_sizes.len() - previous_count < 9050, "{} reads", read_sizes.len());
+    assert!(read_sizes.iter().sum::<u64>() < 8192 * read_sizes.len() as u64);
+
+    let statistics = node.engine.get_statistics();
+    assert!(statistics.index_bytes < statistics.run_bytes / 10, "{statistics:?}");
+}
+
+#[test]
+fn fenced_slot_is_indexed_before_its_first_fetch() {
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), EngineConfig::default()).unwrap();
+    node.commit(1, (0..50_000).map(|index| encode_set(&index.to_string(), b"value"))).unwrap();
+    let request = create_request(1, select_key("7", HashRange::ALL));
+    assert!(collect_fetch(&node.engine, request).is_none() && !node.engine.needs_index_step());
+    let fence = LogWrite::Fence { slot: 1, epoch: Epoch(2), incarnation: Incarnation(2) };
+    node.writer.write(&[fence]).unwrap();
+    assert!(node.engine.needs_index_step() && node.engine.run_index_step());
+    assert_eq!(collect_fetch(&node.engine, request).unwrap().effects, encode_set("7", b"value"));
+}
+
+#[test]
+fn narrow_scan_reads_one_block_per_section() {
+    let node = create_node_with_large_key();
+    let hash = HASHER.hash_key(b"10");
+    let selection = Selection::Range(HashRange { first: hash - 1000, last: hash + 1000 });
+    let (output, read_bytes) = measure_scan(&node, create_request(1, selection));
+    assert_eq!(output.effects, encode_set("10", b"value"));
+    assert!(read_bytes <= 5 * 8192, "read_bytes {read_bytes}");
 }
 
 #[test]
@@ -124,7 +186,7 @@ fn scan_is_isolated_from_slot_removal() {
     let mut node = create_node_with_large_key();
     let expected = node.scan(create_request(1, Selection::ALL)).unwrap();
     let mut actual = ScanOutput::default();
-    let mut scanner = node.engine.create_scanner();
+    let mut scanner = node.engine.create_scanner(Default::default());
     let mut remove_slot = |item| {
         node.writer.remove_slots(&[1]).unwrap();
         node.flush();
@@ -189,13 +251,21 @@ fn read_log_reports_too_old_before_its_pass_and_progress_during_it() {
             node.run_background_steps().unwrap();
         }
     }
-    let mut items = Vec::new();
-    node.engine.read_log(&[(0, 1), (1, 1)], true, &mut |item| {
-        items.push(item);
-        std::ops::ControlFlow::Continue(())
+    // `None` stands for a call of the pacer.
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let pacer_sender = sender.clone();
+    let pacer = Pacer::new(move |_| {
+        pacer_sender.send(None).unwrap();
+        ControlFlow::Continue(())
     });
+    node.engine.read_log(&[(0, 1), (1, 1)], true, &pacer, &mut |item| {
+        sender.send(Some(item)).unwrap();
+        ControlFlow::Continue(())
+    });
+    let events: Vec<_> = receiver.try_iter().skip_while(Option::is_none).collect();
     let too_old = ReadItem::Failed { slot: 0, error: ReadError::TooOld };
-    assert_eq!(items[..2], [too_old, ReadItem::Records(Default::default())]);
+    assert_eq!(events[..2], [Some(too_old), None]);
+    let items: Vec<_> = events.into_iter().flatten().collect();
     assert!(matches!(items.last(), Some(ReadItem::LogEnd { slot: 1, .. })));
 }
 
@@ -250,7 +320,10 @@ fn concurrent_scans_are_consistent_on_a_real_disk() {
     node.commit(1, [create_payload(2)]).unwrap();
     let (engine, is_done) = (node.engine.clone(), AtomicBool::new(false));
     let check_scan = || {
-        let output = collect_scan(&mut engine.create_scanner(), create_request(1, Selection::ALL))?;
+        let output = collect_scan(
+            &mut engine.create_scanner(Default::default()),
+            create_request(1, Selection::ALL),
+        )?;
         assert_eq!(
             build_keyspace(&output.effects),
             build_keyspace(&create_payload(output.lsn.unwrap()))
@@ -283,18 +356,34 @@ fn concurrent_scans_are_consistent_on_a_real_disk() {
 }
 
 #[test]
-fn large_key_scan_finds_flushed_and_unflushed_large_keys() {
+fn listing_finds_flushed_and_unflushed_large_keys_without_reading_the_disk() {
     let mut node = create_node_with_large_key();
-    node.commit(1, [encode_set("unflushed", &generate_bytes(0, 2 << 20))]).unwrap();
-    let mut output = ScanOutput::default();
     let request = create_request(1, Selection::ALL);
-    node.engine
-        .create_scanner()
-        .scan_large_keys(request, 1 << 20, &mut |item| output.add_item(item))
-        .unwrap();
-    let mut expected = node.read_keyspace(1).unwrap();
-    expected.retain(|key, _| key == b"board" || key == b"unflushed");
-    assert!(build_keyspace(&output.effects) == expected);
-    let exact_bytes = node.scan(request).unwrap().effects.len() as u64;
-    assert!((exact_bytes..exact_bytes * 11 / 10).contains(&output.slot_bytes));
+    let list_keys = |node: &TestNode<_>| {
+        let mut output = ScanOutput::default();
+        let mut scanner = node.engine.create_scanner(Pacer::new(|_| ControlFlow::Break(())));
+        scanner.list_large_keys(request, 1 << 20, &mut |item| output.add_item(item)).unwrap();
+        let exact_bytes = node.scan(request).unwrap().effects.len() as u64;
+        assert!(output.slot_bytes >= exact_bytes && output.effects.is_empty());
+        let names = output.large_keys.into_iter().map(|(key, _)| String::from_utf8(key).unwrap());
+        std::collections::BTreeSet::from_iter(names).into_iter().collect::<Vec<_>>()
+    };
+    node.commit(1, [encode_set("string", &generate_bytes(0, 2 << 20))]).unwrap();
+    assert_eq!(list_keys(&node), ["board", "string"]);
+    node.commit(1, [encode_set("board", b"small")]).unwrap();
+    assert_eq!(list_keys(&node), ["string"]);
+
+    // More than a listing would index.
+    node.commit(
+        1,
+        [encode_effects("set", |encoder| encoder.put_empty_value(Opcode::PutSet, None))],
+    )
+    .unwrap();
+    let add_member = |index: u64| {
+        let member =
+            encode_effects("set", |encoder| encoder.add_member(&generate_bytes(index, 40)));
+        [member, encode_set(&format!("key:{index}"), &[0; 100])].concat()
+    };
+    node.commit(1, (0..50_000).map(add_member)).unwrap();
+    assert!(list_keys(&node).ends_with(&["set".to_owned(), "string".to_owned()]));
 }

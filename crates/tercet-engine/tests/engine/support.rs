@@ -115,6 +115,18 @@ pub fn collect_scan<F: FileSystem>(
     Ok(output)
 }
 
+/// Returns `None` if `request` needs a scanner.
+pub fn collect_fetch<F: FileSystem>(
+    engine: &Engine<F>,
+    request: ScanRequest<'_>,
+) -> Option<ScanOutput> {
+    let mut fetch = engine.start_fetch(request)?;
+    fetch.read_blocking();
+    let mut output = ScanOutput::default();
+    fetch.finish()?.into_iter().for_each(|item| _ = output.add_item(item));
+    Some(output)
+}
+
 /// Returns each slot's records, and whether they ended with `LogEnd` rather than `Failed`.
 pub fn collect_log<F: FileSystem>(
     engine: &Engine<F>,
@@ -123,7 +135,7 @@ pub fn collect_log<F: FileSystem>(
 ) -> BTreeMap<Slot, (Vec<Record>, bool)> {
     let mut open: BTreeMap<_, _> = starts.iter().map(|&(slot, _)| (slot, Vec::new())).collect();
     let mut ended = BTreeMap::new();
-    engine.read_log(starts, committed_only, &mut |item| {
+    engine.read_log(starts, committed_only, &Default::default(), &mut |item| {
         match item {
             ReadItem::Records(batch) => {
                 for record in batch.decode().map(Result::unwrap) {
@@ -182,7 +194,7 @@ impl<F: FileSystem> TestNode<F> {
     }
 
     pub fn scan(&self, request: ScanRequest<'_>) -> Result<ScanOutput> {
-        collect_scan(&mut self.engine.create_scanner(), request)
+        collect_scan(&mut self.engine.create_scanner(Default::default()), request)
     }
 
     pub fn read_keyspace(&self, slot: Slot) -> Result<Keyspace> {

@@ -4,24 +4,16 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use tercet_engine::fs::FileSystem;
-use tercet_engine::{EngineError, ScanRequest, Scanner, Selection};
+use tercet_engine::{EngineError, Fetch, Pacer, ScanRequest, Scanner, Selection};
 use tercet_log::message::{
     READ_RESPONSE_BYTES, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
     RejectionReason,
 };
-use tercet_log::{Lsn, Slot};
+use tercet_log::{Lsn, NodeId, Slot};
 
 use super::StorageNode;
 
 const ITEM_OVERHEAD_BYTES: usize = 32;
-
-/// Selects keys by their size in bytes.
-#[derive(Clone, Copy)]
-enum SizeFilter {
-    AtMost(Option<u64>),
-    /// Without the keys' effects.
-    NamesAbove(u64),
-}
 
 /// Groups items into responses.
 struct ResponseWriter<'a> {
@@ -73,116 +65,136 @@ impl<F: FileSystem> StorageNode<F> {
         request: &ReadRequest,
         send: &mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
     ) {
+        if let Ok(Some(mut fetch)) = self.start_fetch(request) {
+            fetch.read_blocking();
+            if let Some(items) = fetch.finish() {
+                _ = send(ReadResponse { request_id: request.request_id, items, is_last: true });
+                return;
+            }
+        }
+        self.serve_paced_read(request, Pacer::default(), send);
+    }
+
+    /// Starts a fetch without I/O. Returns `None` if `request` needs [`Self::serve_paced_read`].
+    pub fn start_fetch(&self, request: &ReadRequest) -> Result<Option<Fetch<F>>, ReadError> {
+        let ReadOperation::Fetch { ref target, ref key, member_range, max_key_bytes } =
+            request.operation
+        else {
+            return Ok(None);
+        };
+        let selection = Selection::Key { key_hash: self.hasher.hash_key(key), key, member_range };
+        let scan = self.admit_scan(request.storage_node, target, selection)?;
+        Ok(self.engine.start_fetch(ScanRequest { max_key_bytes, ..scan }))
+    }
+
+    /// Like `serve_read`. `pacer` can delay or cancel the work between two responses.
+    pub fn serve_paced_read(
+        &self,
+        request: &ReadRequest,
+        pacer: Pacer,
+        send: &mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
+    ) {
+        let ReadRequest { request_id, storage_node, .. } = *request;
         let mut writer = ResponseWriter {
-            request_id: request.request_id,
+            request_id,
             items: Vec::new(),
             item_bytes: 0,
             is_cancelled: false,
             send,
         };
-        let node_check = match request.storage_node == self.id {
-            true => Ok(()),
-            false => Err(RejectionReason::Unavailable.into()),
-        };
-        let mut scan_slots = |targets: &[ReadTarget], selection, filter| {
-            let scanner = match request.operation.is_bounded_fetch() {
-                true => self.engine.create_scanner(),
-                false => self.engine.create_bulk_scanner(),
-            };
-            self.scan_slots(scanner, node_check, targets, selection, filter, &mut writer);
+        let mut scanner = self.engine.create_scanner(pacer.clone());
+        let mut read_slots = |targets: &[ReadTarget], selection, read_slot: &ReadSlot<F>| {
+            for target in targets {
+                let result = self.admit_scan(storage_node, target, selection).and_then(|scan| {
+                    read_slot(&mut scanner, scan, &mut |item| writer.add_item(item)).map_err(
+                        |error| {
+                            writer.is_cancelled |= matches!(error, EngineError::Cancelled);
+                            convert_error(error)
+                        },
+                    )
+                });
+                if let Err(error) = result {
+                    writer.add_failure(target.slot, error);
+                }
+                if writer.is_cancelled {
+                    return;
+                }
+            }
         };
         match request.operation {
             ReadOperation::Fetch { target, ref key, member_range, max_key_bytes } => {
                 let selection =
                     Selection::Key { key_hash: self.hasher.hash_key(key), key, member_range };
-                scan_slots(&[target], selection, SizeFilter::AtMost(max_key_bytes));
+                read_slots(&[target], selection, &move |scanner, scan, emit| {
+                    scanner.scan(ScanRequest { max_key_bytes, ..scan }, emit)
+                });
             }
             ReadOperation::Scan { ref targets, hash_range, max_key_bytes } => {
-                scan_slots(
-                    targets,
-                    Selection::Range(hash_range),
-                    SizeFilter::AtMost(max_key_bytes),
-                );
+                read_slots(targets, Selection::Range(hash_range), &move |scanner, scan, emit| {
+                    scanner.scan(ScanRequest { max_key_bytes, ..scan }, emit)
+                });
             }
-            ReadOperation::PrepareFetches { ref slots } => {
-                let mut slots = slots.clone();
-                slots.retain(|&slot| usize::from(slot) < tercet_log::SLOT_COUNT);
-                _ = self.engine.prepare_fetches(&slots).map_err(convert_error);
-            }
+            ReadOperation::PrepareFetches { .. } => {}
             ReadOperation::ListLargeKeys { ref targets, min_key_bytes } => {
-                scan_slots(targets, Selection::ALL, SizeFilter::NamesAbove(min_key_bytes));
+                read_slots(targets, Selection::ALL, &move |scanner, scan, emit| {
+                    scanner.list_large_keys(scan, min_key_bytes, emit)
+                });
             }
             ReadOperation::ReadLog { ref starts, committed_only } => {
-                self.read_logs(node_check, starts, committed_only, &mut writer);
+                self.read_logs(storage_node, starts, committed_only, &pacer, &mut writer);
             }
             ReadOperation::GrantResponses { .. } => return,
         }
         writer.send_response(true);
     }
 
-    fn scan_slots(
+    fn check_node(&self, storage_node: NodeId) -> Result<(), ReadError> {
+        if storage_node == self.id { Ok(()) } else { Err(RejectionReason::Unavailable.into()) }
+    }
+
+    fn admit_scan<'a>(
         &self,
-        mut scanner: Scanner<F>,
-        node_check: Result<(), ReadError>,
-        targets: &[ReadTarget],
-        selection: Selection<'_>,
-        filter: SizeFilter,
-        writer: &mut ResponseWriter<'_>,
-    ) {
-        for target @ &ReadTarget { slot, min_lsn, .. } in targets {
-            let admission = node_check.and_then(|()| self.lock_replica().admit_read(target));
-            let result = admission.and_then(|commit_lsn| {
-                // Requiring `commit_lsn` detects a slot that was dropped since the admission.
-                let min_lsn = min_lsn.max(commit_lsn);
-                let request =
-                    ScanRequest { slot, commit_lsn, min_lsn, selection, max_key_bytes: None };
-                let emit = &mut |item| writer.add_item(item);
-                match filter {
-                    SizeFilter::AtMost(max_key_bytes) => {
-                        scanner.scan(ScanRequest { max_key_bytes, ..request }, emit)
-                    }
-                    SizeFilter::NamesAbove(min_key_bytes) => {
-                        let request = ScanRequest { max_key_bytes: Some(0), ..request };
-                        scanner.scan_large_keys(request, min_key_bytes, emit)
-                    }
-                }
-                .map_err(convert_error)
-            });
-            if let Err(error) = result {
-                writer.add_failure(slot, error);
-            }
-            if writer.is_cancelled {
-                return;
-            }
-        }
+        storage_node: NodeId,
+        target: &ReadTarget,
+        selection: Selection<'a>,
+    ) -> Result<ScanRequest<'a>, ReadError> {
+        self.check_node(storage_node)?;
+        let commit_lsn = self.lock_replica().admit_read(target)?;
+        // Requiring `commit_lsn` detects a slot that was dropped since the admission.
+        let min_lsn = target.min_lsn.max(commit_lsn);
+        Ok(ScanRequest { slot: target.slot, commit_lsn, min_lsn, selection, max_key_bytes: None })
     }
 
     fn read_logs(
         &self,
-        node_check: Result<(), ReadError>,
+        storage_node: NodeId,
         starts: &[(Slot, Lsn)],
         committed_only: bool,
+        pacer: &Pacer,
         writer: &mut ResponseWriter<'_>,
     ) {
         let mut starts = starts.to_vec();
         starts.retain(|&(slot, _)| {
-            let admission = node_check.and_then(|()| self.lock_replica().admit_log_read(slot));
+            let admission = self
+                .check_node(storage_node)
+                .and_then(|()| self.lock_replica().admit_log_read(slot));
             admission.inspect_err(|&error| writer.add_failure(slot, error)).is_ok()
         });
-        self.engine.read_log(&starts, committed_only, &mut |item| {
-            // Keeps the reader from timing out while the WAL has nothing for it.
-            if matches!(&item, ReadItem::Records(batch) if batch.0.is_empty()) {
-                writer.send_response(false);
-            }
-            writer.add_item(item)
-        });
+        self.engine.read_log(&starts, committed_only, pacer, &mut |item| writer.add_item(item));
     }
 }
 
+type ReadSlot<F> = dyn Fn(
+    &mut Scanner<F>,
+    ScanRequest<'_>,
+    &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
+) -> Result<(), EngineError>;
+
 fn convert_error(error: EngineError) -> ReadError {
-    if let EngineError::Behind { commit_lsn, .. } = error {
-        return ReadError::Behind { commit_lsn };
+    match error {
+        EngineError::Behind { commit_lsn, .. } => return ReadError::Behind { commit_lsn },
+        EngineError::Cancelled => {}
+        _ => tracing::error!(%error, "a read failed"),
     }
-    tracing::error!(%error, "a read failed");
     ReadError::Unreadable
 }

@@ -1,47 +1,194 @@
-//! The threads that answer fetches of bounded size.
+//! Answers fetches of bounded size on the thread that serves their connections.
 //!
-//! They start with the node, because a takeover's first burst would otherwise wait for their
-//! creation. They never wait for a reader, so a paused compute node cannot occupy them.
+//! One task starts each fetch, submits its reads and finishes it when they complete. It never waits
+//! for a reader, so a paused compute node cannot delay the others.
 
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tercet_log::message::ReadRequest;
-use tokio::sync::mpsc::OwnedPermit;
+use slab::Slab;
+use tercet_engine::fs::{LocalFileSystem, ReadQueue};
+use tercet_engine::{Fetch, Pacer};
+use tercet_log::Time;
+use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::Semaphore;
+use tokio::sync::mpsc::{OwnedPermit, Sender, UnboundedReceiver};
 
-use super::Server;
-use super::read::Responses;
+use super::{Server, read_clock};
+use crate::scheduler::{FetchQueue, Foreground, MAX_READS_IN_FLIGHT};
 
-/// Also the queue depth that fetches add to the disk, ahead of a WAL write.
-const THREAD_COUNT: usize = 8;
-/// A job reads its keys one after another, so a longer one would add latency.
-pub(super) const MAX_REQUESTS_PER_JOB: usize = 4;
+/// The most fetches that start before their reads are submitted.
+const MAX_BATCH_LENGTH: usize = 32;
+/// The most threads for fetches that are too large for this task.
+const MAX_BLOCKING_COUNT: usize = 8;
 
 pub(super) struct FetchJob {
-    /// Requests that arrived together. They are answered in one packet.
-    pub requests: Vec<ReadRequest>,
+    pub request: ReadRequest,
     /// Room in the connection's response queue, which bounds the number of jobs.
-    pub permit: OwnedPermit<Responses>,
+    pub permit: OwnedPermit<ReadResponse>,
+    /// Shows whether the connection has closed.
+    pub responses: Sender<ReadResponse>,
 }
 
-pub(super) fn spawn_threads(
-    server: &Arc<Server>,
-    jobs: crossbeam_channel::Receiver<FetchJob>,
-) -> io::Result<()> {
-    for (server, jobs) in std::iter::repeat_n((server.clone(), jobs), THREAD_COUNT) {
-        std::thread::Builder::new().name("fetch-worker".to_owned()).spawn(move || {
-            for FetchJob { requests, permit } in jobs {
-                let mut responses = Responses::new();
-                for request in &requests {
-                    server.node.serve_read(request, &mut |response| {
-                        responses.push(response);
-                        ControlFlow::Continue(())
-                    });
-                }
-                permit.send(responses);
-            }
-        })?;
+impl FetchJob {
+    fn send_items(self, items: Vec<ReadItem>) {
+        self.permit.send(ReadResponse {
+            request_id: self.request.request_id,
+            items,
+            is_last: true,
+        });
     }
+}
+
+struct PendingFetch {
+    /// `None` once it is refused or abandoned. The fetch still waits for its other reads.
+    job: Option<FetchJob>,
+    fetch: Fetch<LocalFileSystem>,
+}
+
+#[derive(Clone, Copy)]
+struct ReadId {
+    fetch_index: usize,
+    read_id: usize,
+}
+
+struct FetchTask {
+    server: Arc<Server>,
+    fetches: Slab<PendingFetch>,
+    queue: FetchQueue<ReadId>,
+    blocking_permits: Arc<Semaphore>,
+    scratch: Vec<u8>,
+}
+
+/// Each tag has the time of the read's submission.
+type Reads = ReadQueue<(ReadId, Time)>;
+
+pub(super) fn spawn_task(
+    server: &Arc<Server>,
+    mut jobs: UnboundedReceiver<FetchJob>,
+) -> io::Result<()> {
+    let _context = server.urgent_read_runtime.enter();
+    let reads = Reads::new(MAX_READS_IN_FLIGHT)?;
+    #[allow(unsafe_code)]
+    // SAFETY: the queue owns one descriptor until it is dropped, and is never replaced.
+    let mut reads = unsafe { AsyncFd::register_with_interest(reads, Interest::READABLE) }?;
+    let mut task = FetchTask {
+        server: server.clone(),
+        fetches: Slab::new(),
+        queue: FetchQueue::default(),
+        blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_COUNT)),
+        scratch: Vec::new(),
+    };
+    tokio::spawn(async move {
+        let mut batch = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                Ok(mut readiness) = reads.readable_mut() => {
+                    readiness.clear_ready();
+                    task.handle_completions(readiness.get_inner_mut());
+                }
+                _ = jobs.recv_many(&mut batch, MAX_BATCH_LENGTH) => {
+                    batch.drain(..).for_each(|job| task.start_fetch(job));
+                }
+            }
+            task.submit_reads(reads.get_mut());
+        }
+    });
     Ok(())
+}
+
+impl FetchTask {
+    fn start_fetch(&mut self, job: FetchJob) {
+        match self.server.node.start_fetch(&job.request) {
+            Ok(Some(fetch)) => {
+                let index = self.fetches.insert(PendingFetch { job: Some(job), fetch });
+                self.advance_fetch(index);
+            }
+            Ok(None) => self.spawn_blocking_fetch(job),
+            Err(error) => send_error(job, error),
+        }
+    }
+
+    fn advance_fetch(&mut self, fetch_index: usize) {
+        let fetch = &mut self.fetches[fetch_index].fetch;
+        while let Some(read_id) = fetch.poll_read() {
+            self.queue.push_read(ReadId { fetch_index, read_id });
+        }
+        if fetch.is_finished()
+            && let PendingFetch { job: Some(job), fetch } = self.fetches.remove(fetch_index)
+        {
+            match fetch.finish() {
+                Some(items) => job.send_items(items),
+                None => self.spawn_blocking_fetch(job),
+            }
+        }
+    }
+
+    fn handle_read(&mut self, id: ReadId, bytes: Option<&[u8]>) {
+        self.fetches[id.fetch_index].fetch.handle_read(id.read_id, bytes, &mut self.scratch);
+        self.advance_fetch(id.fetch_index);
+    }
+
+    fn handle_completions(&mut self, reads: &mut Reads) {
+        let now = read_clock();
+        reads.visit_completions(|(id, start_time), bytes| {
+            let latency = now.duration_since(start_time);
+            self.queue.handle_completion(latency);
+            self.server.disk.lock_scheduler().record_latency(Foreground::Fetch, latency, now);
+            self.handle_read(id, bytes);
+        });
+    }
+
+    fn submit_reads(&mut self, reads: &mut Reads) {
+        let now = read_clock();
+        while let Some(id) = self.queue.poll_read(now) {
+            let PendingFetch { job, fetch } = &mut self.fetches[id.fetch_index];
+            job.take_if(|job| job.responses.is_closed());
+            if job.is_some() {
+                let (file, range) = fetch.get_read(id.read_id);
+                reads.push_read(file, range, (id, now));
+                self.server.metrics.fetch_reads.inc();
+            } else {
+                self.queue.cancel_read();
+                self.handle_read(id, None);
+            }
+        }
+        reads.submit_reads();
+        while let Some(id) = self.queue.poll_refusal() {
+            if let Some(job) = self.fetches[id.fetch_index].job.take() {
+                self.server.metrics.refused_fetches.inc();
+                send_error(job, ReadError::Overloaded);
+            }
+            self.handle_read(id, None);
+        }
+    }
+
+    fn spawn_blocking_fetch(&self, job: FetchJob) {
+        let (server, permits) = (self.server.clone(), self.blocking_permits.clone());
+        tokio::spawn(async move {
+            let _permit = permits.acquire().await;
+            if job.responses.is_closed() {
+                return;
+            }
+            _ = tokio::task::spawn_blocking(move || {
+                let mut items = Vec::new();
+                server.node.serve_paced_read(&job.request, Pacer::default(), &mut |response| {
+                    items.extend(response.items);
+                    ControlFlow::Continue(())
+                });
+                job.send_items(items);
+            })
+            .await;
+        });
+    }
+}
+
+fn send_error(job: FetchJob, error: ReadError) {
+    if let ReadOperation::Fetch { target, .. } = job.request.operation {
+        job.send_items(vec![ReadItem::Failed { slot: target.slot, error }]);
+    }
 }

@@ -23,6 +23,8 @@ pub(super) struct Metrics {
     pub io_errors: Counter,
     pub scrub_passes: Counter,
     pub compared_digests: Counter,
+    pub fetch_reads: Counter,
+    pub refused_fetches: Counter,
     fetches: Counter,
     scans: Counter,
     log_reads: Counter,
@@ -65,6 +67,11 @@ pub(super) async fn spawn_endpoints(
         scrub_passes: register_counter("scrub_passes", "Completed passes of the scrubber"),
         compared_digests: register_counter("compared_digests", "Slots compared with a peer"),
         fetches: register_counter("fetches", "Fetch requests"),
+        fetch_reads: register_counter("fetch_reads", "Asynchronous disk reads of fetches"),
+        refused_fetches: register_counter(
+            "refused_fetches",
+            "Fetches refused by an overloaded disk",
+        ),
         scans: register_counter("scans", "Scan requests"),
         log_reads: register_counter("log_reads", "ReadLog requests"),
     });
@@ -157,6 +164,7 @@ impl Collector for NodeCollector {
             ("memtable_bytes", "Bytes of records in memory", engine.memtable_bytes),
             ("wal_bytes", "Size of the WAL", engine.wal_bytes),
             ("run_bytes", "Size of the run files", engine.run_bytes),
+            ("index_bytes", "Memory of the run files' indexes", engine.index_bytes),
             ("removed_bytes", "Space of removed files that is not free yet", server.background.release_queue.get_queued_bytes()),
             ("run_files", "Number of run files", engine.run_file_count),
             ("disk_capacity_bytes", "Size to which the data can grow", status.disk_total_bytes),

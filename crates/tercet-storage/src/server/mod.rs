@@ -6,17 +6,17 @@
 //! | `append` | append connections and the WAL write | yes |
 //! | `read` and its pool | read connections | the pool only |
 //! | `copy` and its pool | copies to and from peers | the pool only |
-//! | `fetch` and its workers | fetches of keys that clients wait for | the workers only |
+//! | `fetch` and its pool | fetches, with asynchronous reads | the pool only, for large ones |
 //! | one per background task | see [`background`] | yes |
 
 mod append;
 mod background;
 mod control;
 mod copy;
+mod disk;
 mod fetch;
 mod lease;
 mod metrics;
-mod rate_limiter;
 mod read;
 mod scrub;
 mod throttle;
@@ -33,8 +33,7 @@ use tercet_engine::fs::LocalFileSystem;
 use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_log::{Incarnation, NodeId, Time};
 use tercet_net::data_directory::prepare_data_directory;
-use tercet_net::starvation::StarvationDetector;
-use tercet_net::threads::{spawn_configured_runtime, spawn_runtime};
+use tercet_net::threads::spawn_runtime;
 use tercet_net::{Listener, Network, Service, clock};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, mpsc};
@@ -42,8 +41,8 @@ use tokio::time::{sleep, timeout};
 
 use self::append::AppendState;
 use self::background::BackgroundState;
+use self::disk::Disk;
 use self::metrics::Metrics;
-use self::rate_limiter::RateLimiter;
 use crate::StorageConfig;
 use crate::node::{RecoveredDisk, StorageNode};
 
@@ -57,17 +56,12 @@ struct Server {
     metrics: Arc<Metrics>,
     append_runtime: Handle,
     read_runtime: Handle,
-    read_starvation: StarvationDetector,
-    /// Scans at normal priority run one at a time, so that together they weigh as much as appends.
-    escalated_scan_turn: parking_lot::FairMutex<()>,
     urgent_read_runtime: Handle,
-    /// Has normal priority, because commits can come to depend on any copy.
     copy_runtime: Handle,
-    fetch_jobs: crossbeam_channel::Sender<fetch::FetchJob>,
+    fetch_jobs: mpsc::UnboundedSender<fetch::FetchJob>,
     append: AppendState,
     background: BackgroundState,
-    copy_limiter: RateLimiter,
-    scrub_limiter: RateLimiter,
+    disk: Arc<Disk>,
     report_requested: Notify,
     fatal_errors: mpsc::Sender<EngineError>,
 }
@@ -120,28 +114,21 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     let (node, writer) = StorageNode::start(disk, id, &controller.get_topology(), read_clock());
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
-    let (fetch_jobs, fetch_job_receiver) = crossbeam_channel::unbounded();
-    let read_starvation = StarvationDetector::default();
-    let start_read_thread = read_starvation.create_thread_hook();
+    let (fetch_jobs, fetch_job_receiver) = mpsc::unbounded_channel();
+    let disk = Arc::new(Disk::new(&config));
     let server = Arc::new(Server {
         node,
         network,
         controller,
         metrics,
         append_runtime: spawn_runtime("append")?,
-        // All scans share the thread that sends, so it must not starve on a saturated core.
-        read_runtime: spawn_configured_runtime("read", |pool| {
-            pool.on_thread_start(start_read_thread);
-        })?,
-        read_starvation,
-        escalated_scan_turn: Default::default(),
+        read_runtime: spawn_runtime("read")?,
         urgent_read_runtime: spawn_runtime("fetch")?,
         copy_runtime: spawn_runtime("copy")?,
         fetch_jobs,
         append: AppendState::new(&config),
-        background: BackgroundState::new(&config, release_queue),
-        copy_limiter: RateLimiter::new(config.catch_up_rate.as_u64()),
-        scrub_limiter: RateLimiter::new(config.scrub_rate.as_u64()),
+        background: BackgroundState::new(disk.clone(), release_queue),
+        disk,
         report_requested: Notify::new(),
         fatal_errors,
         config,
@@ -153,7 +140,8 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     listener.set_runtime(Service::UrgentRead, server.urgent_read_runtime.clone());
     listener.set_runtime(Service::StorageControl, server.read_runtime.clone());
     background::spawn_threads(&server)?;
-    fetch::spawn_threads(&server, fetch_job_receiver)?;
+    fetch::spawn_task(&server, fetch_job_receiver)
+        .context("cannot set up asynchronous reads; check the sysctl fs.aio-max-nr")?;
     server.append_runtime.spawn(append::write_batches(server.clone(), writer));
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
@@ -220,7 +208,7 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
                 Service::Append => append::serve_connection(&server, id, connection).await,
                 Service::Lease => lease::serve_connection(&server, id, connection).await,
                 Service::Read | Service::UrgentRead | Service::Copy => {
-                    read::serve_connection(&server, preamble.service, connection).await
+                    read::serve_connection(&server, connection).await
                 }
                 Service::StorageControl => control::serve_connection(&server, connection).await,
                 _ => Err(anyhow::anyhow!("a storage node does not provide this service")),

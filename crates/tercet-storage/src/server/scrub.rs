@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::Server;
 use super::control::ControlRequest;
 use crate::node::SlotDigest;
+use crate::scheduler::Flow;
 
 /// The peer computes at the scrub rate too, and may be verifying its blocks meanwhile.
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -19,7 +20,7 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(600);
 const COMMIT_DELAY: Duration = Duration::from_millis(120);
 
 pub(super) fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {
-    server.node.compute_digest(slot, &mut |bytes| server.scrub_limiter.wait_for_budget(bytes))
+    server.node.compute_digest(slot, &mut |bytes| server.disk.pace_transfer(Flow::Scrub, bytes))
 }
 
 /// Corrupt blocks are repaired through maintenance. Each node repairs only its own differing slots.
@@ -27,7 +28,7 @@ pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
     while server
         .node
         .engine()
-        .run_scrub_step(&mut |bytes| server.scrub_limiter.wait_for_budget(bytes))?
+        .run_scrub_step(&mut |bytes| server.disk.pace_transfer(Flow::Scrub, bytes))?
     {}
 
     let mut slots_by_peers = BTreeMap::<[NodeId; 2], Vec<Slot>>::new();

@@ -2,6 +2,7 @@
 
 mod data_directory;
 mod fencing;
+mod reads;
 mod wire;
 
 use std::io::{Read, Write};

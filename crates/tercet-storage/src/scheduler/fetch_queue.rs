@@ -1,0 +1,104 @@
+//! Limits the fetches' reads at the disk, and refuses those that would wait too long.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tercet_log::Time;
+
+pub const MAX_READS_IN_FLIGHT: usize = 128;
+const MIN_READS_IN_FLIGHT: usize = 16;
+/// A WAL write waits behind the reads in flight. Their number settles where half of them take this
+/// long, or twice as long as the fastest if that is more.
+const TARGET_LATENCY: Duration = Duration::from_millis(2);
+/// The bound on a read's expected wait in the queue.
+const MAX_EXPECTED_WAIT: Duration = Duration::from_millis(25);
+/// The disk's rate is the better of the last two such periods with a backlog. A stall of any length
+/// affects only one.
+const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
+/// Measurements expire after this long without a backlog.
+const MEASUREMENT_LIFETIME: Duration = Duration::from_millis(250);
+
+/// Reads of type `T` that wait for the disk.
+pub struct FetchQueue<T> {
+    waiting: VecDeque<T>,
+    in_flight_count: usize,
+    max_in_flight_count: usize,
+    min_latency: Duration,
+    /// The last time at which reads were waiting, and whether they were afterwards.
+    backlog_time: Time,
+    has_backlog: bool,
+    period_duration: Duration,
+    period_read_count: u32,
+    /// Reads per second.
+    measured_rates: [f64; 2],
+}
+
+impl<T> Default for FetchQueue<T> {
+    fn default() -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            in_flight_count: 0,
+            max_in_flight_count: MAX_READS_IN_FLIGHT / 4,
+            min_latency: Duration::from_secs(1),
+            backlog_time: Time(0),
+            has_backlog: false,
+            period_duration: Duration::ZERO,
+            period_read_count: 0,
+            measured_rates: [f64::INFINITY; 2],
+        }
+    }
+}
+
+impl<T> FetchQueue<T> {
+    pub fn push_read(&mut self, read: T) {
+        self.waiting.push_back(read);
+    }
+
+    /// Returns the next read to start. Call it until it returns `None`, after every change.
+    pub fn poll_read(&mut self, now: Time) -> Option<T> {
+        if self.in_flight_count < self.max_in_flight_count && !self.waiting.is_empty() {
+            self.in_flight_count += 1;
+            return self.waiting.pop_front();
+        }
+        let elapsed = now.duration_since(self.backlog_time);
+        if self.has_backlog {
+            self.period_duration += elapsed;
+        } else if elapsed > MEASUREMENT_LIFETIME {
+            (self.period_duration, self.period_read_count) = (Duration::ZERO, 0);
+            self.measured_rates = [f64::INFINITY; 2];
+        }
+        if self.has_backlog || !self.waiting.is_empty() {
+            self.backlog_time = now;
+        }
+        self.has_backlog = !self.waiting.is_empty();
+        None
+    }
+
+    /// Returns the newest read, if its expected wait exceeds the bound.
+    pub fn poll_refusal(&mut self) -> Option<T> {
+        let rate = self.measured_rates[0].max(self.measured_rates[1]);
+        let is_overloaded = self.waiting.len() as f64 > rate * MAX_EXPECTED_WAIT.as_secs_f64();
+        if is_overloaded { self.waiting.pop_back() } else { None }
+    }
+
+    /// Releases the turn of a read from `poll_read` that was not started.
+    pub fn cancel_read(&mut self) {
+        self.in_flight_count -= 1;
+    }
+
+    pub fn handle_completion(&mut self, latency: Duration) {
+        self.in_flight_count -= 1;
+        self.min_latency = self.min_latency.min(latency);
+        if latency > TARGET_LATENCY.max(2 * self.min_latency) {
+            self.max_in_flight_count = (self.max_in_flight_count - 1).max(MIN_READS_IN_FLIGHT);
+        } else if self.has_backlog {
+            self.max_in_flight_count = (self.max_in_flight_count + 1).min(MAX_READS_IN_FLIGHT);
+        }
+        self.period_read_count += u32::from(self.has_backlog);
+        if self.period_duration >= MEASUREMENT_PERIOD {
+            let rate = f64::from(self.period_read_count) / self.period_duration.as_secs_f64();
+            self.measured_rates = [self.measured_rates[1], rate];
+            (self.period_duration, self.period_read_count) = (Duration::ZERO, 0);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Shares the disk between WAL writes, fetches and bulk transfers. It does no I/O and reads no
+//! clock (`journal/storage-disk-scheduler.md`).
+//!
+//! WAL writes and fetches are the *foreground*, and never wait for a bulk transfer to be scheduled.
+//! Bulk transfers share the *spare rate*, at which the foreground's latency stays near normal. It
+//! goes to the highest class that has work, and each flow has a floor so that it finishes.
+
+mod fetch_queue;
+mod spare_rate;
+
+use std::time::Duration;
+
+pub use fetch_queue::{FetchQueue, MAX_READS_IN_FLIGHT};
+pub use spare_rate::Foreground;
+use spare_rate::SpareRate;
+use tercet_log::Time;
+use tercet_log::message::ReadClass;
+
+const MEGABYTE: f64 = 1e6;
+/// Unused rate accumulates for this long, which covers the time between two transfers.
+const BURST_DURATION: Duration = Duration::from_millis(2);
+/// A waiting transfer is polled at least this often, since rates and competitors change.
+const MAX_WAIT: Duration = Duration::from_millis(10);
+/// A smaller transfer is a lookup, and does not displace lower classes.
+const MIN_BULK_BYTES: usize = 32 << 10;
+/// Rates that keep up with the appends, as multiples of their rate.
+const COMPACTION_RATE_FACTOR: f64 = 5.0;
+const COPY_RATE_FACTOR: f64 = 3.0;
+/// Above this append rate, flushes and compaction are spread out, so that few WAL writes meet them.
+const MAX_IDLE_APPEND_RATE: f64 = 0.1 * MEGABYTE;
+const BUSY_RATE_DIVISOR: f64 = 8.0;
+
+/// Bulk transfers that share their limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flow {
+    /// Reads for another node. `Demand` never waits.
+    Read(ReadClass),
+    /// What this node copies from its peers.
+    CatchUp,
+    /// Flushes and compaction.
+    Compaction,
+    /// Compaction while the garbage exceeds its budget.
+    LaggingCompaction,
+    Scrub,
+}
+
+impl Flow {
+    const COUNT: usize = 8;
+
+    fn get_index_and_class(self) -> (usize, ReadClass) {
+        match self {
+            Self::Read(class) => (class as usize, class),
+            Self::CatchUp => (4, ReadClass::Planned),
+            Self::Compaction => (5, ReadClass::Maintenance),
+            Self::LaggingCompaction => (6, ReadClass::Planned),
+            Self::Scrub => (7, ReadClass::Maintenance),
+        }
+    }
+}
+
+/// The operator's limits, in bytes per second.
+#[derive(Clone, Copy, Debug)]
+pub struct RateLimits {
+    pub background: f64,
+    pub catch_up: f64,
+    pub scrub: f64,
+}
+
+/// The time until which a rate is used up.
+#[derive(Clone, Copy, Default)]
+struct RateClock(Time);
+
+impl RateClock {
+    fn get_wait(self, now: Time) -> Duration {
+        self.0.duration_since(now).saturating_sub(BURST_DURATION)
+    }
+
+    fn charge_bytes(&mut self, byte_count: usize, rate: f64, now: Time) {
+        self.0 = self.0.max(now) + Duration::from_secs_f64(byte_count as f64 / rate);
+    }
+}
+
+pub struct DiskScheduler {
+    limits: RateLimits,
+    append_rate: f64,
+    spare_rate: SpareRate,
+    spare_clock: RateClock,
+    /// By flow, the clocks of its floor and of its limit.
+    flow_clocks: [[RateClock; 2]; Flow::COUNT],
+    /// By class, until when it counts as having work.
+    active_deadlines: [Time; 4],
+}
+
+impl DiskScheduler {
+    pub fn new(limits: RateLimits, now: Time) -> Self {
+        Self {
+            limits,
+            append_rate: 0.0,
+            spare_rate: SpareRate::new(now),
+            spare_clock: RateClock::default(),
+            flow_clocks: Default::default(),
+            active_deadlines: Default::default(),
+        }
+    }
+
+    pub fn set_append_rate(&mut self, bytes_per_second: f64) {
+        self.append_rate = bytes_per_second;
+    }
+
+    pub fn record_latency(&mut self, kind: Foreground, latency: Duration, now: Time) {
+        self.spare_rate.record_latency(kind, latency, now);
+    }
+
+    /// The floor and the limit of `flow`, in bytes per second.
+    pub fn get_rates(&self, flow: Flow) -> (f64, f64) {
+        let copy_rate = (self.append_rate * COPY_RATE_FACTOR).max(8.0 * MEGABYTE);
+        let compaction_rate = (self.append_rate * COMPACTION_RATE_FACTOR).max(4.0 * MEGABYTE);
+        let divisor = if self.append_rate > MAX_IDLE_APPEND_RATE { BUSY_RATE_DIVISOR } else { 1.0 };
+        let background_rate =
+            (self.limits.background / divisor).max(self.append_rate * COMPACTION_RATE_FACTOR);
+        let (floor, limit) = match flow {
+            Flow::Read(ReadClass::Demand) => (f64::INFINITY, f64::INFINITY),
+            Flow::Read(ReadClass::Recovery) => (copy_rate.max(64.0 * MEGABYTE), f64::INFINITY),
+            Flow::Read(ReadClass::Planned) => (copy_rate, f64::INFINITY),
+            // A continuous backup must read the log as fast as it grows.
+            Flow::Read(ReadClass::Maintenance) => (copy_rate / 2.0, f64::INFINITY),
+            Flow::CatchUp => (copy_rate, self.limits.catch_up),
+            Flow::Compaction => (compaction_rate, background_rate),
+            Flow::LaggingCompaction => (f64::INFINITY, 2.0 * background_rate),
+            Flow::Scrub => (MEGABYTE, self.limits.scrub),
+        };
+        (floor.min(limit), limit)
+    }
+
+    /// Admits a transfer, or else returns the time after which to call again.
+    pub fn poll_transfer(&mut self, flow: Flow, byte_count: usize, now: Time) -> Option<Duration> {
+        let ((index, class), (floor, limit)) = (flow.get_index_and_class(), self.get_rates(flow));
+        let spare_rate = self.spare_rate.poll_rate(now);
+        let [floor_clock, limit_clock] = &mut self.flow_clocks[index];
+        let limit_wait = limit_clock.get_wait(now);
+        // A flow with a limit of its own leaves the rest to lower classes.
+        if byte_count >= MIN_BULK_BYTES && limit.is_infinite() {
+            self.active_deadlines[class as usize] = now + 2 * MAX_WAIT;
+        }
+        let higher_deadlines = self.active_deadlines[..class as usize].iter();
+        let spare_wait = (higher_deadlines.map(|deadline| deadline.duration_since(now)))
+            .fold(self.spare_clock.get_wait(now), Duration::max);
+        let floor_wait = floor_clock.get_wait(now);
+        let wait = limit_wait.max(floor_wait.min(spare_wait));
+        if !wait.is_zero() {
+            return Some(wait.min(MAX_WAIT));
+        }
+        if floor_wait.is_zero() {
+            floor_clock.charge_bytes(byte_count, floor, now);
+        }
+        limit_clock.charge_bytes(byte_count, limit, now);
+        self.spare_clock.charge_bytes(byte_count, spare_rate, now);
+        // Floors can exceed the spare rate, and must leave no lasting debt.
+        self.spare_clock.0 = self.spare_clock.0.min(now + 2 * MAX_WAIT);
+        self.spare_rate.record_transfer(byte_count, !floor_wait.is_zero());
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests;
