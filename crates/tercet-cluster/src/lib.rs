@@ -8,7 +8,6 @@ mod command;
 mod delta;
 mod groups;
 pub mod message;
-pub mod ownership;
 pub mod planner;
 mod report;
 mod round_trips;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use tercet_data::SlotTable;
 use tercet_log::durable::LogState;
 use tercet_log::{Epoch, LogPosition, Lsn, Record, Slot};
 
-use crate::workload::{StateDigest, hash_value};
+use crate::workload::{StateDigest, create_table, hash_value};
 
 #[derive(Clone, Copy, Debug)]
 struct Entry {
@@ -20,6 +21,8 @@ struct Entry {
 struct SlotHistory {
     /// Every record that an owner has created.
     entries: BTreeMap<LogPosition, Entry>,
+    /// The same, without `EpochStart` records.
+    records: BTreeMap<LogPosition, Record>,
     /// Element `i` has LSN `i + 1`.
     committed: Vec<Entry>,
     /// The highest epoch that has started to serve.
@@ -59,6 +62,7 @@ impl Checker {
         let previous = LogPosition { lsn: position.lsn - 1, ..position };
         let entry =
             Entry { position, previous, payload_hash: hash_value(record.payload()), digest };
+        self.get_history(slot).records.insert(position, record.clone());
         let replaced = self.get_history(slot).entries.insert(position, entry);
         assert!(replaced.is_none(), "I4: {position:?} of slot {slot} names two records");
     }
@@ -109,6 +113,16 @@ impl Checker {
     /// The state at a committed `lsn`.
     pub fn get_digest(&mut self, slot: Slot, lsn: Lsn) -> StateDigest {
         self.get_committed(slot, lsn).map(|entry| entry.digest).unwrap_or_default()
+    }
+
+    /// A fully resident table at a committed `lsn`.
+    pub fn build_table(&mut self, slot: Slot, lsn: Lsn) -> SlotTable {
+        let (history, mut table) = (self.get_history(slot), create_table());
+        for entry in &history.committed[..lsn as usize] {
+            let effects = history.records.get(&entry.position).map_or(&[][..], Record::payload);
+            table.apply_effects(effects).expect("the committed records are applicable");
+        }
+        table
     }
 
     pub fn check_replica_commit(&mut self, slot: Slot, log: &LogState) {

@@ -4,7 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tercet_data::{End, ExpiryUpdate, KeyHasher, SlotTable, ValueView};
+use tercet_data::{End, ExpiryUpdate, KeyHasher, Residency, SlotTable, ValueView};
 use tercet_log::RecordKind;
 
 pub const HASH_SEED: u64 = 7;
@@ -21,10 +21,11 @@ pub fn create_table() -> SlotTable {
 
 /// Executes a random transaction, and returns its effects.
 pub fn execute_write(table: &mut SlotTable, kind: RecordKind, random: &mut ChaCha8Rng) -> Vec<u8> {
-    let mut effects = Vec::new();
+    let (mut effects, residencies) = (Vec::new(), KEYS.map(|key| table.get_residency(key)));
     let mut transaction = table.begin(0, &mut effects);
     for _ in 0..random.random_range(1..=2) {
-        let key = KEYS[random.random_range(0..KEYS.len())];
+        let index = random.random_range(0..KEYS.len());
+        let key = KEYS[index];
         let length = if random.random_ratio(1, 8000) {
             LARGE_VALUE_LENGTH
         } else {
@@ -32,11 +33,14 @@ pub fn execute_write(table: &mut SlotTable, kind: RecordKind, random: &mut ChaCh
         };
         let mut value = vec![0; length];
         random.fill(&mut value[..length.min(40)]);
+        let is_resident = residencies[index] == Residency::Resident;
         let field = [random.random_range(0..6)];
         let is_removal = random.random_ratio(2, 5);
         match key[0] {
             _ if random.random_ratio(1, 300) => transaction.clear(),
-            _ if kind == RecordKind::Removal || random.random_ratio(1, 15) => {
+            // Only a plain SET needs no fetch.
+            first if !is_resident && (first != b's' || kind == RecordKind::Removal) => {}
+            _ if is_resident && (kind == RecordKind::Removal || random.random_ratio(1, 15)) => {
                 transaction.delete(key).expect("the key is resident");
             }
             b's' => transaction
@@ -62,9 +66,15 @@ pub fn execute_write(table: &mut SlotTable, kind: RecordKind, random: &mut ChaCh
 }
 
 pub fn compute_digest(table: &mut SlotTable) -> StateDigest {
+    KEYS.map(|key| compute_key_digest(table, key).expect("the key is resident"))
+}
+
+/// Returns `None` if `key` is not resident.
+pub fn compute_key_digest(table: &mut SlotTable, key: &[u8]) -> Option<u64> {
     let mut effects = Vec::new();
     let mut transaction = table.begin(0, &mut effects);
-    KEYS.map(|key| match transaction.get_value(key).expect("the key is resident") {
+    transaction.record_accesses(false);
+    Some(match transaction.get_value(key).ok()? {
         None => 0,
         Some(ValueView::String(value)) => hash_value(value),
         Some(ValueView::Hash(hash)) => hash.iter().map(hash_value).fold(1, u64::wrapping_add),

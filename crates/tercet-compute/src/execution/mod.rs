@@ -14,14 +14,14 @@ use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Context, EventClasses, EventSink,
     Outcome,
 };
-use tercet_data::Transaction;
 use tercet_data::effect::{Modification, decode_modified_keys};
+use tercet_data::{Residency, Transaction};
 use tercet_log::{Lsn, Record, RecordKind, Slot};
 use tercet_resp::ReplyWriter;
 
 pub(crate) use self::outbox::{Message, Outbox, PublishScope};
 pub(crate) use self::owned_command::{OwnedCommand, SharedInput};
-pub(crate) use self::residency::MissingKeys;
+pub(crate) use self::residency::{MissingKeys, prefetch_requests};
 pub(crate) use self::waiter::{Waiter, WaiterState, check_waiter_requirements};
 use crate::clients::ClientId;
 use crate::commands::SideEffects;
@@ -113,7 +113,7 @@ pub(crate) struct Execution {
     pub side_effects: SideEffects,
     /// The undeclared key that the last command found not to be resident.
     missed_key: Option<Vec<u8>>,
-    /// Set if the execution stopped before any write, and can start over once these are fetched.
+    /// Set if the execution has stopped, and can start over once these are fetched.
     pub keys_for_restart: Option<Box<MissingKeys>>,
     /// The total wait for fetches under the slot's lock.
     pub fetch_time: std::time::Duration,
@@ -206,6 +206,18 @@ impl Execution {
             check_waiter_requirements(locked, spec, arguments, |key| {
                 (is_resident, self.missed_key) = (false, Some(key.to_vec()));
             });
+        }
+        // The `new` event needs to know whether a key that is overwritten existed.
+        if !table.is_fully_resident()
+            && spec.is_write()
+            && self
+                .events
+                .as_ref()
+                .is_some_and(|sink| sink.setting.is_enabled(EventClasses::NEW_KEY))
+            && let Some(key) =
+                spec.get_keys(arguments).find(|key| table.get_residency(key) == Residency::Missing)
+        {
+            (is_resident, self.missed_key) = (false, Some(key.to_vec()));
         }
         let uses_partial_key = !table.is_fully_resident()
             && residency::check_requirements(table, spec, arguments, |_, _| is_resident = false);
@@ -347,6 +359,11 @@ impl Execution {
         dependency
     }
 
+    fn can_undo_writes(&self) -> bool {
+        self.effects.len() <= MAX_UNDONE_BYTES
+            && self.locked_slot.as_ref().is_some_and(|locked| locked.table.can_roll_back_unsealed())
+    }
+
     /// Undoes the writes, and drops the deferred messages. If the writes are too many to undo on an
     /// event loop, or some have no undo record, that costs a reload of the slot.
     pub fn roll_back(&mut self) {
@@ -356,8 +373,9 @@ impl Execution {
             return;
         }
         let slots = &self.worker.node.slots;
+        let can_undo = self.can_undo_writes();
         let mut locked = self.locked_slot.take().expect("a slot is attached");
-        if self.effects.len() <= MAX_UNDONE_BYTES && locked.table.roll_back_unsealed() {
+        if can_undo && locked.table.roll_back_unsealed() {
             slots.finish_table_update(locked.slot, &mut locked.table);
         } else {
             slots.abandon(locked);

@@ -4,16 +4,20 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, Requirement};
+use tercet_commands::{
+    CommandError, CommandResult, CommandSpec, Handler, Requirement, resolve_command,
+};
 use tercet_data::{Residency, SlotTable};
 use tercet_log::Slot;
+use tercet_residency::FetchError;
+use tercet_resp::RequestParser;
 
 use super::Execution;
 use crate::node::Node;
-use crate::replication::read_time;
-use crate::residency::FetchError;
 
-const MAX_CONCURRENT_FETCHES: usize = 64;
+/// Of one command or transaction, and of the rest of its pipeline.
+const MAX_CONCURRENT_FETCHES: usize = 256;
+const MAX_PREFETCHED_BYTES: usize = 64 << 10;
 
 /// Calls `visit_missing` for what the command needs and `table` lacks. Returns whether the command
 /// uses a large key that is only partly loaded.
@@ -43,6 +47,36 @@ pub(super) fn check_requirements(
     uses_partial_key
 }
 
+/// Starts the fetches of the first requests of `input`, which wait behind a command for `slot`, so
+/// that a pipeline needs one round trip to storage. Returns the length of those requests.
+pub(crate) fn prefetch_requests(node: &Node, slot: Slot, input: &[u8]) -> usize {
+    let mut is_cold = false;
+    node.slots.try_inspect_table(slot, |table| is_cold = !table.is_fully_resident());
+    let input = &input[..input.len().min(MAX_PREFETCHED_BYTES)];
+    let (mut parser, mut length, mut fetch_count) = (RequestParser::default(), 0, 0);
+    while is_cold
+        && fetch_count < MAX_CONCURRENT_FETCHES
+        && let Ok(Some(request)) = parser.parse(&input[length..])
+    {
+        length += request.length;
+        let arguments = &request.arguments[..];
+        if arguments.len() > 1
+            && let Ok(spec) = resolve_command(arguments)
+            && let Ok(Some(slot)) = spec.get_slot(arguments)
+        {
+            node.slots.try_inspect_table(slot, |table| {
+                check_requirements(table, spec, arguments, |key, _| {
+                    fetch_count += 1;
+                    if fetch_count <= MAX_CONCURRENT_FETCHES {
+                        node.ownership.residency.prefetch_key(slot, key);
+                    }
+                });
+            });
+        }
+    }
+    length
+}
+
 /// For each key, the members that would suffice if it is large, or `None` for all of it.
 #[derive(Default)]
 pub(crate) struct MissingKeys(HashMap<Vec<u8>, Option<Vec<Bytes>>>);
@@ -69,7 +103,6 @@ impl MissingKeys {
     /// The caller must not hold the lock of `slot`.
     pub async fn fetch_all(self, node: &Node, slot: Slot) -> Result<(), FetchError> {
         let residency = &node.ownership.residency;
-        let _waiter = residency.shedder.admit_waiter(slot, read_time()).ok_or(FetchError::Shed)?;
         let mut fetches = stream::iter(self.0)
             .map(|(key, members)| residency.fetch_key(slot, key.into(), members))
             .buffer_unordered(MAX_CONCURRENT_FETCHES);
@@ -87,7 +120,7 @@ impl Execution {
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> CommandResult {
-        let (node, has_written) = (self.worker.node, self.has_written());
+        let (node, can_restart) = (self.worker.node, !self.has_written() || self.can_undo_writes());
         let locked = self.locked_slot.as_mut().expect("a slot is attached");
         let (slot, owned) = (locked.slot, &mut **locked);
         let mut missing_keys = MissingKeys::default();
@@ -96,21 +129,26 @@ impl Execution {
         if missing_keys.is_empty() {
             return Err(CommandError::NotResident);
         }
-        let is_partial = |key: &Vec<u8>| owned.table.get_residency(key) == Residency::Partial;
-        if !has_written && missing_keys.0.keys().any(is_partial) {
-            // Starting over is cheaper than locking the slot while a large key loads.
-            self.keys_for_restart = Some(Box::new(missing_keys));
-            return Err(CommandError::NotResident);
-        }
+        let (residency, table) = (&node.ownership.residency, &mut owned.table);
+        let start = std::time::Instant::now();
         node.running_scripts.begin_fetch(slot);
-        for (key, members) in missing_keys.0 {
-            let start = std::time::Instant::now();
-            let result =
-                node.ownership.residency.fetch_into(slot, &mut owned.table, &key, members).await;
-            self.fetch_time += start.elapsed();
-            node.slots.finish_table_update(slot, &mut owned.table);
-            result.map_err(|_| CommandError::NotResident)?;
-        }
-        Ok(())
+        let fetch_keys = async {
+            for (key, members) in missing_keys.0 {
+                if residency.fetch_into(slot, table, &key, members.as_deref()).await? {
+                    continue;
+                }
+                // Starting over is cheaper than locking the slot while a large key loads.
+                if can_restart {
+                    self.keys_for_restart = Some(Box::new(MissingKeys([(key, None)].into())));
+                    return Err(FetchError::Overloaded);
+                }
+                residency.load_into(slot, table, &key).await?;
+            }
+            Ok(())
+        };
+        let result = fetch_keys.await;
+        self.fetch_time += start.elapsed();
+        node.slots.finish_table_update(slot, &mut owned.table);
+        result.or(Err(CommandError::NotResident))
     }
 }

@@ -1,28 +1,38 @@
-//! Carries out the ownership state machine's decisions.
+//! Feeds the slot lifecycle, and carries out its decisions.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_cluster::ownership::{Ownership, OwnershipActions};
-use tercet_cluster::{ClientCommand, Topology};
+use futures_util::FutureExt;
+use tercet_cluster::Topology;
 use tercet_controller_client::ControllerClient;
-use tercet_log::message::{HandoffNotice, NoticeKind};
-use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange};
-use tokio::sync::mpsc;
+use tercet_data::SlotTable;
+use tercet_log::message::NoticeKind;
+use tercet_log::{Epoch, LogPosition, Slot, SlotRange};
+use tercet_residency::{Actions, Lifecycle, Outcome, TableOperation};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, interval, sleep, timeout_at};
 
-use super::claims::Claims;
-use super::preloads::Preloads;
+use super::Ownership;
+use super::operations::OperationQueue;
 use super::routing::ServedEpochs;
-use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog};
-use crate::residency::ResidencyManager;
+use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog, read_time};
+use crate::residency::{KeyDemand, ResidencyManager};
 use crate::slots::Slots;
 
 /// Writes that have not committed by then get an unknown outcome.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+enum OperationResult {
+    Done,
+    Removed(Option<Box<(SlotTable, LogPosition)>>),
+    /// The first step of a drain, of which the lifecycle does not know.
+    Held,
+}
 
 enum TaskResult {
     Drained(Vec<Arc<SlotLog>>),
@@ -31,43 +41,44 @@ enum TaskResult {
 }
 
 pub(super) struct Manager {
-    identity: (NodeId, Incarnation),
-    ownership: Ownership,
+    lifecycle: Lifecycle,
     controller: ControllerClient,
     replicator: Arc<Replicator>,
     residency: Arc<ResidencyManager>,
     served_epochs: Arc<ServedEpochs>,
     slots: Arc<Slots>,
+    /// The log of each slot's last claim.
+    logs: BTreeMap<Slot, Arc<SlotLog>>,
+    operations: OperationQueue<OperationResult>,
     tasks: JoinSet<TaskResult>,
-    claims: Claims,
-    preloads: Preloads,
-    served_logs: BTreeMap<Slot, Arc<SlotLog>>,
-    /// The last record of each drained slot whose table the front end still holds.
-    held_positions: BTreeMap<Slot, LogPosition>,
+    loads: JoinSet<Outcome>,
 }
 
 impl Manager {
-    pub fn new(shared: &super::Ownership, controller: ControllerClient, slots: Arc<Slots>) -> Self {
+    pub fn new(shared: &Ownership, controller: ControllerClient, slots: Arc<Slots>) -> Self {
+        let config = shared.residency.scheduler_config.clone();
         Self {
-            identity: (shared.node_id, shared.incarnation),
-            ownership: Ownership::new(shared.node_id, shared.incarnation),
+            lifecycle: Lifecycle::new(shared.node_id, shared.incarnation, config),
+            controller,
             replicator: shared.replicator.clone(),
             residency: shared.residency.clone(),
             served_epochs: shared.served_epochs.clone(),
-            tasks: JoinSet::new(),
-            claims: Claims::new(shared.residency.clone(), slots.clone()),
-            preloads: Preloads::new(shared.residency.clone(), slots.clone()),
-            controller,
             slots,
-            served_logs: BTreeMap::new(),
-            held_positions: BTreeMap::new(),
+            logs: BTreeMap::new(),
+            operations: OperationQueue::new(),
+            tasks: JoinSet::new(),
+            loads: JoinSet::new(),
         }
     }
 
-    pub async fn run(mut self, mut claim_events: mpsc::UnboundedReceiver<ClaimEvent>) {
+    pub async fn run(
+        mut self,
+        mut claim_events: mpsc::UnboundedReceiver<ClaimEvent>,
+        mut demands: mpsc::UnboundedReceiver<KeyDemand>,
+    ) {
         let mut topology = self.controller.watch_topology();
         topology.mark_changed();
-        let mut events = Vec::new();
+        let (mut events, mut status_timer) = (Vec::new(), interval(STATUS_INTERVAL));
         loop {
             tokio::select! {
                 _ = topology.changed() => {
@@ -78,154 +89,176 @@ impl Manager {
                     if events.iter().any(|event| matches!(event, ClaimEvent::Ready { .. })) {
                         self.replicator.renew_leases();
                     }
-                    for event in events.drain(..) {
-                        self.handle_claim_event(event).await;
+                    events.drain(..).for_each(|event| self.handle_claim_event(event));
+                }
+                Some(KeyDemand { slot, key, estimated_bytes, waiter }) = demands.recv() => {
+                    let waiter = Box::new(waiter);
+                    self.lifecycle.demand_key(read_time(), slot, key, estimated_bytes, waiter);
+                }
+                Some(outcome) = self.loads.join_next() => {
+                    self.lifecycle.handle_outcome(read_time(), outcome.expect("a panic aborts"));
+                }
+                Some(result) = self.tasks.join_next() => {
+                    self.handle_task_result(result.expect("a panic aborts"));
+                }
+                Some(()) = self.operations.wait_for_result() => {}
+                () = sleep(self.lifecycle.next_timeout().duration_since(read_time())) => {}
+                _ = status_timer.tick() => self.residency.publish_status(self.lifecycle.get_status()),
+            }
+            loop {
+                for (slot, result) in std::mem::take(&mut self.operations.results) {
+                    match result {
+                        OperationResult::Done => self.lifecycle.handle_operation_done(slot),
+                        OperationResult::Removed(table) => {
+                            self.lifecycle.handle_removed(slot, table.map(|table| *table));
+                        }
+                        OperationResult::Held => {}
                     }
                 }
-                Some((epoch, catch_up)) = self.claims.join_catch_up() => {
-                    self.claims.handle_caught_up(epoch, catch_up).await;
+                let memory = self.residency.memory.get_status();
+                let actions = self.lifecycle.take_actions(read_time(), memory);
+                self.execute_actions(actions);
+                if self.operations.results.is_empty() {
+                    break;
                 }
-                ranges = self.preloads.wait_for_batch() => {
-                    let (target, incarnation) = self.identity;
-                    let command = ClientCommand::HandoffReady { target, incarnation, ranges };
-                    self.controller.submit_command(command);
-                }
-                Some(result) = self.tasks.join_next() => match result.expect("a panic aborts") {
-                    TaskResult::Drained(logs) => self.handle_drained(&logs),
-                    TaskResult::Settled(log, Ok(())) => self.reload_slot(log).await,
-                    TaskResult::Settled(log, Err(_)) => self.ownership.handle_fenced(log.slot(), log.epoch()),
-                },
             }
-            self.claims.start_queued_reads();
-            self.serve_completed_claims().await;
-            let actions = self.ownership.take_actions();
-            self.execute_actions(actions).await;
         }
     }
 
     fn handle_topology(&mut self, topology: &Topology) {
-        let mut nodes = topology.get_lease_grantors(self.identity.0);
-        let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
-        let owned = placements.filter(|placement| placement.assigned_owner.node == self.identity.0);
-        nodes.extend(owned.filter_map(|placement| placement.get_learner()));
-        let get_address = |node| (node, topology.storage_nodes[&node].address.clone());
-        self.replicator.set_storage_nodes(&nodes.into_iter().map(get_address).collect());
-        self.ownership.handle_placements(topology.slots.clone());
+        self.lifecycle.handle_topology(topology, SlotRange::iter);
+        let nodes = self.lifecycle.collect_storage_nodes(topology);
+        let get_address = |&node| (node, topology.storage_nodes[&node].address.clone());
+        self.replicator.set_storage_nodes(&nodes.iter().map(get_address).collect());
+        self.residency.set_storage_nodes(nodes);
     }
 
-    fn find_served_log(&self, slot: Slot, epoch: Epoch) -> Option<Arc<SlotLog>> {
-        self.served_logs.get(&slot).filter(|log| log.epoch() == epoch).cloned()
-    }
-
-    async fn handle_claim_event(&mut self, event: ClaimEvent) {
+    fn handle_claim_event(&mut self, event: ClaimEvent) {
         match event {
             ClaimEvent::Recovered { slot, epoch, adopted } => {
-                let is_held = self.held_positions.remove(&slot) == Some(adopted);
-                self.claims.handle_recovered(slot, epoch, adopted, is_held).await;
+                self.lifecycle.handle_recovered(slot, epoch, adopted);
             }
-            ClaimEvent::Ready { slot, epoch } => self.claims.handle_ready(slot, epoch),
+            ClaimEvent::Ready { slot, epoch } => self.lifecycle.handle_ready(slot, epoch),
             ClaimEvent::Abandoned { slot, epoch } => {
-                if let Some(log) = self.find_served_log(slot, epoch) {
+                if let Some(log) = self.logs.get(&slot).filter(|log| log.epoch() == epoch).cloned()
+                {
                     self.tasks.spawn(async {
                         let result = wait_for_last_commit(&log).await;
                         TaskResult::Settled(log, result)
                     });
                 }
             }
-            ClaimEvent::Fenced { slot, epoch } => self.ownership.handle_fenced(slot, epoch),
-            ClaimEvent::Notice(HandoffNotice { slots, epoch, kind }) => {
-                tracing::debug!(%slots, %epoch, ?kind, "received a handoff notice");
-                match kind {
-                    NoticeKind::Released => self.ownership.handle_released(slots, epoch),
-                    NoticeKind::Serving => {
-                        slots.iter().for_each(|slot| self.served_epochs.record_epoch(slot, epoch));
-                        self.ownership.handle_target_serving(slots, epoch);
-                    }
+            ClaimEvent::Fenced { slot, epoch } => self.lifecycle.handle_fenced(slot, epoch),
+            ClaimEvent::Notice(notice) => {
+                tracing::debug!(?notice, "received a handoff notice");
+                if notice.kind == NoticeKind::Serving {
+                    self.served_epochs.record_epoch(notice.slots, notice.epoch);
                 }
+                self.lifecycle.handle_notice(notice);
             }
         }
     }
 
-    fn handle_drained(&mut self, logs: &[Arc<SlotLog>]) {
-        for log in logs {
-            let position = LogPosition { epoch: log.epoch(), lsn: log.last_lsn() };
-            self.held_positions.insert(log.slot(), position);
-            self.ownership.handle_drained(log.slot(), log.epoch());
+    fn handle_task_result(&mut self, result: TaskResult) {
+        match result {
+            TaskResult::Drained(logs) => {
+                for log in logs {
+                    let position = LogPosition { epoch: log.epoch(), lsn: log.last_lsn() };
+                    self.lifecycle.handle_drained(log.slot(), position);
+                }
+            }
+            TaskResult::Settled(log, Ok(())) => {
+                self.lifecycle.handle_abandoned(log.slot(), log.epoch());
+            }
+            TaskResult::Settled(log, Err(_)) => {
+                self.lifecycle.handle_fenced(log.slot(), log.epoch())
+            }
         }
     }
 
-    /// The log holds exactly what clients were told, so the slot continues in the same epoch.
-    async fn reload_slot(&mut self, log: Arc<SlotLog>) {
-        let slot = log.slot();
-        if self.find_served_log(slot, log.epoch()).is_some() {
-            let table = self.residency.create_table(log.last_lsn());
-            self.residency.install_table(Some(table), log.clone()).await;
-            self.slots.serve(&log).await;
-            self.residency.load_in_background(&[slot]);
+    fn execute_actions(&mut self, actions: Actions) {
+        if !actions.releases.is_empty() {
+            self.replicator.release(&actions.releases);
         }
-    }
-
-    async fn serve_completed_claims(&mut self) {
-        for log in self.claims.take_completed_logs() {
-            self.slots.serve(&log).await;
-            self.served_epochs.record_epoch(log.slot(), log.epoch());
-            self.ownership.handle_serving(log.slot(), log.epoch());
-            self.served_logs.insert(log.slot(), log);
-        }
-    }
-
-    async fn execute_actions(&mut self, actions: OwnershipActions) {
-        self.replicator.release(&actions.releases);
         for (range, epoch) in actions.releases {
             tracing::warn!(slots = %range, %epoch, "lost slots to a later epoch");
-            self.served_logs.extract_if(range.iter(), |_, _| true).for_each(drop);
-            range.iter().for_each(|slot| self.claims.remove_claim(slot));
         }
-        for slot in actions.discards {
-            self.held_positions.remove(&slot);
-            self.residency.discard_slot(slot).await;
+        for (slot, operation) in actions.operations {
+            self.start_operation(slot, operation);
         }
         for (range, epoch) in actions.drains {
-            let logs = self.served_logs.extract_if(range.iter(), |_, _| true).map(|entry| entry.1);
-            let (slots, replicator) = (self.slots.clone(), self.replicator.clone());
-            self.tasks.spawn(drain_slots(slots, replicator, (range, epoch), logs.collect()));
-        }
-        actions.cancelled_preloads.into_iter().for_each(|slot| self.preloads.cancel_preload(slot));
-        for (range, (_, preload)) in actions.preloads {
-            self.preloads.start_preload(range, preload);
+            self.start_drain(range, epoch);
         }
         for claim in &actions.claims {
             tracing::info!(slots = %claim.slots, epoch = %claim.epoch, "claiming slots");
-            for log in self.replicator.claim(claim) {
-                let preloaded = self.preloads.take_slot(log.slot());
-                self.claims.add_claim(claim, log, preloaded);
-            }
+            self.logs.extend(claim.slots.iter().zip(self.replicator.claim(claim)));
         }
         self.replicator.promote_learners(&actions.promotions);
+        for (range, epoch) in actions.served_slots {
+            tracing::info!(slots = %range, %epoch, "serving slots");
+            self.served_epochs.record_epoch(range, epoch);
+        }
         actions.notices.iter().for_each(|notice| self.replicator.send_notice(notice));
         actions.commands.into_iter().for_each(|command| self.controller.submit_command(command));
+        for load in actions.loads {
+            self.residency.spawn_load(load, &mut self.loads);
+        }
+        if !actions.garbage.is_empty() {
+            self.slots.drop_in_background(actions.garbage);
+        }
+    }
+
+    fn start_operation(&mut self, slot: Slot, operation: TableOperation) {
+        let (slots, residency) = (self.slots.clone(), self.residency.clone());
+        let log = self.logs[&slot].clone();
+        let run = async move {
+            match operation {
+                TableOperation::Install(table) => {
+                    assert!(log.commit_lsn() > 0, "slot {slot} would be loaded with min_lsn 0");
+                    residency.set_log(slot, Some(log.clone()));
+                    slots.install(slot, table.map(|table| *table), log).await;
+                }
+                TableOperation::Serve => slots.serve(&log).await,
+                TableOperation::Remove => {
+                    let table = slots.remove(slot).await;
+                    residency.set_log(slot, None);
+                    return OperationResult::Removed(table.map(Box::new));
+                }
+            }
+            OperationResult::Done
+        };
+        self.operations.push(slot, run.boxed());
+    }
+
+    fn start_drain(&mut self, range: SlotRange, epoch: Epoch) {
+        let mut holds = Vec::new();
+        for slot in range.iter() {
+            let (slots, (sender, receiver)) = (self.slots.clone(), oneshot::channel::<()>());
+            let hold = async move {
+                slots.hold(slot).await;
+                drop(sender);
+                OperationResult::Held
+            };
+            self.operations.push(slot, hold.boxed());
+            holds.push(receiver);
+        }
+        let logs = Vec::from_iter(self.logs.range(range.iter()).map(|(_, log)| log.clone()));
+        let (replicator, start_time) = (self.replicator.clone(), Instant::now());
+        self.tasks.spawn(tokio::task::unconstrained(async move {
+            for hold in holds {
+                _ = hold.await;
+            }
+            let deadline = Instant::now() + DRAIN_TIMEOUT;
+            for log in &logs {
+                _ = timeout_at(deadline, wait_for_last_commit(log)).await;
+            }
+            replicator.release(&[(range, epoch)]);
+            tracing::info!(slots = %range, %epoch, drain_time = ?start_time.elapsed(), "released slots");
+            TaskResult::Drained(logs)
+        }));
     }
 }
 
 async fn wait_for_last_commit(log: &SlotLog) -> Result<(), CommitError> {
     poll_fn(|context| log.poll_commit(log.last_lsn(), context.waker())).await
-}
-
-async fn drain_slots(
-    slots: Arc<Slots>,
-    replicator: Arc<Replicator>,
-    (range, epoch): (SlotRange, Epoch),
-    logs: Vec<Arc<SlotLog>>,
-) -> TaskResult {
-    let start_time = Instant::now();
-    for slot in range.iter() {
-        slots.hold(slot).await;
-    }
-    let deadline = Instant::now() + DRAIN_TIMEOUT;
-    for log in &logs {
-        _ = timeout_at(deadline, wait_for_last_commit(log)).await;
-    }
-    replicator.release(&[(range, epoch)]);
-    tracing::info!(slots = %range, %epoch, drain_time = ?start_time.elapsed(), "released slots");
-    TaskResult::Drained(logs)
 }

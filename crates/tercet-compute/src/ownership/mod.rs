@@ -1,8 +1,7 @@
 //! Claims and hands off slots.
 
-mod claims;
 mod manager;
-mod preloads;
+mod operations;
 mod report;
 mod routing;
 mod shutdown;
@@ -32,7 +31,7 @@ use crate::residency::ResidencyManager;
 use crate::slots::Slots;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// Longer than a script may run, and short enough for a takeover within 10 s (P5).
+/// Short enough for a takeover within 10 s (P5).
 const EVENT_LOOP_TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -46,11 +45,11 @@ pub struct OwnershipConfig {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub max_memory: Option<ByteSize>,
 
-    /// Most bytes per second that loading reads from storage; it slows further while commits are slow
+    /// Most bytes per second that loading reads from storage; it slows further while it delays commits or fetches
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
     pub max_load_rate: ByteSize,
 
-    /// Number of low-priority threads that load slots [default: one per core, at most 8]
+    /// Number of threads that load slots [default: one per two cores, at most 4]
     #[arg(long, value_name = "COUNT")]
     pub loader_threads: Option<NonZeroUsize>,
 }
@@ -106,10 +105,10 @@ pub async fn start(
     let (replicator, claim_events) =
         Replicator::start(network.clone(), identity, config, &event_loops)?;
     let is_saturated = Arc::new(AtomicBool::new(false));
+    let clients = (network, controller.clone());
+    let (residency, demands) =
+        ResidencyManager::start(config, clients, slots.clone(), &event_loops, registry)?;
     tokio::spawn(watch_event_loops(event_loops, replicator.clone(), is_saturated.clone()));
-
-    let residency =
-        ResidencyManager::start(config, network, controller.clone(), slots.clone(), registry)?;
     let ownership = Ownership {
         node_id,
         incarnation,
@@ -118,7 +117,7 @@ pub async fn start(
         served_epochs: Arc::default(),
     };
     let manager = Manager::new(&ownership, controller.clone(), slots.clone());
-    tokio::spawn(manager.run(claim_events));
+    tokio::spawn(manager.run(claim_events, demands));
     tokio::spawn(shutdown::drain_on_signal(
         signal(SignalKind::terminate())?,
         controller.clone(),

@@ -70,12 +70,13 @@ impl Reporter {
             slots.retain(|load| load.operations_per_second > 0 || load.memory_bytes > 0);
 
             latencies.iter().for_each(|latency| commit_duration.observe(latency.as_secs_f64()));
+            let load_status = self.residency.get_status();
             self.controller.send_compute_report(ComputeReport {
                 thread_count: self.thread_count,
                 used_memory_bytes: self.residency.memory.used_bytes(),
                 max_memory_bytes: self.residency.memory.limit_bytes(),
-                partly_resident_slot_count: self.residency.count_loading_slots(),
-                cold_large_key_count: 0,
+                partly_resident_slot_count: load_status.loading_slot_count,
+                cold_large_key_count: load_status.cold_large_key_count,
                 is_out_of_memory: self.residency.memory.is_exhausted(),
                 slots,
                 zone_round_trips: self.collect_zone_round_trips(),
@@ -100,7 +101,7 @@ impl Reporter {
             let mut sample = self.replicator.take_commit_latencies();
             sample.sort_unstable();
             let latency = sample.get(sample.len() * 9 / 10).copied();
-            self.residency.adapt_to_latency(latency, &self.replicator.collect_round_trips());
+            self.residency.adapt_to_latency(latency, self.replicator.collect_round_trips());
             latencies.append(&mut sample);
             if round_trips.add_sample(&self.collect_zone_round_trips()) {
                 break;

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tercet_cluster::{Owner, Placement};
-use tercet_log::{Epoch, SLOT_COUNT, Slot};
+use tercet_log::{Epoch, SLOT_COUNT, Slot, SlotRange};
 
 /// By slot, the last epoch that this node or its handoff target has served. Both know that before
 /// the controller advertises it, which takes a Raft commit.
@@ -17,8 +17,10 @@ impl Default for ServedEpochs {
 }
 
 impl ServedEpochs {
-    pub(super) fn record_epoch(&self, slot: Slot, epoch: Epoch) {
-        self.0[usize::from(slot)].fetch_max(epoch.0, Relaxed);
+    pub(super) fn record_epoch(&self, slots: SlotRange, epoch: Epoch) {
+        for slot in slots.iter() {
+            self.0[usize::from(slot)].fetch_max(epoch.0, Relaxed);
+        }
     }
 
     /// The owner that MOVED and CLUSTER SLOTS name for `slot`.

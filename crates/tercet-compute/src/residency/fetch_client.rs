@@ -1,194 +1,197 @@
-//! Small fetches: pipelined on one connection per storage node, and hedged across replicas.
+//! Each thread's own connections for fetches, so that a fetch wakes no other thread.
+//!
+//! The link tasks run when the event loop ends its round, so one write carries all of its fetches.
 
-use std::collections::HashMap;
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
-use tercet_log::message::{
-    ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
-};
-use tercet_log::{HashRange, NodeId, Slot};
+use tercet_log::message::{ReadOperation, ReadRequest};
+use tercet_log::{NodeId, Slot, Time};
 use tercet_net::{Connection, Service};
-use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tercet_residency::{FetchError, Fetched, Fetcher, FetcherOutput};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::{sleep, timeout};
 
-use super::LARGE_KEY_BYTES;
 use super::reader::StorageReader;
+use crate::replication::read_time;
 
-/// Timers round up to the next millisecond, so the second replica is asked after 1 to 2 ms.
-const HEDGE_DELAY: Duration = Duration::from_millis(1);
-/// How long a replica that lost to a hedged request is asked last.
-const DEMOTION_DURATION: Duration = Duration::from_millis(100);
-const MAX_PENDING_FETCHES: usize = 4096;
-/// With this many requests unanswered, later ones are gathered into one packet. They then share
-/// the wake-ups on both nodes, which are most of a fetch's cost.
-const MIN_PENDING_FOR_BATCHING: usize = 4;
-const BATCH_DELAY_PER_PENDING_FETCH: Duration = Duration::from_micros(50);
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(3);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval at which round trips are measured.
+const DISTANCE_LIFETIME: Duration = Duration::from_millis(100);
 
-pub(super) enum Fetched {
-    Effects(Vec<Bytes>),
-    Large { estimated_bytes: u64 },
-}
+type FetchResult = Result<Fetched, FetchError>;
 
-type Reply = oneshot::Sender<Fetched>;
-
+#[derive(Default)]
 struct Link {
-    requests: mpsc::Sender<(ReadOperation, Reply)>,
-    demoted_until: Instant,
+    requests: RefCell<Vec<ReadRequest>>,
+    has_requests: Notify,
+    is_stuck: Notify,
 }
 
 pub(super) struct FetchClient {
-    reader: StorageReader,
-    runtime: Handle,
-    links: Mutex<HashMap<NodeId, Link>>,
-    /// A moving average. Hedging waits for a multiple of it, so that overload is not tripled.
-    mean_latency: Mutex<Duration>,
+    reader: Arc<StorageReader>,
+    fetcher: RefCell<Fetcher<oneshot::Sender<FetchResult>>>,
+    links: RefCell<BTreeMap<NodeId, Rc<Link>>>,
+    distance_time: Cell<Time>,
+    /// When the timer task will next wake up by itself.
+    timer_deadline: Cell<Option<Time>>,
+    has_earlier_deadline: Notify,
 }
 
 impl FetchClient {
-    pub fn new(reader: StorageReader, runtime: Handle) -> Self {
-        Self { reader, runtime, links: Mutex::default(), mean_latency: Mutex::default() }
-    }
-
-    /// Spares the first fetches of `slots`, which share their replicas, a handshake and reads of
-    /// index blocks. The third replica is rarely asked, so it reads none.
-    pub fn prepare_fetches(&self, slots: &[Slot]) {
-        let links = self.reader.rank_replicas(slots[0]).map(|node| self.get_link(node));
-        for link in &links[..2] {
-            let (reply, response) = oneshot::channel();
-            _ = link.try_send((ReadOperation::PrepareFetches { slots: slots.to_vec() }, reply));
-            // A request without a waiter counts as cancelled.
-            self.runtime.spawn(response);
-        }
-    }
-
-    /// Returns `None` if every replica refuses. It waits for a silent one, so it needs a timeout.
-    pub async fn fetch(
-        &self,
-        target: ReadTarget,
-        key: &Bytes,
-        member_range: HashRange,
-    ) -> Option<Fetched> {
-        let start = Instant::now();
-        let mut replicas = self.reader.rank_replicas(target.slot);
-        replicas.sort_by_cached_key(|node| {
-            self.links.lock().get(node).is_some_and(|link| link.demoted_until > start)
-        });
-        let hedge_delay = HEDGE_DELAY.max(*self.mean_latency.lock() * 3);
-        let max_key_bytes = Some(LARGE_KEY_BYTES);
-        let mut untried = replicas.iter().copied();
-        let mut attempts = FuturesUnordered::new();
-        loop {
-            attempts.extend(untried.next().map(|node| async move {
-                let operation =
-                    ReadOperation::Fetch { target, key: key.clone(), member_range, max_key_bytes };
-                Some((node, self.send_request(node, operation).await?))
+    /// Returns the calling thread's client, which stays connected to `storage_nodes`.
+    pub fn get_current(
+        reader: &Arc<StorageReader>,
+        storage_nodes: &watch::Sender<BTreeSet<NodeId>>,
+    ) -> &'static Self {
+        thread_local!(static CLIENT: OnceCell<&'static FetchClient> = const { OnceCell::new() });
+        let create_client = || {
+            let client: &Self = Box::leak(Box::new(Self {
+                reader: reader.clone(),
+                fetcher: RefCell::default(),
+                links: RefCell::default(),
+                distance_time: Cell::default(),
+                timer_deadline: Cell::default(),
+                has_earlier_deadline: Notify::new(),
             }));
-            match timeout(hedge_delay, attempts.next()).await {
-                Ok(Some(Some((winner, fetched)))) => {
-                    self.record_result(&replicas, winner, start);
-                    return Some(fetched);
-                }
-                Ok(None) => return None,
-                Ok(Some(None)) | Err(_) => {}
-            }
-        }
+            spawn_local(client.maintain_links(storage_nodes.subscribe()));
+            spawn_local(client.run_timer());
+            client
+        };
+        CLIENT.with(|client| *client.get_or_init(create_client))
     }
 
-    fn record_result(&self, replicas: &[NodeId], winner: NodeId, start: Instant) {
-        for &loser in replicas.iter().take_while(|&&node| node != winner) {
-            self.links
-                .lock()
-                .entry(loser)
-                .and_modify(|link| link.demoted_until = start + DEMOTION_DURATION);
-        }
-        let mut mean_latency = self.mean_latency.lock();
-        *mean_latency = (*mean_latency * 15 + start.elapsed()) / 16;
-    }
-
-    async fn send_request(&self, node: NodeId, operation: ReadOperation) -> Option<Fetched> {
-        let (reply, response) = oneshot::channel();
-        self.get_link(node).send((operation, reply)).await.ok()?;
-        response.await.ok()
-    }
-
-    fn get_link(&self, node: NodeId) -> mpsc::Sender<(ReadOperation, Reply)> {
-        let mut links = self.links.lock();
-        if let Some(link) = links.get(&node).filter(|link| !link.requests.is_closed()) {
-            return link.requests.clone();
-        }
-        let (requests, receiver) = mpsc::channel(MAX_PENDING_FETCHES);
-        self.runtime.spawn(run_connection(self.reader.clone(), node, receiver));
-        links.insert(node, Link { requests: requests.clone(), demoted_until: Instant::now() });
-        requests
-    }
-}
-
-/// Dropping a reply sender tells its requester that this replica cannot answer.
-async fn run_connection(
-    reader: StorageReader,
-    storage_node: NodeId,
-    mut requests: mpsc::Receiver<(ReadOperation, Reply)>,
-) -> io::Result<()> {
-    let Connection { mut sender, mut receiver } =
-        reader.connect(storage_node, Service::UrgentRead).await?;
-    let pending = Mutex::new(HashMap::<u64, (Reply, Vec<Bytes>)>::new());
-    let send_requests = async {
-        let (mut batch, mut request_id) = (Vec::new(), 0);
-        while requests.recv_many(&mut batch, MAX_PENDING_FETCHES).await > 0 {
-            for (operation, reply) in batch.drain(..) {
-                let mut pending = pending.lock();
-                if pending.len() < MAX_PENDING_FETCHES && !reply.is_closed() {
-                    request_id += 1;
-                    pending.insert(request_id, (reply, Vec::new()));
-                    sender.enqueue(&ReadRequest {
-                        request_id,
-                        storage_node,
-                        class: ReadClass::Demand,
-                        operation,
-                    })?;
+    pub fn start_fetch(
+        &self,
+        slot: Slot,
+        operation: ReadOperation,
+    ) -> oneshot::Receiver<FetchResult> {
+        let (now, topology) = (read_time(), self.reader.controller.get_topology());
+        let replicas = topology.slots.get(slot).expect("slots are read after bootstrap").replicas;
+        let (sender, receiver) = oneshot::channel();
+        self.update_fetcher(|fetcher| {
+            if now > self.distance_time.get() + DISTANCE_LIFETIME {
+                self.distance_time.set(now);
+                for &node in self.links.borrow().keys() {
+                    fetcher.set_distance(node, self.reader.get_distance(&topology, node));
                 }
             }
-            sender.flush().await?;
-            let pending_count = pending.lock().len();
-            if pending_count >= MIN_PENDING_FOR_BATCHING {
-                let delay = BATCH_DELAY_PER_PENDING_FETCH * pending_count as u32;
-                sleep(delay.min(MAX_BATCH_DELAY)).await;
+            fetcher.start_fetch(now, replicas, operation, sender);
+        });
+        receiver
+    }
+
+    fn update_fetcher<R>(
+        &self,
+        update: impl FnOnce(&mut Fetcher<oneshot::Sender<FetchResult>>) -> R,
+    ) -> R {
+        let (mut fetcher, links) = (self.fetcher.borrow_mut(), self.links.borrow());
+        let result = update(&mut fetcher);
+        while let Some(output) = fetcher.poll_output() {
+            match output {
+                FetcherOutput::Complete(sender, result) => _ = sender.send(result),
+                FetcherOutput::Send(request) => {
+                    if let Some(link) = links.get(&request.storage_node) {
+                        link.requests.borrow_mut().push(request);
+                        link.has_requests.notify_one();
+                    }
+                }
+                FetcherOutput::Disconnect(node) => {
+                    links.get(&node).inspect(|link| link.is_stuck.notify_one());
+                }
             }
         }
-        Ok(())
-    };
-    let receive_responses = async {
+        if let Some(deadline) = fetcher.next_timeout()
+            && self.timer_deadline.get().is_none_or(|pending| deadline < pending)
+        {
+            self.timer_deadline.set(Some(deadline));
+            self.has_earlier_deadline.notify_one();
+        }
+        result
+    }
+
+    async fn run_timer(&self) {
         loop {
-            let response = receiver.receive().await?;
-            handle_response(&mut pending.lock(), response);
-        }
-    };
-    tokio::select! {
-        result = send_requests => result,
-        result = receive_responses => result,
-    }
-}
-
-fn handle_response(pending: &mut HashMap<u64, (Reply, Vec<Bytes>)>, response: ReadResponse) {
-    let Some((reply, mut chunks)) = pending.remove(&response.request_id) else { return };
-    for item in response.items {
-        match item {
-            ReadItem::Effects { effects, .. } => chunks.push(effects),
-            ReadItem::LargeKey { estimated_bytes, .. } => {
-                return drop(reply.send(Fetched::Large { estimated_bytes }));
+            let change = self.has_earlier_deadline.notified();
+            let Some(deadline) = self.timer_deadline.get() else {
+                change.await;
+                continue;
+            };
+            if timeout(deadline.duration_since(read_time()), change).await.is_err() {
+                // Responses that have arrived meanwhile need no hedge.
+                tokio::task::yield_now().await;
+                self.timer_deadline.set(None);
+                self.update_fetcher(|fetcher| fetcher.handle_timeout(read_time()));
             }
-            ReadItem::SnapshotEnd { .. } => return drop(reply.send(Fetched::Effects(chunks))),
-            _ => return,
         }
     }
-    if !response.is_last {
-        pending.insert(response.request_id, (reply, chunks));
+
+    async fn maintain_links(&'static self, mut storage_nodes: watch::Receiver<BTreeSet<NodeId>>) {
+        let mut tasks = BTreeMap::<NodeId, JoinHandle<()>>::new();
+        loop {
+            let nodes = storage_nodes.borrow_and_update().clone();
+            for (node, task) in tasks.extract_if(.., |node, _| !nodes.contains(node)) {
+                task.abort();
+                self.remove_link(node);
+            }
+            for node in nodes {
+                tasks.entry(node).or_insert_with(|| spawn_local(self.run_link(node)));
+            }
+            storage_nodes.changed().await.expect("the sender lives until the process exits");
+        }
+    }
+
+    async fn run_link(&self, node: NodeId) {
+        loop {
+            if let Ok(connection) = self.reader.connect(node, Service::UrgentRead).await {
+                let error = self.run_connection(node, connection).await;
+                tracing::debug!(storage_node = %node, %error, "a fetch connection ended");
+                self.remove_link(node);
+            }
+            sleep(RECONNECT_INTERVAL).await;
+        }
+    }
+
+    fn remove_link(&self, node: NodeId) {
+        self.links.borrow_mut().remove(&node);
+        self.update_fetcher(|fetcher| fetcher.handle_disconnected(read_time(), node));
+    }
+
+    async fn run_connection(&self, node: NodeId, connection: Connection) -> io::Error {
+        let (Connection { mut sender, mut receiver }, link) = (connection, Rc::<Link>::default());
+        self.links.borrow_mut().insert(node, link.clone());
+        let distance = self.reader.get_distance(&self.reader.controller.get_topology(), node);
+        self.update_fetcher(|fetcher| fetcher.handle_connected(node, distance));
+        let send_requests = async {
+            loop {
+                link.has_requests.notified().await;
+                link.requests.borrow_mut().drain(..).try_for_each(|next| sender.enqueue(&next))?;
+                sender.flush().await?;
+            }
+        };
+        let receive_responses = async {
+            loop {
+                let mut response = Some(receiver.receive().await?);
+                let now = read_time();
+                self.update_fetcher(|fetcher| {
+                    while let Some(next) = response {
+                        fetcher.handle_response(now, node, next);
+                        response = receiver.receive_buffered()?;
+                    }
+                    io::Result::Ok(())
+                })?;
+            }
+        };
+        let Err::<std::convert::Infallible, _>(error) = tokio::select! {
+            result = send_requests => result,
+            result = receive_responses => result,
+            () = link.is_stuck.notified() => Err(io::ErrorKind::TimedOut.into()),
+        };
+        error
     }
 }

@@ -6,67 +6,44 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use tercet_cluster::Placement;
-use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, SlotTable, hash_member};
+use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, Residency, SlotTable, hash_member};
+use tercet_log::message::ReadOperation;
 use tercet_log::{HashRange, Slot};
-use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tercet_residency::{FetchError, Fetched, Host, acquire_ticket, read_whole_key};
+use tokio::sync::{oneshot, watch};
+use tokio::task::{JoinSet, spawn_blocking, spawn_local};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::ResidencyManager;
-use super::fetch_client::Fetched;
-use crate::replication::read_time;
+use super::{KeyDemand, LARGE_KEY_BYTES, ResidencyManager};
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_DELAY: Duration = Duration::from_millis(2);
-/// A parked command delays every later reply on its connection, so it waits for a large key only
-/// this long after the load began, and only if the key is expected to load in that time.
-const LARGE_KEY_WAIT: Duration = Duration::from_millis(150);
-const MAX_AWAITED_KEY_BYTES: u64 = 16 << 20;
+/// A parked command delays every later reply on its connection, so it waits for a large key only if
+/// that is expected to load in this time.
+const MAX_EXPECTED_LOAD_TIME: Duration = Duration::from_millis(150);
+/// What one stream reads and builds, in bytes per second.
+const EXPECTED_LOAD_RATE: u64 = 100_000_000;
+const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_FETCHED_MEMBERS: usize = 1024;
-/// Commands that may wait for members of one loading key; others need the whole key. A member
-/// costs a disk read per section, so a busy key would otherwise saturate the disks.
-const MAX_MEMBER_WAITERS: usize = 8;
-/// A script that has written waits even for a large key: giving up reloads the slot, which would
-/// restart that key's load.
-const SCRIPT_FETCH_TIMEOUT: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FetchError {
-    /// No replica supplied the key in time.
-    Unavailable,
-    /// The key is large and is still loading.
-    Loading,
-    /// Too many commands are waiting for fetches.
-    Shed,
-}
+/// Building a larger key would hold up the event loop.
+const MAX_INLINE_BUILD_BYTES: usize = 64 << 10;
+const SCRIPT_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const SCRIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub(super) enum Progress {
     Started,
-    Large { ticket: FetchTicket, wait_deadline: Instant, member_permits: Arc<Semaphore> },
+    Large { ticket: FetchTicket, estimated_bytes: u64 },
     Finished(Result<(), FetchError>),
 }
 
-pub(super) type PendingFetches = HashMap<(Slot, Bytes), watch::Receiver<Progress>>;
+pub(super) type PendingFetches =
+    HashMap<(Slot, Bytes), watch::Receiver<Progress>, ahash::RandomState>;
 
 enum FetchedKey {
     Small(LoadedKey),
     Large { estimated_bytes: u64 },
 }
 
-fn acquire_ticket(table: &mut SlotTable, key: &[u8]) -> Option<FetchTicket> {
-    table.get_fetch_ticket(key).cloned().or_else(|| table.begin_fetch(key))
-}
-
 impl ResidencyManager {
-    /// Lets other slots take precedence over `slot` for a while, unless its move was planned.
-    pub(crate) fn expect_backlog(&self, slot: Slot) {
-        let topology = self.reader.controller.get_topology();
-        if !topology.slots.get(slot).is_some_and(Placement::is_change_planned) {
-            self.shedder.record_takeover(slot, read_time());
-        }
-    }
-
     /// Makes `key` resident, or only `members` of it if it is large. After `Ok` the caller checks
     /// again, because the key may have been evicted or the slot lost.
     pub async fn fetch_key(
@@ -75,208 +52,220 @@ impl ResidencyManager {
         key: Bytes,
         members: Option<Vec<Bytes>>,
     ) -> Result<(), FetchError> {
-        let mut receiver = self.join_fetch(slot, key.clone());
-        loop {
-            let progress = receiver.borrow_and_update().clone();
-            match progress {
-                Progress::Finished(result) => return result,
-                Progress::Started => _ = receiver.changed().await,
-                Progress::Large { ticket, wait_deadline, member_permits } => {
-                    if let Some(members) = &members
-                        && (1..=MAX_FETCHED_MEMBERS).contains(&members.len())
-                        && let Ok(_permit) = member_permits.try_acquire()
-                    {
-                        let fetches = members
-                            .iter()
-                            .map(|member| self.fetch_member(slot, &key, &ticket, member));
-                        return try_join_all(fetches).await.map(drop);
-                    }
-                    if Instant::now() >= wait_deadline {
-                        return Err(FetchError::Loading);
-                    }
-                    _ = timeout_at(wait_deadline, receiver.changed()).await;
-                }
+        let mut receiver = self.join_fetch(slot, key);
+        let result = receiver.wait_for(|progress| !matches!(progress, Progress::Started)).await;
+        let result = match result.map(|progress| progress.clone()).expect("a panic aborts") {
+            Progress::Large { ticket, estimated_bytes } => {
+                let wait =
+                    self.wait_for_large_key(slot, ticket, estimated_bytes, members, receiver);
+                Box::pin(wait).await
             }
-        }
+            Progress::Finished(result) => result,
+            Progress::Started => unreachable!("the fetch has advanced"),
+        };
+        // The slot's next admission then redirects or holds the command.
+        if result == Err(FetchError::Fenced) { Ok(()) } else { result }
     }
 
-    /// [`Self::fetch_key`] for a script, which holds the slot's lock.
+    async fn wait_for_large_key(
+        &self,
+        slot: Slot,
+        ticket: FetchTicket,
+        estimated_bytes: u64,
+        members: Option<Vec<Bytes>>,
+        mut receiver: watch::Receiver<Progress>,
+    ) -> Result<(), FetchError> {
+        if let Some(fragments) = self.fetch_members(slot, &ticket, members.as_deref()).await? {
+            let install = |table: &mut SlotTable| {
+                !table.is_ticket_valid(&ticket) || install_members(table, &ticket, &fragments)
+            };
+            if self.slots.with_table(slot, install).await != Some(false) {
+                return Ok(());
+            }
+        }
+        let rate = EXPECTED_LOAD_RATE.min(self.max_load_rate) as f64;
+        if estimated_bytes as f64 / rate > MAX_EXPECTED_LOAD_TIME.as_secs_f64() {
+            return Err(FetchError::Overloaded);
+        }
+        let end = receiver.wait_for(|progress| matches!(progress, Progress::Finished(_)));
+        timeout(LOAD_TIMEOUT, end).await.map(drop).or(Err(FetchError::Unavailable))
+    }
+
+    /// [`Self::fetch_key`] for a script, which holds the slot's lock. Returns false, and starts its
+    /// load, if the key is large and is needed whole.
     pub async fn fetch_into(
         self: &Arc<Self>,
         slot: Slot,
         table: &mut SlotTable,
         key: &[u8],
-        members: Option<Vec<Bytes>>,
-    ) -> Result<(), FetchError> {
-        let Some(ticket) = acquire_ticket(table, key) else { return Ok(()) };
+        members: Option<&[Bytes]>,
+    ) -> Result<bool, FetchError> {
+        let Some(ticket) = acquire_ticket(table, key) else { return Ok(true) };
         let key = Bytes::copy_from_slice(key);
-        let loaded = match self.fetch_with_retries(slot, &key, HashRange::ALL).await? {
-            FetchedKey::Small(loaded) => loaded,
-            FetchedKey::Large { estimated_bytes } => {
-                if let Some(members) = members
-                    && self.fetch_members_into(slot, table, &ticket, &members).await
-                {
-                    self.join_fetch(slot, key);
-                    return Ok(());
-                }
-                tokio::select! {
-                    result = self.load_large_key(slot, &key, estimated_bytes) => result?,
-                    () = self.wait_for_ownership_change(slot) => return Err(FetchError::Loading),
-                    () = sleep(SCRIPT_FETCH_TIMEOUT) => return Err(FetchError::Loading),
-                }
-            }
-        };
-        table.install_key(&ticket, loaded);
-        Ok(())
-    }
-
-    /// Returns false if the key must be loaded whole, as a string, list or stream must.
-    async fn fetch_members_into(
-        &self,
-        slot: Slot,
-        table: &mut SlotTable,
-        ticket: &FetchTicket,
-        members: &[Bytes],
-    ) -> bool {
-        let key = Bytes::copy_from_slice(ticket.key());
-        for member in members {
-            let fragment = self.fetch_fragment(slot, &key, ticket, member).await;
-            if !fragment.is_ok_and(|fragment| table.install_member(ticket, member, &fragment)) {
-                return false;
-            }
+        if table.get_residency(&key) != Residency::Partial
+            && let FetchedKey::Small(loaded) = self.read_key(slot, &key, HashRange::ALL).await?
+        {
+            table.install_key(&ticket, loaded);
+            return Ok(true);
         }
-        true
+        self.join_fetch(slot, key);
+        let fragments = self.fetch_members(slot, &ticket, members).await?;
+        Ok(fragments.is_some_and(|fragments| install_members(table, &ticket, &fragments)))
     }
 
-    /// An ownership change needs the lock that the script holds.
-    async fn wait_for_ownership_change(&self, slot: Slot) {
-        while !self.slots.is_change_pending(slot) {
-            sleep(RETRY_DELAY * 10).await;
-        }
-    }
-
-    /// Starts the fetch of `key`, unless one is in progress.
-    pub(super) fn join_fetch(
+    /// Loads a large key for a script that holds the slot's lock and cannot start over.
+    pub async fn load_into(
         self: &Arc<Self>,
         slot: Slot,
-        key: Bytes,
-    ) -> watch::Receiver<Progress> {
-        let mut pending_fetches = self.pending_fetches.lock();
+        table: &mut SlotTable,
+        key: &[u8],
+    ) -> Result<(), FetchError> {
+        let Some(ticket) = acquire_ticket(table, key) else { return Ok(()) };
+        let (manager, key, mut task) = (self.clone(), Bytes::copy_from_slice(key), JoinSet::new());
+        let load = async move {
+            let mut attempt = 0;
+            loop {
+                match read_whole_key(&*manager, slot, key.clone(), attempt).await {
+                    Ok(loaded) => return loaded,
+                    Err(_) => sleep(SCRIPT_POLL_INTERVAL).await,
+                }
+                attempt += 1;
+            }
+        };
+        task.spawn_on(load, &self.loader_runtime);
+        let deadline = Instant::now() + SCRIPT_LOAD_TIMEOUT;
+        // An ownership change needs the lock that the script holds.
+        while !self.slots.is_change_pending(slot) && Instant::now() < deadline {
+            if let Ok(Some(result)) = timeout(SCRIPT_POLL_INTERVAL, task.join_next()).await {
+                table.install_key(&ticket, result.expect("a panic aborts"));
+                return Ok(());
+            }
+        }
+        Err(FetchError::Unavailable)
+    }
+
+    /// Starts the fetch of `key` on this thread, unless one is in progress.
+    pub(crate) fn prefetch_key(self: &Arc<Self>, slot: Slot, key: &[u8]) {
+        self.join_fetch(slot, Bytes::copy_from_slice(key));
+    }
+
+    fn join_fetch(self: &Arc<Self>, slot: Slot, key: Bytes) -> watch::Receiver<Progress> {
         let start_fetch = || {
             let (progress, receiver) = watch::channel(Progress::Started);
             let (manager, key) = (self.clone(), key.clone());
-            self.fetch_runtime.spawn(async move {
+            spawn_local(async move {
                 let result = manager.run_fetch(slot, &key, &progress).await;
                 manager.pending_fetches.lock().remove(&(slot, key));
                 progress.send_replace(Progress::Finished(result));
             });
             receiver
         };
-        pending_fetches.entry((slot, key.clone())).or_insert_with(start_fetch).clone()
+        self.pending_fetches.lock().entry((slot, key.clone())).or_insert_with(start_fetch).clone()
     }
 
     async fn run_fetch(
-        self: &Arc<Self>,
+        &self,
         slot: Slot,
         key: &Bytes,
         progress: &watch::Sender<Progress>,
     ) -> Result<(), FetchError> {
-        let ticket = self.slots.with_table(slot, |table| acquire_ticket(table, key)).await;
-        let Some(ticket) = ticket.flatten() else { return Ok(()) };
-        let result = match self.fetch_with_retries(slot, key, HashRange::ALL).await {
-            Ok(FetchedKey::Small(loaded)) => Ok(loaded),
-            Ok(FetchedKey::Large { estimated_bytes }) => {
-                let wait_deadline = Instant::now()
-                    + LARGE_KEY_WAIT * u32::from(estimated_bytes <= MAX_AWAITED_KEY_BYTES);
-                progress.send_replace(Progress::Large {
-                    ticket: ticket.clone(),
-                    wait_deadline,
-                    member_permits: Arc::new(Semaphore::new(MAX_MEMBER_WAITERS)),
-                });
-                tokio::select! {
-                    result = self.load_large_key(slot, key, estimated_bytes) => result,
-                    () = self.wait_until_revoked(slot, &ticket) => return Ok(()),
-                }
+        let begin_fetch = |table: &mut SlotTable| {
+            let is_shared = table.get_fetch_ticket(key).is_some();
+            Some((acquire_ticket(table, key)?, is_shared))
+        };
+        let Some(Some((ticket, is_shared))) = self.slots.with_table(slot, begin_fetch).await else {
+            return Ok(());
+        };
+        match self.read_key(slot, key, HashRange::ALL).await {
+            Ok(FetchedKey::Small(loaded)) => {
+                self.slots.with_table(slot, |table| table.install_key(&ticket, loaded)).await;
             }
-            Err(error) => Err(error),
-        };
-        let outcome = result.as_ref().map(drop).map_err(|error| *error);
-        let finish_fetch = |table: &mut SlotTable| match result {
-            Ok(loaded) => _ = table.install_key(&ticket, loaded),
-            Err(_) => table.cancel_fetch(&ticket),
-        };
-        self.slots.with_table(slot, finish_fetch).await;
-        outcome
-    }
-
-    async fn wait_until_revoked(&self, slot: Slot, ticket: &FetchTicket) {
-        while self.slots.with_table(slot, |table| table.is_ticket_valid(ticket)).await == Some(true)
-        {
-            sleep(LARGE_KEY_WAIT).await;
+            Ok(FetchedKey::Large { estimated_bytes }) => {
+                progress.send_replace(Progress::Large { ticket, estimated_bytes });
+                let (waiter, end) = oneshot::channel();
+                _ = self.demands.send(KeyDemand {
+                    slot,
+                    key: key.clone(),
+                    estimated_bytes,
+                    waiter,
+                });
+                _ = end.await;
+            }
+            // A load of the whole key may be using the ticket.
+            Err(error) if is_shared => return Err(error),
+            Err(error) => {
+                self.slots.with_table(slot, |table| table.cancel_fetch(&ticket)).await;
+                return Err(error);
+            }
         }
+        Ok(())
     }
 
-    /// Fetches the part of a large key that contains `member`.
-    async fn fetch_fragment(
+    /// Fetches the parts of a large key that contain `members`. Returns `None` if the key must be
+    /// loaded whole, as a string, list or stream must.
+    async fn fetch_members<'a>(
         &self,
         slot: Slot,
-        key: &Bytes,
         ticket: &FetchTicket,
-        member: &[u8],
-    ) -> Result<LoadedKey, FetchError> {
-        let hash = hash_member(ticket.key_hash(), member);
-        match self.fetch_with_retries(slot, key, HashRange { first: hash, last: hash }).await? {
-            FetchedKey::Small(fragment) => Ok(fragment),
-            FetchedKey::Large { .. } => Err(FetchError::Loading),
-        }
-    }
-
-    async fn fetch_member(
-        &self,
-        slot: Slot,
-        key: &Bytes,
-        ticket: &FetchTicket,
-        member: &[u8],
-    ) -> Result<(), FetchError> {
-        let fragment = self.fetch_fragment(slot, key, ticket, member).await?;
-        let install_member = move |table: &mut SlotTable| {
-            table.install_member(ticket, member, &fragment) || table.is_member_resident(key, member)
+        members: Option<&'a [Bytes]>,
+    ) -> Result<Option<Vec<(&'a Bytes, LoadedKey)>>, FetchError> {
+        let Some(members) = members.filter(|all| (1..=MAX_FETCHED_MEMBERS).contains(&all.len()))
+        else {
+            return Ok(None);
         };
-        match self.slots.with_table(slot, install_member).await {
-            Some(false) => Err(FetchError::Loading),
-            Some(true) | None => Ok(()),
-        }
+        let key = &Bytes::copy_from_slice(ticket.key());
+        let fetch_member = |member: &'a Bytes| async move {
+            let hash = hash_member(ticket.key_hash(), member);
+            Ok(match self.read_key(slot, key, HashRange { first: hash, last: hash }).await? {
+                FetchedKey::Small(fragment) => Some((member, fragment)),
+                FetchedKey::Large { .. } => None,
+            })
+        };
+        Ok(try_join_all(members.iter().map(fetch_member)).await?.into_iter().collect())
     }
 
-    async fn fetch_with_retries(
+    /// The caller has the key's ticket, so that `min_lsn` covers the key's last write.
+    async fn read_key(
         &self,
         slot: Slot,
         key: &Bytes,
         member_range: HashRange,
     ) -> Result<FetchedKey, FetchError> {
         let start = Instant::now();
-        let fetch = async {
-            loop {
-                let target = self.get_read_target(slot)?;
-                if let Some(fetched) = self.fetch_client.fetch(target, key, member_range).await {
-                    return Some(fetched);
-                }
-                sleep(RETRY_DELAY.max(start.elapsed() / 4)).await;
-            }
+        let target = self.get_read_target(slot).ok_or(FetchError::Fenced)?;
+        let (key, max_key_bytes) = (key.clone(), Some(LARGE_KEY_BYTES));
+        let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes };
+        let response = self.get_fetch_client().start_fetch(slot, operation);
+        let result = response.await.expect("every fetch completes");
+        self.metrics.record_fetch(start.elapsed(), result.as_ref().err());
+        let chunks = match result? {
+            Fetched::Large { estimated_bytes } => return Ok(FetchedKey::Large { estimated_bytes }),
+            Fetched::Effects(chunks) => chunks,
         };
-        let fetched = timeout(FETCH_TIMEOUT, fetch).await.ok().flatten();
-        self.metrics.fetch_duration.observe(start.elapsed().as_secs_f64());
-        match fetched.ok_or(FetchError::Unavailable)? {
-            Fetched::Large { estimated_bytes } => Ok(FetchedKey::Large { estimated_bytes }),
-            Fetched::Effects(chunks) => {
-                let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
-                if let Err(error) = chunks.iter().try_for_each(|chunk| builder.push_effects(chunk))
-                {
-                    tracing::error!(slot, %error, "a fetch returned invalid effects");
-                    return Err(FetchError::Unavailable);
-                }
-                Ok(FetchedKey::Small(builder.finish()))
-            }
-        }
+        let is_inline = chunks.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_BUILD_BYTES;
+        let build_key = move || {
+            let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
+            chunks
+                .iter()
+                .try_for_each(|chunk| builder.push_effects(chunk))
+                .map(|()| builder.finish())
+        };
+        let result = if is_inline {
+            build_key()
+        } else {
+            spawn_blocking(build_key).await.expect("a panic aborts")
+        };
+        result.map(FetchedKey::Small).map_err(|error| {
+            tracing::error!(slot, %error, "a fetch returned invalid effects");
+            FetchError::Unavailable
+        })
     }
+}
+
+fn install_members(
+    table: &mut SlotTable,
+    ticket: &FetchTicket,
+    fragments: &[(&Bytes, LoadedKey)],
+) -> bool {
+    fragments.iter().all(|(member, fragment)| table.install_member(ticket, member, fragment))
 }

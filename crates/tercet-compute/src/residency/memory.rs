@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tercet_data::SlotTable;
 use tercet_log::{SLOT_COUNT, Slot};
+use tercet_residency::MemoryStatus;
 
 use super::ResidencyManager;
 use super::defragmenter::Defragmenter;
@@ -32,7 +33,8 @@ pub(crate) struct MemoryBudget {
     max_limit_bytes: u64,
     limit_bytes: AtomicU64,
     table_bytes: AtomicU64,
-    reserved_bytes: Arc<AtomicU64>,
+    /// The tables of slots that other nodes own.
+    pub(super) followed_bytes: Arc<AtomicU64>,
     is_eviction_futile: AtomicBool,
 }
 
@@ -47,7 +49,7 @@ impl MemoryBudget {
             max_limit_bytes: limit_bytes,
             limit_bytes: limit_bytes.into(),
             table_bytes: AtomicU64::new(0),
-            reserved_bytes: Arc::default(),
+            followed_bytes: Arc::default(),
             is_eviction_futile: AtomicBool::new(false),
         })
     }
@@ -68,7 +70,7 @@ impl MemoryBudget {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.table_bytes.load(Relaxed) + self.reserved_bytes.load(Relaxed)
+        self.table_bytes.load(Relaxed) + self.followed_bytes.load(Relaxed)
     }
 
     pub fn is_nearly_full(&self) -> bool {
@@ -95,27 +97,12 @@ impl MemoryBudget {
         self.used_bytes()
     }
 
-    pub(super) fn create_reservation(&self) -> Reservation {
-        Reservation { bytes: 0, total_bytes: self.reserved_bytes.clone() }
-    }
-}
-
-/// Counts a table that is not served yet against the limit, until it is dropped.
-pub(super) struct Reservation {
-    bytes: u64,
-    total_bytes: Arc<AtomicU64>,
-}
-
-impl Reservation {
-    pub fn resize(&mut self, bytes: u64) {
-        self.total_bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
-        self.bytes = bytes;
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.resize(0);
+    pub fn get_status(&self) -> MemoryStatus {
+        MemoryStatus {
+            limit_bytes: self.limit_bytes(),
+            followed_bytes: self.followed_bytes.load(Relaxed),
+            excess_bytes: self.used_bytes().saturating_sub(self.get_share(LOADING_LIMIT_PERCENT)),
+        }
     }
 }
 

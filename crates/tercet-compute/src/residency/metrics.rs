@@ -1,41 +1,74 @@
 //! Metrics of fetching, loading and eviction.
 
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tercet_residency::FetchError;
 
 pub(super) struct Metrics {
-    pub fetch_duration: Histogram,
+    fetch_duration: Histogram,
+    /// The sum and the count since the last [`Self::take_mean_fetch_latency`].
+    recent_fetches: Mutex<(Duration, u32)>,
+    overloaded_fetches: Counter,
     pub loaded_bytes: Counter,
     pub evicted_bytes: Counter,
     pub loading_slots: Gauge,
+    pub cold_large_keys: Gauge,
+    pub followed_bytes: Gauge,
 }
 
 impl Metrics {
     pub fn register(registry: &mut Registry) -> Self {
         let fetch_duration = Histogram::new(exponential_buckets(0.000_187_5, 2.0, 14));
-        let (loaded_bytes, evicted_bytes, loading_slots) = <(Counter, Counter, Gauge)>::default();
-        registry.register(
-            "fetch_duration_seconds",
-            "Time to fetch a key or member from storage",
-            fetch_duration.clone(),
-        );
-        registry.register(
-            "loaded_bytes",
-            "Bytes of slots and large keys loaded from storage",
-            loaded_bytes.clone(),
-        );
-        registry.register(
-            "evicted_bytes",
-            "Bytes of values evicted from memory",
-            evicted_bytes.clone(),
-        );
-        registry.register(
-            "loading_slots",
-            "Served slots of takeovers that are still loading",
-            loading_slots.clone(),
-        );
-        Self { fetch_duration, loaded_bytes, evicted_bytes, loading_slots }
+        let help = "Time to fetch a key or member from storage";
+        registry.register("fetch_duration_seconds", help, fetch_duration.clone());
+        let [overloaded_fetches, loaded_bytes, evicted_bytes] = [
+            ("overloaded_fetches", "Fetches refused because every replica's disk was overloaded"),
+            ("loaded_bytes", "Bytes of slots and large keys loaded from storage"),
+            ("evicted_bytes", "Bytes of values evicted from memory"),
+        ]
+        .map(|(name, help)| {
+            let counter = Counter::default();
+            registry.register(name, help, counter.clone());
+            counter
+        });
+        let [loading_slots, cold_large_keys, followed_bytes] = [
+            ("loading_slots", "Served slots that are still loading"),
+            ("cold_large_keys", "Large keys that this node is loading as a successor"),
+            ("followed_bytes", "Memory that holds slots of other nodes"),
+        ]
+        .map(|(name, help)| {
+            let gauge = Gauge::default();
+            registry.register(name, help, gauge.clone());
+            gauge
+        });
+        Self {
+            fetch_duration,
+            recent_fetches: Mutex::default(),
+            overloaded_fetches,
+            loaded_bytes,
+            evicted_bytes,
+            loading_slots,
+            cold_large_keys,
+            followed_bytes,
+        }
+    }
+
+    pub fn record_fetch(&self, latency: Duration, error: Option<&FetchError>) {
+        self.fetch_duration.observe(latency.as_secs_f64());
+        if error == Some(&FetchError::Overloaded) {
+            self.overloaded_fetches.inc();
+        }
+        let (sum, count) = &mut *self.recent_fetches.lock();
+        (*sum, *count) = (*sum + latency, *count + 1);
+    }
+
+    pub fn take_mean_fetch_latency(&self) -> Option<Duration> {
+        let (sum, count) = std::mem::take(&mut *self.recent_fetches.lock());
+        sum.checked_div(count)
     }
 }

@@ -1,95 +1,74 @@
-//! Which keys of the served slots are in memory.
-//!
-//! A claimed slot is served with no key resident. A command fetches the keys that it needs, while
-//! background threads load the rest. At the memory limit, cold values are evicted and fetched
-//! again on demand. A key that is not resident has no uncommitted write, so any replica that has
-//! reached the slot's commit LSN has its current value.
+//! The threads and sockets of `tercet-residency`: fetches, loads, and the memory limit.
 
 mod defragmenter;
 mod fetch_client;
 mod keys;
-mod large_keys;
-mod loader_threads;
-mod log_follower;
 mod memory;
 mod metrics;
-mod pacer;
-mod preload;
 mod range_reader;
 mod reader;
-mod scans;
-mod shedding;
-mod window;
-mod window_size;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tercet_controller_client::ControllerClient;
 use tercet_data::SlotTable;
 use tercet_log::message::ReadTarget;
-use tercet_log::{Lsn, NodeId, Slot};
+use tercet_log::{NodeId, SLOT_COUNT, Slot};
 use tercet_net::Network;
 use tercet_net::threads::spawn_runtime;
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tercet_residency::{
+    Host, LatencySample, Load, LoadStatus, MemoryStatus, Outcome, Pacer, SchedulerConfig,
+    StreamRequest,
+};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 
 use self::fetch_client::FetchClient;
-pub use self::keys::FetchError;
-use self::loader_threads::LoaderThreads;
 pub(crate) use self::memory::MemoryBudget;
 use self::metrics::Metrics;
-use self::pacer::Pacer;
-pub(crate) use self::preload::{PreloadTokens, ScannedBatch, Snapshot, Snapshots};
 pub(crate) use self::range_reader::{NameRead, Retention};
-use self::reader::StorageReader;
-use self::window::LoadWindow;
+use self::reader::{ReadStream, StorageReader};
 use crate::ComputeConfig;
-use crate::replication::SlotLog;
-use crate::slots::{Slots, TaskLock};
+use crate::event_loops::EventLoops;
+use crate::replication::{SlotLog, read_time};
+use crate::slots::Slots;
 
-/// A larger key is loaded on the background threads, by member range.
+/// A larger key is not fetched whole, but loaded in the background.
 const LARGE_KEY_BYTES: u64 = 1 << 20;
-const MAX_CONCURRENT_LARGE_KEYS: usize = 8;
-const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+const BYTES_PER_SCAN: u64 = 32 << 20;
+const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// Two per replica, so that the link stays busy while a stream connects or waits for the disk.
 const MIN_STREAM_COUNT: usize = 6;
 
-/// One table of a slot. A slot that is lost and claimed again has another generation.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct TableId {
-    slot: Slot,
-    generation: u64,
-}
-
-struct InstalledTable {
-    id: TableId,
-    log: Arc<SlotLog>,
-    /// Scans wait for each other here, so that a command waits for at most one on the slot's lock.
-    install_lock: Arc<TaskLock<()>>,
+/// A command needs a large key.
+pub(crate) struct KeyDemand {
+    pub slot: Slot,
+    pub key: Bytes,
+    pub estimated_bytes: u64,
+    /// Dropped when the load has ended.
+    pub waiter: oneshot::Sender<()>,
 }
 
 pub struct ResidencyManager {
     slots: Arc<Slots>,
-    reader: StorageReader,
-    fetch_client: FetchClient,
-    tables: RwLock<BTreeMap<Slot, InstalledTable>>,
-    next_generation: AtomicU64,
+    reader: Arc<StorageReader>,
+    /// By slot, the log of the front end's table, which is readable without the slot's lock.
+    logs: Box<[RwLock<Option<Arc<SlotLog>>>]>,
+    storage_nodes: watch::Sender<BTreeSet<NodeId>>,
     pending_fetches: Mutex<keys::PendingFetches>,
-    pub(crate) shedder: shedding::Shedder,
-    /// Has its own thread, so that fetches do not queue behind bulk loading.
-    pub(crate) fetch_runtime: Handle,
-    loader_threads: Arc<LoaderThreads>,
-    /// The limit on concurrent scans, and on the ranges of one large key.
-    stream_count: usize,
-    scan_permits: Semaphore,
-    large_key_permits: Semaphore,
-    background_large_key: tokio::sync::Mutex<()>,
+    demands: mpsc::UnboundedSender<KeyDemand>,
+    loader_runtime: Handle,
+    /// Has its own thread, so that a claim's catch-up does not queue behind bulk loading.
+    follower_runtime: Handle,
+    max_load_rate: u64,
+    pub(crate) scheduler_config: SchedulerConfig,
     pub(crate) memory: MemoryBudget,
     metrics: Metrics,
 }
@@ -97,111 +76,137 @@ pub struct ResidencyManager {
 impl ResidencyManager {
     pub(crate) fn start(
         config: &ComputeConfig,
-        network: Network,
-        controller: ControllerClient,
+        (network, controller): (Network, ControllerClient),
         slots: Arc<Slots>,
+        event_loops: &EventLoops,
         registry: &mut Registry,
-    ) -> anyhow::Result<Arc<Self>> {
+    ) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<KeyDemand>)> {
         let default_thread_count =
-            std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT);
+            std::thread::available_parallelism()?.get().div_ceil(2).min(MAX_DEFAULT_THREAD_COUNT);
         let thread_count =
             config.ownership.loader_threads.map_or(default_thread_count, usize::from);
-        let metrics = Metrics::register(registry);
-        let (zone, received_bytes) = (config.node.zone.clone(), metrics.loaded_bytes.clone());
-        let pacer =
-            Pacer::new(config.ownership.max_load_rate.as_u64(), tokio::time::Instant::now());
-        let pacer = Arc::new(Mutex::new(pacer));
+        let (metrics, max_load_rate) =
+            (Metrics::register(registry), config.ownership.max_load_rate.as_u64());
+        let memory = MemoryBudget::new(config.ownership.max_memory.map(|size| size.as_u64()))?;
         let reader = StorageReader {
             network,
             controller,
-            zone,
-            received_bytes,
-            pacer,
-            window: Arc::new(LoadWindow::new()),
-            slow_nodes: Arc::default(),
+            zone: config.node.zone.clone(),
+            received_bytes: metrics.loaded_bytes.clone(),
+            pacer: Mutex::new(Pacer::new(max_load_rate, read_time())),
+            round_trips: Mutex::default(),
+            idle_connections: Mutex::default(),
         };
-        let fetch_runtime = spawn_runtime("fetcher".to_owned())?;
-        let loader_threads = LoaderThreads::start(thread_count, &fetch_runtime)?;
-        let stream_count = thread_count.max(MIN_STREAM_COUNT);
+        let builders = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+        builders.thread_name(|_| "key-builder".to_owned()).build_global()?;
+        let mut loaders = Builder::new_multi_thread();
+        loaders.worker_threads(thread_count).thread_name("loader").enable_all();
+        let (demands, demand_receiver) = mpsc::unbounded_channel();
         let manager = Arc::new(Self {
             slots,
-            fetch_client: FetchClient::new(reader.clone(), fetch_runtime.clone()),
-            reader,
-            tables: RwLock::default(),
-            next_generation: AtomicU64::new(0),
+            reader: Arc::new(reader),
+            logs: (0..SLOT_COUNT).map(|_| RwLock::default()).collect(),
+            storage_nodes: watch::Sender::default(),
             pending_fetches: Mutex::default(),
-            shedder: shedding::Shedder::new(),
-            fetch_runtime,
-            loader_threads,
-            stream_count,
-            scan_permits: Semaphore::new(stream_count),
-            large_key_permits: Semaphore::new(MAX_CONCURRENT_LARGE_KEYS),
-            background_large_key: tokio::sync::Mutex::default(),
-            memory: MemoryBudget::new(config.ownership.max_memory.map(|size| size.as_u64()))?,
+            demands,
+            loader_runtime: Box::leak(Box::new(loaders.build()?)).handle().clone(),
+            follower_runtime: spawn_runtime("follower")?,
+            max_load_rate,
+            scheduler_config: SchedulerConfig {
+                stream_count: thread_count.max(MIN_STREAM_COUNT),
+                bytes_per_scan: BYTES_PER_SCAN,
+                followed_bytes: memory.followed_bytes.clone(),
+            },
+            memory,
             metrics,
         });
+        // A takeover's first fetches then need no handshake.
+        for (event_loop, manager) in event_loops.handles().iter().zip(std::iter::repeat(&manager)) {
+            let manager = manager.clone();
+            event_loop.spawn(async move { _ = manager.get_fetch_client() });
+        }
         let evictor = manager.clone();
         std::thread::Builder::new().name("evictor".to_owned()).spawn(|| evictor.run_eviction())?;
-        Ok(manager)
+        Ok((manager, demand_receiver))
+    }
+
+    /// Keeps every event loop connected to these storage nodes.
+    pub(crate) fn set_storage_nodes(&self, nodes: BTreeSet<NodeId>) {
+        self.reader.idle_connections.lock().retain(|node, _| nodes.contains(node));
+        self.storage_nodes.send_if_modified(|old| std::mem::replace(old, nodes) != *old);
+    }
+
+    pub(crate) fn set_log(&self, slot: Slot, log: Option<Arc<SlotLog>>) {
+        *self.logs[usize::from(slot)].write() = log;
+    }
+
+    pub(crate) fn spawn_load(self: &Arc<Self>, load: Load, loads: &mut JoinSet<Outcome>) {
+        let runtime = if load.is_bulk() { &self.loader_runtime } else { &self.follower_runtime };
+        let manager = self.clone();
+        loads.spawn_on(async move { load.run(&*manager).await }, runtime);
     }
 
     pub(crate) fn adapt_to_latency(
         &self,
-        commit_latency: Option<Duration>,
-        round_trips: &[(NodeId, Duration)],
+        commit: Option<Duration>,
+        round_trips: Vec<(NodeId, Duration)>,
     ) {
-        self.reader.update_round_trips(round_trips);
-        let mut round_trips = Vec::from_iter(round_trips.iter().map(|entry| entry.1));
-        round_trips.sort_unstable();
-        let median_round_trip = round_trips.get(round_trips.len() / 2).copied();
-        self.reader.window.adapt_size(commit_latency, median_round_trip);
+        let mut sorted = Vec::from_iter(round_trips.iter().map(|entry| entry.1));
+        sorted.sort_unstable();
+        *self.reader.round_trips.lock() = BTreeMap::from_iter(round_trips);
+        let lease_renewal = sorted.get(sorted.len() / 2).copied();
+        let fetch = self.metrics.take_mean_fetch_latency();
+        let sample = LatencySample { commit, fetch, lease_renewal };
+        self.reader.pacer.lock().adapt_rate(read_time(), sample);
     }
 
-    pub(crate) fn spawn_load(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.fetch_runtime.spawn(self.loader_threads.clone().run_task(task));
+    pub(crate) fn publish_status(&self, status: LoadStatus) {
+        let was_loading = self.metrics.loading_slots.set(status.loading_slot_count.into()) > 0;
+        if was_loading && status.loading_slot_count == 0 {
+            tracing::info!("finished loading slots");
+        }
+        self.metrics.cold_large_keys.set(status.cold_large_key_count.into());
+        self.metrics.followed_bytes.set(self.memory.get_status().followed_bytes as i64);
     }
 
-    pub(crate) fn count_loading_slots(&self) -> u32 {
-        self.metrics.loading_slots.get() as u32
+    pub(crate) fn get_status(&self) -> LoadStatus {
+        LoadStatus {
+            loading_slot_count: self.metrics.loading_slots.get() as u32,
+            cold_large_key_count: self.metrics.cold_large_keys.get() as u32,
+        }
     }
 
-    /// The table of a slot whose log ends at `last_lsn`, with no key resident.
-    pub(crate) fn create_table(&self, last_lsn: Lsn) -> SlotTable {
-        let hasher = self.reader.get_hasher();
-        if last_lsn == 0 { SlotTable::new(hasher) } else { SlotTable::new_unloaded(hasher) }
+    fn get_fetch_client(&self) -> &'static FetchClient {
+        FetchClient::get_current(&self.reader, &self.storage_nodes)
+    }
+}
+
+impl Host for ResidencyManager {
+    type Stream = ReadStream;
+
+    async fn open_stream(&self, request: StreamRequest) -> io::Result<ReadStream> {
+        self.reader.open_stream(request).await
     }
 
-    /// Gives the slot of `log` a new table, or keeps the one that the front end holds.
-    pub(crate) async fn install_table(&self, table: Option<SlotTable>, log: Arc<SlotLog>) {
-        let slot = log.slot();
-        assert!(log.commit_lsn() > 0, "slot {slot} would be loaded with min_lsn 0");
-        let id = self.get_table_id(slot).filter(|_| table.is_none());
-        let id = id.unwrap_or_else(|| TableId {
-            slot,
-            generation: self.next_generation.fetch_add(1, Relaxed),
-        });
-        let installed = InstalledTable { id, log: log.clone(), install_lock: Arc::default() };
-        self.tables.write().insert(slot, installed);
-        self.slots.install(slot, table, log).await;
+    async fn with_table<R: Send>(
+        &self,
+        slot: Slot,
+        action: impl FnOnce(&mut SlotTable) -> R + Send,
+    ) -> Option<R> {
+        self.slots.with_table(slot, action).await
     }
 
-    pub(crate) async fn discard_slot(&self, slot: Slot) {
-        self.slots.drop_in_background(self.slots.discard(slot).await);
-        self.tables.write().remove(&slot);
-    }
-
-    fn get_table_id(&self, slot: Slot) -> Option<TableId> {
-        Some(self.tables.read().get(&slot)?.id)
-    }
-
-    fn is_current(&self, table: TableId) -> bool {
-        self.get_table_id(table.slot) == Some(table)
-    }
-
-    /// Call it after the fetch's ticket is issued, so that `min_lsn` covers the key's last write.
     fn get_read_target(&self, slot: Slot) -> Option<ReadTarget> {
-        let tables = self.tables.read();
-        let log = &tables.get(&slot)?.log;
+        let log = self.logs[usize::from(slot)].read();
+        let log = log.as_ref()?;
         Some(ReadTarget { slot, owner_epoch: Some(log.epoch()), min_lsn: log.commit_lsn() })
+    }
+
+    fn get_memory_status(&self) -> MemoryStatus {
+        self.memory.get_status()
+    }
+
+    fn get_large_key_bytes(&self) -> u64 {
+        LARGE_KEY_BYTES
     }
 }

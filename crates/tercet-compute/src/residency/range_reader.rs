@@ -128,7 +128,7 @@ impl ResidencyManager {
                 let (mut segments, mut received_bytes) = (Vec::new(), 0);
                 let mut builder = SegmentBuilder::new(hasher, hash_range.clone());
                 loop {
-                    match stream.next_item().await? {
+                    match stream.receive_item().await? {
                         Some(ReadItem::Effects { effects, .. }) => {
                             received_bytes += effects.len();
                             builder.push_effects(&effects).map_err(io::Error::other)?;
@@ -185,7 +185,7 @@ impl ResidencyManager {
         self.read_with_retries(target.slot, operation, move |mut stream| async move {
             let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
             loop {
-                match stream.next_item().await? {
+                match stream.receive_item().await? {
                     Some(ReadItem::Effects { effects, .. }) => {
                         builder.push_effects(&effects).map_err(io::Error::other)?;
                     }
@@ -238,14 +238,15 @@ impl ResidencyManager {
     ) -> io::Result<BTreeMap<Slot, Lsn>> {
         let (first_slot, mut remaining_count) = (starts[0].0, starts.len());
         let operation = ReadOperation::ReadLog { starts, committed_only: false };
-        let mut stream = self.reader.open_stream(first_slot, operation, 0, replica_index).await?;
+        let mut stream =
+            self.reader.open_demand_stream(first_slot, operation, replica_index).await?;
         let mut ends = BTreeMap::new();
         let mut record_lsn = |slot, lsn: Lsn| {
             let end = ends.entry(slot).or_default();
             *end = lsn.max(*end);
         };
         while remaining_count > 0 {
-            match stream.next_item().await? {
+            match stream.receive_item().await? {
                 Some(ReadItem::Records(records)) => {
                     records.peek_records().for_each(|(end, _)| record_lsn(end.slot, end.lsn));
                 }
@@ -271,7 +272,8 @@ impl ResidencyManager {
             let (deadline, mut attempt) = (Instant::now() + RETRY_TIMEOUT, 0);
             loop {
                 let result =
-                    match manager.reader.open_stream(slot, operation.clone(), 0, attempt).await {
+                    match manager.reader.open_demand_stream(slot, operation.clone(), attempt).await
+                    {
                         Ok(stream) => receive(stream).await,
                         Err(error) => Err(error),
                     };
@@ -283,6 +285,6 @@ impl ResidencyManager {
                 sleep(RETRY_DELAY * attempt).await;
             }
         };
-        self.fetch_runtime.spawn(read).await.expect("a panic aborts")
+        self.follower_runtime.spawn(read).await.expect("a panic aborts")
     }
 }

@@ -7,41 +7,34 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tercet_cluster::Topology;
 use tercet_controller_client::ControllerClient;
 use tercet_data::KeyHasher;
 use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_log::{NodeId, REPLICA_COUNT, Slot};
 use tercet_net::{Connection, Network, Service};
-use tokio::time::{Instant, sleep, timeout};
+use tercet_residency::{ItemStream, Pacer, Priority, ReplicaDistance, StreamRequest};
+use tokio::time::{sleep, timeout};
 
-use super::pacer::Pacer;
-use super::window::{LoadWindow, WindowShare};
+use crate::replication::read_time;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The limit on the wait for a response, until every replica has been tried. It then grows,
-/// because folding a long list can precede its first byte.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
-
+const DEMAND_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica whose round trip exceeds the fastest one's by this much is read last.
 const SLOW_REPLICA_MARGIN: Duration = Duration::from_millis(15);
+const MAX_GRANTS_PER_STREAM: u16 = 4;
+const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 8;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Distance {
-    SameZone,
-    OtherZone,
-    Slow,
-    Down,
-}
-
-#[derive(Clone)]
 pub(super) struct StorageReader {
     pub network: Network,
     pub controller: ControllerClient,
     pub zone: String,
     pub received_bytes: Counter,
-    pub pacer: Arc<Mutex<Pacer>>,
-    pub window: Arc<LoadWindow>,
-    pub slow_nodes: Arc<Mutex<Vec<NodeId>>>,
+    pub pacer: Mutex<Pacer>,
+    /// Of the last lease renewals.
+    pub round_trips: Mutex<BTreeMap<NodeId, Duration>>,
+    /// Only of streams without grants, which would carry over.
+    pub idle_connections: Mutex<BTreeMap<NodeId, Vec<Connection>>>,
 }
 
 impl StorageReader {
@@ -49,137 +42,175 @@ impl StorageReader {
         KeyHasher::new(self.controller.get_topology().hash_seed)
     }
 
-    /// The slot's replicas, nearest first, with those that are down or slow last.
-    pub fn rank_replicas(&self, slot: Slot) -> [NodeId; REPLICA_COUNT] {
-        self.classify_replicas(slot).map(|(_, node)| node)
-    }
-
-    fn classify_replicas(&self, slot: Slot) -> [(Distance, NodeId); REPLICA_COUNT] {
-        let (topology, slow_nodes) = (self.controller.get_topology(), self.slow_nodes.lock());
-        let placement = topology.slots.get(slot).expect("slots are read only after bootstrap");
-        let mut replicas = placement.replicas.map(|id| match &topology.storage_nodes[&id] {
-            node if node.is_down => (Distance::Down, id),
-            _ if slow_nodes.contains(&id) => (Distance::Slow, id),
-            node if node.zone == self.zone => (Distance::SameZone, id),
-            _ => (Distance::OtherZone, id),
-        });
-        replicas.sort_unstable();
-        replicas
-    }
-
-    /// A node that is not in `round_trips` is assumed to be like the fastest one of its zone.
-    pub fn update_round_trips(&self, round_trips: &[(NodeId, Duration)]) {
-        let nodes = &self.controller.get_topology().storage_nodes;
-        let mut by_zone = BTreeMap::new();
-        for &(id, round_trip) in round_trips {
-            if let Some(node) = nodes.get(&id) {
-                let fastest = by_zone.entry(&node.zone).or_insert(round_trip);
-                *fastest = round_trip.min(*fastest);
-            }
+    pub fn get_distance(&self, topology: &Topology, node: NodeId) -> ReplicaDistance {
+        ReplicaDistance {
+            round_trip: self.round_trips.lock().get(&node).copied().unwrap_or_default(),
+            is_in_other_zone: topology.storage_nodes.get(&node).is_none_or(|n| n.zone != self.zone),
         }
-        let by_node = BTreeMap::from_iter(round_trips.iter().copied());
-        let limit = by_zone.values().min().copied().unwrap_or_default() + SLOW_REPLICA_MARGIN;
-        let slow_nodes = (nodes.iter())
-            .filter(|(id, node)| by_node.get(id).or(by_zone.get(&node.zone)) > Some(&limit));
-        *self.slow_nodes.lock() = slow_nodes.map(|(&id, _)| id).collect();
+    }
+
+    fn select_replica(&self, request: &StreamRequest) -> NodeId {
+        let topology = self.controller.get_topology();
+        let placement = topology.slots.get(request.slot).expect("slots are read after bootstrap");
+        let distances = placement.replicas.map(|node| (self.get_distance(&topology, node), node));
+        let fastest = distances.iter().map(|entry| entry.0.round_trip).min().unwrap_or_default();
+        let mut ranking = distances.map(|(distance, node)| {
+            let is_slow = distance.round_trip > fastest + SLOW_REPLICA_MARGIN;
+            (topology.storage_nodes[&node].is_down, is_slow, distance.is_in_other_zone, node)
+        });
+        ranking.sort_unstable();
+        let healthy_count = ranking.partition_point(|&(is_down, is_slow, ..)| !is_down && !is_slow);
+        let first_index = request.replica_offset % healthy_count.max(1);
+        ranking[(first_index + request.attempt as usize) % REPLICA_COUNT].3
     }
 
     pub async fn connect(&self, node: NodeId, service: Service) -> io::Result<Connection> {
         let node = self.controller.get_topology().storage_nodes.get(&node).cloned();
         let node = node.ok_or_else(|| io::Error::other("the storage node was removed"))?;
-        timeout(CONNECT_TIMEOUT, self.network.connect(&node.address, service)).await?
+        self.network.connect(&node.address, service).await
     }
 
-    /// Sends `operation` to a replica of `slot`. Parallel streams pass different values of
-    /// `replica_offset`, which spreads them over the healthy replicas, and each further
-    /// `attempt` tries the next replica.
-    pub async fn open_stream(
-        &self,
+    /// A stream that a command waits for. Each further `attempt` tries the next replica.
+    pub async fn open_demand_stream(
+        self: &Arc<Self>,
         slot: Slot,
         operation: ReadOperation,
-        replica_offset: usize,
         attempt: u32,
     ) -> io::Result<ReadStream> {
-        let replicas = self.classify_replicas(slot);
-        let healthy_count = replicas.partition_point(|&(distance, _)| distance < Distance::Slow);
-        let first_index = replica_offset % healthy_count.max(1);
-        let (_, storage_node) = replicas[(first_index + attempt as usize) % REPLICA_COUNT];
-        // Clients wait for the last `ReadLog` of a handoff.
-        let is_urgent = matches!(operation, ReadOperation::ReadLog { .. });
-        let service = if is_urgent { Service::UrgentRead } else { Service::Read };
-        let mut stream = ReadStream {
-            connection: self.connect(storage_node, service).await?,
+        let request = StreamRequest {
+            slot,
+            class: ReadClass::Demand,
+            operation,
+            is_paced: false,
+            replica_offset: 0,
+            attempt,
+            idle_timeout: DEMAND_IDLE_TIMEOUT,
+        };
+        self.open_stream(request).await
+    }
+
+    pub async fn open_stream(self: &Arc<Self>, request: StreamRequest) -> io::Result<ReadStream> {
+        let storage_node = self.select_replica(&request);
+        let StreamRequest { class, operation, is_paced, idle_timeout, .. } = request;
+        let pop_idle = || self.idle_connections.lock().get_mut(&storage_node)?.pop();
+        let connection = match (!is_paced).then(pop_idle).flatten() {
+            Some(connection) => connection,
+            None => {
+                let connect = self.connect(storage_node, Service::Read);
+                timeout(CONNECT_TIMEOUT.min(idle_timeout), connect).await??
+            }
+        };
+        Ok(ReadStream {
+            reader: self.clone(),
+            connection: Some(connection),
+            request: Some(ReadRequest { request_id: 0, storage_node, class, operation }),
             storage_node,
-            window_share: (!is_urgent).then(|| self.window.add_stream()),
-            has_response: false,
-            idle_timeout: IDLE_TIMEOUT * (1 + attempt / REPLICA_COUNT as u32),
-            received_bytes: self.received_bytes.clone(),
-            pacer: self.pacer.clone(),
+            class,
+            grants: is_paced.then_some((0, Priority::DemandedKey)),
+            idle_timeout,
             items: Vec::new().into_iter(),
             is_complete: false,
-        };
-        if !is_urgent {
-            // The first response can take seconds, so it needs no permit.
-            stream.enqueue_request(ReadOperation::GrantResponses { count: 1 })?;
-        }
-        stream.enqueue_request(operation)?;
-        stream.connection.sender.flush().await?;
-        Ok(stream)
+        })
     }
 }
 
-pub(super) struct ReadStream {
-    connection: Connection,
+pub struct ReadStream {
+    reader: Arc<StorageReader>,
+    /// Taken on drop.
+    connection: Option<Connection>,
+    /// Sent after the first grant.
+    request: Option<ReadRequest>,
     storage_node: NodeId,
-    window_share: Option<WindowShare>,
-    has_response: bool,
+    class: ReadClass,
+    /// For a paced stream, the responses granted and not received, and their priority.
+    grants: Option<(u16, Priority)>,
     idle_timeout: Duration,
-    received_bytes: Counter,
-    pacer: Arc<Mutex<Pacer>>,
     items: std::vec::IntoIter<ReadItem>,
     is_complete: bool,
 }
 
 impl ReadStream {
-    fn enqueue_request(&mut self, operation: ReadOperation) -> io::Result<()> {
-        let request = ReadRequest {
-            request_id: 0,
-            storage_node: self.storage_node,
-            class: ReadClass::Recovery,
-            operation,
-        };
-        self.connection.sender.enqueue(&request)
-    }
-
-    async fn grant_responses(&mut self) -> io::Result<()> {
-        let Some(window_share) = &mut self.window_share else { return Ok(()) };
-        let count = window_share.renew_permits().await as u16;
-        if count > 0 {
-            self.enqueue_request(ReadOperation::GrantResponses { count })?;
-        }
-        self.connection.sender.flush().await
-    }
-
-    pub async fn next_item(&mut self) -> io::Result<Option<ReadItem>> {
+    pub async fn receive_item(&mut self) -> io::Result<Option<ReadItem>> {
         while self.items.len() == 0 && !self.is_complete {
-            if std::mem::replace(&mut self.has_response, true) {
-                self.grant_responses().await?;
+            let result = self.receive_response().await;
+            if result.is_err() {
+                // The other idle connections to the node are probably broken too.
+                self.reader.idle_connections.lock().remove(&self.storage_node);
             }
-            // A stream that always has data would otherwise keep its thread from short requests.
-            tokio::task::yield_now().await;
-            let response: ReadResponse =
-                timeout(self.idle_timeout, self.connection.receive()).await??;
+            let response = result?;
             (self.items, self.is_complete) = (response.items.into_iter(), response.is_last);
-            self.window_share.take_if(|_| self.is_complete);
         }
-        let item = self.items.next();
-        if let Some(ReadItem::Effects { effects, .. }) = &item {
-            self.received_bytes.inc_by(effects.len() as u64);
-            let delay = self.pacer.lock().consume(effects.len(), Instant::now());
-            if !delay.is_zero() {
-                sleep(delay).await;
+        Ok(self.items.next())
+    }
+
+    /// Waits until the stream has a grant. Returns the number of new ones.
+    async fn acquire_grants(&mut self) -> u16 {
+        let Some((held_count, priority)) = &mut self.grants else { return 0 };
+        let old_count = *held_count;
+        while *held_count < MAX_GRANTS_PER_STREAM {
+            let result = self.reader.pacer.lock().try_grant(read_time(), *priority);
+            match result {
+                Ok(()) => *held_count += 1,
+                Err(delay) if *held_count == 0 => sleep(delay).await,
+                Err(_) => break,
             }
         }
-        Ok(item)
+        *held_count - old_count
+    }
+
+    async fn receive_response(&mut self) -> io::Result<ReadResponse> {
+        let (count, storage_node, class) =
+            (self.acquire_grants().await, self.storage_node, self.class);
+        let connection = self.connection.as_mut().expect("it is taken on drop");
+        if count > 0 {
+            let operation = ReadOperation::GrantResponses { count };
+            connection.sender.enqueue(&ReadRequest {
+                request_id: 0,
+                storage_node,
+                class,
+                operation,
+            })?;
+        }
+        match self.request.take() {
+            Some(request) => connection.sender.enqueue(&request)?,
+            // A stream that always has data would otherwise keep its thread from the others.
+            None => tokio::task::yield_now().await,
+        }
+        let exchange = async {
+            connection.sender.flush().await?;
+            connection.receive::<ReadResponse>().await
+        };
+        let response = timeout(self.idle_timeout, exchange).await??;
+        if let Some((held_count, priority)) = &mut self.grants {
+            let measure = |item: &ReadItem| match item {
+                ReadItem::Effects { effects, .. } => effects.len(),
+                _ => 0,
+            };
+            let byte_count = response.items.iter().map(measure).sum();
+            *held_count -= 1;
+            self.reader.pacer.lock().settle_grants(read_time(), *priority, 1, byte_count);
+            self.reader.received_bytes.inc_by(byte_count as u64);
+        }
+        Ok(response)
+    }
+}
+
+impl ItemStream for ReadStream {
+    async fn next_item(&mut self, priority: Priority) -> io::Result<Option<ReadItem>> {
+        self.grants.iter_mut().for_each(|grants| grants.1 = priority);
+        self.receive_item().await
+    }
+}
+
+impl Drop for ReadStream {
+    fn drop(&mut self) {
+        if let Some((held_count, priority)) = self.grants {
+            self.reader.pacer.lock().settle_grants(read_time(), priority, held_count.into(), 0);
+        } else if self.is_complete {
+            let mut idle_connections = self.reader.idle_connections.lock();
+            let connections = idle_connections.entry(self.storage_node).or_default();
+            let has_room = connections.len() < MAX_IDLE_CONNECTIONS_PER_NODE;
+            connections.extend(self.connection.take_if(|_| has_room));
+        }
     }
 }

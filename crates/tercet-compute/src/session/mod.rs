@@ -32,7 +32,7 @@ use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::client_memory::ALLOWANCE_BYTES;
 use crate::clients::{Client, Endpoints};
-use crate::execution::SharedInput;
+use crate::execution::{SharedInput, prefetch_requests};
 use crate::replication::{ClockReading, read_clocks};
 use crate::statistics::Total;
 use crate::worker::{TIME_SLICE, Worker};
@@ -67,6 +67,8 @@ pub(crate) struct Session {
     input_offset: usize,
     /// The length of the next requests that the prefetcher has seen.
     scanned_length: usize,
+    /// The length of the next requests whose fetches have been started.
+    fetched_length: usize,
     /// A clock reading taken after all of `input` arrived.
     arrival: ClockReading,
     batch_end: BatchEnd,
@@ -91,6 +93,7 @@ impl Session {
             input: Vec::new(),
             input_offset: 0,
             scanned_length: 0,
+            fetched_length: 0,
             batch_end: BatchEnd::InputExhausted,
         }
     }
@@ -263,13 +266,22 @@ impl Session {
                     self.replies.running_scope = state.operation_scope.filter(|_| !is_read);
                     self.memory_account
                         .set_operation_bytes(command.get_size_bytes() + state.get_retained_bytes());
+                    let slot = command.slot;
                     self.operation = Some(operation::start(state, command, now));
                     self.poll_operation();
+                    if let Some(slot) = slot.filter(|_| self.operation.is_some())
+                        && self.fetched_length <= length
+                    {
+                        let later_input = &input[offset + length..];
+                        self.fetched_length =
+                            length + prefetch_requests(self.worker.node, slot, later_input);
+                    }
                     batch.command_start = Instant::now();
                 }
             }
             offset += length;
             self.scanned_length = self.scanned_length.saturating_sub(length);
+            self.fetched_length = self.fetched_length.saturating_sub(length);
         };
         offset
     }

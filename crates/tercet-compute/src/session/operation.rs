@@ -12,7 +12,7 @@ use crate::execution::{CommitDependency, Execution, OwnedCommand};
 use crate::replication::{ClockReading, read_clocks};
 use crate::slots::Access;
 
-/// How often a script starts over for members of large keys before it gets TRYAGAIN.
+/// How often a script starts over for large keys before it gets TRYAGAIN.
 const MAX_RESTART_COUNT: usize = 16;
 
 pub(super) type Operation = Pin<Box<dyn Future<Output = Completion>>>;

@@ -11,14 +11,12 @@ use std::time::Duration;
 use tercet_cluster::Placement;
 use tercet_commands::{CommandError, CommandResult};
 use tercet_log::Slot;
-use tokio::sync::Semaphore;
 
 use super::SessionState;
 use crate::execution::{MissingKeys, make_unserved_error};
 use crate::node::MemoryState;
 use crate::node::Node;
 use crate::replication::read_time;
-use crate::residency::FetchError;
 use crate::slots::{Access, AdmissionError, LockedSlot};
 
 /// Below the shortest default timeout of a client (250 ms).
@@ -27,9 +25,6 @@ const PARK_TIMEOUT: Duration = Duration::from_millis(150);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A slot that has been unserved for this long is not in a handoff, so its commands do not park.
 const LONG_INTERRUPTION: Duration = Duration::from_secs(1);
-const REFUSAL_DELAY: Duration = Duration::from_millis(5);
-/// Each occupies a connection of its client's pool, which other slots need too.
-const MAX_DELAYED_REFUSALS: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// For waits that a wake-up ends, this only bounds how late a timeout is noticed.
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -116,28 +111,11 @@ impl SessionState {
     }
 
     pub async fn fetch_keys(&mut self, slot: Slot, keys: MissingKeys) -> CommandResult {
-        let Err(cause) = keys.fetch_all(self.node, slot).await else {
+        if keys.fetch_all(self.node, slot).await.is_ok() {
             return self.check_connected_after_delay();
-        };
-        if cause == FetchError::Loading {
-            self.delay_refusal().await;
         }
         let error = self.node.find_redirect(slot).unwrap_or(CommandError::NotResident);
         Err(self.refuse_slot(slot, error))
-    }
-
-    /// Slows the retries of a client that waits for each reply, which would otherwise saturate the
-    /// event loops while a busy key loads. Any later command on the connection ends the delay.
-    async fn delay_refusal(&self) {
-        static PERMITS: Semaphore = Semaphore::const_new(MAX_DELAYED_REFUSALS);
-        let Ok(_permit) = PERMITS.try_acquire() else { return };
-        let end_time = self.arrival.monotonic + REFUSAL_DELAY;
-        // `input_bytes` includes this command until the connection's turn ends.
-        self.client.waker.wake_by_ref();
-        wait_for_wakeup(RETRY_INTERVAL).await;
-        while self.client.activity.input_bytes.get() == 0 && read_time() < end_time {
-            wait_for_wakeup(REFUSAL_DELAY).await;
-        }
     }
 
     /// After a short, routine wait, a half-closed connection still expects its replies.

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use tercet_data::SlotTable;
-use tercet_log::{SLOT_COUNT, Slot, Time};
+use tercet_log::{LogPosition, SLOT_COUNT, Slot, Time};
 
 pub(crate) use self::admission::{Access, AdmissionError, LockedSlot};
 use self::empty::EmptySlots;
@@ -142,11 +142,20 @@ impl Slots {
     }
 
     /// Removes the slot. Its blocked clients are redirected, its watches fail, its cached keys are
-    /// invalidated and its shard channels are unsubscribed.
-    pub async fn discard(&self, slot: Slot) -> Option<SlotTable> {
+    /// invalidated and its shard channels are unsubscribed. Returns its table, if that can be reverted
+    /// to the last committed record, and that record's position.
+    pub async fn remove(&self, slot: Slot) -> Option<(SlotTable, LogPosition)> {
         let mut state = self.lock_for_change(slot).await;
         self.subscriptions.remove_slot(slot);
-        self.remove_table(slot, &mut state)
+        let log = state.owned.as_ref().map(|owned| &owned.log);
+        let position = log.map(|log| LogPosition { epoch: log.epoch(), lsn: log.commit_lsn() });
+        let (mut table, position) = self.remove_table(slot, &mut state).zip(position)?;
+        table.advance_commit(position.lsn);
+        if !table.roll_back_uncommitted() {
+            self.drop_in_background(table);
+            return None;
+        }
+        Some((table, position))
     }
 
     /// Calls `action` under the slot's lock, if the slot has a table.
@@ -163,6 +172,15 @@ impl Slots {
         Some(result)
     }
 
+    /// Calls `inspect` if the slot is served and not locked.
+    pub(crate) fn try_inspect_table(&self, slot: Slot, inspect: impl FnOnce(&SlotTable)) {
+        let state = self.get_cell(slot).state.try_lock().filter(|_| self.is_served(slot));
+        state
+            .as_ref()
+            .and_then(|state| state.owned.as_ref())
+            .inspect(|owned| inspect(&owned.table));
+    }
+
     /// [`Self::with_table`] for threads that run no asynchronous tasks.
     pub fn blocking_with_table<R>(
         &self,
@@ -175,11 +193,6 @@ impl Slots {
     /// Drops `value` on the deallocation thread (I12).
     pub fn drop_in_background(&self, value: impl Send + 'static) {
         self.garbage_sender.send(Box::new(value)).expect("the deallocation thread is running");
-    }
-
-    /// The number of commands executed on `slot` since the process started.
-    pub fn get_operation_count(&self, slot: Slot) -> u64 {
-        self.get_statistics(slot).operation_count.get()
     }
 
     pub(crate) fn get_statistics(&self, slot: Slot) -> &SlotStatistics {

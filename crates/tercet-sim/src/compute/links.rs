@@ -15,11 +15,8 @@ pub struct Link {
 
 impl ComputeProcess {
     pub(super) fn update_links(&mut self, context: &mut Context) {
-        let topology = &self.session.topology;
-        let mut nodes = topology.get_lease_grantors(self.node);
-        let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
-        let owned = placements.filter(|placement| placement.assigned_owner.node == self.node);
-        nodes.extend(owned.filter_map(|placement| placement.get_learner()));
+        let lifecycle = self.lifecycle.as_ref().expect("only a registered node has links");
+        let nodes = lifecycle.collect_storage_nodes(&self.session.topology);
         for (node, link) in self.links.extract_if(.., |node, _| !nodes.contains(node)) {
             link.append.into_iter().chain(link.lease).for_each(|socket| context.close(socket));
             self.writer.handle_disconnected(node);
@@ -110,13 +107,13 @@ impl ComputeProcess {
 
     fn handle_grant(&mut self, node: NodeId, grant: &LeaseGrant) {
         let outcome = self.lease_holder.handle_grant(node, grant);
-        let ownership = self.ownership.as_mut().expect("only a registered node has links");
+        let lifecycle = self.lifecycle.as_mut().expect("only a registered node has links");
         for (range, epoch) in outcome.fenced_slots {
             for (&slot, owned) in self.slots.range_mut(range.iter()) {
                 if owned.claim.epoch == epoch {
                     owned.is_serving = false;
                     self.writer.remove(slot);
-                    ownership.handle_fenced(slot, epoch);
+                    lifecycle.handle_fenced(slot, epoch);
                 }
             }
         }

@@ -1,34 +1,37 @@
-//! A compute process: the production `Ownership`, `Writer` and `LeaseHolder`, and a small driver.
+//! A compute process: the production `Lifecycle`, loads, `Fetcher`, `Writer` and `LeaseHolder`, and a
+//! small driver.
 
+mod host;
 mod links;
 mod reads;
+mod tables;
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use rand::RngExt;
-use tercet_cluster::ownership::Ownership;
 use tercet_cluster::{ClientCommand, CommandOutput, ComputeRegistration, HandoffPhase};
-use tercet_data::SlotTable;
 use tercet_log::lease_holder::{ClockReading, LeaseHolder, LeaseId};
-use tercet_log::message::{HandoffNotice, NoticeKind};
 use tercet_log::writer::{Claim, Event, SlotStatus, Writer};
 use tercet_log::{
-    Epoch, Incarnation, LEASE_RENEWAL_INTERVAL, LogPosition, Lsn, NodeId, RecordKind, Slot,
-    SlotRange, Time,
+    Epoch, Incarnation, LEASE_RENEWAL_INTERVAL, LogPosition, Lsn, NodeId, Slot, SlotRange, Time,
 };
+use tercet_residency::{Fetcher, Lifecycle, Outcome, SchedulerConfig};
 
+use self::host::SimulatedHost;
 use self::links::Link;
-use self::reads::PendingRead;
+use self::reads::{FetchToken, PendingRead};
+use self::tables::Operation;
 use crate::config::Config;
 use crate::context::{Context, HostId, Timer, ZONE_NAMES};
 use crate::controller::Session;
 use crate::network::{Packet, Socket};
-use crate::workload::{compute_digest, execute_write};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const TICKS_PER_HEARTBEAT: u64 = 5;
-const MAX_UNCOMMITTED_RECORDS: u64 = 12;
 
 struct OwnedSlot {
     claim: Claim,
@@ -36,9 +39,17 @@ struct OwnedSlot {
     /// 0 until the `EpochStart` record commits.
     commit_lsn: Lsn,
     last_lsn: Lsn,
-    table: Option<SlotTable>,
+    is_ready: bool,
     is_serving: bool,
+    /// The table was dropped, because it held changes that were not logged.
+    is_abandoned: bool,
     drain_deadline: Option<Time>,
+}
+
+impl OwnedSlot {
+    fn start_drain(&mut self, now: Time) {
+        (self.is_serving, self.drain_deadline) = (false, Some(now + DRAIN_TIMEOUT));
+    }
 }
 
 pub struct ComputeProcess {
@@ -47,7 +58,16 @@ pub struct ComputeProcess {
     node: NodeId,
     session: Session,
     /// `None` until the node has registered.
-    ownership: Option<Ownership>,
+    lifecycle: Option<Lifecycle>,
+    shared: Arc<SimulatedHost>,
+    followed_bytes: Arc<AtomicU64>,
+    loads: Vec<Pin<Box<dyn Future<Output = Outcome>>>>,
+    fetcher: Fetcher<FetchToken>,
+    /// The commit position of each slot's last claim.
+    logs: BTreeMap<Slot, LogPosition>,
+    operations: Vec<(Slot, LogPosition, Operation)>,
+    /// Until when a script keeps each slot's operations waiting.
+    lock_deadlines: BTreeMap<Slot, Time>,
     writer: Writer,
     lease_holder: LeaseHolder,
     renewal_times: BTreeMap<LeaseId, ClockReading>,
@@ -81,7 +101,14 @@ impl ComputeProcess {
             incarnation,
             node: NodeId(0),
             session,
-            ownership: None,
+            lifecycle: None,
+            shared: Arc::default(),
+            followed_bytes: Arc::default(),
+            loads: Vec::new(),
+            fetcher: Fetcher::default(),
+            logs: BTreeMap::new(),
+            operations: Vec::new(),
+            lock_deadlines: BTreeMap::new(),
             writer: Writer::default(),
             lease_holder: LeaseHolder::default(),
             renewal_times: BTreeMap::new(),
@@ -113,17 +140,20 @@ impl ComputeProcess {
                 let was_disconnected = self.session.socket.is_none();
                 self.session.reconnect(context, self.host);
                 self.tick_count += 1;
-                if self.ownership.is_some() {
+                if self.lifecycle.is_some() {
                     if was_disconnected || self.tick_count.is_multiple_of(TICKS_PER_HEARTBEAT) {
                         self.session
                             .send(context, Packet::ComputeHeartbeat(self.node, self.incarnation));
                     }
                     self.connect_links(context);
                     self.renew_leases(context);
-                    self.retry_reads(context);
+                    self.expire_streams(context);
                 }
             }
-            Timer::Deadline => self.writer.handle_timeout(context.read_clock(self.host)),
+            Timer::Deadline => {
+                self.writer.handle_timeout(context.read_clock(self.host));
+                self.fetcher.handle_timeout(context.read_clock(self.host));
+            }
             _ => {
                 let Some(interval) = config.request_interval else { return };
                 let delay = context.draw_duration(2 * interval);
@@ -145,13 +175,12 @@ impl ComputeProcess {
             if let Some(Ok(CommandOutput::Registered { node, .. })) =
                 self.session.handle_packet(packet)
             {
-                (self.node, self.ownership) = (node, Some(Ownership::new(node, self.incarnation)));
+                self.start_lifecycle(context, node);
                 self.session.send(context, Packet::ComputeHeartbeat(node, self.incarnation));
             }
-            if let Some(ownership) = &mut self.ownership {
-                let placements = self.session.topology.slots.clone();
-                ownership
-                    .handle_placements_of(placements, |range| config.iter_sampled_slots(range));
+            if let Some(lifecycle) = &mut self.lifecycle {
+                let topology = &self.session.topology;
+                lifecycle.handle_topology(topology, |range| config.iter_sampled_slots(range));
                 self.update_links(context);
                 self.report_unsampled_slots(context, config);
             }
@@ -163,110 +192,97 @@ impl ComputeProcess {
         self.drain_outputs(context, config);
     }
 
-    fn execute_requests(&mut self, context: &mut Context) {
-        let index = context.random.random_range(0..self.slots.len().max(1));
-        let Some(&slot) = self.slots.keys().nth(index) else { return };
-        if let Some(epoch) = self.find_readable_epoch(context, slot) {
-            context.checker.check_lease_read(slot, epoch);
-            context.statistics.lease_reads += 1;
-        }
-        if context.random.random_ratio(1, 12) {
-            self.start_fetch(context, slot);
-        }
-        for _ in 0..context.choose(&[1, 1, 1, 2, 6]) {
-            self.execute_write(context, slot);
-        }
-    }
-
-    /// Returns whether the write was executed. [`Self::drain_outputs`] must follow.
-    pub fn execute_write(&mut self, context: &mut Context, slot: Slot) -> bool {
-        let kind = match self.get_status(slot) {
-            Some(SlotStatus::Available) => RecordKind::Effects,
-            Some(SlotStatus::DiskFull) => RecordKind::Removal,
-            _ => return false,
+    /// Each process draws its own sizes, so that a few bytes of data reach every kind of load.
+    fn start_lifecycle(&mut self, context: &mut Context, node: NodeId) {
+        let config = SchedulerConfig {
+            stream_count: context.choose(&[1, 6]),
+            bytes_per_scan: context.choose(&[4 << 10, 32 << 20]),
+            followed_bytes: self.followed_bytes.clone(),
         };
-        let owned = self.slots.get_mut(&slot).expect("the writer has only owned slots");
-        if !owned.is_serving || owned.last_lsn - owned.commit_lsn >= MAX_UNCOMMITTED_RECORDS {
-            return false;
-        }
-        let table = owned.table.as_mut().expect("a served slot is loaded");
-        let effects = execute_write(table, kind, &mut context.random);
-        let record = self.writer.build_record(slot, kind, &effects).expect("the slot is claimed");
-        context.checker.record_append(&record, compute_digest(table));
-        owned.last_lsn += 1;
-        self.writer.append(record, context.read_clock(self.host));
-        true
+        let mut shared = self.shared.lock();
+        shared.large_key_bytes = context.choose(&[32, 256, 1 << 20]);
+        shared.memory.limit_bytes = context.choose(&[10 << 10, 1 << 30]);
+        (self.node, self.lifecycle) = (node, Some(Lifecycle::new(node, self.incarnation, config)));
     }
 
     pub fn drain_outputs(&mut self, context: &mut Context, config: &Config) {
-        let Some(mut ownership) = self.ownership.take() else { return };
+        if self.lifecycle.is_none() {
+            return;
+        }
         loop {
             while let Some(event) = self.writer.poll_event() {
-                self.handle_writer_event(context, &mut ownership, event);
+                self.handle_writer_event(context, event);
             }
-            self.advance_slots(context, &mut ownership);
-            if !self.execute_actions(context, config, &mut ownership) {
+            self.advance_slots(context);
+            let has_advanced = self.execute_actions(context, config)
+                | self.execute_operations(context)
+                | self.advance_reads(context);
+            if !has_advanced {
                 break;
             }
         }
-        self.ownership = Some(ownership);
         self.send_messages(context);
-        context.set_deadline(self.host, self.writer.next_timeout());
+        let deadline = self.writer.next_timeout().min(self.get_lifecycle().next_timeout());
+        let deadline = self.fetcher.next_timeout().map_or(deadline, |time| time.min(deadline));
+        context.set_deadline(self.host, deadline);
     }
 
-    fn handle_writer_event(
-        &mut self,
-        context: &mut Context,
-        ownership: &mut Ownership,
-        event: Event,
-    ) {
+    fn get_lifecycle(&mut self) -> &mut Lifecycle {
+        self.lifecycle.as_mut().expect("only a registered node has slots")
+    }
+
+    fn handle_writer_event(&mut self, context: &mut Context, event: Event) {
         match event {
             Event::Committed(progress) => {
                 let (slot, epoch, lsn) = (progress.slot, progress.epoch, progress.lsn);
                 context.checker.record_commit(slot, LogPosition { epoch, lsn });
+                self.logs.insert(slot, LogPosition { epoch, lsn });
                 let owned = self.slots.get_mut(&slot).expect("the writer has only owned slots");
-                owned.last_lsn = owned.last_lsn.max(lsn);
-                if std::mem::replace(&mut owned.commit_lsn, lsn) == 0 {
-                    self.start_load(context, slot);
-                    self.renew_leases(context);
+                (owned.last_lsn, owned.commit_lsn) = (owned.last_lsn.max(lsn), lsn);
+                let mut shared = self.shared.lock();
+                if let Some(held) = shared.tables.get_mut(&slot).filter(|held| held.epoch == epoch)
+                {
+                    held.commit_lsn = lsn;
+                    held.table.advance_commit(lsn);
                 }
+            }
+            Event::Recovered { slot, epoch, adopted } => {
+                self.get_lifecycle().handle_recovered(slot, epoch, adopted);
+                self.renew_leases(context);
             }
             Event::StatusChanged { slot, epoch, status: SlotStatus::Fenced } => {
                 self.slots.entry(slot).and_modify(|owned| owned.is_serving = false);
-                ownership.handle_fenced(slot, epoch);
+                self.get_lifecycle().handle_fenced(slot, epoch);
             }
             Event::StatusChanged { status, .. } => {
                 context.statistics.commit_timeouts += u64::from(status == SlotStatus::Stalled);
             }
-            Event::Notice(HandoffNotice { slots, epoch, kind: NoticeKind::Released }) => {
-                ownership.handle_released(slots, epoch);
-            }
-            Event::Notice(HandoffNotice { slots, epoch, kind: NoticeKind::Serving }) => {
-                ownership.handle_target_serving(slots, epoch);
-            }
-            Event::Recovered { .. } => {}
+            Event::Notice(notice) => self.get_lifecycle().handle_notice(notice),
             Event::Disconnect(node) => self.close_append_connection(context, node),
         }
     }
 
-    /// Completes the claims and drains that are ready.
-    fn advance_slots(&mut self, context: &mut Context, ownership: &mut Ownership) {
+    /// Reports the ends of lease waits and drains, and the commits that abandoned tables wait for.
+    fn advance_slots(&mut self, context: &mut Context) {
+        let lifecycle = self.lifecycle.as_mut().expect("only a registered node has slots");
         let mut drained = Vec::new();
         for (&slot, owned) in self.slots.iter_mut().filter(|(_, owned)| !owned.is_serving) {
-            let epoch = owned.claim.epoch;
+            let (epoch, is_committed) = (owned.claim.epoch, owned.commit_lsn == owned.last_lsn);
             if let Some(deadline) = owned.drain_deadline {
-                if owned.commit_lsn == owned.last_lsn || context.read_clock(self.host) >= deadline {
+                if is_committed || context.read_clock(self.host) >= deadline {
                     drained.push((SlotRange::new(slot, slot), epoch));
-                    ownership.handle_drained(slot, epoch);
+                    lifecycle.handle_drained(slot, LogPosition { epoch, lsn: owned.last_lsn });
                     context.statistics.handoff_releases += 1;
                 }
-            } else if owned.table.is_some()
+            } else if owned.is_abandoned && is_committed {
+                owned.is_abandoned = false;
+                lifecycle.handle_abandoned(slot, epoch);
+                context.statistics.abandoned_tables += 1;
+            } else if !owned.is_ready
                 && self.writer.status(slot).is_some_and(|status| status != SlotStatus::Recovering)
             {
-                tracing::info!(time = ?context.now, host = self.host, slot, %epoch, "serving");
-                owned.is_serving = true;
-                ownership.handle_serving(slot, epoch);
-                context.checker.record_serving(slot, epoch);
+                owned.is_ready = true;
+                lifecycle.handle_ready(slot, epoch);
                 context.statistics.claims += 1;
                 context.statistics.replica_changes += u64::from(owned.claim.learner.is_some());
             }
@@ -274,38 +290,35 @@ impl ComputeProcess {
         self.release_slots(context, &drained);
     }
 
-    /// Returns whether there were any.
-    fn execute_actions(
-        &mut self,
-        context: &mut Context,
-        config: &Config,
-        ownership: &mut Ownership,
-    ) -> bool {
-        let actions = ownership.take_actions();
-        if actions == Default::default() {
-            return false;
-        }
-        let now = context.read_clocks(self.host);
+    /// Returns whether the writer may have new events.
+    fn execute_actions(&mut self, context: &mut Context, config: &Config) -> bool {
+        let (now, memory) = (context.read_clocks(self.host), self.shared.lock().memory);
+        let actions = self.get_lifecycle().take_actions(now.monotonic, memory);
+        let has_writer_actions = !actions.claims.is_empty() || !actions.promotions.is_empty();
         self.release_slots(context, &actions.releases);
-        for slot in actions.drains.iter().flat_map(|(range, _)| range.iter()) {
-            let owned = self.slots.get_mut(&slot).expect("only a served slot is drained");
-            (owned.is_serving, owned.drain_deadline) = (false, Some(now.monotonic + DRAIN_TIMEOUT));
+        let operations =
+            actions.operations.into_iter().map(|(slot, next)| (slot, Operation::Table(next)));
+        let drained_slots = actions.drains.iter().flat_map(|(range, _)| range.iter());
+        for (slot, operation) in operations.chain(drained_slots.map(|slot| (slot, Operation::Hold)))
+        {
+            self.operations.push((slot, self.logs[&slot], operation));
         }
         for claim in actions.claims {
             self.writer.claim(&claim, now.wall_clock_ms);
             let lease = self.lease_holder.add_claim(&claim);
             for slot in claim.slots.iter() {
-                let (commit_lsn, last_lsn, table, is_serving, drain_deadline) = Default::default();
                 let owned = OwnedSlot {
                     claim,
                     lease,
-                    commit_lsn,
-                    last_lsn,
-                    table,
-                    is_serving,
-                    drain_deadline,
+                    commit_lsn: 0,
+                    last_lsn: 0,
+                    is_ready: false,
+                    is_serving: false,
+                    is_abandoned: false,
+                    drain_deadline: None,
                 };
                 self.slots.insert(slot, owned);
+                self.logs.insert(slot, LogPosition { epoch: claim.epoch, lsn: 0 });
             }
         }
         for &(range, epoch) in &actions.promotions {
@@ -313,11 +326,17 @@ impl ComputeProcess {
         }
         self.lease_holder.promote_learner(&actions.promotions);
         actions.notices.iter().for_each(|notice| self.writer.send_notice(notice));
-        for command in actions.commands {
-            self.session.submit_command(context, command);
+        for load in actions.loads {
+            let shared = self.shared.clone();
+            self.loads.push(Box::pin(async move { load.run(&*shared).await }));
         }
-        self.report_unsampled_slots(context, config);
-        true
+        if !actions.commands.is_empty() {
+            for command in actions.commands {
+                self.session.submit_command(context, command);
+            }
+            self.report_unsampled_slots(context, config);
+        }
+        has_writer_actions
     }
 
     /// The controller places all 16,384 slots, of which only a sample has logs. The others finish
@@ -333,9 +352,9 @@ impl ComputeProcess {
             };
             let handoff = placement.handoff.map(|handoff| (handoff.phase, handoff.target));
             let command = match (handoff, placement.advertised_owner) {
-                (Some((HandoffPhase::Preloading, target)), _) => (target == self.node).then(|| {
-                    ClientCommand::HandoffReady { target, incarnation, ranges: vec![range] }
-                }),
+                (Some((HandoffPhase::Preloading, target)), _) => (target == self.node
+                    && config.iter_sampled_slots(range).next().is_none())
+                .then(|| ClientCommand::HandoffReady { target, incarnation, ranges: vec![range] }),
                 (Some((HandoffPhase::Releasing, _)), Some(source)) => (source.incarnation
                     == incarnation
                     && self.slots.range(range.iter()).next().is_none())

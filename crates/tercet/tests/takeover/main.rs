@@ -1,10 +1,12 @@
 //! Commands on partly resident slots, eviction, and planned handoff.
 
+mod cold_slots;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tercet_resp::Value;
 use tercet_testkit::{Cluster, ClusterClient, Connection, Role, wait_for_value, wait_until};
@@ -149,12 +151,6 @@ fn member_commands_work_while_large_sorted_set_loads() {
     );
     assert_eq!(connection.call(["ZADD", "{slot}:board", "-1", "new"]), Value::Integer(1));
     assert_partly_resident(&mut connection);
-
-    let start_time = Instant::now();
-    let reply = connection.call(["ZREVRANK", "{slot}:board", "player5"]);
-    if reply.as_error().is_some_and(|error| error.starts_with("TRYAGAIN")) {
-        assert!(start_time.elapsed() >= Duration::from_millis(4), "the refusal was not delayed");
-    }
 
     let rank = call_when_loaded(&mut connection, &["ZREVRANK", "{slot}:board", "player5"]);
     assert_eq!(rank, Value::Integer(0));

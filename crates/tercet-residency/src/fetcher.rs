@@ -1,0 +1,423 @@
+//! Sends each fetch to the replica that is expected to answer first.
+//!
+//! A slow or silent replica is left as soon as its oldest request is late. Hedges cover the requests
+//! that were already sent, and have a budget, so that overload does not multiply the work.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tercet_cluster::ReplicaSet;
+use tercet_log::message::{
+    ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, RejectionReason,
+};
+use tercet_log::{NodeId, REPLICA_COUNT, Time};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1);
+const HEDGE_LATENCY_FACTOR: u32 = 3;
+const HEDGES_PER_FETCH: f64 = 0.1;
+const MAX_HEDGE_BUDGET: f64 = 64.0;
+/// Twice the longest queue that a storage node admits. A replica that is this late counts as
+/// silent, so leaving it needs no budget.
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(50);
+/// A replica that is not used is assumed to get faster, so that it is tried again.
+const LATENCY_HALF_LIFE: Duration = Duration::from_millis(100);
+/// Traffic between zones is billed, so another zone must be faster by this much.
+const OTHER_ZONE_PENALTY: Duration = Duration::from_micros(300);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Fetched {
+    Effects(Vec<Bytes>),
+    Large { estimated_bytes: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchError {
+    /// No replica supplied the key in time.
+    Unavailable,
+    /// The expected wait is too long for a connection that other slots share.
+    Overloaded,
+    /// The slot has a later epoch.
+    Fenced,
+}
+
+/// What is known about a storage node without fetching from it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReplicaDistance {
+    pub round_trip: Duration,
+    pub is_in_other_zone: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum FetcherOutput<T> {
+    Send(ReadRequest),
+    Complete(T, Result<Fetched, FetchError>),
+    /// The connection is stuck. The driver opens another one.
+    Disconnect(NodeId),
+}
+
+struct Request {
+    fetch_id: u64,
+    send_time: Time,
+    chunks: Vec<Bytes>,
+}
+
+#[derive(Default)]
+struct Link {
+    distance: ReplicaDistance,
+    mean_latency: Duration,
+    response_time: Time,
+    /// By request ID, which increases with the send time.
+    requests: BTreeMap<u64, Request>,
+}
+
+impl Link {
+    fn get_oldest_age(&self, now: Time) -> Duration {
+        let oldest = self.requests.values().next();
+        oldest.map_or(Duration::ZERO, |request| now.duration_since(request.send_time))
+    }
+
+    fn get_recent_latency(&self, now: Time) -> Duration {
+        let idle_time = now.duration_since(self.response_time);
+        self.mean_latency / (1 << (idle_time.div_duration_f32(LATENCY_HALF_LIFE) as u32).min(31))
+    }
+
+    fn estimate_latency(&self, now: Time) -> Duration {
+        self.get_recent_latency(now).max(self.get_oldest_age(now)).max(self.distance.round_trip)
+            + OTHER_ZONE_PENALTY * u32::from(self.distance.is_in_other_zone)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attempt {
+    NotSent,
+    Pending,
+    /// It is asked again after a delay.
+    Refused,
+    Overloaded,
+}
+
+struct Fetch<T> {
+    token: T,
+    operation: ReadOperation,
+    replicas: ReplicaSet,
+    attempts: [Attempt; REPLICA_COUNT],
+    start_time: Time,
+}
+
+/// The fetches of one thread. After each call, the driver takes the outputs.
+pub struct Fetcher<T> {
+    /// Only the connected storage nodes.
+    links: BTreeMap<NodeId, Link>,
+    fetches: BTreeMap<u64, Fetch<T>>,
+    timers: BinaryHeap<Reverse<(Time, u64)>>,
+    outputs: VecDeque<FetcherOutput<T>>,
+    last_id: u64,
+    hedge_budget: f64,
+}
+
+impl<T> Default for Fetcher<T> {
+    fn default() -> Self {
+        let (links, fetches, timers, outputs) = Default::default();
+        Self { links, fetches, timers, outputs, last_id: 0, hedge_budget: MAX_HEDGE_BUDGET }
+    }
+}
+
+impl<T> Fetcher<T> {
+    pub fn handle_connected(&mut self, node: NodeId, distance: ReplicaDistance) {
+        self.links.entry(node).or_default().distance = distance;
+    }
+
+    pub fn set_distance(&mut self, node: NodeId, distance: ReplicaDistance) {
+        self.links.entry(node).and_modify(|link| link.distance = distance);
+    }
+
+    pub fn handle_disconnected(&mut self, now: Time, node: NodeId) {
+        for request in self.links.remove(&node).unwrap_or_default().requests.into_values() {
+            self.handle_refusal(now, node, request.fetch_id, Attempt::Refused);
+        }
+    }
+
+    /// `operation` is a `Fetch` of bounded size. `token` returns in a `Complete` output.
+    pub fn start_fetch(
+        &mut self,
+        now: Time,
+        replicas: ReplicaSet,
+        operation: ReadOperation,
+        token: T,
+    ) {
+        self.hedge_budget = (self.hedge_budget + HEDGES_PER_FETCH).min(MAX_HEDGE_BUDGET);
+        self.last_id += 1;
+        let (fetch_id, attempts) = (self.last_id, [Attempt::NotSent; REPLICA_COUNT]);
+        let fetch = Fetch { token, operation, replicas, attempts, start_time: now };
+        self.fetches.insert(fetch_id, fetch);
+        let latency = self.send_request(now, fetch_id, FETCH_TIMEOUT).unwrap_or_default();
+        let delay = MIN_HEDGE_DELAY.max(latency * HEDGE_LATENCY_FACTOR).min(SILENCE_THRESHOLD);
+        self.timers.push(Reverse((now + delay, fetch_id)));
+    }
+
+    pub fn handle_response(&mut self, now: Time, node: NodeId, response: ReadResponse) {
+        let Some(link) = self.links.get_mut(&node) else { return };
+        let Some(mut request) = link.requests.remove(&response.request_id) else { return };
+        let fetch_id = request.fetch_id;
+        for item in response.items {
+            let result = match item {
+                ReadItem::Effects { effects, .. } => {
+                    request.chunks.push(effects);
+                    continue;
+                }
+                ReadItem::LargeKey { estimated_bytes, .. } => Fetched::Large { estimated_bytes },
+                ReadItem::SnapshotEnd { .. } => Fetched::Effects(request.chunks),
+                ReadItem::Failed {
+                    error: ReadError::Rejected(RejectionReason::StaleEpoch { .. }),
+                    ..
+                } => return self.complete_fetch(fetch_id, Err(FetchError::Fenced)),
+                ReadItem::Failed { error: ReadError::Overloaded, .. } => {
+                    return self.handle_refusal(now, node, fetch_id, Attempt::Overloaded);
+                }
+                _ => return self.handle_refusal(now, node, fetch_id, Attempt::Refused),
+            };
+            let latency = now.duration_since(request.send_time);
+            link.mean_latency = (link.get_recent_latency(now) * 7 + latency) / 8;
+            link.response_time = now;
+            return self.complete_fetch(fetch_id, Ok(result));
+        }
+        if response.is_last {
+            return self.handle_refusal(now, node, fetch_id, Attempt::Refused);
+        }
+        link.requests.insert(response.request_id, request);
+    }
+
+    /// When to call [`Self::handle_timeout`].
+    pub fn next_timeout(&mut self) -> Option<Time> {
+        while let Some(&Reverse((time, fetch_id))) = self.timers.peek() {
+            if self.fetches.contains_key(&fetch_id) {
+                return Some(time);
+            }
+            self.timers.pop();
+        }
+        None
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        let is_stuck = |(_, link): &(&NodeId, &Link)| link.get_oldest_age(now) > FETCH_TIMEOUT;
+        while let Some((&node, _)) = self.links.iter().find(is_stuck) {
+            self.outputs.push_back(FetcherOutput::Disconnect(node));
+            self.handle_disconnected(now, node);
+        }
+        while self.next_timeout().is_some_and(|time| time <= now) {
+            let Reverse((_, fetch_id)) = self.timers.pop().expect("a timer is due");
+            self.retry_fetch(now, fetch_id);
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<FetcherOutput<T>> {
+        self.outputs.pop_front()
+    }
+
+    fn retry_fetch(&mut self, now: Time, fetch_id: u64) {
+        let fetch = self.fetches.get_mut(&fetch_id).expect("stale timers are removed");
+        let age = now.duration_since(fetch.start_time);
+        if age >= FETCH_TIMEOUT {
+            return self.complete_fetch(fetch_id, Err(FetchError::Unavailable));
+        }
+        for attempt in fetch.attempts.iter_mut().filter(|attempt| **attempt == Attempt::Refused) {
+            *attempt = Attempt::NotSent;
+        }
+        if age >= SILENCE_THRESHOLD && fetch.attempts.contains(&Attempt::Overloaded) {
+            return self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
+        } else if age >= SILENCE_THRESHOLD || !fetch.attempts.contains(&Attempt::Pending) {
+            self.send_request(now, fetch_id, FETCH_TIMEOUT);
+        } else if self.hedge_budget >= 1.0
+            && self.send_request(now, fetch_id, SILENCE_THRESHOLD).is_some()
+        {
+            self.hedge_budget -= 1.0;
+        }
+        let delay = (age / 2).clamp(MIN_HEDGE_DELAY, SILENCE_THRESHOLD);
+        self.timers.push(Reverse((now + delay, fetch_id)));
+    }
+
+    /// Sends the fetch to the best replica that was not asked and whose oldest request is younger
+    /// than `max_age`. Returns its expected latency.
+    fn send_request(&mut self, now: Time, fetch_id: u64, max_age: Duration) -> Option<Duration> {
+        let fetch = self.fetches.get_mut(&fetch_id)?;
+        let rate_replica = |index: usize| {
+            let link = self.links.get(&fetch.replicas[index])?;
+            (fetch.attempts[index] == Attempt::NotSent && link.get_oldest_age(now) < max_age)
+                .then(|| (link.estimate_latency(now), index))
+        };
+        let (latency, index) = (0..REPLICA_COUNT).filter_map(rate_replica).min()?;
+        fetch.attempts[index] = Attempt::Pending;
+        self.last_id += 1;
+        let (request_id, storage_node) = (self.last_id, fetch.replicas[index]);
+        let request = Request { fetch_id, send_time: now, chunks: Vec::new() };
+        self.links.get_mut(&storage_node)?.requests.insert(request_id, request);
+        let (class, operation) = (ReadClass::Demand, fetch.operation.clone());
+        let request = ReadRequest { request_id, storage_node, class, operation };
+        self.outputs.push_back(FetcherOutput::Send(request));
+        Some(latency)
+    }
+
+    fn handle_refusal(&mut self, now: Time, node: NodeId, fetch_id: u64, refusal: Attempt) {
+        let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
+        let index = fetch.replicas.iter().position(|&replica| replica == node);
+        fetch.attempts[index.expect("requests go to replicas")] = refusal;
+        let is_answering = |(node, attempt): (&NodeId, Attempt)| {
+            let link = self.links.get(node).filter(|_| attempt == Attempt::Pending);
+            link.is_some_and(|link| link.get_oldest_age(now) < SILENCE_THRESHOLD)
+        };
+        if fetch.replicas.iter().zip(fetch.attempts).any(is_answering) {
+            return;
+        }
+        let is_overloaded = fetch.attempts.contains(&Attempt::Overloaded);
+        if self.send_request(now, fetch_id, SILENCE_THRESHOLD).is_none() && is_overloaded {
+            self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
+        }
+    }
+
+    fn complete_fetch(&mut self, fetch_id: u64, result: Result<Fetched, FetchError>) {
+        if let Some(fetch) = self.fetches.remove(&fetch_id) {
+            self.outputs.push_back(FetcherOutput::Complete(fetch.token, result));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet_log::message::ReadTarget;
+    use tercet_log::{Epoch, HashRange};
+
+    use super::*;
+
+    const REPLICAS: ReplicaSet = [NodeId(0), NodeId(1), NodeId(2)];
+    const STEP: Duration = Duration::from_micros(100);
+
+    #[derive(Clone, Copy)]
+    enum Behavior {
+        Answer(Duration),
+        Fail(ReadError),
+        Ignore,
+    }
+
+    #[derive(Default)]
+    struct Record {
+        request_counts: [usize; REPLICA_COUNT],
+        results: Vec<(Duration, Result<Fetched, FetchError>)>,
+        disconnect_count: usize,
+    }
+
+    /// Starts one fetch per step for `duration`, and runs until all have completed. Replica 0 is in
+    /// the fetcher's zone.
+    fn run_fetches(duration: Duration, get_behavior: impl Fn(usize, Time) -> Behavior) -> Record {
+        let (mut fetcher, mut record) = (Fetcher::default(), Record::default());
+        for node in REPLICAS {
+            let is_in_other_zone = node != REPLICAS[0];
+            fetcher.handle_connected(node, ReplicaDistance { round_trip: STEP, is_in_other_zone });
+        }
+        let target = ReadTarget { slot: 0, owner_epoch: None, min_lsn: 0 };
+        let (key, member_range, max_key_bytes) = (Bytes::new(), HashRange::ALL, Some(1));
+        let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes };
+        let (mut now, mut responses) = (Time(0), BTreeMap::new());
+        while now < Time(0) + duration || fetcher.next_timeout().is_some() {
+            if now < Time(0) + duration {
+                fetcher.start_fetch(now, REPLICAS, operation.clone(), now);
+            }
+            for ((_, request_id), (node, item)) in responses.extract_if(..(now, 0), |_, _| true) {
+                let response = ReadResponse { request_id, items: vec![item], is_last: true };
+                fetcher.handle_response(now, node, response);
+            }
+            fetcher.handle_timeout(now);
+            while let Some(output) = fetcher.poll_output() {
+                match output {
+                    FetcherOutput::Complete(start_time, result) => {
+                        record.results.push((now.duration_since(start_time), result));
+                    }
+                    FetcherOutput::Disconnect(_) => record.disconnect_count += 1,
+                    FetcherOutput::Send(ReadRequest { request_id, storage_node, .. }) => {
+                        record.request_counts[storage_node.0 as usize] += 1;
+                        let (slot, lsn, history) = Default::default();
+                        let (delay, item) = match get_behavior(storage_node.0 as usize, now) {
+                            Behavior::Answer(delay) => {
+                                (delay, ReadItem::SnapshotEnd { slot, lsn, history })
+                            }
+                            Behavior::Fail(error) => (STEP, ReadItem::Failed { slot, error }),
+                            Behavior::Ignore => continue,
+                        };
+                        responses.insert((now + delay, request_id), (storage_node, item));
+                    }
+                }
+            }
+            now = now + STEP;
+        }
+        record
+    }
+
+    fn count_errors(record: &Record, expected: FetchError) -> usize {
+        record.results.iter().filter(|(_, result)| *result == Err(expected)).count()
+    }
+
+    fn find_max_latency(record: &Record) -> Duration {
+        record.results.iter().map(|(latency, _)| *latency).max().unwrap()
+    }
+
+    #[test]
+    fn healthy_fetches_stay_in_their_zone_and_are_not_hedged() {
+        let record = run_fetches(Duration::from_secs(1), |_, _| Behavior::Answer(STEP));
+        assert_eq!(record.request_counts, [10_000, 0, 0]);
+    }
+
+    #[test]
+    fn silent_replica_is_left_at_once_and_disconnected_later() {
+        let record = run_fetches(Duration::from_secs(3), |replica, now| match replica {
+            0 if now > Time(0) + Duration::from_millis(100) => Behavior::Ignore,
+            _ => Behavior::Answer(STEP),
+        });
+        assert!(record.results.iter().all(|(_, result)| result.is_ok()));
+        assert!(find_max_latency(&record) < Duration::from_millis(2));
+        assert!(record.request_counts[0] < 1010, "{:?}", record.request_counts);
+        assert_eq!(record.disconnect_count, 1);
+    }
+
+    #[test]
+    fn hedges_add_a_tenth_when_all_replicas_are_late() {
+        let record = run_fetches(Duration::from_secs(1), |_, now| {
+            Behavior::Answer(if now.0 / 100_000 % 4 == 0 { STEP * 200 } else { STEP })
+        });
+        let request_count: usize = record.request_counts.iter().sum();
+        assert!(request_count <= 11_100, "{request_count} requests for 10,000 fetches");
+    }
+
+    #[test]
+    fn overload_is_reported_without_waiting_for_a_silent_replica() {
+        let record = run_fetches(Duration::from_secs(1), |replica, _| match replica {
+            0 => Behavior::Ignore,
+            _ => Behavior::Fail(ReadError::Overloaded),
+        });
+        let refusals = record.results.iter().filter(|(latency, result)| {
+            *latency < Duration::from_millis(1) && *result == Err(FetchError::Overloaded)
+        });
+        assert!(refusals.count() >= 9500);
+        assert!(find_max_latency(&record) <= 2 * SILENCE_THRESHOLD);
+    }
+
+    #[test]
+    fn lagging_replicas_are_asked_again() {
+        let record = run_fetches(STEP, |replica, now| match replica {
+            0 => Behavior::Ignore,
+            _ if now < Time(0) + STEP * 50 => Behavior::Fail(ReadError::Behind { commit_lsn: 0 }),
+            _ => Behavior::Answer(STEP),
+        });
+        assert!(record.results[0].1.is_ok() && find_max_latency(&record) < STEP * 100);
+    }
+
+    #[test]
+    fn fetch_ends_when_fenced_or_unanswered() {
+        let error = RejectionReason::StaleEpoch { promised_epoch: Epoch(2) }.into();
+        let record = run_fetches(STEP, |_, _| Behavior::Fail(error));
+        assert_eq!(count_errors(&record, FetchError::Fenced), 1);
+        let record = run_fetches(STEP, |_, _| Behavior::Ignore);
+        assert_eq!(count_errors(&record, FetchError::Unavailable), 1);
+    }
+}

@@ -1,0 +1,371 @@
+//! A table that follows the committed log of a slot that another node owns.
+//!
+//! A snapshot from storage is installed exactly when the table has applied the log up to the
+//! snapshot's LSN. Until then its keys are unknown, and their updates are skipped. While a snapshot
+//! is being read, the table stops at a barrier that the snapshot cannot precede.
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tercet_data::effect::{EffectClass, decode_effects};
+use tercet_data::{LoadedKey, LoadedSegment, Residency, SlotTable};
+use tercet_log::{LogPosition, Lsn, Record, RecordKind};
+
+use crate::memory::Reservation;
+
+/// Keeps the table from advancing past `min_lsn`, until it is dropped.
+pub(crate) struct Barrier {
+    pub min_lsn: Lsn,
+    _token: Arc<()>,
+}
+
+pub(crate) enum Contents {
+    Segments(Vec<LoadedSegment>),
+    Key(Bytes, LoadedKey),
+}
+
+pub(crate) struct Snapshot {
+    pub contents: Contents,
+    pub min_lsn: Lsn,
+    /// Above `min_lsn` if a key's member ranges were read at different LSNs. Member updates are
+    /// idempotent, so such a key is exact once the table has advanced to this LSN.
+    pub max_lsn: Lsn,
+    pub size_bytes: u64,
+}
+
+/// The table does not match the log, and must be dropped.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Diverged;
+
+struct State {
+    table: SlotTable,
+    /// The last record applied.
+    position: LogPosition,
+    /// The records after `position`, without a gap.
+    records: VecDeque<Record>,
+    snapshots: Vec<Snapshot>,
+    barriers: Vec<(Lsn, Weak<()>)>,
+    /// The size of `records` and `snapshots`.
+    buffered_bytes: u64,
+    /// The greatest `max_lsn` of the installed snapshots.
+    exact_lsn: Lsn,
+    /// The table knows only single keys, and ignores the effects of all others.
+    is_sparse: bool,
+}
+
+pub(crate) struct Follower {
+    /// `None` once the table has diverged or been taken.
+    state: Mutex<Option<State>>,
+    reservation: Reservation,
+}
+
+impl Follower {
+    /// `table` must equal the log at the committed `position`, as far as it knows keys.
+    pub fn new(table: SlotTable, position: LogPosition, total_bytes: Arc<AtomicU64>) -> Self {
+        let reservation = Reservation::new(total_bytes);
+        reservation.resize(table.memory_bytes() as u64);
+        let is_sparse = table.key_count() == 0 && table.unloaded_ranges() == [0..=u64::MAX];
+        let (records, snapshots, barriers, buffered_bytes, exact_lsn) = Default::default();
+        let state = State {
+            table,
+            position,
+            records,
+            snapshots,
+            barriers,
+            buffered_bytes,
+            exact_lsn,
+            is_sparse,
+        };
+        Self { state: Mutex::new(Some(state)), reservation }
+    }
+
+    /// Takes no lock.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.reservation.get_bytes()
+    }
+
+    /// Stops counting the table, which is about to be deallocated.
+    pub fn release_reservation(&self) {
+        self.reservation.resize(0);
+    }
+
+    pub fn get_received_lsn(&self) -> Option<Lsn> {
+        Some(self.state.lock().as_ref()?.get_received_position().lsn)
+    }
+
+    /// Sets a barrier for a read, and lets `inspect` say what the table lacks.
+    pub fn begin_read<R>(&self, inspect: impl FnOnce(&SlotTable) -> R) -> Option<(Barrier, R)> {
+        let mut guard = self.state.lock();
+        let state = guard.as_mut()?;
+        let (min_lsn, token) = (state.get_received_position().lsn, Arc::new(()));
+        state.barriers.push((min_lsn, Arc::downgrade(&token)));
+        Some((Barrier { min_lsn, _token: token }, inspect(&state.table)))
+    }
+
+    /// Takes committed records in LSN order. It skips those that do not continue the log.
+    pub fn add_records(&self, records: impl IntoIterator<Item = Record>) -> Result<(), Diverged> {
+        self.update_state(|state| {
+            for record in records {
+                let (last, header) = (state.get_received_position(), record.header());
+                if header.lsn != last.lsn + 1 {
+                    continue;
+                }
+                // `--accept-data-loss` can replace committed records.
+                if header.epoch != last.epoch && header.kind != RecordKind::EpochStart {
+                    return Err(Diverged);
+                }
+                state.buffered_bytes += record.as_bytes().len() as u64;
+                state.records.push_back(record);
+            }
+            Ok(())
+        })
+    }
+
+    /// The caller holds the barrier that it set before the read.
+    pub fn add_snapshot(&self, snapshot: Snapshot) -> Result<(), Diverged> {
+        self.update_state(|state| {
+            if snapshot.min_lsn >= state.position.lsn {
+                state.buffered_bytes += snapshot.size_bytes;
+                state.snapshots.push(snapshot);
+            }
+            Ok(())
+        })
+    }
+
+    /// Forgets all keys but `keys`.
+    pub fn retain_keys(&self, keys: &[Bytes]) -> Result<(), Diverged> {
+        let mut old_table = None;
+        self.update_state(|state| {
+            let old_table = old_table.insert(state.reset_table());
+            for key in keys {
+                if let Some(loaded) = old_table.take_key(key) {
+                    state.install_key(key, loaded);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the table for a claim that adopted the log up to `adopted`, or `None` if records are
+    /// missing. Reads in progress are abandoned.
+    pub fn take_table(&self, adopted: LogPosition) -> Result<Option<SlotTable>, Diverged> {
+        self.update_state(|state| {
+            state.barriers.clear();
+            Ok(())
+        })?;
+        let Some(state) = self.state.lock().take_if(|state| state.position.lsn >= adopted.lsn)
+        else {
+            return Ok(None);
+        };
+        self.release_reservation();
+        // The claim's `EpochStart` follows `adopted`. Anything later is from a later owner.
+        let is_adopted = state.position == adopted || state.position.lsn == adopted.lsn + 1;
+        let is_exact = state.exact_lsn <= adopted.lsn + 1;
+        if is_adopted && is_exact { Ok(Some(state.table)) } else { Err(Diverged) }
+    }
+
+    fn update_state(
+        &self,
+        update: impl FnOnce(&mut State) -> Result<(), Diverged>,
+    ) -> Result<(), Diverged> {
+        let mut guard = self.state.lock();
+        let state = guard.as_mut().ok_or(Diverged)?;
+        let result = update(state).and_then(|()| state.advance());
+        state.table.take_garbage();
+        self.reservation.resize(state.table.memory_bytes() as u64 + state.buffered_bytes);
+        result.inspect_err(|_| *guard = None)
+    }
+}
+
+impl State {
+    fn get_received_position(&self) -> LogPosition {
+        self.records.back().map_or(self.position, Record::position)
+    }
+
+    fn advance(&mut self) -> Result<(), Diverged> {
+        self.barriers.retain(|(_, token)| token.strong_count() > 0);
+        let max_lsn = self.barriers.iter().map(|barrier| barrier.0).min().unwrap_or(Lsn::MAX);
+        loop {
+            let is_due = |snapshot: &Snapshot| snapshot.min_lsn == self.position.lsn;
+            if let Some(index) = self.snapshots.iter().position(is_due) {
+                let snapshot = self.snapshots.swap_remove(index);
+                self.install_snapshot(snapshot);
+            } else if let Some(record) = self.records.pop_front_if(|_| self.position.lsn < max_lsn)
+            {
+                self.apply_record(&record)?;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn install_snapshot(&mut self, snapshot: Snapshot) {
+        self.buffered_bytes -= snapshot.size_bytes;
+        self.exact_lsn = self.exact_lsn.max(snapshot.max_lsn);
+        match snapshot.contents {
+            Contents::Key(key, loaded) => self.install_key(&key, loaded),
+            Contents::Segments(segments) => {
+                self.is_sparse = false;
+                let ticket = self.table.begin_scan(0..=u64::MAX);
+                for segment in segments {
+                    self.table.install_segment(&ticket, segment);
+                }
+            }
+        }
+    }
+
+    fn install_key(&mut self, key: &[u8], loaded: LoadedKey) {
+        if let Some(ticket) = crate::load::acquire_ticket(&mut self.table, key) {
+            self.table.install_key(&ticket, loaded);
+        }
+    }
+
+    fn apply_record(&mut self, record: &Record) -> Result<(), Diverged> {
+        self.buffered_bytes -= record.as_bytes().len() as u64;
+        self.position = record.position();
+        let result = decode_effects(record.payload()).try_for_each(|effect| {
+            let effect = effect?;
+            if self.is_sparse && effect.class() == EffectClass::Clear {
+                self.reset_table();
+            } else if !self.is_sparse || self.table.get_residency(effect.key) != Residency::Missing
+            {
+                self.table.apply_effect(effect)?;
+            }
+            Ok(())
+        });
+        result.map_err(|error: tercet_data::effect::EffectError| {
+            let (slot, lsn) = (record.header().slot, record.header().lsn);
+            tracing::warn!(slot, lsn, %error, "a record does not apply to the followed table");
+            Diverged
+        })
+    }
+
+    fn reset_table(&mut self) -> SlotTable {
+        self.is_sparse = true;
+        let empty = SlotTable::new_unloaded(self.table.hasher());
+        std::mem::replace(&mut self.table, empty)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+    use tercet_data::{End, KeyHasher, ValueView};
+    use tercet_log::{Epoch, RecordHeader};
+
+    use super::*;
+
+    const KEYS: [&[u8]; 3] = [b"first", b"second", b"third"];
+    const LAST_LSN: Lsn = 30;
+
+    fn read_list(table: &mut SlotTable, key: &[u8]) -> Option<Vec<u8>> {
+        match table.begin(0, &mut Vec::new()).get_value(key).ok()? {
+            Some(ValueView::List(list)) => Some(list.iter().map(|element| element[0]).collect()),
+            _ => Some(Vec::new()),
+        }
+    }
+
+    fn build_key(key: &[u8], elements: &[u8]) -> LoadedKey {
+        let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(1)), Vec::new());
+        for &element in elements {
+            table.begin(0, &mut effects).write_list(key).unwrap().push(End::Back, &[element]);
+        }
+        LoadedKey::from_effects(&effects).unwrap()
+    }
+
+    fn create_follower() -> Follower {
+        let table = SlotTable::new_unloaded(KeyHasher::new(1));
+        Follower::new(table, make_position(0), Arc::default())
+    }
+
+    fn make_position(lsn: Lsn) -> LogPosition {
+        LogPosition { epoch: Epoch(1), lsn }
+    }
+
+    fn make_record(epoch: u32, lsn: Lsn, effects: &[u8]) -> Record {
+        let (epoch, kind) = (Epoch(epoch), RecordKind::Effects);
+        Record::new(RecordHeader { slot: 0, epoch, lsn, kind, timestamp_ms: 0 }, effects)
+    }
+
+    /// Returns the records, and the lists at each LSN.
+    fn generate_log(random: &mut SmallRng) -> (Vec<Record>, Vec<[Vec<u8>; 3]>) {
+        let mut table = SlotTable::new(KeyHasher::new(1));
+        let (mut records, mut states) = (Vec::new(), vec![Default::default()]);
+        for lsn in 1..=LAST_LSN {
+            let (key, mut effects) = (KEYS[random.random_range(0..KEYS.len())], Vec::new());
+            let mut transaction = table.begin(0, &mut effects);
+            match random.random_range(0..40) {
+                0 => transaction.clear(),
+                1 | 2 => _ = transaction.delete(key),
+                _ => transaction.write_list(key).unwrap().push(End::Back, &[lsn as u8]),
+            }
+            drop(transaction);
+            records.push(make_record(1, lsn, &effects));
+            states.push(KEYS.map(|key| read_list(&mut table, key).unwrap()));
+        }
+        (records, states)
+    }
+
+    #[test]
+    fn keys_read_at_any_lsn_converge() {
+        let mut resident_count = 0;
+        for seed in 0..2000 {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let (records, states) = generate_log(&mut random);
+            let (follower, mut reads) = (create_follower(), Vec::new());
+            while follower.get_received_lsn() < Some(LAST_LSN) || !reads.is_empty() {
+                let index = random.random_range(0..KEYS.len());
+                match random.random_range(0..8) {
+                    0 => reads.push((index, follower.begin_read(|_| ()).unwrap().0)),
+                    1 | 2 if !reads.is_empty() => {
+                        let (index, barrier) = reads.remove(random.random_range(0..reads.len()));
+                        let lsn = random.random_range(barrier.min_lsn..=LAST_LSN);
+                        let loaded = build_key(KEYS[index], &states[lsn as usize][index]);
+                        let contents = Contents::Key(KEYS[index].into(), loaded);
+                        let (min_lsn, max_lsn, size_bytes) = (lsn, lsn, 1);
+                        let snapshot = Snapshot { contents, min_lsn, max_lsn, size_bytes };
+                        follower.add_snapshot(snapshot).unwrap();
+                    }
+                    3 if random.random_ratio(1, 10) => {
+                        follower.retain_keys(&[KEYS[index].into()]).unwrap();
+                    }
+                    // Includes gaps and repetitions.
+                    _ => {
+                        let batch = records.iter().skip(random.random_range(0..records.len()));
+                        follower.add_records(batch.take(8).cloned()).unwrap();
+                    }
+                }
+            }
+            let mut table = follower.take_table(make_position(LAST_LSN)).unwrap().unwrap();
+            for (key, expected) in KEYS.iter().zip(&states[LAST_LSN as usize]) {
+                if let Some(actual) = read_list(&mut table, key) {
+                    assert_eq!(actual, *expected, "seed {seed}");
+                    resident_count += 1;
+                }
+            }
+            assert_eq!(follower.get_memory_bytes(), 0);
+        }
+        assert!(resident_count > 2000, "only {resident_count} keys were resident");
+    }
+
+    #[test]
+    fn table_is_taken_only_at_the_adopted_position() {
+        let take_at = |epoch, lsn| {
+            let follower = create_follower();
+            follower.add_records((1..=5).map(|lsn| make_record(1, lsn, &[]))).unwrap();
+            let adopted = LogPosition { epoch: Epoch(epoch), lsn };
+            follower.take_table(adopted).map(|table| table.is_some())
+        };
+        let actual = [take_at(1, 6), take_at(1, 5), take_at(1, 4), take_at(1, 3), take_at(2, 5)];
+        assert_eq!(actual, [Ok(false), Ok(true), Ok(true), Err(Diverged), Err(Diverged)]);
+    }
+
+    #[test]
+    fn record_of_another_history_is_rejected() {
+        assert_eq!(create_follower().add_records([make_record(2, 1, &[])]), Err(Diverged));
+    }
+}

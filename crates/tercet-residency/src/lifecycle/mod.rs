@@ -1,0 +1,296 @@
+//! The state of each slot on a compute node: from following it, through a claim, to giving it up.
+
+mod actions;
+mod epochs;
+mod tables;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tercet_cluster::{SlotMap, Topology};
+use tercet_data::{KeyHasher, SlotTable};
+use tercet_log::message::{HandoffNotice, NoticeKind};
+use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time};
+
+use self::actions::PendingActions;
+pub use self::actions::{Actions, TableOperation};
+use crate::scheduler::{KeyWaiter, LoadScheduler};
+use crate::{LoadStatus, MemoryStatus, Outcome, SchedulerConfig};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Phase {
+    /// The node holds nothing of `epoch`. It may follow the slot.
+    #[default]
+    Idle,
+    /// `is_ready` says that earlier leases have ended.
+    Claiming {
+        step: ClaimStep,
+        is_ready: bool,
+    },
+    Serving,
+    /// New commands are held while the last records commit.
+    Draining,
+    /// The lease is released. Commands stay held until some node serves the slot in a new epoch.
+    Released,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ClaimStep {
+    /// Waits for the `EpochStart` record to commit.
+    Recovering,
+    /// Waits for the operations on an earlier table. The log up to this position is committed.
+    Recovered(LogPosition),
+    /// Waits for the followed table to reach this position.
+    CatchingUp(LogPosition),
+    /// Waits for earlier leases.
+    Installed,
+    /// Waits for the front end to serve.
+    Starting,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum OwnedTable {
+    /// The front end has no table, once the pending operations have completed.
+    #[default]
+    None,
+    /// Its loading starts when the pending operations have completed.
+    New {
+        is_loaded: bool,
+    },
+    Current,
+    /// It was drained after the record at this position.
+    Held(LogPosition),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct SlotState {
+    phase: Phase,
+    /// The last epoch claimed. It is never claimed again (I4).
+    epoch: Epoch,
+    table: OwnedTable,
+    pending_operation_count: u32,
+    learner: Option<NodeId>,
+    /// The last epoch that its owner is known to have served and released.
+    released_epoch: Option<Epoch>,
+    is_successor: bool,
+    preload: Option<Preload>,
+}
+
+/// The target's side of a handoff.
+#[derive(Clone, Copy, Debug)]
+struct Preload {
+    /// The owner's epoch. A new one needs another report.
+    epoch: Epoch,
+    start_time: Time,
+    is_reported: bool,
+}
+
+/// After a batch of `handle_*` calls, and at [`Self::next_timeout`], the driver calls
+/// [`Self::take_actions`].
+pub struct Lifecycle {
+    node: NodeId,
+    incarnation: Incarnation,
+    placements: Arc<SlotMap>,
+    successor_ranges: Vec<SlotRange>,
+    slots: BTreeMap<Slot, SlotState>,
+    changed_slots: BTreeSet<Slot>,
+    /// The ranges that are being handed to this node.
+    handoff_ranges: Vec<SlotRange>,
+    scheduler: LoadScheduler,
+    pending: PendingActions,
+}
+
+impl Lifecycle {
+    pub fn new(node: NodeId, incarnation: Incarnation, config: SchedulerConfig) -> Self {
+        Self {
+            node,
+            incarnation,
+            placements: Arc::default(),
+            successor_ranges: Vec::new(),
+            slots: BTreeMap::new(),
+            changed_slots: BTreeSet::new(),
+            handoff_ranges: Vec::new(),
+            scheduler: LoadScheduler::new(config),
+            pending: PendingActions::default(),
+        }
+    }
+
+    /// Considers only the slots that `select_slots` yields, so that a simulator can run a sample.
+    pub fn handle_topology<I: Iterator<Item = Slot>>(
+        &mut self,
+        topology: &Topology,
+        select_slots: impl Fn(SlotRange) -> I,
+    ) {
+        self.scheduler.hasher = KeyHasher::new(topology.hash_seed);
+        for (range, placement) in topology.slots.find_changes(&self.placements) {
+            if [placement.assigned_owner.node, placement.get_next_owner()].contains(&self.node) {
+                self.changed_slots.extend(select_slots(range));
+            } else {
+                self.changed_slots.extend(self.slots.range(range.iter()).map(|(&slot, _)| slot));
+            }
+        }
+        self.placements = topology.slots.clone();
+        let handoffs = self.placements.ranges().iter().filter(|(_, placement)| {
+            placement.handoff.is_some_and(|handoff| handoff.target == self.node)
+        });
+        self.handoff_ranges = handoffs.map(|(range, _)| *range).collect();
+
+        let successors = topology.iter_successors().filter(|(_, node)| *node == self.node);
+        let ranges = Vec::from_iter(successors.map(|(range, _)| range));
+        if ranges != self.successor_ranges {
+            let old_ranges = mem::replace(&mut self.successor_ranges, ranges.clone());
+            for (ranges, is_successor) in [(old_ranges, false), (ranges, true)] {
+                for slot in ranges.into_iter().flat_map(&select_slots) {
+                    self.get_changed_state(slot).is_successor = is_successor;
+                }
+            }
+        }
+    }
+
+    /// The storage nodes to keep connections to: those of the slots that the node has or may get.
+    pub fn collect_storage_nodes(&self, topology: &Topology) -> BTreeSet<NodeId> {
+        let mut nodes = topology.get_lease_grantors(self.node);
+        let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
+        let owned = placements.filter(|placement| placement.assigned_owner.node == self.node);
+        nodes.extend(owned.filter_map(|placement| placement.get_learner()));
+        nodes
+    }
+
+    /// The log up to `adopted`, and the epoch's start after it, are committed.
+    pub fn handle_recovered(&mut self, slot: Slot, epoch: Epoch, adopted: LogPosition) {
+        if let Some(Phase::Claiming { step, .. }) = self.find_phase(slot, epoch) {
+            *step = ClaimStep::Recovered(adopted);
+        }
+    }
+
+    /// Earlier leases have ended.
+    pub fn handle_ready(&mut self, slot: Slot, epoch: Epoch) {
+        if let Some(Phase::Claiming { is_ready, .. }) = self.find_phase(slot, epoch) {
+            *is_ready = true;
+        }
+    }
+
+    /// `position` is the last record that the node has appended.
+    pub fn handle_drained(&mut self, slot: Slot, position: LogPosition) {
+        if let Some(phase @ Phase::Draining) = self.find_phase(slot, position.epoch) {
+            *phase = Phase::Released;
+            self.get_changed_state(slot).table = OwnedTable::Held(position);
+            self.pending.release_reports.insert((slot, position.epoch));
+            self.record_release(slot, position.epoch);
+            self.queue_notice(slot, position.epoch, NoticeKind::Released);
+        }
+    }
+
+    /// A `Released` notice can precede the topology that assigns its slots to this node. After a
+    /// `Serving` notice, client-side caches and subscriptions must end without waiting for a
+    /// controller, because the target accepts writes.
+    pub fn handle_notice(&mut self, HandoffNotice { slots, epoch, kind }: HandoffNotice) {
+        for slot in slots.iter() {
+            match (kind, self.slots.get_mut(&slot)) {
+                (NoticeKind::Released, _) => self.record_release(slot, epoch),
+                (NoticeKind::Serving, Some(state))
+                    if state.phase == Phase::Released && state.epoch < epoch =>
+                {
+                    self.end_ownership(slot);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Storage rejected `epoch`, or the node can no longer trust its copy of the slot.
+    pub fn handle_fenced(&mut self, slot: Slot, epoch: Epoch) {
+        if let Some(Phase::Claiming { .. } | Phase::Serving) = self.find_phase(slot, epoch) {
+            self.end_ownership(slot);
+            self.pending.releases.insert((slot, epoch));
+            // The controller ignores this if it has assigned a later epoch.
+            self.pending.epoch_requests.insert((slot, epoch));
+        }
+    }
+
+    /// The front end has dropped the table, and the log is committed up to its last record. It holds
+    /// exactly what clients were told, so the slot continues in the same epoch.
+    pub fn handle_abandoned(&mut self, slot: Slot, epoch: Epoch) {
+        if let Some(Phase::Serving | Phase::Claiming { step: ClaimStep::Starting, .. }) =
+            self.find_phase(slot, epoch)
+        {
+            self.install_table(slot, Box::new(SlotTable::new_unloaded(self.scheduler.hasher)));
+            self.queue_operation(slot, TableOperation::Serve);
+        }
+    }
+
+    pub fn handle_operation_done(&mut self, slot: Slot) {
+        self.get_changed_state(slot).pending_operation_count -= 1;
+    }
+
+    /// `table` is given if it equals the log at that committed position.
+    pub fn handle_removed(&mut self, slot: Slot, table: Option<(SlotTable, LogPosition)>) {
+        self.handle_operation_done(slot);
+        if let Some((table, position)) = table {
+            let replicas = self.placements.get(slot).expect("the slot was claimed").replicas;
+            self.scheduler.retain_table(slot, replicas, table, position);
+        }
+    }
+
+    pub fn handle_outcome(&mut self, now: Time, outcome: Outcome) {
+        self.scheduler.handle_outcome(now, outcome);
+    }
+
+    /// A command needs a large key of an owned slot. `waiter` is dropped when its load has ended.
+    pub fn demand_key(&mut self, now: Time, slot: Slot, key: Bytes, bytes: u64, waiter: KeyWaiter) {
+        self.scheduler.demand_key(now, slot, key, bytes, waiter);
+    }
+
+    pub fn get_status(&self) -> LoadStatus {
+        self.scheduler.get_status()
+    }
+
+    pub fn next_timeout(&self) -> Time {
+        self.scheduler.next_timeout()
+    }
+
+    pub fn take_actions(&mut self, now: Time, memory: MemoryStatus) -> Actions {
+        let mut loads = Vec::new();
+        loop {
+            for (slot, table) in mem::take(&mut self.scheduler.caught_up_tables) {
+                self.finish_catch_up(slot, table);
+            }
+            while let Some(slot) = self.changed_slots.first().copied() {
+                if let Some(&placement) = self.placements.get(slot) {
+                    self.reconcile_epoch(slot, &placement);
+                    self.reconcile_table(now, slot, &placement);
+                }
+                self.changed_slots.remove(&slot);
+            }
+            loads.append(&mut self.scheduler.start_loads(now, memory));
+            if self.scheduler.caught_up_tables.is_empty() {
+                break;
+            }
+        }
+        let promotions = (self.slots.iter().take_while(|_| self.pending.has_promotion))
+            .filter(|(_, state)| state.phase != Phase::Idle && state.learner.is_none())
+            .map(|(&slot, state)| (slot, state.epoch));
+        let promotions = SlotRange::coalesce(promotions);
+        let garbage = mem::take(&mut self.scheduler.garbage);
+        let mut actions =
+            Actions { promotions, loads, garbage, ..mem::take(&mut self.pending).into() };
+        actions.commands.extend(self.report_preloads(now, memory));
+        actions
+    }
+
+    fn get_changed_state(&mut self, slot: Slot) -> &mut SlotState {
+        self.changed_slots.insert(slot);
+        self.slots.entry(slot).or_default()
+    }
+
+    /// Returns `None` for an event of an earlier epoch.
+    fn find_phase(&mut self, slot: Slot, epoch: Epoch) -> Option<&mut Phase> {
+        let state = self.slots.get_mut(&slot).filter(|state| state.epoch == epoch)?;
+        self.changed_slots.insert(slot);
+        Some(&mut state.phase)
+    }
+}

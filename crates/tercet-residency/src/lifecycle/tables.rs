@@ -1,0 +1,186 @@
+//! Moves each slot's table between the scheduler, which follows it, and the front end.
+
+use std::time::Duration;
+
+use tercet_cluster::{ClientCommand, HandoffPhase, Placement};
+use tercet_data::SlotTable;
+use tercet_log::message::NoticeKind;
+use tercet_log::{LogPosition, Slot, SlotRange, Time};
+
+use super::{ClaimStep, Lifecycle, OwnedTable, Phase, Preload, TableOperation};
+use crate::MemoryStatus;
+use crate::scheduler::{CATCH_UP_TIMEOUT, Goal};
+
+impl Lifecycle {
+    pub(super) fn queue_operation(&mut self, slot: Slot, operation: TableOperation) {
+        self.get_changed_state(slot).pending_operation_count += 1;
+        self.pending.operations.push((slot, operation));
+    }
+
+    pub(super) fn install_table(&mut self, slot: Slot, table: Box<SlotTable>) {
+        self.scheduler.remove_slot(slot);
+        self.get_changed_state(slot).table = OwnedTable::New { is_loaded: table.is_loaded() };
+        self.queue_operation(slot, TableOperation::Install(Some(table)));
+    }
+
+    /// Another node may write the slot from now on.
+    pub(super) fn end_ownership(&mut self, slot: Slot) {
+        let state = self.get_changed_state(slot);
+        state.phase = Phase::Idle;
+        if state.table != OwnedTable::None {
+            self.remove_table(slot);
+        }
+    }
+
+    fn remove_table(&mut self, slot: Slot) {
+        self.scheduler.remove_slot(slot);
+        self.get_changed_state(slot).table = OwnedTable::None;
+        self.queue_operation(slot, TableOperation::Remove);
+    }
+
+    fn set_claim_step(&mut self, slot: Slot, new_step: ClaimStep) {
+        if let Phase::Claiming { step, .. } = &mut self.get_changed_state(slot).phase {
+            *step = new_step;
+        }
+    }
+
+    pub(super) fn finish_catch_up(&mut self, slot: Slot, table: Option<Box<SlotTable>>) {
+        match self.get_changed_state(slot).phase {
+            Phase::Claiming { step: ClaimStep::CatchingUp(adopted), .. } => {
+                let table = table.unwrap_or_else(|| self.create_table(adopted));
+                self.install_table(slot, table);
+                self.set_claim_step(slot, ClaimStep::Installed);
+            }
+            _ => self.scheduler.garbage.push(Box::new(table)),
+        }
+    }
+
+    /// The table of a slot whose log ends at `adopted`, with no key resident.
+    fn create_table(&self, adopted: LogPosition) -> Box<SlotTable> {
+        let create = if adopted.lsn == 0 { SlotTable::new } else { SlotTable::new_unloaded };
+        Box::new(create(self.scheduler.hasher))
+    }
+
+    pub(super) fn reconcile_table(&mut self, now: Time, slot: Slot, placement: &Placement) {
+        while self.advance_claim(now, slot, placement) {}
+        let state = self.slots[&slot];
+        match state.table {
+            OwnedTable::None => self.reconcile_follower(slot, placement),
+            OwnedTable::New { is_loaded } if state.pending_operation_count == 0 => {
+                self.get_changed_state(slot).table = OwnedTable::Current;
+                self.scheduler.set_goal(slot, placement.replicas, Goal::Owned);
+                if is_loaded {
+                    self.scheduler.mark_loaded(slot);
+                }
+            }
+            _ => {}
+        }
+        let is_preloading = placement.handoff.is_some_and(|handoff| {
+            handoff.target == self.node && handoff.phase == HandoffPhase::Preloading
+        });
+        let epoch = placement.assigned_owner.epoch;
+        let preload = state.preload.filter(|preload| preload.epoch == epoch);
+        let preload = preload.unwrap_or(Preload { epoch, start_time: now, is_reported: false });
+        self.get_changed_state(slot).preload = is_preloading.then_some(preload);
+    }
+
+    /// Returns whether the claim has taken a step.
+    fn advance_claim(&mut self, now: Time, slot: Slot, placement: &Placement) -> bool {
+        let state = self.slots[&slot];
+        let Phase::Claiming { step, is_ready } = state.phase else { return false };
+        let is_idle = state.pending_operation_count == 0;
+        match step {
+            ClaimStep::Recovered(adopted) if is_idle => match state.table {
+                // Watches, blocked clients and subscriptions stay, since nobody else has written.
+                OwnedTable::Held(position) if position == adopted => {
+                    self.get_changed_state(slot).table = OwnedTable::New { is_loaded: false };
+                    self.queue_operation(slot, TableOperation::Install(None));
+                    self.set_claim_step(slot, ClaimStep::Installed);
+                }
+                OwnedTable::None if self.scheduler.is_followed(slot) => {
+                    let goal = Goal::CatchUp { adopted, deadline: now + CATCH_UP_TIMEOUT };
+                    self.scheduler.set_goal(slot, placement.replicas, goal);
+                    self.set_claim_step(slot, ClaimStep::CatchingUp(adopted));
+                }
+                OwnedTable::None => {
+                    self.install_table(slot, self.create_table(adopted));
+                    self.set_claim_step(slot, ClaimStep::Installed);
+                }
+                _ => self.remove_table(slot),
+            },
+            ClaimStep::Installed if is_ready => {
+                self.queue_operation(slot, TableOperation::Serve);
+                self.set_claim_step(slot, ClaimStep::Starting);
+            }
+            ClaimStep::Starting if is_idle => {
+                self.get_changed_state(slot).phase = Phase::Serving;
+                self.pending.serving_reports.insert((slot, state.epoch));
+                self.queue_notice(slot, state.epoch, NoticeKind::Serving);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Decides what to keep of a slot that the front end does not hold.
+    fn reconcile_follower(&mut self, slot: Slot, placement: &Placement) {
+        let (state, old_goal) = (self.slots[&slot], self.scheduler.get_goal(slot));
+        let is_catching_up =
+            matches!(state.phase, Phase::Claiming { step: ClaimStep::CatchingUp(_), .. });
+        let has_whole_table = self.scheduler.is_followed(slot) && old_goal != Some(Goal::LargeKeys);
+        let handoff = placement.handoff.filter(|handoff| handoff.target == self.node);
+        let goal = match old_goal {
+            Some(Goal::CatchUp { .. }) if is_catching_up => return,
+            Some(Goal::CatchUp { .. }) if self.is_assigned(placement) => Some(Goal::Retained),
+            _ if self.is_assigned(placement) => old_goal,
+            _ if handoff.is_some_and(|handoff| handoff.preload_timeout != Some(Duration::ZERO)) => {
+                Some(Goal::AllKeys)
+            }
+            _ if has_whole_table
+                && (handoff.is_some() || placement.preferred_node == self.node) =>
+            {
+                Some(Goal::Retained)
+            }
+            _ if state.is_successor => Some(Goal::LargeKeys),
+            _ => None,
+        };
+        match goal {
+            Some(goal) => self.scheduler.set_goal(slot, placement.replicas, goal),
+            None => self.scheduler.remove_slot(slot),
+        }
+    }
+
+    /// A range moves whole, so that clients see few changes of the slot map.
+    pub(super) fn report_preloads(
+        &mut self,
+        now: Time,
+        memory: MemoryStatus,
+    ) -> Option<ClientCommand> {
+        let mut ranges = Vec::new();
+        for &range in &self.handoff_ranges {
+            if self.is_range_ready(now, memory, range) {
+                ranges.push(range);
+                for (_, state) in self.slots.range_mut(range.iter()) {
+                    state.preload.iter_mut().for_each(|preload| preload.is_reported = true);
+                }
+            }
+        }
+        let (target, incarnation) = (self.node, self.incarnation);
+        (!ranges.is_empty()).then_some(ClientCommand::HandoffReady { target, incarnation, ranges })
+    }
+
+    fn is_range_ready(&self, now: Time, memory: MemoryStatus, range: SlotRange) -> bool {
+        let handoff = self.placements.get(range.first).and_then(|placement| placement.handoff);
+        let timeout = handoff.and_then(|handoff| handoff.preload_timeout);
+        let preloads = self.slots.range(range.iter()).filter_map(|(&slot, state)| {
+            Some((slot, state.preload.filter(|preload| !preload.is_reported)?.start_time))
+        });
+        let mut preloads = preloads.peekable();
+        preloads.peek().is_some()
+            && preloads.all(|(slot, start_time)| {
+                let is_overdue = timeout.is_some_and(|timeout| now >= start_time + timeout);
+                timeout == Some(Duration::ZERO)
+                    || self.scheduler.is_preloaded(slot, is_overdue || memory.is_nearly_full())
+            })
+    }
+}

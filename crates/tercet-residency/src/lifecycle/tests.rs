@@ -1,0 +1,218 @@
+use std::time::Duration;
+
+use tercet_cluster::{ClientCommand, Handoff, HandoffPhase, Owner, Placement, ReplicaChange};
+use tercet_log::writer::Claim;
+
+use super::*;
+use crate::load::Work;
+use crate::scheduler::CATCH_UP_TIMEOUT;
+
+const LOCAL: NodeId = NodeId(10);
+const OTHER: NodeId = NodeId(11);
+const SLOT: SlotRange = SlotRange::new(0, 0);
+const MEMORY: MemoryStatus =
+    MemoryStatus { limit_bytes: 1 << 30, followed_bytes: 0, excess_bytes: 0 };
+
+fn make_placement(assigned: (NodeId, u32), advertised: (NodeId, u32)) -> Placement {
+    let make_owner =
+        |(node, epoch)| Owner { node, incarnation: Incarnation(1), epoch: Epoch(epoch) };
+    Placement {
+        replicas: [1, 2, 3].map(NodeId),
+        replica_change: None,
+        assigned_owner: make_owner(assigned),
+        advertised_owner: Some(make_owner(advertised)),
+        handoff: None,
+        preferred_node: LOCAL,
+    }
+}
+
+fn make_position(epoch: u32, lsn: u64) -> LogPosition {
+    LogPosition { epoch: Epoch(epoch), lsn }
+}
+
+fn make_notice(kind: NoticeKind, epoch: u32) -> HandoffNotice {
+    HandoffNotice { slots: SLOT, epoch: Epoch(epoch), kind }
+}
+
+fn create_lifecycle(node: NodeId) -> Lifecycle {
+    let config =
+        SchedulerConfig { stream_count: 2, bytes_per_scan: 1, followed_bytes: Arc::default() };
+    Lifecycle::new(node, Incarnation(1), config)
+}
+
+fn take_actions(lifecycle: &mut Lifecycle) -> Actions {
+    lifecycle.take_actions(Time(0), MEMORY)
+}
+
+fn apply_placement(lifecycle: &mut Lifecycle, placement: Placement) -> Actions {
+    let slots = Arc::new(vec![(SlotRange::ALL, placement)].try_into().unwrap());
+    let topology = Topology {
+        slots,
+        compute_nodes: [LOCAL, OTHER].map(|node| (node, Arc::default())).into(),
+        storage_nodes: [1, 2, 3, 4].map(|id| (NodeId(id), Arc::default())).into(),
+        ..Topology::default()
+    };
+    lifecycle.handle_topology(&topology, |_| SLOT.iter());
+    take_actions(lifecycle)
+}
+
+fn describe_operations(actions: &Actions) -> Vec<&'static str> {
+    let describe = |(_, operation): &(Slot, TableOperation)| match operation {
+        TableOperation::Install(Some(_)) => "install",
+        TableOperation::Install(None) => "keep",
+        TableOperation::Serve => "serve",
+        TableOperation::Remove => "remove",
+    };
+    actions.operations.iter().map(describe).collect()
+}
+
+/// Returns the actions that follow the start of service.
+fn complete_claim(lifecycle: &mut Lifecycle, epoch: u32, expected: &str) -> Actions {
+    lifecycle.handle_recovered(0, Epoch(epoch), make_position(epoch - 1, 5));
+    lifecycle.handle_ready(0, Epoch(epoch));
+    assert_eq!(describe_operations(&take_actions(lifecycle)), [expected, "serve"]);
+    lifecycle.handle_operation_done(0);
+    assert_eq!(take_actions(lifecycle).commands, []);
+    lifecycle.handle_operation_done(0);
+    take_actions(lifecycle)
+}
+
+fn start_serving() -> Lifecycle {
+    let mut lifecycle = create_lifecycle(LOCAL);
+    apply_placement(&mut lifecycle, make_placement((LOCAL, 2), (OTHER, 1)));
+    let actions = complete_claim(&mut lifecycle, 2, "install");
+    assert_eq!(actions.commands, [ClientCommand::Serving(vec![(SLOT, Epoch(2))])]);
+    assert!(matches!(&actions.loads[..], [load] if matches!(load.work, Work::List)));
+    lifecycle
+}
+
+#[test]
+fn old_owner_redirects_only_after_new_owner_serves() {
+    let mut lifecycle = start_serving();
+    let actions = apply_placement(&mut lifecycle, make_placement((OTHER, 3), (LOCAL, 2)));
+    assert_eq!(actions.drains, [(SLOT, Epoch(2))]);
+    lifecycle.handle_drained(0, make_position(2, 5));
+    assert!(take_actions(&mut lifecycle).operations.is_empty());
+    let actions = apply_placement(&mut lifecycle, make_placement((OTHER, 3), (OTHER, 3)));
+    assert_eq!(describe_operations(&actions), ["remove"]);
+}
+
+#[test]
+fn serving_notice_removes_released_slot_without_controller() {
+    let mut lifecycle = start_serving();
+    apply_placement(&mut lifecycle, make_placement((OTHER, 3), (LOCAL, 2)));
+    lifecycle.handle_drained(0, make_position(2, 5));
+    // A stale notice, the current one, and its duplicate.
+    for (epoch, expected) in [(1, &[][..]), (3, &["remove"]), (3, &[])] {
+        lifecycle.handle_notice(make_notice(NoticeKind::Serving, epoch));
+        assert_eq!(describe_operations(&take_actions(&mut lifecycle)), expected);
+    }
+}
+
+#[test]
+fn target_claims_only_after_release() {
+    let mut lifecycle = create_lifecycle(LOCAL);
+    let steps = [
+        ((OTHER, 1), HandoffPhase::Preloading, (1, 0)),
+        ((LOCAL, 2), HandoffPhase::Releasing, (0, 0)),
+        ((LOCAL, 2), HandoffPhase::Released, (0, 1)),
+    ];
+    for (assigned, phase, expected) in steps {
+        let handoff = Some(Handoff { target: LOCAL, preload_timeout: None, phase });
+        let placement = Placement { handoff, ..make_placement(assigned, (OTHER, 1)) };
+        let actions = apply_placement(&mut lifecycle, placement);
+        assert_eq!((actions.loads.len(), actions.claims.len()), expected, "{phase:?}");
+        assert_eq!(actions.commands, []);
+        assert!(actions.claims.iter().all(|claim| claim.released_epoch == Some(Epoch(1))));
+    }
+}
+
+#[test]
+fn handoff_without_preload_is_reported_at_once_and_once() {
+    let (mut lifecycle, phase) = (create_lifecycle(LOCAL), HandoffPhase::Preloading);
+    let handoff = Some(Handoff { target: LOCAL, preload_timeout: Some(Duration::ZERO), phase });
+    let placement = Placement { handoff, ..make_placement((OTHER, 1), (OTHER, 1)) };
+    let (incarnation, ranges) = (Incarnation(1), vec![SlotRange::ALL]);
+    let expected = [ClientCommand::HandoffReady { target: LOCAL, incarnation, ranges }];
+    assert_eq!(apply_placement(&mut lifecycle, placement).commands, expected);
+    assert_eq!(take_actions(&mut lifecycle).commands, []);
+}
+
+#[test]
+fn notices_complete_handoff_without_controller() {
+    let make_handoff = |assigned, phase| Placement {
+        handoff: Some(Handoff { target: OTHER, preload_timeout: None, phase }),
+        ..make_placement(assigned, (LOCAL, 2))
+    };
+    let list_notices =
+        |actions: Actions| Vec::from_iter(actions.notices.iter().map(|outgoing| outgoing.notice));
+    let releasing = make_handoff((OTHER, 3), HandoffPhase::Releasing);
+    let mut source = start_serving();
+    assert_eq!(list_notices(apply_placement(&mut source, releasing)), []);
+    source.handle_drained(0, make_position(2, 5));
+    assert_eq!(list_notices(take_actions(&mut source)), [make_notice(NoticeKind::Released, 2)]);
+
+    let notify_target = |epoch| {
+        let mut target = create_lifecycle(OTHER);
+        apply_placement(&mut target, make_handoff((LOCAL, 2), HandoffPhase::Preloading));
+        target.handle_notice(make_notice(NoticeKind::Released, epoch));
+        assert_eq!(take_actions(&mut target).claims, []);
+        (apply_placement(&mut target, releasing).claims, target)
+    };
+    assert_eq!(notify_target(1).0, []);
+    let (claims, mut target) = notify_target(2);
+    assert_eq!(claims[0].released_epoch, Some(Epoch(2)));
+    let actions = complete_claim(&mut target, 3, "install");
+    assert_eq!(list_notices(actions), [make_notice(NoticeKind::Serving, 3)]);
+}
+
+#[test]
+fn fenced_epoch_is_not_claimed_again() {
+    let mut lifecycle = start_serving();
+    lifecycle.handle_fenced(0, Epoch(2));
+    let actions = apply_placement(&mut lifecycle, make_placement((LOCAL, 2), (LOCAL, 2)));
+    assert_eq!((describe_operations(&actions), actions.claims), (vec!["remove"], vec![]));
+    assert_eq!(actions.commands, [ClientCommand::RequestEpoch(vec![(SLOT, Epoch(2))])]);
+}
+
+#[test]
+fn retained_table_that_does_not_catch_up_delays_its_claim_only_briefly() {
+    let mut lifecycle = start_serving();
+    lifecycle.handle_fenced(0, Epoch(2));
+    apply_placement(&mut lifecycle, make_placement((LOCAL, 4), (OTHER, 3)));
+    lifecycle.handle_recovered(0, Epoch(4), make_position(3, 9));
+    assert!(take_actions(&mut lifecycle).operations.is_empty());
+    lifecycle.handle_removed(0, Some((SlotTable::new(KeyHasher::new(0)), make_position(2, 5))));
+    let actions = take_actions(&mut lifecycle);
+    assert!(matches!(&actions.loads[..], [load] if matches!(load.work, Work::CatchUp(_))));
+    assert!(actions.operations.is_empty());
+    let actions = lifecycle.take_actions(Time(0) + CATCH_UP_TIMEOUT, MEMORY);
+    let [(_, TableOperation::Install(Some(table)))] = &actions.operations[..] else {
+        panic!("the operations are {:?}", describe_operations(&actions));
+    };
+    assert!(!table.is_loaded());
+}
+
+#[test]
+fn learner_is_promoted_when_controller_records_new_set() {
+    let mut lifecycle = start_serving();
+    let change = ReplicaChange { removed: NodeId(3), learner: NodeId(4), is_switching: true };
+    let switching =
+        Placement { replica_change: Some(change), ..make_placement((LOCAL, 3), (LOCAL, 2)) };
+    assert_eq!(apply_placement(&mut lifecycle, switching).claims, []);
+    lifecycle.handle_drained(0, make_position(2, 5));
+    let replicas = [1, 2, 4].map(NodeId);
+    let expected = Claim {
+        slots: SLOT,
+        epoch: Epoch(3),
+        replicas,
+        learner: Some(NodeId(4)),
+        released_epoch: Some(Epoch(2)),
+    };
+    let actions = take_actions(&mut lifecycle);
+    assert_eq!((actions.claims, actions.promotions), (vec![expected], vec![]));
+    complete_claim(&mut lifecycle, 3, "keep");
+
+    let complete = Placement { replicas, ..make_placement((LOCAL, 3), (LOCAL, 3)) };
+    assert_eq!(apply_placement(&mut lifecycle, complete).promotions, [(SLOT, Epoch(3))]);
+}

@@ -1,0 +1,203 @@
+//! Loads one large key, in parallel member ranges if it has members.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, Residency, SlotTable, ValueType};
+use tercet_log::message::{ReadItem, ReadOperation};
+use tercet_log::{HashRange, Lsn, Slot};
+
+use super::{Destination, Host, ItemStream, Load, Report, Run, Work};
+use super::{acquire_ticket, make_item_error};
+use crate::Priority;
+use crate::follower::{Barrier, Contents, Snapshot};
+
+/// A range is at least this many times the size from which a key is large.
+const MIN_RANGE_FACTOR: u64 = 4;
+const MAX_RANGE_COUNT: u64 = 12;
+
+pub(crate) struct KeyLoad {
+    pub key: Bytes,
+    pub estimated_bytes: u64,
+    /// A command has asked for the key.
+    pub is_demanded: AtomicBool,
+}
+
+impl KeyLoad {
+    pub fn new(key: Bytes, estimated_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { key, estimated_bytes, is_demanded: AtomicBool::new(false) })
+    }
+
+    pub fn get_priority(&self, default: Priority) -> Priority {
+        if self.is_demanded.load(Relaxed) { Priority::DemandedKey } else { default }
+    }
+}
+
+/// What makes the key current when it is installed.
+enum Guard {
+    Owned(FetchTicket),
+    Followed(Barrier),
+}
+
+/// The member ranges of one key. The load that reads the last one builds the key.
+pub(crate) struct MemberRanges {
+    pub key: Arc<KeyLoad>,
+    guard: Guard,
+    range_count: usize,
+    parts: Mutex<Vec<(KeyBuilder, Lsn)>>,
+}
+
+fn has_members(builder: &KeyBuilder) -> bool {
+    matches!(builder.value_type(), Some(ValueType::Hash | ValueType::Set | ValueType::SortedSet))
+}
+
+/// One attempt to read a key of an owned slot, for a caller that holds the slot's lock and so
+/// installs it itself. The caller has acquired the key's ticket.
+pub async fn read_whole_key(
+    host: &impl Host,
+    slot: Slot,
+    key: Bytes,
+    attempt: u32,
+) -> io::Result<LoadedKey> {
+    let (key, destinations) = (KeyLoad::new(key, 0), vec![Destination::new(slot, None)]);
+    let load = Load::new(Work::Key(key.clone()), destinations, Priority::DemandedKey);
+    let load = &Load { attempt, ..load };
+    let mut run = Run { load, host, reports: Vec::new(), next_loads: Vec::new() };
+    Ok(run.read_members(&key.key, None, HashRange::ALL).await?.0.finish())
+}
+
+impl<H: Host> Run<'_, H> {
+    pub(super) async fn load_key(&mut self, key: &Arc<KeyLoad>) {
+        let Some(guard) = self.begin_key(key).await else { return self.finish_key(key) };
+        let min_range_bytes = MIN_RANGE_FACTOR * self.host.get_large_key_bytes();
+        let range_count = (key.estimated_bytes / min_range_bytes).clamp(1, MAX_RANGE_COUNT);
+        // Any range of a string, list or stream is the whole value, so a tiny one tells the type.
+        let member_range =
+            if range_count == 1 { HashRange::ALL } else { HashRange { first: 0, last: 0 } };
+        match self.read_members(&key.key, Some(&guard), member_range).await {
+            Ok((builder, _)) if range_count > 1 && has_members(&builder) => {
+                let member_ranges = Vec::from_iter(HashRange::ALL.split(range_count));
+                let (range_count, parts) = (member_ranges.len(), Mutex::default());
+                let ranges = Arc::new(MemberRanges { key: key.clone(), guard, range_count, parts });
+                self.next_loads.extend(member_ranges.into_iter().map(|range| {
+                    let work = Work::MemberRange(ranges.clone(), range);
+                    Load::new(work, self.load.destinations.clone(), self.load.priority)
+                }));
+            }
+            Ok((builder, lsn)) => self.install_key(key, &guard, builder.finish(), (lsn, lsn)).await,
+            Err(error) => {
+                tracing::debug!(%error, "cannot load a large key");
+                self.retry_work(Work::Key(key.clone()), self.load.destinations.clone());
+            }
+        }
+    }
+
+    pub(super) async fn load_member_range(&mut self, ranges: &Arc<MemberRanges>, range: HashRange) {
+        let MemberRanges { key, guard, range_count, parts } = &**ranges;
+        let destinations = self.load.destinations.clone();
+        let part = match self.read_members(&key.key, Some(guard), range).await {
+            Ok(part) => part,
+            Err(_) if !self.is_guard_valid(Some(guard)).await => return self.finish_key(key),
+            Err(error) => {
+                tracing::debug!(%error, "cannot load a member range");
+                return self.retry_work(Work::MemberRange(ranges.clone(), range), destinations);
+            }
+        };
+        let (builders, lsns): (Vec<_>, Vec<_>) = {
+            let mut parts = parts.lock();
+            parts.push(part);
+            if parts.len() < *range_count {
+                return;
+            }
+            parts.drain(..).unzip()
+        };
+        let lsns = (*lsns.iter().min().expect("a part"), *lsns.iter().max().expect("a part"));
+        // A key that was replaced during the load starts over.
+        let loaded =
+            builders.iter().all(has_members).then(|| LoadedKey::from_member_ranges(builders));
+        match loaded.flatten() {
+            Some(loaded) => self.install_key(key, guard, loaded, lsns).await,
+            None => self.retry_work(Work::Key(key.clone()), destinations),
+        }
+    }
+
+    /// Returns `None` if the key is resident, or must be left to a command that needs it.
+    async fn begin_key(&mut self, key: &KeyLoad) -> Option<Guard> {
+        let (destination, memory) = (&self.load.destinations[0], self.host.get_memory_status());
+        let Some(follower) = &destination.follower else {
+            if memory.is_nearly_full() && !key.is_demanded.load(Relaxed) {
+                return None;
+            }
+            let acquire = |table: &mut SlotTable| acquire_ticket(table, &key.key);
+            return destination.with_owned_table(self.host, acquire).await?.map(Guard::Owned);
+        };
+        if memory.is_nearly_full() && memory.followed_bytes > memory.get_successor_budget() {
+            return None;
+        }
+        let (barrier, residency) = follower.begin_read(|table| table.get_residency(&key.key))?;
+        (residency != Residency::Resident).then_some(Guard::Followed(barrier))
+    }
+
+    /// A write that replaces the key revokes its ticket.
+    async fn is_guard_valid(&mut self, guard: Option<&Guard>) -> bool {
+        let destination = &self.load.destinations[0];
+        let Some(Guard::Owned(ticket)) = guard else { return !destination.is_cancelled() };
+        let is_valid = |table: &mut SlotTable| table.is_ticket_valid(ticket);
+        destination.with_owned_table(self.host, is_valid).await == Some(true)
+    }
+
+    async fn read_members(
+        &mut self,
+        key: &Bytes,
+        guard: Option<&Guard>,
+        member_range: HashRange,
+    ) -> io::Result<(KeyBuilder, Lsn)> {
+        let barrier = if let Some(Guard::Followed(barrier)) = guard { Some(barrier) } else { None };
+        let target = self.load.destinations[0].get_read_target(self.host, barrier);
+        let target = target.ok_or_else(|| io::Error::other("the slot is lost"))?;
+        let operation =
+            ReadOperation::Fetch { target, key: key.clone(), member_range, max_key_bytes: None };
+        let mut stream = self.host.open_stream(self.build_request(target.slot, operation)).await?;
+        let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
+        while self.is_guard_valid(guard).await {
+            match stream.next_item(self.load.get_priority()).await? {
+                Some(ReadItem::Effects { effects, .. }) => {
+                    builder.push_effects(&effects).map_err(io::Error::other)?;
+                }
+                Some(ReadItem::SnapshotEnd { lsn, .. }) => return Ok((builder, lsn)),
+                item => return Err(make_item_error(item)),
+            }
+        }
+        Err(io::Error::other("the load was cancelled"))
+    }
+
+    async fn install_key(
+        &mut self,
+        key: &KeyLoad,
+        guard: &Guard,
+        loaded: LoadedKey,
+        (min_lsn, max_lsn): (Lsn, Lsn),
+    ) {
+        let (destination, size_bytes) = (&self.load.destinations[0], loaded.memory_bytes() as u64);
+        if let Guard::Owned(ticket) = guard {
+            let install = |table: &mut SlotTable| table.install_key(ticket, loaded);
+            destination.with_owned_table(self.host, install).await;
+        } else if let Some(follower) = &destination.follower {
+            let contents = Contents::Key(key.key.clone(), loaded);
+            if follower.add_snapshot(Snapshot { contents, min_lsn, max_lsn, size_bytes }).is_err() {
+                self.add_report(destination, Report::Lost);
+            }
+        }
+        let (slot, priority) = (destination.slot, self.load.get_priority());
+        tracing::info!(slot, size_bytes, ?priority, "loaded a large key");
+        self.finish_key(key);
+    }
+
+    fn finish_key(&mut self, key: &KeyLoad) {
+        self.add_report(&self.load.destinations[0], Report::FinishedKey(key.key.clone()));
+    }
+}

@@ -1,0 +1,242 @@
+//! Reads from storage that fill tables. A load is one attempt on one replica.
+
+mod key;
+mod listing;
+mod log;
+mod scan;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tercet_data::{FetchTicket, SlotTable};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadTarget};
+use tercet_log::{HashRange, LogPosition, Slot};
+
+pub use self::key::read_whole_key;
+pub(crate) use self::key::{KeyLoad, MemberRanges};
+pub(crate) use self::listing::Listing;
+use crate::follower::{Barrier, Follower};
+use crate::{MemoryStatus, Priority};
+
+/// The limit on the wait for a response, until every replica has been tried.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// What loads need from a compute node.
+pub trait Host: Sync {
+    type Stream: ItemStream + Send;
+
+    fn open_stream(
+        &self,
+        request: StreamRequest,
+    ) -> impl Future<Output = io::Result<Self::Stream>> + Send;
+
+    /// Calls `action` under the slot's lock, if the node owns a table of it.
+    fn with_table<R: Send>(
+        &self,
+        slot: Slot,
+        action: impl FnOnce(&mut SlotTable) -> R + Send,
+    ) -> impl Future<Output = Option<R>> + Send;
+
+    /// The epoch and commit LSN of an owned slot. It must not wait for the slot's lock.
+    fn get_read_target(&self, slot: Slot) -> Option<ReadTarget>;
+
+    fn get_memory_status(&self) -> MemoryStatus;
+
+    /// A key above this size cannot be fetched on demand.
+    fn get_large_key_bytes(&self) -> u64;
+}
+
+/// Dropping it cancels the read.
+pub trait ItemStream {
+    /// Returns `None` at the end. `priority` applies if the stream is paced.
+    fn next_item(
+        &mut self,
+        priority: Priority,
+    ) -> impl Future<Output = io::Result<Option<ReadItem>>> + Send;
+}
+
+#[derive(Debug)]
+pub struct StreamRequest {
+    /// Selects the replica set.
+    pub slot: Slot,
+    pub class: ReadClass,
+    pub operation: ReadOperation,
+    /// Whether the [`crate::Pacer`] grants its responses.
+    pub is_paced: bool,
+    /// 0 is the nearest replica. Parallel streams use other values to spread over the healthy ones.
+    pub replica_offset: usize,
+    /// Each further attempt tries the next replica, healthy or not.
+    pub attempt: u32,
+    pub idle_timeout: Duration,
+}
+
+/// The table that a load fills.
+pub(crate) struct Destination {
+    pub slot: Slot,
+    /// `None` for an owned table.
+    pub follower: Option<Arc<Follower>>,
+    /// Set before an owned table is replaced. Its successor must get no data that was read for it,
+    /// because another owner may have written in between.
+    is_cancelled: AtomicBool,
+}
+
+impl Destination {
+    pub fn new(slot: Slot, follower: Option<Arc<Follower>>) -> Arc<Self> {
+        Arc::new(Self { slot, follower, is_cancelled: AtomicBool::new(false) })
+    }
+
+    pub fn cancel(&self) {
+        self.is_cancelled.store(true, SeqCst);
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.is_cancelled.load(SeqCst)
+    }
+
+    async fn with_owned_table<R: Send>(
+        &self,
+        host: &impl Host,
+        action: impl FnOnce(&mut SlotTable) -> R + Send,
+    ) -> Option<R> {
+        let act = |table: &mut SlotTable| (!self.is_cancelled()).then(|| action(table));
+        host.with_table(self.slot, act).await.flatten()
+    }
+
+    /// Call it after the read's ticket is issued, so that `min_lsn` covers every forgotten write.
+    fn get_read_target(&self, host: &impl Host, barrier: Option<&Barrier>) -> Option<ReadTarget> {
+        match barrier {
+            Some(&Barrier { min_lsn, .. }) => {
+                Some(ReadTarget { slot: self.slot, owner_epoch: None, min_lsn })
+            }
+            None => host.get_read_target(self.slot),
+        }
+    }
+}
+
+pub(crate) type Destinations = Vec<Arc<Destination>>;
+
+pub(crate) enum Work {
+    /// Finds the slots' sizes and large keys.
+    List,
+    /// Loads all keys of a hash range but the large ones.
+    Scan(HashRange),
+    /// Loads a large key, or divides it into member ranges.
+    Key(Arc<KeyLoad>),
+    MemberRange(Arc<MemberRanges>, HashRange),
+    /// Applies the new committed records to followed tables.
+    Follow,
+    /// Follows up to these positions, one per destination, and returns the tables.
+    CatchUp(Vec<LogPosition>),
+    /// Reduces a followed table to these keys.
+    Trim(Vec<Bytes>),
+}
+
+pub struct Load {
+    pub(crate) work: Work,
+    /// Their slots share their replicas.
+    pub(crate) destinations: Destinations,
+    pub(crate) priority: Priority,
+    pub(crate) attempt: u32,
+    pub(crate) replica_offset: usize,
+}
+
+pub(crate) enum Report {
+    Listed(Listing),
+    /// A scan has omitted this key for its size.
+    FoundLargeKey(Bytes, u64),
+    /// The key is resident, or needs no load for now.
+    FinishedKey(Bytes),
+    Followed,
+    CaughtUp(Box<SlotTable>),
+    /// The followed table is of no use, for example because the records that it needs are gone.
+    Lost,
+}
+
+/// What a load found, for [`crate::Lifecycle::handle_outcome`].
+pub struct Outcome {
+    pub(crate) load: Load,
+    pub(crate) reports: Vec<(Arc<Destination>, Report)>,
+    /// The work that remains. A retry has a higher `attempt`.
+    pub(crate) next_loads: Vec<Load>,
+}
+
+impl Load {
+    pub(crate) fn new(work: Work, destinations: Destinations, priority: Priority) -> Self {
+        Self { work, destinations, priority, attempt: 0, replica_offset: 0 }
+    }
+
+    /// Whether it transfers much data. The others should not wait for a thread behind it.
+    pub fn is_bulk(&self) -> bool {
+        !matches!(self.work, Work::List | Work::Follow | Work::CatchUp(_))
+    }
+
+    pub(crate) fn get_priority(&self) -> Priority {
+        match &self.work {
+            Work::Key(key) => key.get_priority(self.priority),
+            Work::MemberRange(ranges, _) => ranges.key.get_priority(self.priority),
+            _ => self.priority,
+        }
+    }
+
+    pub async fn run(self, host: &impl Host) -> Outcome {
+        let mut run = Run { load: &self, host, reports: Vec::new(), next_loads: Vec::new() };
+        match &self.work {
+            _ if self.destinations.iter().all(|destination| destination.is_cancelled()) => {}
+            Work::List => run.list_slots().await,
+            Work::Scan(hash_range) => run.scan_slots(*hash_range).await,
+            Work::Key(key) => run.load_key(key).await,
+            Work::MemberRange(ranges, range) => run.load_member_range(ranges, *range).await,
+            Work::Follow => run.follow_logs().await,
+            Work::CatchUp(positions) => run.catch_up(positions).await,
+            Work::Trim(keys) => run.trim_table(keys),
+        }
+        let Run { reports, next_loads, .. } = run;
+        Outcome { load: self, reports, next_loads }
+    }
+}
+
+struct Run<'a, H> {
+    load: &'a Load,
+    host: &'a H,
+    reports: Vec<(Arc<Destination>, Report)>,
+    next_loads: Vec<Load>,
+}
+
+impl<H: Host> Run<'_, H> {
+    fn build_request(&self, slot: Slot, operation: ReadOperation) -> StreamRequest {
+        let Load { attempt, replica_offset, priority, .. } = *self.load;
+        let class = match priority {
+            Priority::DemandedKey | Priority::OwnedKey | Priority::OwnedScan => ReadClass::Recovery,
+            Priority::HandoffKey | Priority::HandoffScan => ReadClass::Planned,
+            Priority::SuccessorKey => ReadClass::Maintenance,
+        };
+        let idle_timeout = IDLE_TIMEOUT * (1 + attempt / tercet_log::REPLICA_COUNT as u32);
+        let is_paced = self.load.is_bulk();
+        StreamRequest { slot, class, operation, is_paced, replica_offset, attempt, idle_timeout }
+    }
+
+    fn add_report(&mut self, destination: &Arc<Destination>, report: Report) {
+        self.reports.push((destination.clone(), report));
+    }
+
+    fn retry_work(&mut self, work: Work, destinations: impl IntoIterator<Item = Arc<Destination>>) {
+        let destinations = Vec::from_iter(destinations);
+        if destinations.iter().any(|destination| !destination.is_cancelled()) {
+            let attempt = self.load.attempt + 1;
+            self.next_loads.push(Load { work, destinations, attempt, ..*self.load });
+        }
+    }
+}
+
+/// Returns `None` if `key` is resident.
+pub fn acquire_ticket(table: &mut SlotTable, key: &[u8]) -> Option<FetchTicket> {
+    table.get_fetch_ticket(key).cloned().or_else(|| table.begin_fetch(key))
+}
+
+fn make_item_error(item: Option<ReadItem>) -> io::Error {
+    io::Error::other(format!("the replica answered {item:?}"))
+}

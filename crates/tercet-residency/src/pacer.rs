@@ -1,0 +1,236 @@
+//! The rate at which loads receive data (`journal/cold-load-scheduler.md`).
+//!
+//! A storage node sends one response for each grant, and grants are paced. Background loads share
+//! links, disks and cores with commands, so their rate grows until commits, lease renewals or
+//! fetches get slower than without them.
+
+use std::time::Duration;
+
+use tercet_log::Time;
+use tercet_log::message::READ_RESPONSE_BYTES;
+
+/// Rates are in bytes per second. This one is just high enough for every load to finish.
+const MIN_RATE: f64 = 16e6;
+const GROWTH_FACTOR: f64 = 1.5;
+const SHRINK_FACTOR: f64 = 0.7;
+/// Twice the resolution of a timer.
+const MIN_LEAD: Duration = Duration::from_millis(2);
+/// For the latencies of [`LatencySample`], in order. A round trip is a single measurement, so it
+/// needs more room for noise.
+const ALLOWANCES: [Duration; 3] =
+    [Duration::from_micros(500), Duration::from_micros(500), Duration::from_millis(5)];
+
+/// Loads start, and get the rate, in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// A command has asked for this large key.
+    DemandedKey,
+    OwnedKey,
+    OwnedScan,
+    HandoffKey,
+    HandoffScan,
+    SuccessorKey,
+}
+
+/// Latencies since the previous sample, where there were such operations.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LatencySample {
+    pub commit: Option<Duration>,
+    pub fetch: Option<Duration>,
+    pub lease_renewal: Option<Duration>,
+}
+
+#[derive(Debug)]
+struct Bucket {
+    rate: f64,
+    /// When the rate allows all bytes granted so far.
+    due_time: Time,
+}
+
+impl Bucket {
+    fn convert_to_duration(&self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.rate)
+    }
+
+    /// Each priority may run further ahead of the rate than the next one. A busy load therefore
+    /// excludes all lower ones, and a stalled load excludes none.
+    fn compute_delay(&self, now: Time, priority: Priority) -> Duration {
+        let level = Priority::SuccessorKey as u32 - priority as u32 + 1;
+        let lead = self.convert_to_duration(READ_RESPONSE_BYTES).max(MIN_LEAD) * level;
+        self.due_time.duration_since(now + lead)
+    }
+
+    fn adjust_due_time(&mut self, now: Time, added_bytes: usize, removed_bytes: usize) {
+        let due_time = self.due_time.max(now) + self.convert_to_duration(added_bytes);
+        let removed_ns = self.convert_to_duration(removed_bytes).as_nanos() as u64;
+        self.due_time = Time(due_time.0.saturating_sub(removed_ns));
+    }
+}
+
+#[derive(Debug)]
+pub struct Pacer {
+    /// `--max-load-rate`.
+    limit: Bucket,
+    background: Bucket,
+    /// Each latency's recent value while loading was idle or at its minimum.
+    base_latencies: [Option<Duration>; 3],
+    sample_time: Time,
+    received_bytes: usize,
+}
+
+impl Pacer {
+    pub fn new(max_bytes_per_second: u64, now: Time) -> Self {
+        Self {
+            limit: Bucket { rate: max_bytes_per_second as f64, due_time: now },
+            background: Bucket { rate: MIN_RATE, due_time: now },
+            base_latencies: [None; 3],
+            sample_time: now,
+            received_bytes: 0,
+        }
+    }
+
+    /// Grants one response, or returns the time after which to ask again.
+    pub fn try_grant(&mut self, now: Time, priority: Priority) -> Result<(), Duration> {
+        let mut delay = self.limit.compute_delay(now, priority);
+        if priority != Priority::DemandedKey {
+            delay = delay.max(self.background.compute_delay(now, priority));
+        }
+        if !delay.is_zero() {
+            return Err(delay);
+        }
+        self.adjust_buckets(now, priority, READ_RESPONSE_BYTES, 0);
+        Ok(())
+    }
+
+    /// Records that `grant_count` grants have ended, with `received_bytes` in all.
+    pub fn settle_grants(
+        &mut self,
+        now: Time,
+        priority: Priority,
+        grant_count: usize,
+        received_bytes: usize,
+    ) {
+        self.adjust_buckets(now, priority, received_bytes, grant_count * READ_RESPONSE_BYTES);
+        self.received_bytes += received_bytes;
+    }
+
+    fn adjust_buckets(&mut self, now: Time, priority: Priority, added: usize, removed: usize) {
+        self.limit.adjust_due_time(now, added, removed);
+        if priority != Priority::DemandedKey {
+            self.background.adjust_due_time(now, added, removed);
+        }
+    }
+
+    /// Call it about every 100 ms.
+    pub fn adapt_rate(&mut self, now: Time, sample: LatencySample) {
+        let elapsed = now.duration_since(std::mem::replace(&mut self.sample_time, now));
+        let achieved_rate =
+            std::mem::take(&mut self.received_bytes) as f64 / elapsed.max(MIN_LEAD).as_secs_f64();
+        let is_base = self.background.rate <= MIN_RATE;
+        let latencies = [sample.commit, sample.fetch, sample.lease_renewal];
+        let mut is_congested = false;
+        for ((base, latency), allowance) in
+            self.base_latencies.iter_mut().zip(latencies).zip(ALLOWANCES)
+        {
+            let Some(latency) = latency else { continue };
+            let base = base.get_or_insert(latency);
+            let threshold = *base * 3 / 2 + allowance;
+            is_congested |= latency > threshold;
+            if is_base || latency < *base {
+                *base = (*base * 7 + latency.min(threshold)) / 8;
+            }
+        }
+        let old_rate = self.background.rate;
+        let rate = match is_congested {
+            true => old_rate.min(achieved_rate) * SHRINK_FACTOR,
+            // A rate that nothing uses is untested, so it decays.
+            false => (achieved_rate * GROWTH_FACTOR)
+                .clamp(old_rate * SHRINK_FACTOR, old_rate * GROWTH_FACTOR),
+        };
+        self.background.rate = rate.max(MIN_RATE);
+        if achieved_rate > 0.0 {
+            tracing::debug!(?sample, achieved_rate, rate, is_congested, "adapted the load rate");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(1);
+
+    /// Returns the bytes per second that each of the always busy `priorities` gets.
+    fn share_rate<const N: usize>(max_rate: u64, priorities: [Priority; N]) -> [f64; N] {
+        let (mut pacer, mut rates) = (Pacer::new(max_rate, Time(0)), [0.0; N]);
+        for step in 0..100_000 {
+            for (rate, priority) in rates.iter_mut().zip(priorities) {
+                while pacer.try_grant(Time(0) + STEP * step, priority).is_ok() {
+                    *rate += READ_RESPONSE_BYTES as f64 / 100.0;
+                }
+            }
+        }
+        rates
+    }
+
+    #[test]
+    fn highest_busy_priority_gets_the_whole_rate() {
+        let [low, high] = share_rate(1_000_000, [Priority::HandoffScan, Priority::HandoffKey]);
+        assert!(low < 1e4 && (0.99e6..1.02e6).contains(&(low + high)), "{low} and {high}");
+        let [only] = share_rate(1_000_000, [Priority::SuccessorKey]);
+        assert!((0.99e6..1.02e6).contains(&only), "{only}");
+    }
+
+    #[test]
+    fn demanded_key_obeys_only_the_configured_limit() {
+        let [scan] = share_rate(500_000_000, [Priority::OwnedScan]);
+        let [key] = share_rate(500_000_000, [Priority::DemandedKey]);
+        assert!(scan < 1.01 * MIN_RATE && (495e6..505e6).contains(&key), "{scan} and {key}");
+    }
+
+    /// Loads for 10 s over a link whose latency is `idle_ms` before, and `busy_ms` plus the load's
+    /// own queue meanwhile. At most 24 responses are in flight. Returns the mean rate, and the
+    /// mean queue in milliseconds.
+    fn simulate_link(capacity: f64, idle_ms: f64, busy_ms: f64) -> (f64, f64) {
+        let create_sample = |delay_ms: f64| LatencySample {
+            commit: Some(Duration::from_secs_f64(delay_ms / 1e3)),
+            ..Default::default()
+        };
+        let mut pacer = Pacer::new(u64::MAX, Time(0));
+        pacer.adapt_rate(Time(0), create_sample(idle_ms));
+        let (mut queued_count, mut credit, mut total_count, mut total_queue_ms) = (0, 0.0, 0, 0.0);
+        let response_ms = READ_RESPONSE_BYTES as f64 / capacity * 1e3;
+        for step in 1..=10_000 {
+            let now = Time(0) + STEP * step;
+            while queued_count < 24 && pacer.try_grant(now, Priority::OwnedScan).is_ok() {
+                queued_count += 1;
+            }
+            credit = f64::min(credit + 1.0 / response_ms, queued_count as f64);
+            let count = credit as usize;
+            pacer.settle_grants(now, Priority::OwnedScan, count, count * READ_RESPONSE_BYTES);
+            (credit, queued_count) = (credit - count as f64, queued_count - count);
+            total_count += count;
+            total_queue_ms += queued_count as f64 * response_ms;
+            if step % 100 == 0 {
+                pacer.adapt_rate(now, create_sample(busy_ms + queued_count as f64 * response_ms));
+            }
+        }
+        ((total_count * READ_RESPONSE_BYTES) as f64 / 10.0, total_queue_ms / 1e4)
+    }
+
+    #[test]
+    fn rate_nearly_fills_a_link_and_keeps_its_queue_short() {
+        for capacity in [200e6, 1200e6] {
+            let (rate, queue_ms) = simulate_link(capacity, 2.0, 2.0);
+            println!("{capacity}: {:.2} of the link, queue {queue_ms:.2} ms", rate / capacity);
+            assert!(rate > 0.7 * capacity, "{rate} of {capacity} bytes per second");
+            assert!(queue_ms < 2.5e9 / capacity, "{queue_ms} ms at {capacity} bytes per second");
+        }
+    }
+
+    #[test]
+    fn latency_with_another_cause_does_not_keep_the_rate_low() {
+        let (rate, _) = simulate_link(250e6, 3.0, 40.0);
+        assert!(rate > 100e6, "{rate} bytes per second");
+    }
+}

@@ -1,0 +1,123 @@
+//! What the scheduler knows about one slot.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tercet_cluster::ReplicaSet;
+use tercet_log::{LogPosition, Time};
+
+use crate::Priority;
+use crate::follower::Follower;
+use crate::load::{Destination, KeyLoad, Listing, Work};
+
+/// Each pass over the log is shorter than the one before, and the last is left to the claim.
+const HANDOFF_PASS_COUNT: u8 = 3;
+
+/// What a slot's table should hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Goal {
+    /// The node owns the table, and loads all keys.
+    Owned,
+    /// The node is the slot's successor, and follows its large keys.
+    LargeKeys,
+    /// The slot will return, so the table that the node had is followed as it is.
+    Retained,
+    /// The node is the target of a handoff, and follows all keys.
+    AllKeys,
+    /// A claim takes the table at this position, or else serves without it at the deadline.
+    CatchUp { adopted: LogPosition, deadline: Time },
+}
+
+impl Goal {
+    pub(super) fn get_key_priority(self) -> Priority {
+        match self {
+            Self::Owned | Self::CatchUp { .. } => Priority::OwnedKey,
+            Self::AllKeys => Priority::HandoffKey,
+            Self::LargeKeys | Self::Retained => Priority::SuccessorKey,
+        }
+    }
+}
+
+/// Dropped when a key's load has ended, for any reason.
+pub type KeyWaiter = Box<dyn Send>;
+
+pub(super) enum KeyState {
+    Loading(Arc<KeyLoad>, Vec<KeyWaiter>),
+    /// Only a successor remembers this.
+    Loaded,
+}
+
+pub(super) struct Entry {
+    pub goal: Goal,
+    pub replicas: ReplicaSet,
+    pub destination: Arc<Destination>,
+    pub keys: BTreeMap<Bytes, KeyState>,
+    /// The loads of `destination` that have not finished, by kind.
+    pub list_count: u32,
+    pub log_count: u32,
+    pub scan_count: u32,
+    /// The last one. Its large keys are kept only for [`Goal::LargeKeys`].
+    pub listing: Option<Box<Listing>>,
+    /// A moving average of the records between two listings.
+    pub write_rate: f32,
+    /// The followed table may hold other keys than `keys`.
+    pub needs_trimming: bool,
+    /// A pass over the log has succeeded.
+    pub has_followed: bool,
+    pub remaining_pass_count: u8,
+}
+
+impl Entry {
+    pub fn new(goal: Goal, replicas: ReplicaSet, destination: Arc<Destination>) -> Self {
+        Self {
+            goal,
+            replicas,
+            needs_trimming: destination.follower.is_some(),
+            destination,
+            keys: BTreeMap::new(),
+            list_count: 0,
+            log_count: 0,
+            scan_count: 0,
+            listing: None,
+            write_rate: 0.0,
+            has_followed: false,
+            remaining_pass_count: HANDOFF_PASS_COUNT,
+        }
+    }
+
+    pub fn get_follower(&self) -> Option<&Arc<Follower>> {
+        self.destination.follower.as_ref()
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.get_follower().map_or(0, |follower| follower.get_memory_bytes())
+    }
+
+    pub fn get_load_count(&mut self, work: &Work) -> Option<&mut u32> {
+        match work {
+            Work::List => Some(&mut self.list_count),
+            Work::Follow | Work::CatchUp(_) => Some(&mut self.log_count),
+            Work::Scan(_) => Some(&mut self.scan_count),
+            Work::Key(_) | Work::MemberRange(..) | Work::Trim(_) => None,
+        }
+    }
+
+    pub fn count_loading_keys(&self) -> usize {
+        self.keys.values().filter(|state| matches!(state, KeyState::Loading(..))).count()
+    }
+
+    pub fn has_large_keys_loaded(&self) -> bool {
+        self.listing.is_some() && self.keys.values().all(|state| matches!(state, KeyState::Loaded))
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.has_large_keys_loaded() && self.scan_count == 0
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.destination.cancel();
+    }
+}

@@ -1,0 +1,391 @@
+//! Plans the loads that bring each slot's table to its goal (`journal/cold-load-scheduler.md`).
+
+mod entry;
+mod queue;
+mod successors;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tercet_cluster::ReplicaSet;
+use tercet_data::{KeyHasher, SlotTable};
+use tercet_log::{HashRange, LogPosition, Slot, Time};
+
+use self::entry::{Entry, KeyState};
+pub(crate) use self::entry::{Goal, KeyWaiter};
+use self::queue::LoadQueue;
+use crate::follower::Follower;
+use crate::load::{Destination, Destinations, KeyLoad, Listing, Load, Outcome, Report, Work};
+use crate::{MemoryStatus, Priority};
+
+/// Shorter than a flush, so that the records are still in the replica's memory.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a successor looks for large keys.
+const LISTING_INTERVAL: Duration = Duration::from_secs(1);
+/// Clients wait meanwhile. After this long, serving with no key resident is the lesser cost.
+pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
+const WRITE_RATE_SMOOTHING: f32 = 1.0 / 64.0;
+const MAX_SLOTS_PER_SCAN: usize = 256;
+const MAX_RANGES_PER_SLOT: u64 = 1024;
+
+#[derive(Clone, Debug)]
+pub struct SchedulerConfig {
+    /// The limit on the running bulk loads of one priority.
+    pub stream_count: usize,
+    pub bytes_per_scan: u64,
+    /// Kept at the size of all followed tables.
+    pub followed_bytes: Arc<AtomicU64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LoadStatus {
+    /// Owned slots that are still loading.
+    pub loading_slot_count: u32,
+    /// Large keys that the node should hold as a successor, and has not loaded yet.
+    pub cold_large_key_count: u32,
+}
+
+pub(crate) struct LoadScheduler {
+    config: SchedulerConfig,
+    pub hasher: KeyHasher,
+    entries: BTreeMap<Slot, Entry>,
+    queue: LoadQueue,
+    /// Slots that may need a listing or a pass over their log now.
+    due_slots: BTreeSet<Slot>,
+    follow_time: Time,
+    listing_time: Time,
+    catch_up_deadlines: BTreeSet<Time>,
+    /// The tables of finished catch-ups, or `None` where they failed.
+    pub caught_up_tables: Vec<(Slot, Option<Box<SlotTable>>)>,
+    pub garbage: Vec<Box<dyn Send>>,
+}
+
+impl LoadScheduler {
+    pub fn new(config: SchedulerConfig) -> Self {
+        Self {
+            queue: LoadQueue::new(config.stream_count),
+            config,
+            hasher: KeyHasher::new(0),
+            entries: BTreeMap::new(),
+            due_slots: BTreeSet::new(),
+            follow_time: Time(0),
+            listing_time: Time(0),
+            catch_up_deadlines: BTreeSet::new(),
+            caught_up_tables: Vec::new(),
+            garbage: Vec::new(),
+        }
+    }
+
+    pub fn get_goal(&self, slot: Slot) -> Option<Goal> {
+        Some(self.entries.get(&slot)?.goal)
+    }
+
+    pub fn is_followed(&self, slot: Slot) -> bool {
+        self.entries.get(&slot).is_some_and(|entry| entry.get_follower().is_some())
+    }
+
+    /// Cancels the loads of a different goal, and keeps a followed table for the new one.
+    pub fn set_goal(&mut self, slot: Slot, replicas: ReplicaSet, goal: Goal) {
+        match self.entries.get_mut(&slot) {
+            Some(entry) if entry.goal == goal => entry.replicas = replicas,
+            Some(entry) if goal != Goal::Owned => {
+                let destination = Destination::new(slot, entry.get_follower().cloned());
+                *entry = Entry::new(goal, replicas, destination);
+            }
+            _ => self.insert_entry(slot, Entry::new(goal, replicas, Destination::new(slot, None))),
+        }
+        if let Goal::CatchUp { deadline, .. } = goal {
+            self.catch_up_deadlines.insert(deadline);
+        }
+        self.due_slots.insert(slot);
+    }
+
+    /// `table` equals the log at the committed `position`.
+    pub fn retain_table(
+        &mut self,
+        slot: Slot,
+        replicas: ReplicaSet,
+        table: SlotTable,
+        position: LogPosition,
+    ) {
+        let follower = Follower::new(table, position, self.config.followed_bytes.clone());
+        let destination = Destination::new(slot, Some(Arc::new(follower)));
+        self.insert_entry(slot, Entry::new(Goal::Retained, replicas, destination));
+    }
+
+    pub fn remove_slot(&mut self, slot: Slot) {
+        if let Some(entry) = self.entries.remove(&slot)
+            && let Some(follower) = entry.get_follower().cloned()
+        {
+            drop(entry);
+            follower.release_reservation();
+            self.garbage.push(Box::new(follower));
+        }
+    }
+
+    fn insert_entry(&mut self, slot: Slot, entry: Entry) {
+        self.remove_slot(slot);
+        self.entries.insert(slot, entry);
+    }
+
+    /// Drops the followed table, and starts an empty one at the last listing if `is_followed`.
+    fn replace_follower(&mut self, slot: Slot, is_followed: bool) {
+        let entry = self.entries.get_mut(&slot).expect("the slot has an entry");
+        let (goal, replicas, listing) = (entry.goal, entry.replicas, entry.listing.take());
+        let follower = listing.as_ref().filter(|_| is_followed).map(|listing| {
+            let table = SlotTable::new_unloaded(self.hasher);
+            Arc::new(Follower::new(table, listing.position, self.config.followed_bytes.clone()))
+        });
+        let mut new_entry = Entry::new(goal, replicas, Destination::new(slot, follower));
+        (new_entry.listing, new_entry.write_rate) = (listing, entry.write_rate);
+        new_entry.needs_trimming = false;
+        self.insert_entry(slot, new_entry);
+    }
+
+    /// Loads a large key of an owned slot ahead of everything else.
+    pub fn demand_key(&mut self, now: Time, slot: Slot, key: Bytes, bytes: u64, waiter: KeyWaiter) {
+        if self.get_goal(slot) == Some(Goal::Owned)
+            && let KeyState::Loading(load, waiters) = self.start_key(now, slot, key, bytes)
+        {
+            waiters.push(waiter);
+            load.is_demanded.store(true, Relaxed);
+            self.queue.update_priorities();
+        }
+    }
+
+    /// Whether a handoff of `slot` should go ahead. `is_overdue` waives the small keys.
+    pub fn is_preloaded(&self, slot: Slot, is_overdue: bool) -> bool {
+        self.entries.get(&slot).is_some_and(|entry| match entry.get_follower() {
+            None => entry.listing.is_some(),
+            Some(_) if is_overdue => entry.has_large_keys_loaded(),
+            Some(_) => entry.is_loaded() && entry.remaining_pass_count == 0,
+        })
+    }
+
+    pub fn get_status(&self) -> LoadStatus {
+        let mut status = LoadStatus::default();
+        for entry in self.entries.values() {
+            match entry.goal {
+                Goal::Owned => status.loading_slot_count += u32::from(!entry.is_loaded()),
+                Goal::LargeKeys => status.cold_large_key_count += entry.count_loading_keys() as u32,
+                _ => {}
+            }
+        }
+        status
+    }
+
+    /// The owned table of `slot` needs no loading but that of evicted keys.
+    pub fn mark_loaded(&mut self, slot: Slot) {
+        self.entries.entry(slot).and_modify(|entry| entry.listing = Some(Box::default()));
+    }
+
+    pub fn handle_outcome(&mut self, now: Time, outcome: Outcome) {
+        let Outcome { load, reports, next_loads } = outcome;
+        self.queue.handle_finished(&load);
+        self.count_load(&load, -1);
+        let mut listed_slots = Vec::new();
+        for (destination, report) in reports {
+            let slot = destination.slot;
+            let Some(entry) = self.entries.get_mut(&slot).filter(|_| !destination.is_cancelled())
+            else {
+                self.garbage.push(Box::new((destination, report)));
+                continue;
+            };
+            match report {
+                Report::Listed(listing) => {
+                    if let Some(old) = &entry.listing {
+                        let count = listing.position.lsn.saturating_sub(old.position.lsn) as f32;
+                        entry.write_rate += (count - entry.write_rate) * WRITE_RATE_SMOOTHING;
+                    }
+                    entry.listing = Some(Box::new(listing));
+                    listed_slots.extend((entry.goal != Goal::LargeKeys).then_some(slot));
+                }
+                Report::FoundLargeKey(key, bytes) => _ = self.start_key(now, slot, key, bytes),
+                Report::FinishedKey(key) if entry.goal == Goal::Owned => {
+                    _ = entry.keys.remove(&key)
+                }
+                Report::FinishedKey(key) => _ = entry.keys.insert(key, KeyState::Loaded),
+                Report::Followed if entry.goal == Goal::AllKeys => {
+                    if entry.is_loaded() {
+                        entry.remaining_pass_count = entry.remaining_pass_count.saturating_sub(1);
+                    }
+                    entry.has_followed = true;
+                    if entry.listing.is_none()
+                        || entry.is_loaded() && entry.remaining_pass_count > 0
+                    {
+                        self.due_slots.insert(slot);
+                    }
+                }
+                Report::Followed => {}
+                Report::CaughtUp(table) => self.finish_catch_up(slot, Some(table)),
+                Report::Lost => self.handle_lost_table(slot),
+            }
+        }
+        next_loads.into_iter().for_each(|load| self.push_load(now, load));
+        self.plan_loads(now, &listed_slots);
+        // It may hold the last reference to a table or to the parts of a key.
+        if load.destinations.iter().any(|destination| destination.is_cancelled()) {
+            self.garbage.push(Box::new(load));
+        }
+    }
+
+    fn finish_catch_up(&mut self, slot: Slot, table: Option<Box<SlotTable>>) {
+        self.remove_slot(slot);
+        self.caught_up_tables.push((slot, table));
+    }
+
+    /// A handoff keeps its listing, and so does not start over: its slot moves without a table.
+    fn handle_lost_table(&mut self, slot: Slot) {
+        tracing::debug!(slot, "dropping a followed table that cannot catch up");
+        let entry = self.entries.get_mut(&slot).expect("the report's slot has an entry");
+        match entry.goal {
+            Goal::CatchUp { .. } => return self.finish_catch_up(slot, None),
+            Goal::Retained | Goal::LargeKeys => {
+                (entry.goal, entry.listing) = (Goal::LargeKeys, None)
+            }
+            Goal::Owned | Goal::AllKeys => {}
+        }
+        self.replace_follower(slot, false);
+        self.due_slots.insert(slot);
+    }
+
+    /// Starts the large keys of newly listed slots, and cuts the rest into scans of bounded size.
+    fn plan_loads(&mut self, now: Time, listed_slots: &[Slot]) {
+        let (mut batch, mut batch_bytes): (Destinations, _) = (Vec::new(), 0);
+        let mut batch_priority = Priority::OwnedScan;
+        for &slot in listed_slots {
+            let entry = &self.entries[&slot];
+            let is_owned = entry.goal == Goal::Owned;
+            if !is_owned && entry.get_follower().is_none() {
+                self.replace_follower(slot, true);
+            }
+            let entry = self.entries.get_mut(&slot).expect("the slot was listed");
+            let listing: &mut Listing = entry.listing.as_mut().expect("the slot was listed");
+            let large_keys = std::mem::take(&mut listing.large_keys);
+            let small_bytes = listing.estimated_bytes.saturating_sub(large_keys.values().sum());
+            let destination = entry.destination.clone();
+            for (key, bytes) in large_keys {
+                self.start_key(now, slot, key, bytes);
+            }
+            let priority = if is_owned { Priority::OwnedScan } else { Priority::HandoffScan };
+            let range_count = small_bytes.div_ceil(self.config.bytes_per_scan);
+            if range_count > 1 {
+                for range in HashRange::ALL.split(range_count.min(MAX_RANGES_PER_SLOT)) {
+                    let load = Load::new(Work::Scan(range), vec![destination.clone()], priority);
+                    self.push_load(now, load);
+                }
+                continue;
+            }
+            if batch_bytes + small_bytes > self.config.bytes_per_scan
+                || batch.len() == MAX_SLOTS_PER_SCAN
+            {
+                let destinations = std::mem::take(&mut batch);
+                self.push_load(now, Load::new(Work::Scan(HashRange::ALL), destinations, priority));
+                batch_bytes = 0;
+            }
+            (batch_bytes, batch_priority) = (batch_bytes + small_bytes, priority);
+            batch.push(destination);
+        }
+        if !batch.is_empty() {
+            self.push_load(now, Load::new(Work::Scan(HashRange::ALL), batch, batch_priority));
+        }
+    }
+
+    /// Does nothing if the key is loading or loaded.
+    fn start_key(&mut self, now: Time, slot: Slot, key: Bytes, bytes: u64) -> &mut KeyState {
+        let entry = self.entries.get_mut(&slot).expect("the key's slot has an entry");
+        entry.keys.entry(key.clone()).or_insert_with(|| {
+            let (key, destinations) = (KeyLoad::new(key, bytes), vec![entry.destination.clone()]);
+            let priority = entry.goal.get_key_priority();
+            self.queue.push(now, Load::new(Work::Key(key.clone()), destinations, priority));
+            KeyState::Loading(key, Vec::new())
+        })
+    }
+
+    fn push_load(&mut self, now: Time, load: Load) {
+        self.count_load(&load, 1);
+        self.queue.push(now, load);
+    }
+
+    fn count_load(&mut self, load: &Load, change: i32) {
+        for destination in load.destinations.iter().filter(|next| !next.is_cancelled()) {
+            let entry = self.entries.get_mut(&destination.slot);
+            if let Some(count) = entry.and_then(|entry| entry.get_load_count(&load.work)) {
+                *count = count.strict_add_signed(change);
+            }
+        }
+    }
+
+    pub fn next_timeout(&self) -> Time {
+        let deadlines = self.catch_up_deadlines.first().copied().into_iter();
+        deadlines.chain(self.queue.next_timeout()).fold(self.follow_time, Time::min)
+    }
+
+    /// Handles the timeouts, and returns the loads to run.
+    pub fn start_loads(&mut self, now: Time, memory: MemoryStatus) -> Vec<Load> {
+        if self.catch_up_deadlines.extract_if(..=now, |_| true).count() > 0 {
+            let is_late = |goal| matches!(goal, Goal::CatchUp { deadline, .. } if deadline <= now);
+            let late = self.entries.iter().filter(|(_, entry)| is_late(entry.goal));
+            for slot in Vec::from_iter(late.map(|(&slot, _)| slot)) {
+                self.finish_catch_up(slot, None);
+            }
+        }
+        let is_listing_due = now >= self.listing_time;
+        if now >= self.follow_time {
+            self.follow_time = now + FOLLOW_INTERVAL;
+            self.shrink_retained_tables(now, memory);
+            if is_listing_due {
+                self.listing_time = now + LISTING_INTERVAL;
+            }
+            let is_due = |entry: &Entry| {
+                entry.get_follower().is_some() || is_listing_due && entry.goal == Goal::LargeKeys
+            };
+            let due = self.entries.iter().filter(|(_, entry)| is_due(entry));
+            self.due_slots.extend(due.map(|(&slot, _)| slot));
+            self.poll_due_slots(now, is_listing_due);
+        }
+        self.poll_due_slots(now, false);
+        self.queue.start_loads(now)
+    }
+
+    /// Slots with the same replicas and goal share one request.
+    fn poll_due_slots(&mut self, now: Time, is_listing_due: bool) {
+        let mut listings = BTreeMap::<_, Destinations>::new();
+        let mut passes = BTreeMap::<_, (Destinations, Vec<_>)>::new();
+        for slot in std::mem::take(&mut self.due_slots) {
+            let Some(entry) = self.entries.get(&slot) else { continue };
+            let group = (entry.replicas, entry.goal.get_key_priority());
+            let needs_listing = match entry.goal {
+                Goal::Owned => entry.listing.is_none(),
+                Goal::LargeKeys => entry.listing.is_none() || is_listing_due,
+                // A table that cannot catch up is replaced before anything is loaded into it.
+                Goal::AllKeys => {
+                    entry.listing.is_none()
+                        && (entry.has_followed || entry.get_follower().is_none())
+                }
+                Goal::Retained | Goal::CatchUp { .. } => false,
+            };
+            if needs_listing && entry.list_count == 0 {
+                listings.entry(group).or_default().push(entry.destination.clone());
+            }
+            if entry.get_follower().is_some() && entry.log_count == 0 {
+                let (destinations, positions) = passes.entry(group).or_default();
+                destinations.push(entry.destination.clone());
+                if let Goal::CatchUp { adopted, .. } = entry.goal {
+                    positions.push(adopted);
+                }
+            }
+        }
+        for ((_, priority), destinations) in listings {
+            self.push_load(now, Load::new(Work::List, destinations, priority));
+        }
+        for ((_, priority), (destinations, positions)) in passes {
+            let work = if positions.is_empty() { Work::Follow } else { Work::CatchUp(positions) };
+            self.push_load(now, Load::new(work, destinations, priority));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Which followed tables fit in memory.
+
+use std::cmp::Reverse;
+
+use bytes::Bytes;
+use tercet_log::{Slot, Time};
+
+use super::entry::{Entry, Goal, KeyState};
+use super::{LoadScheduler, MemoryStatus};
+use crate::Priority;
+use crate::load::{Load, Work};
+
+/// A slot that is followed counts as this much busier, so that two slots do not take turns.
+const INCUMBENT_FACTOR: f32 = 2.0;
+
+/// Returns the listed keys that fit in `budget_bytes`, and subtracts their size.
+fn select_keys(entry: &Entry, budget_bytes: &mut u64) -> Vec<(Bytes, u64)> {
+    let listed_keys = entry.listing.iter().flat_map(|listing| &listing.large_keys);
+    let mut keys = Vec::from_iter(listed_keys.map(|(key, &bytes)| (key.clone(), bytes)));
+    keys.sort_by_key(|(key, bytes)| (!entry.keys.contains_key(key), *bytes));
+    let old_budget_bytes = *budget_bytes;
+    keys.retain(|(_, bytes)| budget_bytes.checked_sub(*bytes).map(|b| *budget_bytes = b).is_some());
+    if entry.needs_trimming || keys.len() < entry.keys.len() {
+        return keys;
+    }
+    // The table also holds the records that wait for a load, and estimates can be low.
+    match old_budget_bytes.checked_sub(entry.get_memory_bytes()) {
+        Some(remaining_bytes) => *budget_bytes = remaining_bytes.min(*budget_bytes),
+        None => (*budget_bytes, keys) = (old_budget_bytes, Vec::new()),
+    }
+    keys
+}
+
+impl LoadScheduler {
+    /// Follows the large keys of the busiest slots, as far as the successors' budget allows.
+    pub(super) fn plan_successors(&mut self, now: Time, memory: MemoryStatus) {
+        let mut candidates = Vec::new();
+        for (&slot, entry) in self.entries.iter().filter(|(_, e)| e.goal == Goal::LargeKeys) {
+            let Some(listing) = &entry.listing else { continue };
+            let is_followed = entry.get_follower().is_some();
+            if is_followed || !listing.large_keys.is_empty() {
+                let factor = if is_followed { INCUMBENT_FACTOR } else { 1.0 };
+                candidates.push((Reverse(((entry.write_rate * factor) as u64, is_followed)), slot));
+            }
+        }
+        candidates.sort_unstable();
+        let mut budget_bytes = memory.get_successor_budget();
+        for (_, slot) in candidates {
+            let keys = select_keys(&self.entries[&slot], &mut budget_bytes);
+            self.follow_keys(now, slot, keys);
+        }
+    }
+
+    fn follow_keys(&mut self, now: Time, slot: Slot, keys: Vec<(Bytes, u64)>) {
+        if keys.is_empty() == self.entries[&slot].get_follower().is_some() {
+            self.replace_follower(slot, !keys.is_empty());
+        }
+        let entry = self.entries.get_mut(&slot).expect("the slot is a candidate");
+        let is_unused = |key: &Bytes, state: &mut KeyState| {
+            matches!(state, KeyState::Loaded) && !keys.iter().any(|selected| selected.0 == key)
+        };
+        let unused_count = entry.keys.extract_if(.., is_unused).count();
+        if std::mem::take(&mut entry.needs_trimming) || unused_count > 0 {
+            let work = Work::Trim(keys.iter().map(|(key, _)| key.clone()).collect());
+            let destinations = vec![entry.destination.clone()];
+            self.push_load(now, Load::new(work, destinations, Priority::SuccessorKey));
+        }
+        for (key, estimated_bytes) in keys {
+            self.start_key(now, slot, key, estimated_bytes);
+        }
+    }
+
+    /// Owned slots come first. A retained table that does not fit is reduced to its large keys.
+    pub(super) fn shrink_retained_tables(&mut self, now: Time, memory: MemoryStatus) {
+        let mut excess_bytes = memory.excess_bytes;
+        let mut slots = Vec::new();
+        for (&slot, entry) in self.entries.iter().rev() {
+            if excess_bytes == 0 {
+                break;
+            }
+            if entry.needs_trimming && matches!(entry.goal, Goal::Retained | Goal::LargeKeys) {
+                excess_bytes = excess_bytes.saturating_sub(entry.get_memory_bytes());
+                slots.extend((entry.goal == Goal::Retained).then_some((slot, entry.replicas)));
+            }
+        }
+        for (slot, replicas) in slots {
+            self.set_goal(slot, replicas, Goal::LargeKeys);
+        }
+        self.plan_successors(now, memory);
+    }
+}
