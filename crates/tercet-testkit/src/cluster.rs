@@ -41,6 +41,18 @@ impl Node {
         self.argv.iter().skip_while(|argument| *argument != flag).nth(1).map(String::as_str)
     }
 
+    /// Returns the HTTP response of the monitoring port, or nothing if the node does not answer.
+    pub fn fetch_path(&self, path: &str) -> String {
+        use std::io::{Read, Write};
+        let address = self.get_flag("--metrics-listen").expect("every node has a monitoring port");
+        let mut response = String::new();
+        _ = std::net::TcpStream::connect(address).and_then(|mut stream| {
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+            stream.read_to_string(&mut response)
+        });
+        response
+    }
+
     /// Sets `flag` in `argv`, for the next start.
     pub fn set_flag(&mut self, flag: &str, value: impl ToString) {
         match self.argv.iter().position(|argument| argument == flag) {

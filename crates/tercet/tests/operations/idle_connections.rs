@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
-use crate::fetch_path;
-
 const FILE_LIMIT: usize = 256;
 
 #[test]
@@ -16,7 +14,7 @@ fn idle_connections_leave_files_for_the_node() {
     cluster.node_mut(index).argv.splice(..0, ["sh", "-c", &script, "sh"].map(str::to_owned));
     cluster.restart(index);
     let node = cluster.node(index);
-    let is_ready = || fetch_path(node, "/ready").contains("200 OK");
+    let is_ready = || node.fetch_path("/ready").contains("200 OK");
     wait_until("the node is ready", DEFAULT_TIMEOUT, is_ready);
 
     let [metrics_address, internal_address] =

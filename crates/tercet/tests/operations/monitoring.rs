@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use tercet_testkit::Cluster;
 
-use crate::{fetch_path, read_repository_file};
+use crate::read_repository_file;
 
 fn find_metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
@@ -15,7 +15,7 @@ fn a_cluster_exports_each_metric_of_the_dashboard_alerts_and_manual() {
     let mut client = cluster.connect();
     client.call_until_success(["SET", "key", "value"]);
     client.call(["LPOP", "key"]);
-    let metrics: String = cluster.nodes().iter().map(|node| fetch_path(node, "/metrics")).collect();
+    let metrics: String = cluster.nodes().iter().map(|node| node.fetch_path("/metrics")).collect();
     let exported: BTreeSet<_> =
         metrics.lines().filter_map(|line| line.split(['{', ' ']).next()).collect();
     assert!(metrics.contains("tercet_compute_errors_total{code=\"WRONGTYPE\"}"));

@@ -3,8 +3,6 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 
 use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, Value, wait_until};
 
-use crate::fetch_path;
-
 /// Follows redirections, and accepts no error reply, lost connection or unexpected count.
 fn increment_counters(mut client: ClusterClient, stop_receiver: Receiver<()>) -> i64 {
     let mut round_count = 0;
@@ -31,7 +29,7 @@ fn restarting_every_node_zone_by_zone_gives_clients_no_error() {
             cluster.terminate(node);
             cluster.restart(node);
             wait_until("the node is ready", DEFAULT_TIMEOUT, || {
-                fetch_path(cluster.node(node), "/ready").contains("200 OK")
+                cluster.node(node).fetch_path("/ready").contains("200 OK")
             });
         }
         wait_until("the cluster is healthy and stable", DEFAULT_TIMEOUT, || {

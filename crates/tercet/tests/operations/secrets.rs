@@ -1,7 +1,5 @@
 use tercet_testkit::{Cluster, Connection, Role};
 
-use crate::fetch_path;
-
 #[test]
 fn no_secret_is_in_a_log_argv_status_or_metric() {
     let directory = tempfile::tempdir().unwrap();
@@ -32,7 +30,7 @@ fn no_secret_is_in_a_log_argv_status_or_metric() {
     for (index, node) in cluster.nodes().iter().enumerate() {
         outputs.push(cluster.read_log(index));
         outputs.push(std::fs::read_to_string(format!("/proc/{}/cmdline", node.pid)).unwrap());
-        outputs.extend(["/metrics", "/", "/status.json"].map(|path| fetch_path(node, path)));
+        outputs.extend(["/metrics", "/", "/status.json"].map(|path| node.fetch_path(path)));
     }
     for secret in [password.trim(), private_key.lines().nth(2).unwrap(), "s3cret"] {
         let mut lines = outputs.iter().flat_map(|output| output.lines());

@@ -1,7 +1,5 @@
 //! Successors, warm returns, and commands that meet a key that is still loading.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::time::Duration;
 
 use tercet_resp::Value;
@@ -14,10 +12,7 @@ use super::{
 const BOARD: &str = "{slot}:board";
 
 fn read_metric(cluster: &Cluster, index: NodeIndex, name: &str) -> u64 {
-    let address = cluster.node(index).get_flag("--metrics-listen").unwrap();
-    let (mut stream, mut text) = (TcpStream::connect(address).unwrap(), String::new());
-    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    stream.read_to_string(&mut text).unwrap();
+    let text = cluster.node(index).fetch_path("/metrics");
     let prefix = format!("tercet_compute_{name} ");
     text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap()
 }
