@@ -1,6 +1,7 @@
 //! The controllers and the admin commands, on real processes.
 
 mod capacity;
+mod cold_moves;
 mod misconfiguration;
 mod recovery;
 mod scale;
