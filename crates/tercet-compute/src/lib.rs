@@ -39,6 +39,7 @@ use tercet_controller_client::ControllerClient;
 use tercet_net::threads::spawn_runtime;
 use tercet_net::{Listener, Network, monitoring};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 
 pub use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
@@ -82,13 +83,20 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
 
     let node = Node::create(config, network, controller, ownership, slots)?;
     metrics::register_collector(node, &mut registry);
-    let check_readiness = move || metrics::check_readiness(node);
+    let (isolation_sender, is_isolated) = watch::channel(false);
+    let check_readiness = move || metrics::check_readiness(node, *is_isolated.borrow());
     monitoring::spawn_server(&node.config.node, registry, check_readiness, Default::default())
         .await?;
     tracing::info!(address = node.config.node.listen, "serving clients");
     maintenance_thread.spawn(node.store_scripts());
     maintenance_thread.spawn(async move {
-        maintenance::spawn_tasks(node, client_listener, bus_listener, event_loops);
+        maintenance::spawn_tasks(
+            node,
+            client_listener,
+            bus_listener,
+            event_loops,
+            isolation_sender,
+        );
     });
     Err(node.controller.wait_for_refusal().await.into())
 }

@@ -34,12 +34,12 @@ pub(crate) fn spawn_tasks(
     client_listener: ClientListener,
     bus_listener: tercet_net::Listener,
     event_loops: Arc<EventLoops>,
+    isolation_sender: watch::Sender<bool>,
 ) {
     let worker = Worker::get_current(node, event_loops.handles().len());
     spawn_local(follow_topology(node));
     spawn_local(Bus::run_receiver(node, bus_listener));
-    let (isolation_sender, is_isolated) = watch::channel(false);
-    spawn_local(client_listener.run(worker, event_loops, is_isolated));
+    spawn_local(client_listener.run(worker, event_loops, isolation_sender.subscribe()));
     spawn_local(detect_isolation(node, isolation_sender));
     spawn_local(expire_keys(worker));
     spawn_local(measure_command_rate(node));

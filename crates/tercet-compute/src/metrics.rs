@@ -22,8 +22,11 @@ pub(crate) fn register_collector(node: &'static Node, registry: &mut Registry) {
     registry.register_collector(Box::new(NodeCollector(node)));
 }
 
-/// A node is ready once it can route every slot.
-pub(crate) fn check_readiness(node: &Node) -> Result<(), String> {
+/// A node is ready while it accepts connections and can route every slot.
+pub(crate) fn check_readiness(node: &Node, is_isolated: bool) -> Result<(), String> {
+    if is_isolated {
+        return Err("no storage node or controller answers".to_owned());
+    }
     let ranges = node.controller.get_topology().get_advertised_ranges();
     match ranges.iter().map(|(range, _)| range.slot_count()).sum() {
         SLOT_COUNT => Ok(()),

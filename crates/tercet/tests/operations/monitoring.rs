@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use tercet_testkit::Cluster;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::read_repository_file;
 
@@ -44,4 +44,19 @@ fn each_alert_links_to_a_section_of_the_runbook() {
         let anchor = alert.split_once("docs/runbook.md#").expect(alert).1.trim();
         assert!(runbook.contains(&format!("\n##-{anchor}\n")), "{anchor}");
     }
+}
+
+#[test]
+fn isolated_compute_node_is_not_ready() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let node = cluster.node(cluster.find_nodes(Role::Compute)[0]);
+    let wait_for_readiness = |expected| {
+        wait_until(expected, DEFAULT_TIMEOUT, || node.fetch_path("/ready").contains(expected));
+    };
+    wait_for_readiness("200 OK");
+    let peers = [Role::Storage, Role::Controller].map(|role| cluster.find_nodes(role)).concat();
+    peers.iter().for_each(|&index| cluster.pause(index));
+    wait_for_readiness("503 Service");
+    peers.iter().for_each(|&index| cluster.resume(index));
+    wait_for_readiness("200 OK");
 }
