@@ -58,6 +58,18 @@ pub struct SlotLoad {
     pub memory_bytes: u64,
 }
 
+pub const MAX_REPORTED_KEY_COUNT: usize = 5;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyLoad {
+    /// With bytes outside printable ASCII escaped.
+    pub key: String,
+    pub slot: Slot,
+    /// An estimate from samples.
+    pub operations_per_second: u32,
+    pub memory_bytes: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComputeReport {
     pub thread_count: u32,
@@ -72,6 +84,9 @@ pub struct ComputeReport {
     pub is_out_of_memory: bool,
     /// Served slots. Those with no operations and no data may be omitted.
     pub slots: Vec<SlotLoad>,
+    /// Each has at most [`MAX_REPORTED_KEY_COUNT`] keys, in any order.
+    pub hot_keys: Vec<KeyLoad>,
+    pub large_keys: Vec<KeyLoad>,
     /// By storage zone, the median round trip of the last lease renewals. Unlike
     /// commit latency, it can be measured on a node that has no writes or no slots.
     pub zone_round_trips: Vec<(String, Duration)>,

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, NodeId, Slot};
 
-use crate::{ReplicaSet, SlotLoad};
+use crate::{KeyLoad, ReplicaSet, SlotLoad};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -34,6 +34,12 @@ pub struct ClusterStatus {
     pub ranges: Vec<RangeStatus>,
     /// The slots with the most operations per second, in descending order.
     pub hot_slots: Vec<SlotLoad>,
+    /// In descending order of operations per second.
+    #[serde(default)]
+    pub hot_keys: Vec<KeyLoad>,
+    /// In descending order of memory.
+    #[serde(default)]
+    pub large_keys: Vec<KeyLoad>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,11 @@ use crate::{
     CommandError, CommandFlags, CommandResult, CommandSpec, EventClasses, EventSink, Handler,
 };
 
+/// The source of the replies to OBJECT FREQ.
+pub trait KeyFrequencies {
+    fn get_frequency(&self, key: &[u8]) -> u8;
+}
+
 /// What a data command runs against. Build one for each command.
 pub struct Context<'a, 't> {
     pub transaction: &'a mut Transaction<'t>,
@@ -22,6 +27,7 @@ pub struct Context<'a, 't> {
     pub wall_clock_ms: Option<u64>,
     /// The format of DUMP.
     pub dialect: Dialect,
+    pub key_frequencies: Option<&'a dyn KeyFrequencies>,
     pub(crate) block_request: Option<Box<BlockRequest>>,
 }
 
@@ -64,6 +70,7 @@ impl<'a, 't> Context<'a, 't> {
             is_no_touch: false,
             wall_clock_ms: None,
             dialect: Dialect::Redis,
+            key_frequencies: None,
             block_request: None,
         }
     }

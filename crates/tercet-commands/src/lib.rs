@@ -30,7 +30,7 @@ mod spec;
 mod syntax;
 mod table;
 
-pub use context::{BlockRequest, Context, Outcome};
+pub use context::{BlockRequest, Context, KeyFrequencies, Outcome};
 pub use cost::MAX_INLINE_COST;
 pub use documentation::render_documentation;
 pub use error::{CommandError, CommandResult};

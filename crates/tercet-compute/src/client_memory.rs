@@ -1,8 +1,8 @@
 //! The node-wide budget for the requests, replies and push messages that connections hold.
 //!
-//! Above half of it, a connection may hold only [`ALLOWANCE_BYTES`] in each direction, so large
+//! Above half of it, a connection may hold only [`UNCHARGED_BYTES`] in each direction, so large
 //! transfers wait. The other half is for what cannot wait: messages, and the replies of transactions.
-//! One connection at a time has the *overdraft*, which exempts it. So a request or reply of any
+//! One connection at a time has the *overcommit permit*, which exempts it. So a request or reply of any
 //! permitted size completes, and partial requests cannot block each other.
 
 use std::collections::HashMap;
@@ -19,7 +19,7 @@ use crate::node::Node;
 use crate::ownership::Ownership;
 
 /// A connection that holds at most this much is not counted, so it writes no shared counter.
-pub(crate) const ALLOWANCE_BYTES: usize = 32 << 10;
+pub(crate) const UNCHARGED_BYTES: usize = 32 << 10;
 const MIN_DEFAULT_LIMIT_BYTES: u64 = 128 << 20;
 const DEFAULT_LIMIT_DIVISOR: u64 = 8;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,9 +29,9 @@ const MIN_PROGRESS_DIVISOR: u64 = 100;
 
 pub(crate) struct ClientMemory {
     pub limit_bytes: usize,
-    /// Excludes the connection that has the overdraft.
+    /// Excludes the connection that has the overcommit permit.
     used_bytes: CachePadded<AtomicUsize>,
-    pub overdraft: Semaphore,
+    pub overcommit_permit: Semaphore,
 }
 
 impl ClientMemory {
@@ -42,7 +42,7 @@ impl ClientMemory {
         Self {
             limit_bytes: limit_bytes as usize,
             used_bytes: Default::default(),
-            overdraft: Semaphore::new(1),
+            overcommit_permit: Semaphore::new(1),
         }
     }
 
@@ -88,7 +88,7 @@ pub(crate) async fn close_stalled_connections(node: &'static Node) {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let (previous_marks, now) = (std::mem::take(&mut progress_marks), Instant::now());
-        if !memory.is_constrained() && memory.overdraft.available_permits() > 0 {
+        if !memory.is_constrained() && memory.overcommit_permit.available_permits() > 0 {
             continue;
         }
         let clients = node.clients.collect_all();
@@ -97,7 +97,7 @@ pub(crate) async fn close_stalled_connections(node: &'static Node) {
             let held_bytes =
                 client.activity.reclaimable_bytes.get() + client.get_mailbox_bytes() as u64;
             let total_bytes = client.activity.transferred_bytes.get();
-            if held_bytes > ALLOWANCE_BYTES as u64 {
+            if held_bytes > UNCHARGED_BYTES as u64 {
                 let is_current = |&(_, bytes): &(Instant, u64)| {
                     total_bytes - bytes < held_bytes / MIN_PROGRESS_DIVISOR
                 };
@@ -121,12 +121,12 @@ pub(crate) async fn close_stalled_connections(node: &'static Node) {
 
 /// Closes `stalled_clients`, given with their sizes, until the usage is half of the threshold.
 fn close_largest_connections(memory: &ClientMemory, mut stalled_clients: Vec<(usize, &Client)>) {
-    let has_overdraft =
-        |(_, client): &mut (usize, &Client)| client.activity.has_overdraft.load(Relaxed);
-    let holder = stalled_clients.extract_if(.., has_overdraft).next();
+    let has_overcommit_permit =
+        |(_, client): &mut (usize, &Client)| client.activity.has_overcommit_permit.load(Relaxed);
+    let holder = stalled_clients.extract_if(.., has_overcommit_permit).next();
     match holder {
         Some((held_bytes, client)) => client.kill_for_memory(held_bytes, "--max-client-memory"),
-        // The queue for the overdraft advances, so those in it are only slowed down.
+        // The queue for the overcommit permit advances, so those in it are only slowed down.
         None => stalled_clients.retain(|(_, client)| {
             !client.activity.awaits_memory.load(Relaxed) || client.activity.output_bytes.get() > 0
         }),

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tercet_log::Time;
 use tercet_resp::{Protocol, ReplyWriter};
 
-use crate::client_memory::{ALLOWANCE_BYTES, ClientMemory};
+use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::node::Node;
 use crate::replication::read_time;
 use crate::statistics::Counter;
@@ -68,7 +68,7 @@ pub(crate) struct ClientActivity {
     pub transferred_bytes: Counter,
     /// The memory that closing the connection frees, or 0 while a command or commit is pending.
     pub reclaimable_bytes: Counter,
-    pub has_overdraft: AtomicBool,
+    pub has_overcommit_permit: AtomicBool,
     pub awaits_memory: AtomicBool,
 }
 
@@ -94,7 +94,8 @@ pub(crate) struct Client {
     pub block_state: AtomicCell<BlockState>,
     /// Indexed by `ChannelKind`. Locked after the subscription registry.
     pub subscriptions: Mutex<[BTreeSet<Vec<u8>>; 3]>,
-    pub subscription_count: AtomicUsize,
+    /// 0 exactly if there is no subscription.
+    pub subscription_bytes: AtomicUsize,
     mailbox: Mutex<Mailbox>,
     max_mailbox_bytes: usize,
     memory: &'static ClientMemory,
@@ -117,7 +118,7 @@ impl Client {
         }
         mailbox.messages.reserve(std::mem::take(&mut mailbox.expected_length));
         write(&mut ReplyWriter::new(&mut mailbox.messages, mailbox.protocol));
-        let bytes = mailbox.messages.len() / ALLOWANCE_BYTES * ALLOWANCE_BYTES;
+        let bytes = mailbox.messages.len() / UNCHARGED_BYTES * UNCHARGED_BYTES;
         if !self.memory.try_replace_charge(mailbox.charged_bytes, bytes, self.memory.limit_bytes) {
             return self.kill_for_memory(self.empty_mailbox(mailbox).len(), "--max-client-memory");
         }
@@ -170,7 +171,7 @@ impl Client {
 
     #[inline]
     pub fn is_subscribed(&self) -> bool {
-        self.subscription_count.load(Relaxed) > 0
+        self.subscription_bytes.load(Relaxed) > 0
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -234,7 +235,7 @@ impl Clients {
             details: Mutex::default(),
             block_state: AtomicCell::default(),
             subscriptions: Mutex::default(),
-            subscription_count: AtomicUsize::new(0),
+            subscription_bytes: AtomicUsize::new(0),
             mailbox: Mutex::default(),
             max_mailbox_bytes: node.config.max_push_buffer.as_u64() as usize,
             memory: &node.client_memory,

@@ -14,6 +14,7 @@ mod diagnostics;
 pub mod event_loops;
 mod execution;
 mod expiry;
+mod key_statistics;
 mod maintenance;
 mod metadata;
 mod metrics;
@@ -90,6 +91,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     tracing::info!(address = node.config.node.listen, "serving clients");
     maintenance_thread.spawn(node.store_scripts());
     maintenance_thread.spawn(async move {
+        tokio::task::spawn_local(key_statistics::collect_key_statistics(node));
         maintenance::spawn_tasks(
             node,
             client_listener,

@@ -68,7 +68,7 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["port"], "", Flag("--listen", |node| split_address(&node.config.node.listen).1.to_string())),
     define(&["availability-zone"], "", Flag("--zone", |node| node.config.node.zone.clone())),
     define(&["maxmemory-policy"], "noeviction", Constant("keys are never lost to eviction: set a TTL")),
-    define(&["maxmemory-clients"], "0", Constant("use --max-reply-buffer and --max-push-buffer")),
+    define(&["maxmemory-clients"], "0", Constant("use --max-client-memory")),
     define(&["replicaof", "slaveof"], "", Constant("storage nodes replicate every write")),
     define(&["daemonize"], "no", Constant("use a service manager")),
     define(&["cluster-enabled"], "yes", Constant("a node is always part of a cluster")),

@@ -1,12 +1,13 @@
 //! The resources that the connections of one thread share, so that an idle connection holds none.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Deref;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use corosensei::stack::DefaultStack;
 use quanta::Instant;
+use tercet_commands::CommandSpec;
 use tercet_net::threads::spawn_configured_runtime;
 use tercet_scripting::Interpreter;
 use tikv_jemalloc_ctl::{Access, Name};
@@ -42,6 +43,8 @@ pub(crate) struct Worker {
     /// slice would evict their heaps from the cache.
     pub script_turn: tokio::sync::Mutex<()>,
     pub prefetcher: RefCell<Prefetcher>,
+    /// The commands until the next sample of keys, and the weight of that sample.
+    sampling: Cell<(u32, u32)>,
     buffer_pool: RefCell<BufferPool>,
     pub thread_index: usize,
     idle_offload_threads: RefCell<Vec<Handle>>,
@@ -61,6 +64,7 @@ impl Worker {
             idle_interpreters: RefCell::default(),
             script_turn: Default::default(),
             prefetcher: RefCell::default(),
+            sampling: Cell::new((1, 1)),
             buffer_pool: RefCell::default(),
             thread_index,
             idle_offload_threads: RefCell::default(),
@@ -83,6 +87,17 @@ impl Worker {
             self.idle_offload_threads.borrow_mut().push(thread);
             drop(permit);
         }))
+    }
+
+    #[inline]
+    pub fn sample_keys(&self, spec: &CommandSpec, arguments: &[&[u8]]) {
+        self.sampling.set(match self.sampling.get() {
+            (1, weight) => {
+                let weight = self.node.slots.key_statistics.record_sample(spec, arguments, weight);
+                (weight, weight)
+            }
+            (remaining_count, weight) => (remaining_count - 1, weight),
+        });
     }
 
     #[inline]

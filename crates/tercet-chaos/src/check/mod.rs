@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use tercet_bench::statistics::add_count;
 
 use self::linearizability::{GroupResult, SearchConfig, check_group};
-use self::retry_order::find_overtaken_refusals;
+use self::retry_order::find_reordered_refusals;
 use crate::history::{GroupId, History, Operation, Outcome, Timestamp};
 use crate::model::{Command, SNAPSHOT};
 
@@ -72,7 +72,7 @@ pub enum ViolationKind {
     /// Linearizable only if one connection's operations are reordered.
     PipelineReordered,
     /// A reply that clients retry was followed by an executed operation of its pipeline and slot.
-    RefusalOvertaken,
+    ExecutedAfterRefusal,
     CurrencyNotConserved,
     WriteWithoutQuorum,
     InvalidReply,
@@ -151,8 +151,8 @@ pub fn check_history(history: &History, config: &CheckConfig) -> Verdict {
                 .map(|kind| describe_violation(history, kind, operation)),
         );
     }
-    for operation in find_overtaken_refusals(&history.operations) {
-        let violation = describe_violation(history, ViolationKind::RefusalOvertaken, operation);
+    for operation in find_reordered_refusals(&history.operations) {
+        let violation = describe_violation(history, ViolationKind::ExecutedAfterRefusal, operation);
         verdict.violations.push(violation);
     }
     for (slot, times) in write_times {

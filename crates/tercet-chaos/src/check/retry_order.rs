@@ -8,7 +8,7 @@ use crate::history::{Operation, Outcome};
 
 /// Returns each refused operation that is followed, in its pipeline and slot, by one that executed.
 /// The operations of a pipeline have the same connection and call time.
-pub(super) fn find_overtaken_refusals(operations: &[Operation]) -> Vec<&Operation> {
+pub(super) fn find_reordered_refusals(operations: &[Operation]) -> Vec<&Operation> {
     let get_pipeline_key = |operation: &Operation| {
         (operation.connection_id, operation.call_time, operation.group.slot)
     };
@@ -18,14 +18,14 @@ pub(super) fn find_overtaken_refusals(operations: &[Operation]) -> Vec<&Operatio
             refusals.entry(get_pipeline_key(operation)).or_default().push(operation);
         }
     }
-    let mut overtaken = Vec::new();
+    let mut reordered = Vec::new();
     for operation in operations {
         if matches!(operation.outcome, Outcome::Success(_) | Outcome::Undetermined)
             && let Some(refusals) = refusals.get_mut(&get_pipeline_key(operation))
         {
-            overtaken
+            reordered
                 .extend(refusals.extract_if(.., |refused| refused.sequence < operation.sequence));
         }
     }
-    overtaken
+    reordered
 }

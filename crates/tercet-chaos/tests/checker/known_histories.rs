@@ -253,7 +253,7 @@ fn history_file_round_trips_and_a_truncated_one_is_refused() {
 }
 
 #[test]
-fn retryable_refusal_must_not_be_overtaken_within_its_pipeline() {
+fn retryable_refusal_covers_the_rest_of_its_pipeline() {
     let find_after_refusal = |code: &str, later: Operation| {
         let outcome = Outcome::Refused(code.to_owned());
         let refused = build_operation(0..10, &[SetRegisterIfAbsent(1)], outcome);
@@ -261,8 +261,8 @@ fn retryable_refusal_must_not_be_overtaken_within_its_pipeline() {
     };
     let take = build_success(0..10, TakeRegister, &[None]);
     let unconfirmed = Operation { outcome: Outcome::Undetermined, ..take.clone() };
-    assert_eq!(find_after_refusal("CLUSTERDOWN", take.clone()), [RefusalOvertaken]);
-    assert_eq!(find_after_refusal("MOVED", unconfirmed), [RefusalOvertaken]);
+    assert_eq!(find_after_refusal("CLUSTERDOWN", take.clone()), [ExecutedAfterRefusal]);
+    assert_eq!(find_after_refusal("MOVED", unconfirmed), [ExecutedAfterRefusal]);
     assert_eq!(find_after_refusal("OOM", take.clone()), []);
     let other_slot = Operation { group: GroupId { slot: 1, generation: 0 }, ..take };
     assert_eq!(find_after_refusal("MOVED", other_slot), []);

@@ -12,7 +12,7 @@ use crate::status::{
     ClusterStatus, ComputeStatus, ControllerStatus, NodeState, RangeState, RangeStatus,
     StorageStatus,
 };
-use crate::{ComputeReport, Placement, StorageReport, Topology};
+use crate::{ComputeReport, MAX_REPORTED_KEY_COUNT, Placement, StorageReport, Topology};
 
 const HOT_SLOT_COUNT: usize = 5;
 
@@ -39,6 +39,14 @@ impl Planner {
         status.hot_slots = loads.filter(|load| load.operations_per_second > 0).copied().collect();
         status.hot_slots.sort_by_key(|load| Reverse(load.operations_per_second));
         status.hot_slots.truncate(HOT_SLOT_COUNT);
+        for (_, report) in liveness.iter_compute_reports() {
+            status.hot_keys.extend_from_slice(&report.hot_keys);
+            status.large_keys.extend_from_slice(&report.large_keys);
+        }
+        status.hot_keys.sort_by_key(|load| Reverse(load.operations_per_second));
+        status.hot_keys.truncate(MAX_REPORTED_KEY_COUNT);
+        status.large_keys.sort_by_key(|load| Reverse(load.memory_bytes));
+        status.large_keys.truncate(MAX_REPORTED_KEY_COUNT);
 
         let reports = liveness.iter_compute_reports();
         status.cold_large_key_count =

@@ -114,25 +114,23 @@ pub(crate) fn execute_object_encoding(context: &mut Context, arguments: &[&[u8]]
     Ok(())
 }
 
-/// Replies with a `property` that is the same for all keys, or with null if the key is absent.
-pub(crate) fn write_object_property(
-    context: &mut Context,
-    arguments: &[&[u8]],
-    property: CommandResult<usize>,
-) -> CommandResult {
-    if context.transaction.contains_key(arguments[2])? {
-        context.reply.write_count(property?);
-    } else {
-        context.reply.write_null();
+pub(crate) fn execute_object_refcount(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    match context.transaction.contains_key(arguments[2])? {
+        true => context.reply.write_count(1),
+        false => context.reply.write_null(),
     }
     Ok(())
 }
 
+/// `redis-cli --hotkeys` calls this for every key, so it fetches none.
 pub(crate) fn execute_object_freq(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let message = "An LFU maxmemory policy is not selected, access frequency not tracked. Please \
-        note that when switching between policies at runtime LRU and LFU data will take some time \
-        to adjust.";
-    write_object_property(context, arguments, Err(message.into()))
+    let key = arguments[2];
+    match (context.transaction.contains_key(key), context.key_frequencies) {
+        (Ok(false), _) => context.reply.write_null(),
+        (_, None) => context.reply.write_count(0),
+        (_, Some(frequencies)) => context.reply.write_count(frequencies.get_frequency(key).into()),
+    }
+    Ok(())
 }
 
 pub(crate) fn execute_object_idletime(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {

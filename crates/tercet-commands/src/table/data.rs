@@ -89,13 +89,13 @@ fn define_key_commands() -> Vec<CommandSpec> {
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output")
                 .with_difference("Names the Redis encoding nearest to the one in use."),
             define_data("object|freq", 3, "readonly @keyspace", key::execute_object_freq).without_touch()
-                .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata)
-                .with_difference("An error, as in Redis with `maxmemory-policy noeviction`, which is the only policy."),
+                .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Nothing)
+                .with_difference("`8 × log2(1 + uses per minute)`, estimated from samples. A key that is not in memory is taken to exist."),
             define_help("object|help", "loading stale @keyspace"),
             define_data("object|idletime", 3, "readonly @keyspace", key::execute_object_idletime).without_touch()
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata)
                 .with_difference("Reads are not logged, so idle times restart at 0 when a slot changes owner or is reloaded."),
-            define_data("object|refcount", 3, "readonly @keyspace", bind!(key::write_object_property, Ok(1))).without_touch()
+            define_data("object|refcount", 3, "readonly @keyspace", key::execute_object_refcount).without_touch()
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata),
         ]),
         define_data("persist", 2, "write fast @keyspace", expiry::execute_persist)

@@ -13,6 +13,9 @@ use crate::replication::read_time;
 use crate::session::ReplyMode;
 use crate::worker::TimeSlice;
 
+/// Names are not charged to `--max-client-memory`.
+const MAX_NAME_BYTES: usize = 16 << 10;
+
 type ClientFilter<'a> = Box<dyn Fn(&Client) -> bool + 'a>;
 
 /// One line of CLIENT LIST, without its newline.
@@ -62,6 +65,9 @@ fn parse_printable(value: &[u8], description: &str) -> CommandResult<String> {
     if !value.iter().all(u8::is_ascii_graphic) {
         let message = "cannot contain spaces, newlines or special characters.";
         return Err(format!("{description} {message}").into());
+    }
+    if value.len() > MAX_NAME_BYTES {
+        return Err(format!("{description} cannot be longer than {MAX_NAME_BYTES} bytes.").into());
     }
     Ok(String::from_utf8_lossy(value).into_owned())
 }

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quanta::Instant;
-use tercet_commands::{
-    BlockRequest, CommandError, CommandResult, CommandSpec, Handler, find_command,
-};
+use tercet_commands::{BlockRequest, CommandError, CommandResult, CommandSpec, Handler};
 use tercet_log::Slot;
 use tercet_resp::ReplyWriter;
 
@@ -63,7 +61,6 @@ impl ServerContext<'_> {
         commands: &[&[OwnedCommand]],
     ) -> CommandResult<LockedSlot> {
         let slot = locked.slot;
-        let whole_key_read = find_command(b"dump").expect("DUMP is in the command table");
         for _ in 0..MAX_FETCH_ROUNDS {
             let mut missing_keys = MissingKeys::default();
             for command in commands.iter().copied().flatten() {
@@ -71,7 +68,7 @@ impl ServerContext<'_> {
                     let (spec, arguments) = (command.spec, command.get_arguments());
                     missing_keys.add_command(&locked.table, spec, &arguments);
                     check_waiter_requirements(&locked, spec, &arguments, |key| {
-                        missing_keys.add_command(&locked.table, whole_key_read, &[b"dump", key]);
+                        missing_keys.add_key(key);
                     });
                 }
             }

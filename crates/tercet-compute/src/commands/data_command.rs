@@ -9,7 +9,7 @@ use tercet_commands::{
 };
 
 use super::{Origin, ServerContext, make_coded_error};
-use crate::client_memory::ALLOWANCE_BYTES;
+use crate::client_memory::UNCHARGED_BYTES;
 use crate::session::{SessionState, SlotScope};
 
 /// A reply that repeats nothing is at most this many times the size of its keys in memory.
@@ -98,11 +98,11 @@ impl ServerContext<'_> {
             _ => account.poll_reservation(offset + bytes, max_used_bytes),
         };
         match (is_reserved, is_read) {
-            (true, true) => Ok((bytes + ALLOWANCE_BYTES).min(max_bytes)),
-            (true, false) => Ok(max_bytes.max(ALLOWANCE_BYTES)),
-            (false, true) if is_guess => Ok(ALLOWANCE_BYTES.saturating_sub(offset)),
+            (true, true) => Ok((bytes + UNCHARGED_BYTES).min(max_bytes)),
+            (true, false) => Ok(max_bytes.max(UNCHARGED_BYTES)),
+            (false, true) if is_guess => Ok(UNCHARGED_BYTES.saturating_sub(offset)),
             // Refusing one write would split its transaction.
-            (false, false) if !is_restartable => Ok(ALLOWANCE_BYTES),
+            (false, false) if !is_restartable => Ok(UNCHARGED_BYTES),
             (false, _) => {
                 self.session.awaited_reply_bytes = is_restartable.then_some(offset + bytes);
                 Err(make_memory_error())

@@ -232,6 +232,7 @@ impl Execution {
         let (uses_committed_view, is_retry) = (self.uses_committed_view, self.is_serving_waiters);
         self.flags |= spec.flags;
         let (max_reply_bytes, is_no_touch) = (self.max_reply_bytes, self.is_no_touch);
+        let key_statistics = &self.worker.node.slots.key_statistics;
         let mut lookup_counts = (0, 0);
         let log = &self.locked_slot.as_ref().expect("a slot is attached").log;
         let wall_clock_ms =
@@ -249,6 +250,7 @@ impl Execution {
             );
             (context.events, context.wall_clock_ms) = (events, wall_clock_ms);
             context.dialect = dump_dialect;
+            context.key_frequencies = Some(key_statistics);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);
             if !spec.is_write() && !matches!(outcome, Outcome::ReplyTooLarge { .. }) {

@@ -86,6 +86,10 @@ impl MissingKeys {
         self.0.is_empty()
     }
 
+    pub fn add_key(&mut self, key: &[u8]) {
+        self.0.insert(key.to_vec(), None);
+    }
+
     pub fn add_command(&mut self, table: &SlotTable, spec: &CommandSpec, arguments: &[&[u8]]) {
         check_requirements(table, spec, arguments, |key, requirement| {
             let members = self.0.entry(key.to_vec()).or_insert(Some(Vec::new()));

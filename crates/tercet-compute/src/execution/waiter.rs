@@ -13,7 +13,7 @@ use tercet_data::Residency;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::{CommitDependency, Execution, OwnedCommand};
-use crate::client_memory::ALLOWANCE_BYTES;
+use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::{BlockState, Client};
 use crate::slots::{Access, LockedSlot};
 
@@ -132,7 +132,7 @@ impl Execution {
         self.writer = Some(waiter.client.id);
         // A read loses nothing by a retry, which reserves memory for its reply.
         self.max_reply_bytes =
-            if waiter.command.spec.is_pure_read() { ALLOWANCE_BYTES } else { usize::MAX };
+            if waiter.command.spec.is_pure_read() { UNCHARGED_BYTES } else { usize::MAX };
         let outcome = self.execute_command(waiter.command.spec, &arguments, writer);
         let dependency = self.append_record(ready_keys);
         *state = match outcome {

@@ -71,7 +71,10 @@ impl Reporter {
 
             latencies.iter().for_each(|latency| commit_duration.observe(latency.as_secs_f64()));
             let load_status = self.residency.get_status();
+            let [hot_keys, large_keys] = self.slots.key_statistics.get_rankings();
             self.controller.send_compute_report(ComputeReport {
+                hot_keys,
+                large_keys,
                 thread_count: self.thread_count,
                 used_memory_bytes: self.residency.memory.used_bytes(),
                 max_memory_bytes: self.residency.memory.limit_bytes(),

@@ -82,7 +82,7 @@ impl Subscriptions {
         if !client.subscriptions.lock()[kind as usize].insert(channel.to_vec()) {
             return;
         }
-        client.subscription_count.fetch_add(1, Relaxed);
+        client.subscription_bytes.fetch_add(estimate_subscription_bytes(channel), Relaxed);
         let subscribers = registry.channels[kind as usize].entry(channel.into()).or_default();
         subscribers.insert(find_index(subscribers, client), client.clone());
         match (kind, subscribers.len()) {
@@ -179,8 +179,15 @@ fn find_index(subscribers: &Subscribers, client: &Client) -> usize {
 
 fn remove_from_client(client: &Client, kind: ChannelKind, channel: &[u8]) -> bool {
     let was_subscribed = client.subscriptions.lock()[kind as usize].remove(channel);
-    client.subscription_count.fetch_sub(was_subscribed.into(), Relaxed);
+    if was_subscribed {
+        client.subscription_bytes.fetch_sub(estimate_subscription_bytes(channel), Relaxed);
+    }
     was_subscribed
+}
+
+/// The client and the registry each hold the name, and an entry for it.
+fn estimate_subscription_bytes(channel: &[u8]) -> usize {
+    2 * (channel.len() + 64)
 }
 
 fn push_to_all(subscribers: &[Arc<Client>], elements: &[&[u8]]) -> usize {

@@ -30,7 +30,7 @@ use self::operation::{Completion, Operation};
 pub(crate) use self::refusals::SlotScope;
 use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
-use crate::client_memory::ALLOWANCE_BYTES;
+use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::{Client, Endpoints};
 use crate::execution::{SharedInput, prefetch_requests};
 use crate::replication::{ClockReading, read_clocks};
@@ -208,7 +208,7 @@ impl Session {
         let start = Instant::now();
         let now = now.unwrap_or_else(read_clocks);
         let max_cost =
-            if self.replies.is_memory_constrained() { ALLOWANCE_BYTES } else { MAX_INLINE_COST };
+            if self.replies.is_memory_constrained() { UNCHARGED_BYTES } else { MAX_INLINE_COST };
         let mut batch = Batch {
             now,
             arrival: self.arrival,
@@ -352,7 +352,7 @@ impl Session {
     /// Whether there is memory for more input. Otherwise the session is woken when there is.
     #[inline]
     pub fn poll_input_space(&self) -> bool {
-        self.input.len() + self.get_retained_bytes() <= ALLOWANCE_BYTES
+        self.input.len() + self.get_retained_bytes() <= UNCHARGED_BYTES
             || self.memory_account.poll_input_space()
     }
 

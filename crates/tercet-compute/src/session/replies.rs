@@ -10,7 +10,7 @@ use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::SlotScope;
-use crate::client_memory::ALLOWANCE_BYTES;
+use crate::client_memory::UNCHARGED_BYTES;
 use crate::execution::CommitDependency;
 use crate::replication::CommitError;
 use crate::statistics::Total;
@@ -374,7 +374,7 @@ impl ReplyQueue {
         let length = if unsent_length > MAX_COPIED_BYTES { length } else { unsent_length };
         length as u64 > self.worker.node.config.max_reply_buffer.as_u64()
             || self.deferred.is_some()
-            || (length > ALLOWANCE_BYTES && self.is_memory_constrained())
+            || (length > UNCHARGED_BYTES && self.is_memory_constrained())
     }
 
     /// Whether further commands must wait.

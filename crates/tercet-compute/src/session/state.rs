@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
@@ -229,6 +230,9 @@ impl SessionState {
             statistics.input_bytes.add(arguments.iter().map(|bytes| bytes.len() as u64).sum());
             statistics.output_bytes.add(reply.len() as u64);
         }
+        if let Handler::Data(_) = spec.handler {
+            self.worker.sample_keys(spec, arguments);
+        }
         let settings = &self.metadata.settings;
         if duration >= settings.slow_log_threshold && origin != Origin::Script {
             let max_length = settings.slow_log_max_length;
@@ -279,10 +283,11 @@ impl SessionState {
         }
     }
 
-    /// The size of the requests that the connection retains.
+    /// The size of the queued transaction, the subscriptions and the watches.
     #[inline]
     pub(super) fn get_retained_bytes(&self) -> usize {
         self.transaction.as_ref().map_or(0, |transaction| transaction.size_bytes as usize)
+            + self.client.subscription_bytes.load(Relaxed)
             + self.watches.as_ref().map_or(0, |watches| watches.size_bytes)
     }
 

@@ -19,6 +19,7 @@ pub(crate) use self::lock::TaskLock;
 use self::lock::TaskLockGuard;
 pub(crate) use self::observers::{Observers, WatchFlag};
 pub(crate) use self::prefetch::Prefetcher;
+use crate::key_statistics::KeyStatistics;
 use crate::pubsub::Subscriptions;
 use crate::replication::{SlotLog, read_clocks, read_time};
 use crate::statistics::SlotStatistics;
@@ -82,6 +83,7 @@ pub struct Slots {
     next_expiries_ms: Box<[AtomicU64]>,
     garbage_sender: crossbeam_channel::Sender<Box<dyn Send>>,
     pub(crate) empty_slots: EmptySlots,
+    pub(crate) key_statistics: KeyStatistics,
     pub(crate) tracking: Tracking,
     pub(crate) subscriptions: Subscriptions,
 }
@@ -98,6 +100,7 @@ impl Slots {
             next_expiries_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(NO_EXPIRY)).collect(),
             garbage_sender,
             empty_slots: EmptySlots::new(),
+            key_statistics: KeyStatistics::default(),
             tracking: Tracking::default(),
             subscriptions: Subscriptions::default(),
         })

@@ -50,6 +50,17 @@ pub fn format_status(status: &ClusterStatus) -> String {
             ByteSize(load.memory_bytes).to_string(),
         ]
     });
+    let format_keys = |title, loads: &[tercet_cluster::KeyLoad]| {
+        let rows = loads.iter().map(|load| {
+            [
+                load.key.clone(),
+                load.slot.to_string(),
+                load.operations_per_second.to_string(),
+                ByteSize(load.memory_bytes).to_string(),
+            ]
+        });
+        format_table([title, "SLOT", "OPS/S", "MEMORY"], rows)
+    };
     let sections = [
         Some(summary),
         status.are_moves_frozen.then(|| super::FROZEN_NOTICE.to_owned()),
@@ -75,6 +86,8 @@ pub fn format_status(status: &ClusterStatus) -> String {
             storage_nodes,
         ),
         format_table(["HOT SLOT", "OPS/S", "MEMORY"], hot_slots),
+        format_keys("HOT KEY", &status.hot_keys),
+        format_keys("LARGE KEY", &status.large_keys),
     ];
     Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
 }

@@ -62,7 +62,13 @@ async fn get_status(State(cache): State<Arc<StatusCache>>) -> Response {
         let client =
             ControllerClient::spawn(cache.network.clone(), cache.controller.node.get_members());
         let status = timeout(STATUS_TIMEOUT, client.get_status()).await.ok();
+        // The names of keys can be secrets, and this page needs no credentials.
         *json = status
+            .map(|status| tercet_cluster::ClusterStatus {
+                hot_keys: Vec::new(),
+                large_keys: Vec::new(),
+                ..status
+            })
             .map(|status| serde_json::to_vec(&status).expect("a status is serializable").into());
         *time = Some(Instant::now());
     }

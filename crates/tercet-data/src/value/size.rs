@@ -57,6 +57,16 @@ impl<'a> KeySize<'a> {
 }
 
 impl SlotTable {
+    /// Visits about `count` keys in memory and their sizes. Returns the next cursor, or 0 at the end.
+    pub fn scan_sizes(
+        &self,
+        cursor: u64,
+        count: usize,
+        mut visit: impl FnMut(&[u8], usize),
+    ) -> u64 {
+        self.entries.scan(cursor, count, |entry, _| visit(entry.key(), entry.memory_bytes()))
+    }
+
     /// Measures the larger of the latest and the committed version of `key`, since a read may use
     /// either. Returns `None` if neither is in memory.
     pub fn measure_key(&self, key: &[u8], now_ms: u64) -> Option<KeySize<'_>> {

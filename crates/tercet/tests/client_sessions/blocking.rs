@@ -107,7 +107,7 @@ fn record_that_is_logged_on_the_offload_thread_serves_waiters_and_publishes_even
 }
 
 #[test]
-fn waiter_keeps_its_turn_when_its_other_keys_are_evicted() {
+fn waiter_keeps_its_position_when_its_other_keys_are_evicted() {
     let cluster = start_single_node();
     let mut writer = Client::connect_to_first(&cluster);
     let value = "x".repeat(20_000);

@@ -65,7 +65,7 @@ impl Node {
         });
         let growth_bytes = self.read_peak_rss_bytes() - self.initial_bytes;
         println!("the peak RSS grew by {} MiB", growth_bytes >> 20);
-        // The bound of docs/compute.md: the budget twice, the overdraft, and each connection's share.
+        // The bound of docs/compute.md: the budget twice, the overcommit permit, and each connection's share.
         assert!(growth_bytes < 3 * LIMIT_BYTES + (CONNECTION_COUNT << 19));
     }
 }
@@ -148,4 +148,21 @@ fn concurrent_transfers_above_the_limit_all_complete() {
             });
         }
     });
+}
+
+#[test]
+fn subscriptions_watches_and_transactions_are_charged_until_they_end() {
+    let mut node = Node::start();
+    let name = "x".repeat(50_000);
+    for command in ["SUBSCRIBE", "WATCH", "MULTI\nGET"] {
+        let mut client = Client::connect_to_first(&node.cluster);
+        client.send(&format!("{command} {name}"));
+        wait_until(command, DEFAULT_TIMEOUT, || {
+            node.client.read_info_counter("mem_clients_normal") >= 50_000
+        });
+        client.send("RESET");
+        node.client.wait_for_reply("INFO memory", "mem_clients_normal:0\\r");
+    }
+    node.client
+        .assert_replies(&format!("CLIENT SETNAME {name}"), "-ERR Client names cannot be longer...");
 }

@@ -1,10 +1,11 @@
 //! An expensive command delays only its own slot.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tercet_testkit::{Cluster, Role};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::support::{Client, configure_single_node};
+use crate::uncommitted_writes::resume_storage;
 
 /// The CPU time of all event loops.
 fn read_event_loop_time(cluster: &Cluster) -> Duration {
@@ -82,4 +83,29 @@ fn killed_script_is_undone_without_a_reload_unless_it_wrote_much() {
         client.wait_for_reply("MGET {t}1 {t}2", "[\"old\", null]");
         watcher.assert_replies("MULTI\nEXEC", &format!("+OK | {expected}"));
     }
+}
+
+#[test]
+fn script_that_waits_for_a_fetch_is_not_busy() {
+    let cluster = configure_single_node().start();
+    let [mut client, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    client.assert_replies("SETRANGE {t}evicted 19999 x", "20000");
+    client.assert_replies("CONFIG SET maxmemory 1 busy-reply-threshold 600", "+OK");
+    wait_until("the value is evicted", DEFAULT_TIMEOUT, || {
+        client.read_info_counter("used_memory_dataset") < 10_000
+    });
+    client.assert_replies("CONFIG SET maxmemory 0", "+OK");
+    // The loop makes it a running script. Storage is paused before it ends.
+    let script = "repeat local time = redis.call(\"TIME\") until time[1] * 1e6 + time[2] > tonumber(ARGV[1]) \
+                  return redis.call(\"STRLEN\", \"{t}evicted\")";
+    let fetch_time = SystemTime::now() + Duration::from_millis(200);
+    let fetch_time_us = fetch_time.duration_since(UNIX_EPOCH).unwrap().as_micros();
+    client.send(&format!("EVAL_RO '{script}' 1 t {fetch_time_us}"));
+    other.wait_for_reply("INFO commandstats", "cmdstat_time");
+    cluster.find_nodes(Role::Storage).into_iter().for_each(|index| cluster.pause(index));
+    other.send("GET t");
+    std::thread::sleep(Duration::from_millis(900));
+    resume_storage(&cluster);
+    let reply = other.receive();
+    assert!(!reply.as_error().is_some_and(|error| error.starts_with("BUSY")), "{reply:?}");
 }

@@ -5,6 +5,7 @@ mod client_memory;
 mod cross_slot;
 mod expensive_commands;
 mod introspection;
+mod key_statistics;
 mod keyspace;
 mod owner_change;
 mod protocol;
