@@ -57,13 +57,17 @@ Healthy, read p99 was 15 to 25 ms and write p99 25 to 40, with no late window. S
 | Fault | Recovery, s | First answer, s | Collateral, s | Failures: own, other slots | TRYAGAIN |
 |---|---|---|---|---|---|
 | Silent machine | 5.9 | 1.86 | 0.1 | 26,427, 0 | 120,503 |
+| Another machine, for 30 s | 10.4 | 1.92 | 0 | 46,148, 0 | 206,255 |
+| The first machine partitioned for 15 s; includes its slots' return | 9.25 | 2.06 | 0 | 22,974, 0 | 76,207 |
 | The leader's zone silent, during the preload's compaction | 25.4 | 3.01 | 19.9 | 125,979, 71,884 | 161,093 |
 | The same, later | 58.9 | 3.90 | 56.4 | 358,361, 351,399 | 141,540 |
+| The same, a third time | 21.1 | 2.90 | 18.2 | 172,472, 66,743 | 215,524 |
 | The same, disks capped at 3,000 IOPS | 47.1 | 5.33 | 43.3 | 391,315, 472,133 | 200,062 |
 | One zone 40 ms slower | 26.2 | 0.90 | 20.9 | 2,201, 3,911 | 0 |
 | The same with 1% loss | 38.9 | 1.45 | 31.4 | 4,358, 4,582 | 0 |
 
-The slow zone's first slots left after 4 s, and one of its nodes had none after 41 s. Write p99 stayed above twice healthy for 54 s, and with loss for all 60.
+The slow zone's first slots left after 4 s, and one of its nodes had none after 41 s. Write p99 stayed above twice healthy for 56 s, and with loss until the run ended.
+These two faults began 3 s and 1 s after their nominal time, so their figures cover 57 and 59 s. The partitioned node had all of its slots back and resident 101 s after the heal.
 
 ### The zone loss
 
@@ -87,14 +91,14 @@ The four suspected causes:
 1. **A miss is expensive: true, but not the limit here.** A fetch costs about 250 µs of storage CPU time and 1.5 disk reads, scans included. No role's cores and no uncapped disk were
    near saturation on average. Yet a fetch takes ten times the round trip, so it spends its time in queues.
 2. **Loading hurries: the main cause.** It takes as much as one plain stream can carry, through the same tunnel thread as commits and clients. Commits, which read no disk, slow down
-   about sixfold. The slow zone, with few fetches and the same loading rate, has the same collateral. By Little's law, 3,900 fetches of 60 ms and 4,500 writes of 30 ms hold 370 of a node's 600
+   about sixfold. The slow zone, with few fetches and the same loading rate, has similar collateral. By Little's law, 3,900 fetches of 60 ms and 4,500 writes of 30 ms hold 370 of a node's 600
    connections on average, and the other slots wait for them. A run with loading switched off would isolate this, and was not made.
-3. **A board cannot be served cold: confirmed on one machine** by `board-owner`. Here each run had over 120,000 TRYAGAIN replies; they were not attributed to keys.
+3. **A board cannot be served cold: confirmed on one machine** by `board-owner`. Here each silent failure had over 76,000 TRYAGAIN replies; they were not attributed to keys.
 4. **Detection is slow: true, and the smallest part.** In the second run a leader was elected after 0.9 s and assigned the slots after 1.4 s, of 59. It marked the silent storage nodes down after 2.2 s.
 
 Not expected:
 
-- Over half of the loader's CPU time is the kernel zeroing fresh pages, which these virtual machines first get from their host. The fetcher pays it too.
+- Over half of the loader's CPU time is the kernel zeroing fresh pages, which these virtual machines presumably first get from their host. The fetcher pays it too.
 - The second run was still late when loading had fallen to 54 MB/s. Steal on compute machines was 0.8 cores then, against 0.2 in the first run. The cause was not isolated.
 - A healthy storage machine already does 2,300 to 2,800 disk writes a second. Under a cap of 3,000, fetches get only what commits give up: 1,400 reads beside 1,600 writes.
 - With 10,800 connections in place of 3,600, a healthy compute machine receives 33,500 packets a second in place of 21,000, and its tunnel takes 0.7 cores.
