@@ -114,6 +114,7 @@ pub(crate) fn execute_hgetall(
 }
 
 pub(crate) fn execute_hdel(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    context.transaction.check_removal(arguments[1], &arguments[2..])?;
     let mut hash = context.transaction.write_hash(arguments[1])?;
     let removed_count = arguments[2..].iter().filter(|field| hash.remove(field)).count();
     drop(hash);

@@ -15,6 +15,7 @@ pub(crate) fn execute_sadd(context: &mut Context, arguments: &[&[u8]]) -> Comman
 }
 
 pub(crate) fn execute_srem(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    context.transaction.check_removal(arguments[1], &arguments[2..])?;
     let removed_count = remove_members(context.transaction, arguments[1], &arguments[2..])?;
     finish_counted_change(context, arguments[1], (EventClasses::SET, "srem"), removed_count)
 }

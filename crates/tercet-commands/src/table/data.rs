@@ -184,7 +184,7 @@ fn define_string_commands() -> Vec<CommandSpec> {
 fn define_hash_commands() -> Vec<CommandSpec> {
     vec![
         define_data("hdel", -3, "write fast @hash", hash::execute_hdel).with_key("RW delete")
-            .with_residency(WholeKeyByMember),
+            .with_residency(Members { first: 2, step: 1 }),
         define_data("hexists", 3, "readonly fast @hash", hash::execute_hexists)
             .with_key("RO").with_residency(Members { first: 2, step: 1 }),
         define_data("hexpire", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, Seconds))
@@ -310,7 +310,7 @@ fn define_set_commands() -> Vec<CommandSpec> {
         define_data("srandmember", -2, "readonly @set", set::execute_srandmember)
             .with_key("RO access").with_tips("nondeterministic_output").with_difference(SAMPLE_LIMIT),
         define_data("srem", -3, "write fast @set", set::execute_srem).with_key("RW delete")
-            .with_residency(WholeKeyByMember),
+            .with_residency(Members { first: 2, step: 1 }),
         define_data("sscan", -3, "readonly @set", bind!(scan::execute_scan, ValueType::Set))
             .with_key("RO access").with_tips("nondeterministic_output"),
         define_data("sunion", -2, "readonly @set", bind!(set::execute_combine, Union))
@@ -376,7 +376,7 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
             .with_key("RO access")
             .with_residency(WholeKeyByMember),
         define_data("zrem", -3, "write fast @sortedset", sorted_set::execute_zrem).with_key("RW delete")
-            .with_residency(WholeKeyByMember),
+            .with_residency(Members { first: 2, step: 1 }),
         define_data("zremrangebylex", 4, "write @sortedset", bind!(range::execute_zremrange, Lex))
             .with_key("RW delete"),
         define_data("zremrangebyrank", 4, "write @sortedset", bind!(range::execute_zremrange, Rank))

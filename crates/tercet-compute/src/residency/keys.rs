@@ -15,6 +15,7 @@ use tokio::task::{JoinSet, spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{KeyDemand, LARGE_KEY_BYTES, ResidencyManager};
+use crate::replication::read_clocks;
 
 /// A parked command delays every later reply on its connection, so it waits for a large key only if
 /// that is expected to load in this time.
@@ -102,6 +103,10 @@ impl ResidencyManager {
     ) -> Result<bool, FetchError> {
         let Some(ticket) = acquire_ticket(table, key) else { return Ok(true) };
         let key = Bytes::copy_from_slice(key);
+        if table.take_sample_request(&key) && self.sample_members(slot, table, &ticket).await? {
+            self.join_fetch(slot, key);
+            return Ok(true);
+        }
         if table.get_residency(&key) != Residency::Partial
             && let FetchedKey::Small(loaded) = self.read_key(slot, &key, HashRange::ALL).await?
         {
@@ -111,6 +116,26 @@ impl ResidencyManager {
         self.join_fetch(slot, key);
         let fragments = self.fetch_members(slot, &ticket, members).await?;
         Ok(fragments.is_some_and(|fragments| install_members(table, &ticket, &fragments)))
+    }
+
+    /// Installs some more live members of a partial key, from ever wider member ranges. Returns
+    /// whether it found one.
+    async fn sample_members(
+        &self,
+        slot: Slot,
+        table: &mut SlotTable,
+        ticket: &FetchTicket,
+    ) -> Result<bool, FetchError> {
+        let key = Bytes::copy_from_slice(ticket.key());
+        for bit_count in [16, 12, 8, 5, 2] {
+            let range = HashRange::from_prefix(rand::random_range(0..1 << bit_count), bit_count);
+            let FetchedKey::Small(sample) = self.read_key(slot, &key, range).await? else { break };
+            let now_ms = read_clocks().wall_clock_ms;
+            if table.install_sample(ticket, &(range.first..=range.last), &sample, now_ms) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Loads a large key for a script that holds the slot's lock and cannot start over.

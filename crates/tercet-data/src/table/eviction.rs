@@ -116,6 +116,7 @@ impl SlotTable {
         if entry.is_partial() {
             // Without a ticket, its load was abandoned.
             if !is_scanned && self.get_fetch_ticket(key).is_none() {
+                self.revoke_ticket(key_hash, key);
                 self.forget_key(key_hash, position, State::Unverified);
             }
             return;

@@ -7,11 +7,12 @@ use std::ops::{Range, RangeInclusive};
 
 use crate::memory::round_to_size_class;
 
-const PREFIX_BITS: u32 = 28;
+/// The leading bits of a key's hash that an evicted key keeps. Storage's filters use the same bits.
+pub const FINGERPRINT_BITS: u32 = 28;
 /// The bits of a key hash that a fingerprint omits.
-pub(super) const SUFFIX_MASK: u64 = u64::MAX >> PREFIX_BITS;
+pub(super) const SUFFIX_MASK: u64 = u64::MAX >> FINGERPRINT_BITS;
 const RECORD_BYTES: usize = 6;
-const STATE_BITS: u32 = RECORD_BYTES as u32 * 8 - PREFIX_BITS;
+const STATE_BITS: u32 = RECORD_BYTES as u32 * 8 - FINGERPRINT_BITS;
 const IS_KEY_DEADLINE: u64 = 1 << (STATE_BITS - 1);
 const UNVERIFIED_CODE: u64 = 0;
 const NO_DEADLINE_CODE: u64 = IS_KEY_DEADLINE - 1;
@@ -59,7 +60,7 @@ impl Record {
                     | if has_key_deadline { IS_KEY_DEADLINE } else { 0 }
             }
         };
-        let bits = key_hash >> (u64::BITS - PREFIX_BITS) << STATE_BITS | code;
+        let bits = key_hash >> (u64::BITS - FINGERPRINT_BITS) << STATE_BITS | code;
         Self(*bits.to_le_bytes().first_chunk().expect("a record is shorter than a word"))
     }
 
@@ -73,7 +74,7 @@ impl Record {
     /// The least key hash with this prefix.
     #[inline]
     fn first_hash(self) -> u64 {
-        self.to_bits() >> STATE_BITS << (u64::BITS - PREFIX_BITS)
+        self.to_bits() >> STATE_BITS << (u64::BITS - FINGERPRINT_BITS)
     }
 
     fn decode_state(self, base_s: u64) -> State {
@@ -300,11 +301,13 @@ impl Fingerprints {
         }
     }
 
-    /// The range from the first record that is due by the Unix second `now_s` to the last one that
-    /// follows closely. It includes at most about `max_count` records.
+    /// The range from the first record that is due by the Unix second `now_s` to the last of many that
+    /// follow closely. It includes at most about `max_count` records.
     pub fn find_due_range(&mut self, now_s: u64, max_count: usize) -> Option<RangeInclusive<u64>> {
         /// Reading this many other keys costs less than another request.
         const MAX_GAP_COUNT: usize = 8;
+        /// Storage's filters serve only a single prefix. A range costs a read in each section.
+        const MIN_RANGE_DUE_COUNT: usize = 16;
         if self.due_time_s > now_s {
             return None;
         }
@@ -316,16 +319,17 @@ impl Fingerprints {
         let is_due = |state: State| state.due_time_s() <= now_s;
         let mut records = self.iter_from(chunk.first_hash).skip_while(|&(_, state)| !is_due(state));
         let (first_hash, _) = records.next()?;
-        let (mut last_hash, mut gap_count) = (first_hash, 0);
+        let (mut last_hash, mut gap_count, mut due_count) = (first_hash, 0, 1);
         for (hash, state) in records.take(max_count) {
             if is_due(state) {
-                (last_hash, gap_count) = (hash, 0);
+                (last_hash, gap_count, due_count) = (hash, 0, due_count + 1);
             } else if gap_count == MAX_GAP_COUNT {
                 break;
             } else {
                 gap_count += 1;
             }
         }
+        let last_hash = if due_count < MIN_RANGE_DUE_COUNT { first_hash } else { last_hash };
         Some(first_hash..=last_hash | SUFFIX_MASK)
     }
 }

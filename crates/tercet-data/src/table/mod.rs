@@ -4,12 +4,14 @@ mod eviction;
 mod expiry;
 mod fingerprints;
 mod loading;
+pub(crate) mod partial;
 mod residency;
 mod rollback;
 pub(crate) mod scans;
 mod unnamed;
 pub(crate) mod versions;
 
+pub use fingerprints::FINGERPRINT_BITS;
 pub use loading::{KeyBuilder, LoadedKey, LoadedSegment, SegmentBuilder};
 pub use residency::{FetchTicket, Residency};
 pub use scans::{CURSOR_BITS, MissingNames, ScanTicket};

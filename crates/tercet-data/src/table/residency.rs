@@ -1,4 +1,4 @@
-//! Partial residency: fetching single keys and members.
+//! Partial residency: fetching single keys.
 //!
 //! A key is resident, partial, a name without a value, or without an entry. `unnamed` tells whether
 //! a key without an entry is absent or unknown. A key that is not resident has no uncommitted
@@ -10,14 +10,13 @@ use std::sync::Arc;
 use hashbrown::HashTable;
 
 use super::fingerprints::State;
+use super::partial::MemberState;
 use super::unnamed::UnnamedKeys;
 use super::{LoadedKey, SlotTable};
+use crate::KeyHasher;
 use crate::effect::{Effect, EffectError, Opcode};
 use crate::entry::Entry;
 use crate::hash_index::Position;
-use crate::value::map::{self, LargeMap};
-use crate::value::sorted_set;
-use crate::{KeyHasher, ValueType, ValueView};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Residency {
@@ -49,34 +48,12 @@ impl FetchTicket {
 
 pub(super) struct Placeholder {
     ticket: FetchTicket,
-    /// Members of a partial key that were fetched and did not exist.
-    absent_members: Option<Box<LargeMap>>,
+    /// The fetch failed, but the members of a partial key remain known.
+    is_cancelled: bool,
+    pub members: Option<Box<MemberState>>,
 }
 
 pub(super) type Fetches = HashTable<Placeholder>;
-
-fn add_to_set(set: &mut LargeMap, member: &[u8]) {
-    set.insert(map::create_pair(member, &[]), None);
-}
-
-/// Copies `member` from `source` to `target`, and returns whether `source` has it.
-fn copy_member(source: &Entry, target: &mut Entry, key_hash: u64, member: &[u8]) -> bool {
-    assert_eq!(source.value_type(), target.value_type(), "a partial key changed its type");
-    match source.view(&[]) {
-        ValueView::Hash(hash) => hash
-            .get(member)
-            .map(|value| map::insert(target, key_hash, member, value, hash.get_deadline(member)))
-            .is_some(),
-        ValueView::Set(set) => {
-            set.contains(member).then(|| map::insert(target, key_hash, member, &[], None)).is_some()
-        }
-        ValueView::SortedSet(set) => set
-            .get_score(member)
-            .map(|score| sorted_set::insert(target, key_hash, member, score))
-            .is_some(),
-        _ => false,
-    }
-}
 
 impl SlotTable {
     /// A table of which no key is resident.
@@ -133,20 +110,15 @@ impl SlotTable {
         }
     }
 
-    /// Whether the state of `member` is known. See [`crate::Transaction::allow_partial_keys`].
-    pub fn is_member_resident(&self, key: &[u8], member: &[u8]) -> bool {
-        let key_hash = self.hasher.hash_key(key);
-        let Some(entry) = self.get_entry(key_hash, key).filter(|entry| entry.is_partial()) else {
-            return self.get_residency(key) == Residency::Resident;
-        };
-        let absent_members = self
-            .find_placeholder(key_hash, key)
-            .and_then(|placeholder| placeholder.absent_members.as_ref());
-        entry.contains_member(member)
-            || absent_members.is_some_and(|members| members.get(member).is_some())
+    pub(super) fn find_placeholder_mut(
+        &mut self,
+        key_hash: u64,
+        key: &[u8],
+    ) -> Option<&mut Placeholder> {
+        self.fetches.find_mut(key_hash, |placeholder| placeholder.ticket.key() == key)
     }
 
-    fn find_placeholder(&self, key_hash: u64, key: &[u8]) -> Option<&Placeholder> {
+    pub(super) fn find_placeholder(&self, key_hash: u64, key: &[u8]) -> Option<&Placeholder> {
         self.fetches.find(key_hash, |placeholder| placeholder.ticket.key() == key)
     }
 
@@ -160,15 +132,17 @@ impl SlotTable {
         Some(ticket)
     }
 
-    fn insert_placeholder(&mut self, ticket: &FetchTicket) {
-        let placeholder = Placeholder { ticket: ticket.clone(), absent_members: None };
+    pub(super) fn insert_placeholder(&mut self, ticket: &FetchTicket) {
+        let members = self.revoke_ticket(ticket.key_hash, &ticket.key);
+        let placeholder = Placeholder { ticket: ticket.clone(), is_cancelled: false, members };
         self.fetches
             .insert_unique(ticket.key_hash, placeholder, |placeholder| placeholder.ticket.key_hash);
     }
 
     /// The valid ticket of `key`, if it is being fetched.
     pub fn get_fetch_ticket(&self, key: &[u8]) -> Option<&FetchTicket> {
-        Some(&self.find_placeholder(self.hasher.hash_key(key), key)?.ticket)
+        let placeholder = self.find_placeholder(self.hasher.hash_key(key), key)?;
+        (!placeholder.is_cancelled).then_some(&placeholder.ticket)
     }
 
     pub fn is_ticket_valid(&self, ticket: &FetchTicket) -> bool {
@@ -177,24 +151,27 @@ impl SlotTable {
 
     /// Revokes the ticket of a failed fetch, so that another can begin.
     pub fn cancel_fetch(&mut self, ticket: &FetchTicket) {
-        if self.is_ticket_valid(ticket) {
-            self.revoke_ticket(ticket.key_hash, &ticket.key);
+        if !self.is_ticket_valid(ticket) {
+            return;
+        }
+        match self.find_placeholder_mut(ticket.key_hash, &ticket.key) {
+            Some(placeholder) if placeholder.members.is_some() => placeholder.is_cancelled = true,
+            _ => drop(self.revoke_ticket(ticket.key_hash, &ticket.key)),
         }
     }
 
+    /// Returns what was known about the members of `key`, apart from its entry.
     #[inline]
-    pub(super) fn revoke_ticket(&mut self, key_hash: u64, key: &[u8]) {
+    pub(super) fn revoke_ticket(&mut self, key_hash: u64, key: &[u8]) -> Option<Box<MemberState>> {
         if self.fetches.is_empty() {
-            return;
+            return None;
         }
-        if let Ok(slot) =
-            self.fetches.find_entry(key_hash, |placeholder| placeholder.ticket.key() == key)
-        {
-            slot.remove();
-        }
+        let slot = self.fetches.find_entry(key_hash, |placeholder| placeholder.ticket.key() == key);
+        let (placeholder, _) = slot.ok()?.remove();
         if self.fetches.is_empty() {
             self.fetches = Fetches::new();
         }
+        placeholder.members
     }
 
     /// Makes a fetched key resident. Returns false, and discards it, if `ticket` was revoked.
@@ -204,18 +181,10 @@ impl SlotTable {
             let position = self.find(ticket.key_hash, &ticket.key);
             if let Some(entry) = &mut entry {
                 entry.set_referenced(true);
-                // A partial entry holds every change that was made since the fetch began.
-                if let Some(partial) =
-                    position.map(|position| &self.entries[position]).filter(|old| old.is_partial())
-                {
-                    entry.set_deadline(partial.deadline_ms());
-                    partial.visit_members(|member| {
-                        copy_member(partial, entry, ticket.key_hash, member);
-                    });
-                }
+                self.merge_partial_entry(ticket.key_hash, position, entry);
             }
             entry = self.store_fetched_entry(ticket.key_hash, &ticket.key, position, entry);
-            // Expiry skips the fields of a partial hash.
+            // Expiry may have skipped the fields of a partial hash.
             self.schedule_expiry(ticket.key_hash, &ticket.key);
         }
         if let Some(discarded) = entry {
@@ -224,47 +193,7 @@ impl SlotTable {
         is_valid
     }
 
-    /// Installs `member` of a large hash, set or sorted set from `fragment`, a fetch of a member
-    /// range that contains it. The key becomes [`Residency::Partial`], and `ticket` stays valid
-    /// for the whole key. Returns false if `ticket` was revoked or the key has no members.
-    pub fn install_member(
-        &mut self,
-        ticket: &FetchTicket,
-        member: &[u8],
-        LoadedKey(fragment): &LoadedKey,
-    ) -> bool {
-        let FetchTicket { key_hash, ref key } = *ticket;
-        let Some(fragment) = fragment.as_ref().filter(|_| self.is_ticket_valid(ticket)) else {
-            return false;
-        };
-        if self.get_residency(key) == Residency::Missing {
-            let mut entry = Entry::new_empty(key, fragment.value_type(), fragment.deadline_ms());
-            match fragment.value_type() {
-                ValueType::Hash | ValueType::Set | ValueType::SortedSet => entry.mark_partial(),
-                _ => return false,
-            }
-            self.store_fetched_entry(key_hash, key, self.find(key_hash, key), Some(entry));
-            self.insert_placeholder(ticket);
-        }
-        if self.is_member_resident(key, member) {
-            return true;
-        }
-        let position = self.find(key_hash, key).expect("a partial key has an entry");
-        let old_footprint = super::Footprint::measure(&self.entries[position]);
-        if copy_member(fragment, &mut self.entries[position], key_hash, member) {
-            self.account_for_edit(key_hash, position, old_footprint);
-        } else if let Some(placeholder) =
-            self.fetches.find_mut(key_hash, |placeholder| placeholder.ticket.key == *key)
-        {
-            add_to_set(
-                placeholder.absent_members.get_or_insert_with(|| Box::new(LargeMap::new(key_hash))),
-                member,
-            );
-        }
-        true
-    }
-
-    fn store_fetched_entry(
+    pub(super) fn store_fetched_entry(
         &mut self,
         key_hash: u64,
         key: &[u8],

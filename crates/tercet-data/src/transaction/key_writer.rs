@@ -125,7 +125,13 @@ impl<'a> KeyWriter<'a> {
 
     /// Logs the removal of a member.
     pub fn log_removal(&mut self, member: &[u8]) {
-        assert!(self.entry().is_resident(), "a partial key does not permit removals");
+        if self.entry().is_partial() {
+            assert!(
+                !self.entry().is_empty_collection(),
+                "a partial key lost its last known member"
+            );
+            self.context.table.mark_member_absent(self.lookup.key_hash, self.lookup.key, member);
+        }
         self.log(|encoder| encoder.remove_member(member));
     }
 }

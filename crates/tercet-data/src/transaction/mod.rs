@@ -12,6 +12,7 @@ use crate::entry::Entry;
 use crate::hash_index::Position;
 use crate::stream::Stream;
 use crate::table::has_passed;
+use crate::table::partial::has_live_member;
 use crate::table::versions::{Undo, Version};
 use crate::{
     HashView, ListView, Residency, SetView, SlotTable, SortedSetView, ValueType, ValueView,
@@ -117,6 +118,8 @@ impl WriteContext<'_> {
         let is_unknown = position.is_none()
             && self.table.get_residency_at(key_hash, key, None) == Residency::Missing;
         let old_entry = self.table.replace_entry(key_hash, key, position, entry);
+        // A partial entry is incomplete without the member state that the replacement discards.
+        let is_unknown = is_unknown || old_entry.as_ref().is_some_and(Entry::is_partial);
         self.table.push_undo(
             key_hash,
             key,
@@ -203,8 +206,8 @@ impl<'a> Transaction<'a> {
     }
 
     /// Permits access to [`Residency::Partial`] keys. A command may then only use such a key's
-    /// type and deadline, delete it, and read or insert members for which
-    /// [`SlotTable::is_member_resident`] holds.
+    /// type and deadline, delete it, and use the members for which
+    /// [`SlotTable::is_member_resident`] holds. See also [`Self::check_removal`].
     pub fn allow_partial_keys(&mut self, is_allowed: bool) {
         self.allows_partial_keys = is_allowed;
     }
@@ -280,7 +283,8 @@ impl<'a> Transaction<'a> {
 
     #[inline]
     fn can_expire_fields(&self, entry: &Entry) -> bool {
-        has_passed(entry.earliest_field_deadline_ms(), self.now_ms) && entry.is_resident()
+        has_passed(entry.earliest_field_deadline_ms(), self.now_ms)
+            && (entry.is_resident() || has_live_member(entry, self.now_ms, |_| true))
     }
 
     #[cold]
@@ -294,21 +298,47 @@ impl<'a> Transaction<'a> {
     #[inline]
     fn find_resident_key<'k>(&mut self, key: &'k [u8]) -> Result<Lookup<'k>> {
         let lookup = self.find_live_key(key);
-        // Expiring a field of a partial hash might empty it, which only the whole value can tell.
-        let has_expired_field = || {
-            has_passed(
-                self.get_entry(lookup).and_then(Entry::earliest_field_deadline_ms),
-                self.now_ms,
-            )
-        };
         match self.table.get_residency_at(lookup.key_hash, key, lookup.position) {
             Residency::Resident => Ok(lookup),
-            Residency::Partial if self.allows_partial_keys && !has_expired_field() => Ok(lookup),
-            _ => {
-                self.missed_key = Some(key.to_vec());
-                Err(AccessError::NotResident)
+            Residency::Partial if self.allows_partial_keys => {
+                let entry = self.get_entry(lookup);
+                if has_passed(entry.and_then(Entry::earliest_field_deadline_ms), self.now_ms) {
+                    return Err(self.request_sample(lookup));
+                }
+                Ok(lookup)
             }
+            _ => Err(self.record_miss(key)),
         }
+    }
+
+    #[cold]
+    fn record_miss(&mut self, key: &[u8]) -> AccessError {
+        self.missed_key = Some(key.to_vec());
+        AccessError::NotResident
+    }
+
+    #[cold]
+    fn request_sample(&mut self, lookup: Lookup<'_>) -> AccessError {
+        self.table.request_sample(lookup.key_hash, lookup.key);
+        self.record_miss(lookup.key)
+    }
+
+    /// Must precede the removal of `members` by a command that permits partial keys.
+    #[inline]
+    pub fn check_removal(&mut self, key: &[u8], members: &[&[u8]]) -> Result<()> {
+        if !self.allows_partial_keys {
+            return Ok(());
+        }
+        let lookup = self.find_resident_key(key)?;
+        let may_become_empty = |entry: &Entry| {
+            entry.is_partial()
+                && members.iter().any(|member| entry.contains_member(member))
+                && !has_live_member(entry, self.now_ms, |other| !members.contains(&other))
+        };
+        if self.get_entry(lookup).is_some_and(may_become_empty) {
+            return Err(self.request_sample(lookup));
+        }
+        Ok(())
     }
 
     #[inline]

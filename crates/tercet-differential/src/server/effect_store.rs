@@ -43,6 +43,22 @@ impl EffectStore {
         LoadedKey::from_effects(&reply)
     }
 
+    /// Installs other members of the partial `key`, or the whole key if it has none.
+    pub(super) fn sample_members(
+        &mut self,
+        table: &mut SlotTable,
+        key: &[u8],
+        now_ms: u64,
+    ) -> Result<(), EffectError> {
+        let ticket = table.get_fetch_ticket(key).expect("the key is partial").clone();
+        let whole = self.fetch_key(key, None)?;
+        assert!(
+            table.install_sample(&ticket, &(0..=u64::MAX), &whole, now_ms)
+                || table.install_key(&ticket, whole)
+        );
+        Ok(())
+    }
+
     /// Loads no more than `requirement` into `table`, so a command that reads more gives a wrong reply.
     pub(super) fn satisfy_requirement(
         &mut self,

@@ -51,17 +51,27 @@ impl InProcessServer {
             .for_each(|key| satisfy_requirement(key, Requirement::Metadata));
         let now_ms = UNIX_EPOCH.elapsed().expect("the clock is after 1970").as_millis() as u64;
         let mut effects = Vec::new();
-        {
+        for is_repeated in [false, true] {
             let mut transaction = self.table.begin(now_ms, &mut effects);
             transaction.allow_partial_keys(true);
-            let mut context = Context::new(&mut transaction, reply);
+            let mut context =
+                Context::new(&mut transaction, ReplyWriter::new(reply.buffer, reply.protocol));
             context.events = Some(&mut self.sink);
             let outcome = spec.execute(&mut context, &arguments);
+            if outcome == Outcome::NotResident
+                && !is_repeated
+                && context.transaction.table_mut().take_sample_request(arguments[1])
+            {
+                let result = self.store.sample_members(&mut self.table, arguments[1], now_ms);
+                result.unwrap_or_else(|error| panic!("cannot sample a key of {request}: {error}"));
+                continue;
+            }
             assert!(outcome != Outcome::NotResident, "{request} read more than it declares");
             if let (Outcome::WouldBlock(_), Mode::Direct) = (outcome, request.mode) {
                 context.reply.buffer.clear();
                 context.reply.write_null_array();
             }
+            break;
         }
         // Only committed values can be evicted.
         self.table.seal_record(1);

@@ -84,3 +84,39 @@ fn lowered_maxmemory_evicts_values_and_keeps_their_idle_times() {
         "+OK | +QUEUED | +QUEUED | [1, 0]",
     );
 }
+
+#[test]
+fn members_are_removed_and_expire_while_their_key_loads() {
+    let mut cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let fill = "for n = 1, 20000 do local m = string.format(\"%050d\", n):rep(10) \
+        redis.call(\"HSET\", \"{t}h\", n, m) redis.call(\"SADD\", \"{t}s\", n, m) \
+        redis.call(\"ZADD\", \"{t}z\", n, n, n, m) end";
+    client.assert_replies(&format!("EVAL '{fill}' 1 {{t}}h"), "null");
+    client.assert_replies("HPEXPIRE {t}h 300 FIELDS 1 1", "[1]");
+    let index = cluster.find_nodes(Role::Compute)[0];
+    cluster.kill(index);
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    cluster.restart(index);
+    cluster.connect().call_until_success(["GET", "{t}absent"]);
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies("HGET {t}h 1\nHSTRLEN {t}h 2\nHDEL {t}h 1 2 3", "null | 500 | 2");
+    client.assert_replies(
+        "MULTI\nHDEL {t}h 3 4\nSREM {t}s 1 0\nZREM {t}z 1 2\nEXEC",
+        "+OK | +QUEUED | +QUEUED | +QUEUED | [1, 1, 2]",
+    );
+    client.assert_replies("HEXISTS {t}h 4\nZSCORE {t}z 2\nDBSIZE", "0 | null | 3");
+    client.assert_replies("ZCARD {t}z", "-TRYAGAIN...");
+
+    cluster.node_mut(index).set_flag("--max-load-rate", "1GB");
+    cluster.restart(index);
+    for (command, key, expected) in
+        [("HLEN", "{t}h", 19_996), ("SCARD", "{t}s", 39_999), ("ZCARD", "{t}z", 39_998)]
+    {
+        assert_eq!(
+            cluster.connect().call_until_success([command, key]).as_integer(),
+            Some(expected)
+        );
+    }
+}

@@ -189,6 +189,7 @@ fn write_optional_score(reply: &mut ReplyWriter, score: Option<f64>) {
 }
 
 pub(crate) fn execute_zrem(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    context.transaction.check_removal(arguments[1], &arguments[2..])?;
     let mut set = context.transaction.write_sorted_set(arguments[1])?;
     let removed_count = arguments[2..].iter().filter(|member| set.remove(member)).count();
     drop(set);

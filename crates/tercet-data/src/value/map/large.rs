@@ -78,6 +78,10 @@ impl LargeMap {
         Some(split_pair(&self.pairs[self.find_existing(field)?]).1)
     }
 
+    pub fn iter_fields(&self) -> impl Iterator<Item = &[u8]> {
+        self.pairs.iter().map(|pair| split_pair(pair).0)
+    }
+
     pub fn queue_bucket(&self, field: &[u8], queue: &mut PrefetchQueue) {
         self.pairs.queue_bucket(hash_member(self.key_hash, field), queue);
     }

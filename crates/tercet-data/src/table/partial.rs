@@ -1,0 +1,197 @@
+//! Large collections whose members are fetched, read and changed while the whole key loads.
+//!
+//! A partial entry cannot tell whether a removal empties its collection. So it permits one only if
+//! it holds another live member, which a sample of any member range can supply.
+
+use std::ops::RangeInclusive;
+
+use super::{FetchTicket, Footprint, LoadedKey, Residency, SlotTable, has_passed};
+use crate::entry::Entry;
+use crate::hash_index::Position;
+use crate::value::map::{self, LargeMap};
+use crate::value::sorted_set;
+use crate::{ValueType, ValueView, hash_member};
+
+/// Bounds the time under the slot's lock, there and when the whole key is installed.
+const MAX_SAMPLED_MEMBERS: usize = 64;
+
+/// What is known about a partial key, apart from the members in its entry.
+pub(super) struct MemberState {
+    /// Members that were fetched as absent, or removed. The entry takes precedence.
+    absent_members: LargeMap,
+    /// A removal was refused because no other live member is known.
+    needs_sample: bool,
+}
+
+/// Copies `member` from `source` to `target`, and returns whether `source` has it.
+fn copy_member(source: &Entry, target: &mut Entry, key_hash: u64, member: &[u8]) -> bool {
+    assert_eq!(source.value_type(), target.value_type(), "a partial key changed its type");
+    match source.view(&[]) {
+        ValueView::Hash(hash) => hash
+            .get(member)
+            .map(|value| map::insert(target, key_hash, member, value, hash.get_deadline(member)))
+            .is_some(),
+        ValueView::Set(set) => {
+            set.contains(member).then(|| map::insert(target, key_hash, member, &[], None)).is_some()
+        }
+        ValueView::SortedSet(set) => set
+            .get_score(member)
+            .map(|score| sorted_set::insert(target, key_hash, member, score))
+            .is_some(),
+        _ => false,
+    }
+}
+
+/// Gives a hash, set or sorted set its large encoding, whose undo records each revert one member.
+fn convert_to_large(entry: &mut Entry, key_hash: u64) {
+    if entry.value_type() == ValueType::SortedSet {
+        sorted_set::convert_to_large(entry, key_hash);
+    } else {
+        map::convert_to_large(entry, key_hash);
+    }
+}
+
+/// Whether `entry` holds a member that has not expired and satisfies `predicate`.
+pub(crate) fn has_live_member(
+    entry: &Entry,
+    now_ms: u64,
+    predicate: impl Fn(&[u8]) -> bool,
+) -> bool {
+    match entry.view(&[]) {
+        ValueView::Hash(hash) => (hash.iter())
+            .any(|(field, _)| !has_passed(hash.get_deadline(field), now_ms) && predicate(field)),
+        ValueView::Set(set) => set.iter().any(predicate),
+        ValueView::SortedSet(set) => set.iter().any(|(member, _)| predicate(member)),
+        _ => false,
+    }
+}
+
+impl SlotTable {
+    fn get_member_state(&self, key_hash: u64, key: &[u8]) -> Option<&MemberState> {
+        self.find_placeholder(key_hash, key)?.members.as_deref()
+    }
+
+    fn get_member_state_mut(&mut self, key_hash: u64, key: &[u8]) -> &mut MemberState {
+        let placeholder = self.find_placeholder_mut(key_hash, key);
+        placeholder
+            .and_then(|placeholder| placeholder.members.as_deref_mut())
+            .expect("the key is partial")
+    }
+
+    /// Whether the state of `member` is known. See [`crate::Transaction::allow_partial_keys`].
+    pub fn is_member_resident(&self, key: &[u8], member: &[u8]) -> bool {
+        let key_hash = self.hasher.hash_key(key);
+        let Some(entry) = self.get_entry(key_hash, key).filter(|entry| entry.is_partial()) else {
+            return self.get_residency(key) == Residency::Resident;
+        };
+        entry.contains_member(member)
+            || (self.get_member_state(key_hash, key))
+                .is_some_and(|state| state.absent_members.get(member).is_some())
+    }
+
+    pub(crate) fn mark_member_absent(&mut self, key_hash: u64, key: &[u8], member: &[u8]) {
+        self.get_member_state_mut(key_hash, key)
+            .absent_members
+            .insert(map::create_pair(member, &[]), None);
+    }
+
+    pub(crate) fn request_sample(&mut self, key_hash: u64, key: &[u8]) {
+        self.get_member_state_mut(key_hash, key).needs_sample = true;
+    }
+
+    /// Whether the last access to the partial `key` failed for lack of what [`Self::install_sample`]
+    /// supplies. Resets that state.
+    pub fn take_sample_request(&mut self, key: &[u8]) -> bool {
+        let placeholder = self.find_placeholder_mut(self.hasher.hash_key(key), key);
+        (placeholder.and_then(|placeholder| placeholder.members.as_mut()))
+            .is_some_and(|state| std::mem::take(&mut state.needs_sample))
+    }
+
+    /// Installs `member` of a large hash, set or sorted set from `fragment`, a fetch of a member
+    /// range that contains it. The key becomes [`Residency::Partial`], and `ticket` stays valid
+    /// for the whole key. Returns false if `ticket` was revoked or the key has no members.
+    pub fn install_member(
+        &mut self,
+        ticket: &FetchTicket,
+        member: &[u8],
+        LoadedKey(fragment): &LoadedKey,
+    ) -> bool {
+        let (key_hash, key) = (ticket.key_hash(), ticket.key());
+        let Some(fragment) = fragment.as_ref().filter(|_| self.is_ticket_valid(ticket)) else {
+            return false;
+        };
+        if self.get_residency(key) == Residency::Missing {
+            let value_type = fragment.value_type();
+            if !matches!(value_type, ValueType::Hash | ValueType::Set | ValueType::SortedSet) {
+                return false;
+            }
+            let mut entry = Entry::new_empty(key, value_type, fragment.deadline_ms());
+            convert_to_large(&mut entry, key_hash);
+            entry.mark_partial();
+            self.store_fetched_entry(key_hash, key, self.find(key_hash, key), Some(entry));
+            self.insert_placeholder(ticket);
+            let state =
+                MemberState { absent_members: LargeMap::new(key_hash), needs_sample: false };
+            self.find_placeholder_mut(key_hash, key).expect("it was inserted").members =
+                Some(Box::new(state));
+        }
+        if self.is_member_resident(key, member) {
+            return true;
+        }
+        let position = self.find(key_hash, key).expect("a partial key has an entry");
+        let old_footprint = Footprint::measure(&self.entries[position]);
+        if copy_member(fragment, &mut self.entries[position], key_hash, member) {
+            self.account_for_edit(key_hash, position, old_footprint);
+        } else {
+            self.mark_member_absent(key_hash, key, member);
+        }
+        true
+    }
+
+    /// Installs some members of `sample`, a fetch of `member_range` of a partial key, that were
+    /// unknown and have not expired. Returns whether there was one.
+    pub fn install_sample(
+        &mut self,
+        ticket: &FetchTicket,
+        member_range: &RangeInclusive<u64>,
+        sample: &LoadedKey,
+        now_ms: u64,
+    ) -> bool {
+        let Some(entry) = &sample.0 else { return false };
+        let mut installed_count = 0;
+        entry.visit_members(|member| {
+            if installed_count < MAX_SAMPLED_MEMBERS
+                && member_range.contains(&hash_member(ticket.key_hash(), member))
+                && !self.is_member_resident(ticket.key(), member)
+                && !matches!(entry.view(&[]), ValueView::Hash(hash) if has_passed(hash.get_deadline(member), now_ms))
+            {
+                installed_count += usize::from(self.install_member(ticket, member, sample));
+            }
+        });
+        installed_count > 0
+    }
+
+    /// Applies to the fetched `whole` key every change that was made since its fetch began, if the
+    /// entry at `position` is partial.
+    pub(super) fn merge_partial_entry(
+        &self,
+        key_hash: u64,
+        position: Option<Position>,
+        whole: &mut Entry,
+    ) {
+        let entry = position.map(|position| &self.entries[position]);
+        let Some(partial) = entry.filter(|entry| entry.is_partial()) else { return };
+        if self.versions.find(key_hash, partial.key()).is_some() {
+            convert_to_large(whole, key_hash);
+        }
+        whole.set_deadline(partial.deadline_ms());
+        let state = self.get_member_state(key_hash, partial.key()).expect("the key is partial");
+        for member in state.absent_members.iter_fields() {
+            match whole.value_type() {
+                ValueType::SortedSet => sorted_set::remove(whole, member),
+                _ => drop(map::remove(whole, member)),
+            }
+        }
+        partial.visit_members(|member| _ = copy_member(partial, whole, key_hash, member));
+    }
+}
