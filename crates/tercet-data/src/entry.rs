@@ -126,9 +126,11 @@ impl Entry {
         }
     }
 
+    /// Most keys that are fetched or created are not used again soon, so only a second access
+    /// delays their eviction (journal/data-eviction.md). A large value is too costly to lose.
     #[inline]
     pub fn record_access(&mut self, now_ms: u64) {
-        self.set_referenced(true);
+        self.set_referenced(self.access_time() != AccessTime::UNKNOWN || self.is_large());
         self.set_access_time(AccessTime::new(now_ms, 0));
     }
 

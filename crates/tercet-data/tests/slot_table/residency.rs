@@ -106,7 +106,10 @@ fn keys_that_are_about_to_expire_keep_their_names() {
         assert_eq!(transaction.count_keys(1), Err(expected));
         assert!(table.install_segment(&ticket, segment));
     }
-    table.begin(1, &mut effects).get_string(&7u32.to_le_bytes()).unwrap();
+    // Only a second access delays eviction.
+    for index in [7u32, 7, 8] {
+        table.begin(1, &mut effects).get_string(&index.to_le_bytes()).unwrap();
+    }
     table.evict_cold_keys(20_000, 1, false);
     assert_eq!(
         (table.evicted_key_count(), table.get_residency(&7u32.to_le_bytes())),
@@ -203,4 +206,50 @@ fn members_are_readable_and_writable_while_a_large_key_loads() {
                 == read_table(&mut expected).get(&b"key"[..])
         );
     }
+}
+
+#[test]
+fn members_are_removed_and_expire_while_a_large_key_loads() {
+    let fields = Vec::from_iter((0..1000).map(|index| index.to_string().into_bytes()));
+    let (mut expected, mut log) = (SlotTable::new(HASHER), Vec::new());
+    for (index, field) in fields.iter().enumerate() {
+        let expiry = if index % 2 == 0 { ExpiryUpdate::At(5) } else { ExpiryUpdate::Clear };
+        expected
+            .begin(1, &mut log)
+            .write_hash(b"key")
+            .unwrap()
+            .insert_with_expiry(field, b"", expiry);
+    }
+    let (stored_log, mut table) = (log.clone(), SlotTable::new_unloaded(HASHER));
+    table.enable_versions();
+    let whole = load_key(&stored_log, b"key");
+    let remove_field = |table: &mut SlotTable, log: &mut Bytes, field: &[u8]| {
+        let mut transaction = table.begin(10, log);
+        transaction.allow_partial_keys(true);
+        transaction.check_removal(b"key", &[field])?;
+        Ok(transaction.write_hash(b"key")?.remove(field))
+    };
+    let (mut ticket, mut sample_count) = (table.begin_fetch(b"key").unwrap(), 0);
+    for field in &fields[..900] {
+        // No removal commits, and none is forgotten with a failed load.
+        table.cancel_fetch(&ticket);
+        ticket = table.begin_fetch(b"key").unwrap();
+        assert!(table.install_member(&ticket, field, &whole));
+        let result = loop {
+            if let Ok(is_removed) = remove_field(&mut table, &mut log, field) {
+                break is_removed;
+            }
+            assert!(table.take_sample_request(b"key"));
+            assert!(table.install_sample(&ticket, &(0..=u64::MAX), &whole, 10));
+            sample_count += 1;
+        };
+        assert_eq!(
+            Ok::<_, AccessError>(result),
+            remove_field(&mut expected, &mut Vec::new(), field)
+        );
+        assert!(table.is_member_resident(b"key", field));
+    }
+    assert!(sample_count > 0 && table.install_key(&ticket, whole));
+    let actual = read_key(&mut table.begin(10, &mut log), b"key");
+    assert!(actual.as_ref() == read_table(&mut expected).get(&b"key"[..]));
 }

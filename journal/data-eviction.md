@@ -1,0 +1,53 @@
+# Eviction without names
+
+**Problem.** An evicted key kept its name, type and deadline: 58 B with a 20 B key. Names had to fit in memory, and small values
+could not be evicted. Two faults had the same cause. The entry had no field deadlines, so a hash whose fields expired was listed
+for ever, and such entries filled the memory. And values over 1 MiB were evicted only after 32 rounds without progress, which
+never came while small keys were read, so every write got `OOM`.
+
+## What an evicted key leaves
+
+Only the last option was built.
+
+| Option | Bytes | Consequence |
+|---|---|---|
+| Nothing | 0 | Every absent key needs a fetch. DBSIZE reads the whole slot. Expiry must rescan storage all the time, since sessions always expire |
+| A Bloom filter | 1 to 2 | No deletion, count or deadline |
+| The 64-bit hash, trusted as an identity | 8, and a deadline | A collision gives a wrong count, or expires the wrong key |
+| 32 bits and a 24-bit deadline | 7 | Up to 8.75 B in the allocator's size classes |
+| **28 bits and a 20-bit deadline, in sorted chunks** | 6, and under 8 with all overhead | A match only causes a read. With 300,000 keys in a slot, 0.1% of absent keys match; with 14M, 5% |
+
+A fingerprint never answers a question about one key. It says how many keys have a prefix, and when one of them may expire. The deadline is
+relative to its chunk: seconds for three days, then units of 256 s. It is always rounded down, so an error costs only an early read.
+
+**Writes without a fetch.** A plain SET of a matching key cannot tell whether it replaces that key or collides with it. Fetching first
+would delay the write, and needs every command to declare the keys that it overwrites. So the fingerprint becomes *unverified*, which means due
+now, and the expiry task reads the names with that prefix. A follower and a rollback use the same state. Verifying only for DBSIZE was rejected:
+the old deadline would cause the same read later, and INFO would drift.
+
+**Late scans.** A known key could never become unknown, so a scan could overlap anything. Now a key can be written, committed and forgotten
+while a scan with its old value is in flight. Rejecting scans older than the last eviction would starve them under load. A scan instead takes
+a ticket for its range, and eviction keeps names there until the ticket is dropped. The same rule lets tombstones be evicted.
+
+**A trap.** A deleted key has no tombstone if nothing matches it. Evicting a colliding key then makes it unknown, and storage still has it until the
+delete commits. So an uncommitted key protects its whole prefix. The property test uses only keys that collide in pairs.
+
+**Large values** keep their name if it is under 1/256 of their size, because storage reads a value to supply its name.
+
+## Which keys to evict
+
+Miss rates in a simulation of the policy alone: 2M keys of equal size, memory for a quarter, the last 30M of 60M requests.
+
+| Policy | Zipf 0.7 | 0.99 | 1.2 |
+|---|---|---|---|
+| CLOCK, one bit, set by the first access (before) | 45.8% | 14.0% | 2.43% |
+| **One bit, set by the second access** | 42.7% | 12.6% | 2.17% |
+| Two bits, counting from the first access | 44.1% | 13.2% | 2.28% |
+| Two bits, from the second | 41.0% | 12.0% | 2.14% |
+| Four bits, from the second | 40.4% | 11.9% | 2.14% |
+| The most popular keys, known in advance | 34.4% | 9.8% | 1.65% |
+
+The second row is free: an entry without an access time has not been used. It also keeps a bulk write from displacing the working set.
+A second bit would save another 5% of the misses, but the entry's header has none left.
+
+Large values follow the same rule as small ones now. At 120% of the limit, eviction ignores the bit, and `OOM` needs one such pass.
