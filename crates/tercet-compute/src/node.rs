@@ -16,7 +16,7 @@ use crate::ComputeConfig;
 use crate::acl::AclLog;
 use crate::client_memory::ClientMemory;
 use crate::clients::Clients;
-use crate::commands::{RunningScripts, TopologyReplies};
+use crate::commands::{KeyCounts, RunningScripts, TopologyReplies};
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
 use crate::execution::Outbox;
 use crate::metadata::MetadataCache;
@@ -51,6 +51,7 @@ pub(crate) struct Node {
     pub ownership: Arc<Ownership>,
     pub slots: Arc<Slots>,
     pub slot_history: SlotHistory,
+    pub key_counts: KeyCounts,
     pub metadata: MetadataCache,
     pub statistics: Statistics,
     /// Every command reads these two.
@@ -85,6 +86,7 @@ impl Node {
             statistics: Statistics::new(config.thread_count() + 1),
             slot_history: SlotHistory::new(&controller.get_topology(), ownership.node_id),
             client_memory: ClientMemory::new(&config, &ownership),
+            key_counts: KeyCounts::default(),
             config,
             start_time: read_time(),
             network,

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use tercet_commands::{CommandSpec, get_all_commands};
 use tercet_data::SlotTable;
@@ -14,6 +15,7 @@ pub(crate) const HISTOGRAM_BUCKET_COUNT: usize = 29;
 /// Scripts can return arbitrary error codes.
 const MAX_ERROR_CODE_COUNT: usize = 128;
 const MAX_ERROR_CODE_LENGTH: usize = 32;
+const TOTAL_SHARD_COUNT: usize = 32;
 
 /// A counter with one writer at a time, which therefore needs no locked instruction.
 #[derive(Default)]
@@ -50,10 +52,40 @@ pub(crate) struct SlotStatistics {
 
 impl SlotStatistics {
     #[inline]
-    pub fn copy_table_sizes(&self, table: Option<&SlotTable>) {
-        self.key_count.set(table.map_or(0, SlotTable::key_count) as u64);
-        self.expiring_key_count.set(table.map_or(0, SlotTable::expiring_key_count) as u64);
-        self.memory_bytes.set(table.map_or(0, SlotTable::memory_bytes) as u64);
+    pub fn copy_table_sizes(&self, table: Option<&SlotTable>, totals: &TableTotals) {
+        let sizes = table.map_or([0; 3], |table| {
+            [table.key_count(), table.expiring_key_count(), table.memory_bytes()]
+        });
+        let counters = [&self.key_count, &self.expiring_key_count, &self.memory_bytes];
+        for (index, (counter, size)) in counters.into_iter().zip(sizes).enumerate() {
+            let change = size as i64 - counter.get() as i64;
+            if change != 0 {
+                counter.set(size as u64);
+                totals.add(index, change);
+            }
+        }
+    }
+}
+
+/// The sums of the three table sizes over all slots. Each thread adds to one shard.
+#[derive(Default)]
+pub(crate) struct TableTotals([CachePadded<[AtomicI64; 3]>; TOTAL_SHARD_COUNT]);
+
+impl TableTotals {
+    #[inline]
+    fn add(&self, size_index: usize, change: i64) {
+        static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+        thread_local! {
+            static SHARD_INDEX: usize = THREAD_COUNT.fetch_add(1, Relaxed) % TOTAL_SHARD_COUNT;
+        }
+        self.0[SHARD_INDEX.with(|&index| index)][size_index].fetch_add(change, Relaxed);
+    }
+
+    /// The keys, the keys with a deadline and the bytes.
+    pub fn sum_shards(&self) -> [u64; 3] {
+        // A removal may be read before the addition that another shard has for it.
+        let sum = |index: usize| self.0.iter().map(|shard| shard[index].load(Relaxed)).sum::<i64>();
+        std::array::from_fn(|index| sum(index).max(0) as u64)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Commands on all of this node's slots. They lock one slot at a time, so each slot's part is
 //! atomic and the whole is not.
 
+mod count;
 mod scan;
 mod traversal;
 
@@ -8,10 +9,10 @@ use tercet_commands::{CommandError, CommandResult, get_literal_prefix, matches_g
 use tercet_log::{Slot, SlotRange};
 use tercet_resp::{Protocol, ReplyWriter, get_hash_tag, hash_slot};
 
+pub(crate) use self::count::KeyCounts;
 use self::traversal::{OwnedSlots, SCAN_BATCH_SIZE, Visit};
 use super::{Origin, ServerContext, parse_integer, parse_keyword};
 use crate::execution::Execution;
-use crate::expiry::EXPIRY_BATCH_SIZE;
 use crate::residency::Retention;
 use crate::slots::Access;
 
@@ -50,28 +51,6 @@ pub(super) fn parse_slot(argument: &[u8]) -> CommandResult<Option<Slot>> {
 }
 
 impl ServerContext<'_> {
-    async fn write_key_count(&mut self, slots: SlotRange) -> CommandResult {
-        let mut key_count = 0;
-        let step = |_, execution: &mut Execution| {
-            execution.with_transaction(|transaction| {
-                match transaction.count_keys(EXPIRY_BATCH_SIZE) {
-                    Ok(Some(count)) => {
-                        key_count += count;
-                        Visit::NextSlot
-                    }
-                    Ok(None) => Visit::RepeatSlot,
-                    Err(missing) if transaction.table().unloaded_ranges().is_empty() => {
-                        Visit::ReadNames(missing, Retention::Names)
-                    }
-                    Err(missing) => Visit::ReadNames(missing, Retention::Fingerprints),
-                }
-            })
-        };
-        Box::pin(self.visit_slots(slots, Access::Read, step)).await?;
-        self.reply.write_count(key_count);
-        Ok(())
-    }
-
     async fn write_keys(
         &mut self,
         slots: SlotRange,
@@ -93,7 +72,7 @@ impl ServerContext<'_> {
             };
             if cursor == 0 || keys.length == limit { Visit::NextSlot } else { Visit::RepeatSlot }
         };
-        Box::pin(self.visit_slots(slots, Access::Read, step)).await?;
+        Box::pin(self.visit_slots(slots, Access::Read, |_| true, step)).await?;
         self.write_key_array(keys).await;
         Ok(())
     }
@@ -166,13 +145,13 @@ impl ServerContext<'_> {
     }
 
     pub(super) async fn flush_slots(&mut self, excluded_slot: Option<Slot>) -> CommandResult {
-        let step = |slot, execution: &mut Execution| {
-            if Some(slot) != excluded_slot {
-                execution.clear_slot();
-            }
+        let step = |_, execution: &mut Execution| {
+            execution.clear_slot();
             Visit::NextSlot
         };
-        let result = Box::pin(self.visit_slots(SlotRange::ALL, Access::Modify, step)).await;
+        let needs_visit = |slot| Some(slot) != excluded_slot;
+        let result =
+            Box::pin(self.visit_slots(SlotRange::ALL, Access::Modify, needs_visit, step)).await;
         self.execution.invalidates_all_caches = true;
         result
     }

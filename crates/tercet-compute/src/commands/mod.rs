@@ -31,6 +31,7 @@ pub(crate) use self::cluster::TopologyReplies;
 pub(crate) use self::context::{Origin, ServerContext};
 pub(crate) use self::cross_slot::Aggregation;
 pub(crate) use self::fence::Fence;
+pub(crate) use self::keyspace::KeyCounts;
 pub(crate) use self::scripting::RunningScripts;
 pub(crate) use self::side_effects::SideEffects;
 pub(crate) use self::transaction::{QueuedTransaction, Watches, make_abort_error, queue_command};

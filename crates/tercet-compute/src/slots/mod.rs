@@ -9,7 +9,9 @@ mod prefetch;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
+use futures_util::FutureExt;
 use tercet_data::SlotTable;
 use tercet_log::{LogPosition, SLOT_COUNT, Slot, Time};
 
@@ -22,7 +24,7 @@ pub(crate) use self::prefetch::Prefetcher;
 use crate::key_statistics::KeyStatistics;
 use crate::pubsub::Subscriptions;
 use crate::replication::{SlotLog, read_clocks, read_time};
-use crate::statistics::SlotStatistics;
+use crate::statistics::{SlotStatistics, TableTotals};
 use crate::tracking::Tracking;
 
 const NO_EXPIRY: u64 = u64::MAX;
@@ -81,6 +83,7 @@ pub struct Slots {
     cells: Box<[SlotCell]>,
     /// Dense, so that the expiry task finds due slots without taking locks.
     next_expiries_ms: Box<[AtomicU64]>,
+    table_totals: TableTotals,
     garbage_sender: crossbeam_channel::Sender<Box<dyn Send>>,
     pub(crate) empty_slots: EmptySlots,
     pub(crate) key_statistics: KeyStatistics,
@@ -98,6 +101,7 @@ impl Slots {
         Ok(Self {
             cells: allocate_cells(),
             next_expiries_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(NO_EXPIRY)).collect(),
+            table_totals: TableTotals::default(),
             garbage_sender,
             empty_slots: EmptySlots::new(),
             key_statistics: KeyStatistics::default(),
@@ -184,13 +188,21 @@ impl Slots {
             .inspect(|owned| inspect(&owned.table));
     }
 
-    /// [`Self::with_table`] for threads that run no asynchronous tasks.
+    /// [`Self::with_table`] for threads that run no asynchronous tasks. It gives up after a few
+    /// milliseconds, so that a script does not stop the eviction of other slots.
     pub fn blocking_with_table<R>(
         &self,
         slot: Slot,
-        action: impl FnOnce(&mut SlotTable) -> R,
+        mut action: impl FnMut(&mut SlotTable) -> R,
     ) -> Option<R> {
-        futures_executor::block_on(self.with_table(slot, action))
+        const MAX_ATTEMPT_COUNT: usize = 20;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            if let Some(result) = self.with_table(slot, &mut action).now_or_never() {
+                return result;
+            }
+            std::thread::sleep(Duration::from_micros(100));
+        }
+        None
     }
 
     /// Drops `value` on the deallocation thread (I12).
@@ -240,22 +252,17 @@ impl Slots {
 
     /// The keys, the keys with a deadline and the bytes in the tables of all slots.
     pub(crate) fn sum_table_sizes(&self) -> [u64; 3] {
-        self.cells.iter().fold(
-            [0; 3],
-            |[keys, expiring_keys, bytes], SlotCell { statistics, .. }| {
-                [
-                    keys + statistics.key_count.get(),
-                    expiring_keys + statistics.expiring_key_count.get(),
-                    bytes + statistics.memory_bytes.get(),
-                ]
-            },
-        )
+        self.table_totals.sum_shards()
     }
 
-    /// The mean over the keys that have a deadline, in the slots that are not locked.
+    /// The mean over the keys that have a deadline, in a sample of the slots, as Redis estimates it.
     pub(crate) fn compute_mean_deadline_ms(&self) -> Option<u128> {
+        const SAMPLED_SLOT_COUNT: usize = 64;
         let (mut sum_ms, mut key_count) = (0, 0);
-        for cell in self.cells.iter().filter(|cell| cell.statistics.expiring_key_count.get() > 0) {
+        let cells = self.cells.iter().zip(&self.next_expiries_ms).filter(|(cell, expiry_ms)| {
+            expiry_ms.load(Relaxed) != NO_EXPIRY && cell.statistics.expiring_key_count.get() > 0
+        });
+        for (cell, _) in cells.take(SAMPLED_SLOT_COUNT) {
             if let Some(state) = cell.state.try_lock()
                 && let Some(OwnedSlot { table, .. }) = &state.owned
             {
@@ -306,7 +313,7 @@ impl Slots {
     fn remove_table(&self, slot: Slot, state: &mut SlotState) -> Option<SlotTable> {
         self.interrupt_service(slot, state);
         self.next_expiries_ms[usize::from(slot)].store(NO_EXPIRY, Relaxed);
-        self.get_statistics(slot).copy_table_sizes(None);
+        self.get_statistics(slot).copy_table_sizes(None, &self.table_totals);
         self.get_cell(slot).has_undo_records.store(false, Relaxed);
         let owned = state.owned.take()?;
         if let Some(observers) = owned.observers {
@@ -325,7 +332,7 @@ impl Slots {
         if published.load(Relaxed) != next_expiry_ms {
             published.store(next_expiry_ms, Relaxed);
         }
-        self.get_statistics(slot).copy_table_sizes(Some(table));
+        self.get_statistics(slot).copy_table_sizes(Some(table), &self.table_totals);
         self.finish_undo_update(slot, table);
     }
 

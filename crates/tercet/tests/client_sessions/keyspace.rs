@@ -116,3 +116,17 @@ fn import_clock_postpones_expiry() {
     client.assert_replies("CONFIG SET import-clock-ms 0", "+OK");
     client.wait_for_reply("INFO stats", "expired_keys:1\\r");
 }
+
+#[test]
+fn repeated_dbsize_follows_writes_and_deadlines() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies("SET {a}1 v\nSET b v\nDBSIZE\nDBSIZE", "+OK | +OK | 2 | 2");
+    client.assert_replies("SET {a}2 v\nDBSIZE\nDEL {a}1\nDBSIZE", "+OK | 3 | 1 | 2");
+    client.assert_replies("MULTI\nSET {a}3 v\nDBSIZE\nEXEC", "+OK | +QUEUED | +QUEUED | [+OK, 3]");
+    // The import clock stops time, so the deadline passes between two chosen commands.
+    client
+        .assert_replies("CONFIG SET import-clock-ms 1000\nPEXPIREAT b 2000\nDBSIZE", "+OK | 1 | 3");
+    client.assert_replies("CONFIG SET import-clock-ms 0\nDBSIZE", "+OK | 2");
+    assert!(client.call_for_text("INFO keyspace").contains("keys=2,expires=0,"));
+}

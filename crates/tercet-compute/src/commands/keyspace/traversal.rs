@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::ControlFlow;
 
+use either::Either;
 use tercet_commands::{CommandError, CommandResult};
 use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
@@ -168,7 +169,8 @@ impl ServerContext<'_> {
         })
     }
 
-    /// Calls `step` on those of `slots` that this node owns. A read skips the empty ones.
+    /// Calls `step` on those of `slots` that this node owns and that `needs_visit` selects. A read
+    /// skips the empty ones.
     ///
     /// Fails if the node gains or loses one of `slots` meanwhile. So commands that run on several
     /// nodes at once, and succeed, have covered each slot exactly once.
@@ -176,18 +178,17 @@ impl ServerContext<'_> {
         &mut self,
         slots: SlotRange,
         access: Access,
+        mut needs_visit: impl FnMut(Slot) -> bool,
         mut step: impl FnMut(Slot, &mut Execution) -> Visit,
     ) -> CommandResult {
         let (node, mut traversal) = (self.node, self.begin_traversal());
         let owned = OwnedSlots::collect(node, slots);
-        let ranges = owned.ranges.iter().copied();
-        let mut result = if access == Access::Read {
-            let slots = ranges.flat_map(|range| node.slots.empty_slots.iter_others(range));
-            self.visit_each(prefetch_slots(node, slots), access, &mut step, &mut traversal).await
-        } else {
-            self.visit_each(ranges.flat_map(SlotRange::iter), access, &mut step, &mut traversal)
-                .await
-        };
+        let selected_slots = owned.ranges.iter().flat_map(|&range| match access {
+            Access::Read => Either::Left(node.slots.empty_slots.iter_others(range)),
+            _ => Either::Right(range.iter()),
+        });
+        let selected_slots = prefetch_slots(node, selected_slots.filter(|&slot| needs_visit(slot)));
+        let mut result = self.visit_each(selected_slots, access, &mut step, &mut traversal).await;
         if result.is_ok() && OwnedSlots::collect(node, slots) != owned {
             result = Err(make_move_error());
         }

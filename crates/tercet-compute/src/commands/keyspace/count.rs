@@ -1,0 +1,94 @@
+//! DBSIZE and CLUSTER COUNTKEYSINSLOT.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use tercet_commands::CommandResult;
+use tercet_log::{Lsn, SLOT_COUNT, Slot, SlotRange};
+
+use super::traversal::Visit;
+use crate::commands::{Origin, ServerContext};
+use crate::execution::Execution;
+use crate::expiry::EXPIRY_BATCH_SIZE;
+use crate::replication::{ClockReading, SlotLog};
+use crate::residency::Retention;
+use crate::slots::Access;
+
+/// The number of keys that a slot has from `lsn` until its next record or deadline.
+#[derive(Clone)]
+struct SlotCount {
+    log: Arc<SlotLog>,
+    lsn: Lsn,
+    next_expiry_ms: u64,
+    key_count: usize,
+}
+
+impl SlotCount {
+    /// Needs no lock. A read under the lock would see the same committed state and lease (I1, I6).
+    fn is_valid(&self, arrival: ClockReading) -> bool {
+        self.log.last_lsn() == self.lsn
+            && self.log.commit_lsn() == self.lsn
+            && self.log.resolve_wall_clock_ms(arrival) < self.next_expiry_ms
+            && self.log.poll_lease(arrival, Waker::noop()) == Poll::Ready(Ok(()))
+    }
+}
+
+/// By slot, the results of earlier commands. Empty while a command uses them.
+#[derive(Default)]
+pub(crate) struct KeyCounts(parking_lot::Mutex<Vec<Option<SlotCount>>>);
+
+fn count_slot(execution: &mut Execution) -> Result<SlotCount, Visit> {
+    let result =
+        execution.with_transaction(|transaction| transaction.count_keys(EXPIRY_BATCH_SIZE));
+    let locked = execution.get_locked_slot();
+    match result {
+        Ok(Some(key_count)) => Ok(SlotCount {
+            log: locked.log.clone(),
+            lsn: locked.log.last_lsn(),
+            next_expiry_ms: locked.table.next_expiry_ms().unwrap_or(u64::MAX),
+            key_count,
+        }),
+        Ok(None) => Err(Visit::RepeatSlot),
+        Err(missing) if locked.table.unloaded_ranges().is_empty() => {
+            Err(Visit::ReadNames(missing, Retention::Names))
+        }
+        Err(missing) => Err(Visit::ReadNames(missing, Retention::Fingerprints)),
+    }
+}
+
+impl ServerContext<'_> {
+    pub(super) async fn write_key_count(&mut self, slots: SlotRange) -> CommandResult {
+        let (node, arrival) = (self.node, self.session.arrival);
+        // A transaction or script may have changes that are in no log yet.
+        let uses_cache = self.origin == Origin::Client && slots == SlotRange::ALL;
+        let mut counts = Vec::new();
+        if uses_cache {
+            counts = std::mem::take(&mut *node.key_counts.0.lock());
+            counts.resize(SLOT_COUNT, None);
+        }
+        let counts = RefCell::new(counts);
+        let (mut cached_key_count, mut visited_key_count) = (0, 0);
+        let needs_visit = |slot: Slot| {
+            let counts = counts.borrow();
+            let count = counts.get(usize::from(slot)).and_then(Option::as_ref);
+            let count = count.filter(|count| count.is_valid(arrival));
+            count.inspect(|count| cached_key_count += count.key_count).is_none()
+        };
+        let step = |slot, execution: &mut Execution| match count_slot(execution) {
+            Ok(count) => {
+                visited_key_count += count.key_count;
+                if let Some(cached) = counts.borrow_mut().get_mut(usize::from(slot)) {
+                    *cached = Some(count);
+                }
+                Visit::NextSlot
+            }
+            Err(visit) => visit,
+        };
+        let result = Box::pin(self.visit_slots(slots, Access::Read, needs_visit, step)).await;
+        if uses_cache {
+            *node.key_counts.0.lock() = counts.into_inner();
+        }
+        result.map(|()| self.reply.write_count(cached_key_count + visited_key_count))
+    }
+}
