@@ -115,6 +115,7 @@ impl<F: FileSystem> Merger<'_, F> {
             && cursors[sources[0]].head().is_some_and(|head| head.opcode != Opcode::Delete);
         let is_reduced = sources.len() == 1
             && (starts_with_value || cursors[sources[0]].is_complete || !self.is_complete);
+        let mut sink = EffectSink { output: &mut *output, result: Ok(ControlFlow::Continue(())) };
         while let Some(index) = find_next_effect(cursors, sources, key_hash, key) {
             let cursor = &mut cursors[index];
             let head = cursor.head().expect("the cursor has an effect of the key");
@@ -126,22 +127,49 @@ impl<F: FileSystem> Merger<'_, F> {
                 continue;
             }
             if is_reduced {
-                output.add_effect(cursor.effect());
+                sink.add_effect(cursor.effect());
             } else {
                 reducer
-                    .push(cursor.effect(), index as u64, &mut |effect| output.add_effect(effect))
+                    .push(cursor.effect(), index as u64, &mut |effect| sink.add_effect(effect))
                     .map_err(convert_error)?;
             }
-            cursor.advance()?;
-            if output.drain()?.is_break() {
-                return Ok(ControlFlow::Break(()));
+            if sink.is_stopped() {
+                return sink.result;
             }
+            cursor.advance()?;
         }
         if !is_reduced {
-            reducer.finish(&mut |effect| output.add_effect(effect)).map_err(convert_error)?;
+            reducer.finish(&mut |effect| sink.add_effect(effect)).map_err(convert_error)?;
+        }
+        if sink.is_stopped() {
+            return sink.result;
         }
         output.finish_key(key);
         output.drain()
+    }
+}
+
+/// Drains `output` after each effect, because the reducer emits a whole value in one call.
+struct EffectSink<'a, O> {
+    output: &'a mut O,
+    result: Result<ControlFlow<()>>,
+}
+
+impl<O: MergeOutput> EffectSink<'_, O> {
+    #[inline]
+    fn add_effect(&mut self, effect: Effect<'_>) {
+        if !self.is_stopped() {
+            self.output.add_effect(effect);
+            match self.output.drain() {
+                Ok(ControlFlow::Continue(())) => {}
+                result => self.result = result,
+            }
+        }
+    }
+
+    #[inline]
+    fn is_stopped(&self) -> bool {
+        !matches!(self.result, Ok(ControlFlow::Continue(())))
     }
 }
 

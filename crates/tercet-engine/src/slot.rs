@@ -12,6 +12,8 @@ use crate::wal::Reset;
 use crate::write_queue::{GROUP_SIZE, QueuedWrite, WriteQueue, is_deferrable};
 
 const RECORD_LSN_OFFSET: usize = 8;
+/// A smaller record is copied, because it would keep a much larger message in memory.
+const MIN_SHARED_BYTES: usize = 1 << 20;
 
 /// The part of a slot that the state file stores.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -110,7 +112,12 @@ impl<F: FileSystem> SlotData<F> {
     #[inline]
     pub fn apply_write(&mut self, write: QueuedWrite, next_sequence: u64, capacity_hint: usize) {
         match self.state.apply_write(write, next_sequence) {
-            Some(RecordChange::Append(record)) => self.memtable.append(record, capacity_hint),
+            Some(RecordChange::Append(bytes)) => match write {
+                QueuedWrite::Other(LogWrite::Append(record)) if bytes.len() >= MIN_SHARED_BYTES => {
+                    self.memtable.append_shared(record.as_bytes().clone());
+                }
+                _ => self.memtable.append(bytes, capacity_hint),
+            },
             Some(RecordChange::Truncate(last_lsn)) => self.memtable.truncate(last_lsn),
             None => {}
         }

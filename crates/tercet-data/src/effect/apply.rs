@@ -134,6 +134,13 @@ fn apply_list_delta(entry: &mut Entry, opcode: Opcode, mut body: &[u8]) -> Optio
             let index = varint::read_usize(&mut body).filter(|&index| index <= length)?;
             list::insert(entry, index, body);
         }
+        Opcode::RemoveIndexes => {
+            let mut end = length;
+            while !body.is_empty() {
+                end = varint::read_usize(&mut body).filter(|&index| index < end)?;
+                list::remove_range(entry, end..end + 1);
+            }
+        }
         Opcode::RemoveElements => {
             let max_count = varint::read_usize(&mut body)?;
             let from = *[End::Front, End::Back].get(varint::read_usize(&mut body)?)?;

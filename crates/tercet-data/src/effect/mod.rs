@@ -11,10 +11,12 @@
 //! and passes them to a [`Reducer`]; it never interprets an opcode or a body.
 
 pub(crate) mod apply;
+mod element_counts;
 mod list_deltas;
 mod reducer;
 mod snapshot;
 
+pub use element_counts::ElementCounts;
 pub use reducer::Reducer;
 pub(crate) use snapshot::PushBatch;
 
@@ -102,6 +104,8 @@ define_opcodes! {
     RemoveElements = 0x88,
     /// A delta in the stream's own encoding.
     UpdateStream = 0x89,
+    /// The indexes of the list elements to remove, in descending order.
+    RemoveIndexes = 0x8a,
     /// Empty body.
     Clear = 0xc0,
 }

@@ -195,7 +195,9 @@ impl Reducer {
         let mut encoder = EffectEncoder::new(&mut self.scratch, self.key_hash, &self.key);
         if let Some(value) = &mut self.value {
             value.set_deadline(deadline_update.unwrap_or(value.deadline_ms()));
-            encoder.put_entry(value);
+            encoder.put_entry_in_parts(value, |effects| {
+                emit_all(effects, emit).expect("the encoder writes valid effects");
+            });
         } else if !self.replacement.is_empty() {
             let mut effect = Effect::decode(&self.replacement)?;
             if let Some(deadline_ms) = deadline_update {

@@ -46,6 +46,15 @@ impl EffectEncoder<'_> {
     /// Appends effects that replace the key with `entry`: one for a string or a packed
     /// collection, otherwise an empty collection followed by its contents.
     pub(crate) fn put_entry(&mut self, entry: &Entry) {
+        self.put_entry_in_parts(entry, |_| {});
+    }
+
+    /// Like `put_entry`. `drain` may empty the buffer between the effects of a list or stream.
+    pub(super) fn put_entry_in_parts(
+        &mut self,
+        entry: &Entry,
+        mut drain: impl FnMut(&mut Vec<u8>),
+    ) {
         let opcode = match entry.value_type() {
             ValueType::String => Opcode::PutString,
             ValueType::Hash => Opcode::PutHash,
@@ -62,13 +71,21 @@ impl EffectEncoder<'_> {
         self.put_empty_value(opcode, entry.deadline_ms());
         match view {
             ValueView::String(_) => {}
-            ValueView::Stream(stream) => {
-                stream.encode_as_deltas(|delta| self.append(Opcode::UpdateStream, None, &[], delta))
-            }
+            ValueView::Stream(stream) => stream.encode_as_deltas(|delta| {
+                self.append(Opcode::UpdateStream, None, &[], delta);
+                drain(self.output);
+            }),
             ValueView::Hash(hash) => hash
                 .iter()
                 .for_each(|(field, value)| self.set_field(field, value, hash.get_deadline(field))),
-            ValueView::List(list) => self.push_elements(End::Back, list.iter()),
+            ValueView::List(list) => {
+                let mut batch = PushBatch::new();
+                for element in list.iter() {
+                    batch.push(self, End::Back, element);
+                    drain(self.output);
+                }
+                batch.flush(self);
+            }
             ValueView::Set(set) => set.iter().for_each(|member| self.add_member(member)),
             ValueView::SortedSet(set) => {
                 set.iter().for_each(|(member, score)| self.set_score(member, score))

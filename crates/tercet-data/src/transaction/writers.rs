@@ -339,17 +339,25 @@ impl ListWriter<'_> {
     /// Removes the `max_count` occurrences of `element` that are nearest to `from`, and returns
     /// how many there were.
     pub fn remove_matching(&mut self, element: &[u8], max_count: usize, from: End) -> usize {
-        // `begin_change` must not save a pre-image for a call that logs nothing.
-        if max_count == 0
-            || !self.writer.entry().is_large() && self.view().iter().all(|other| other != element)
-        {
-            return 0;
-        }
-        let count = list::remove_matches(self.writer.begin_change(), element, max_count, from);
-        if count > 0 {
+        // Replaying a search takes time in proportion to the list, so only a removal of many
+        // elements is logged as one.
+        const MAX_LOGGED_INDEX_COUNT: usize = 128;
+        let limit = max_count.min(MAX_LOGGED_INDEX_COUNT + 1);
+        let mut indexes = list::find_matches(self.writer.entry(), element, limit, from);
+        if indexes.len() > MAX_LOGGED_INDEX_COUNT {
+            let count = list::remove_matches(self.writer.begin_change(), element, max_count, from);
             self.log_irreversible(Opcode::RemoveElements, &[count as u64, from as u64], element);
+            return count;
         }
-        count
+        // `begin_change` must not save a pre-image for a call that logs nothing.
+        if !indexes.is_empty() {
+            indexes.sort_unstable_by_key(|&index| std::cmp::Reverse(index));
+            for index in indexes.iter().map(|&index| index as usize) {
+                list::remove_range(self.writer.begin_change(), index..index + 1);
+            }
+            self.log_irreversible(Opcode::RemoveIndexes, &indexes, &[]);
+        }
+        indexes.len()
     }
 
     /// Logs a change in the middle of the list, for which a large list has no undo record.

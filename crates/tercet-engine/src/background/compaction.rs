@@ -1,9 +1,10 @@
-//! Executes merges and checkpoints.
+//! Executes merges, folds and checkpoints.
 
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 
 use tercet_data::effect::Effect;
+use tercet_log::HashRange;
 
 use super::planner::{SpacePolicy, Task, sum_disk_bytes};
 use crate::engine::Engine;
@@ -50,6 +51,7 @@ impl<F: FileSystem> Engine<F> {
         for task in &step.tasks {
             step_guard.start_task(sum_disk_bytes(&task.inputs));
             pool.max_readahead_bytes = shared.get_transfer_bytes();
+            let run_task = if task.folded_hashes.is_empty() { merge_sections } else { fold_keys };
             if let Err(error) = run_task(task, &mut pool, &mut output) {
                 let SectionHeader { slot, generation, .. } = *task.inputs[0];
                 if !shared.record_slot_error(slot, generation, &error) {
@@ -91,7 +93,7 @@ impl<F: FileSystem> Engine<F> {
     }
 }
 
-fn run_task<F: FileSystem>(
+fn merge_sections<F: FileSystem>(
     task: &Task<F>,
     pool: &mut CursorPool,
     output: &mut RunOutput<'_, F>,
@@ -110,12 +112,65 @@ fn run_task<F: FileSystem>(
         header.log_bytes = 0;
     }
     output.writer.start_section(is_complete);
-    let open_cursor = |input: &Section<F>| pool.open(input.clone(), Selection::ALL);
-    let mut cursors = task.inputs.iter().map(open_cursor).collect::<Result<Vec<_>>>()?;
-    let flow = merge_cursors(header.slot, &mut cursors, Selection::ALL, is_complete, output)?;
+    if !is_complete {
+        output.writer.track_keys(iterate_large_hashes(&task.inputs));
+    }
+    merge_range(&task.inputs, HashRange::ALL, is_complete, pool, output)?;
+    output.writer.finish_section(header);
+    Ok(())
+}
+
+/// Copies the newest input, but takes the keys of `folded_hashes` from all inputs.
+fn fold_keys<F: FileSystem>(
+    task: &Task<F>,
+    pool: &mut CursorPool,
+    output: &mut RunOutput<'_, F>,
+) -> Result<()> {
+    let (older, newest) = task.inputs.split_at(task.inputs.len() - 1);
+    let mut header = *newest[0];
+    output.writer.start_section(false);
+    output
+        .writer
+        .track_keys(iterate_large_hashes(newest).chain(task.folded_hashes.iter().copied()));
+    let mut next_hash = Some(0);
+    for &hash in &task.folded_hashes {
+        if let Some((first, last)) =
+            next_hash.zip(hash.checked_sub(1)).filter(|(first, last)| first <= last)
+        {
+            merge_range(newest, HashRange { first, last }, false, pool, output)?;
+        }
+        // Deletes are kept, because the older sections remain.
+        merge_range(&task.inputs, HashRange { first: hash, last: hash }, false, pool, output)?;
+        next_hash = hash.checked_add(1);
+        for contents in older.iter().map(Section::contents) {
+            let key_bytes = contents.find_large_keys(hash).map(|key| key.byte_count).sum();
+            header.superseded_large_key_bytes += contents.estimate_compressed_bytes(key_bytes);
+        }
+    }
+    if let Some(first) = next_hash {
+        merge_range(newest, HashRange { first, last: u64::MAX }, false, pool, output)?;
+    }
+    output.writer.finish_section(header);
+    Ok(())
+}
+
+fn iterate_large_hashes<F: FileSystem>(sections: &[Section<F>]) -> impl Iterator<Item = u64> {
+    sections.iter().flat_map(|section| &section.contents().large_keys).map(|key| key.hash)
+}
+
+fn merge_range<F: FileSystem>(
+    sections: &[Section<F>],
+    range: HashRange,
+    is_complete: bool,
+    pool: &mut CursorPool,
+    output: &mut RunOutput<'_, F>,
+) -> Result<()> {
+    let selection = Selection::Range(range);
+    let open_cursor = |section: &Section<F>| pool.open(section.clone(), selection);
+    let mut cursors = sections.iter().map(open_cursor).collect::<Result<Vec<_>>>()?;
+    let flow = merge_cursors(sections[0].slot, &mut cursors, selection, is_complete, output)?;
     assert!(flow.is_continue(), "compaction is never cancelled");
     cursors.into_iter().for_each(|cursor| pool.release(cursor));
-    output.writer.finish_section(header);
     Ok(())
 }
 

@@ -103,6 +103,12 @@ fn write_section<F: FileSystem>(
         superseded_large_key_bytes: 0,
     };
     writer.start_section(header.base_lsn == 0);
+    // One small effect can remove most of a large collection.
+    let large_keys =
+        input.sections_with_large_keys.iter().flat_map(|section| &section.contents().large_keys);
+    writer.track_keys(
+        large_keys.filter(|key| key.element_counts.added_count > 0).map(|key| key.hash),
+    );
     let mut write_result = Ok(());
     let reduce_result = sorted.reduce(&mut |effect| {
         if effect.class() == EffectClass::Replacement {

@@ -9,6 +9,7 @@ mod backlog;
 mod compaction;
 mod flush;
 mod flush_input;
+mod folding;
 mod planner;
 mod scrub;
 

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 
 use tercet_log::Slot;
 
+use super::folding::FoldPlanner;
 use crate::config::EngineConfig;
 use crate::fs::FileSystem;
 use crate::run::{CHECKPOINT_LEVEL, Run, Section};
@@ -36,9 +37,15 @@ pub enum SpacePolicy {
 pub struct Task<F: FileSystem> {
     pub inputs: Vec<Section<F>>,
     pub output_level: u8,
+    /// If there are any, only the newest input is rewritten, with the whole values of these keys.
+    pub folded_hashes: Vec<u64>,
 }
 
 impl<F: FileSystem> Task<F> {
+    fn new(inputs: &[Section<F>], output_level: u8) -> Self {
+        Self { inputs: inputs.to_vec(), output_level, folded_hashes: Vec::new() }
+    }
+
     fn is_checkpoint(&self) -> bool {
         self.output_level == CHECKPOINT_LEVEL && !get_tail(&self.inputs).is_empty()
     }
@@ -116,6 +123,8 @@ pub struct Planner {
     /// The next slot of each level's merge sweep, while one is in progress.
     merge_cursors: BTreeMap<u8, Slot>,
     checkpoint_cursor: Slot,
+    folds: FoldPlanner,
+    was_last_step_fold: bool,
     consecutive_merge_count: u64,
     /// The share of its estimated garbage that the last checkpoint step freed. The estimate takes
     /// every new key for an overwrite, so this is near 0 during a bulk load.
@@ -139,6 +148,22 @@ impl Planner {
             (usage.dead_bytes + garbage_bytes).saturating_sub(config.memtable_bytes);
         let backlog_percent =
             backlog_bytes * 100 / compute_budget(self.live_bytes, config, SpacePolicy::Busy);
+        // Folds alternate with other work, and a full disk has no room for second copies.
+        let can_fold = policy != SpacePolicy::ReclaimAll;
+        let plan_folds = |planner: &mut Self| {
+            let tasks = if can_fold { planner.plan_folds(slots, config) } else { Vec::new() };
+            planner.was_last_step_fold = !tasks.is_empty();
+            planner.was_last_step_fold.then_some(Step {
+                tasks,
+                is_checkpoint: false,
+                backlog_percent,
+            })
+        };
+        if !std::mem::take(&mut self.was_last_step_fold)
+            && let Some(step) = plan_folds(self)
+        {
+            return Some(step);
+        }
         let needs_checkpoint = self.start_merges(slots, config, &usage) || usage.is_over_budget;
         let mut tasks = None;
         // If unmerged garbage exceeds the live data, a checkpoint costs little more than a merge.
@@ -148,7 +173,8 @@ impl Planner {
         }
         let tasks = tasks
             .or_else(|| self.plan_merge(slots, config))
-            .or_else(|| self.plan_checkpoint(slots, config, &usage, needs_checkpoint))?;
+            .or_else(|| self.plan_checkpoint(slots, config, &usage, needs_checkpoint));
+        let Some(tasks) = tasks else { return plan_folds(self) };
         let is_checkpoint = tasks.iter().any(Task::is_checkpoint);
         self.consecutive_merge_count =
             if is_checkpoint { 0 } else { self.consecutive_merge_count + 1 };
@@ -191,6 +217,34 @@ impl Planner {
         needs_checkpoint
     }
 
+    fn plan_folds<F: FileSystem>(
+        &mut self,
+        slots: &Slots<F>,
+        config: &EngineConfig,
+    ) -> Vec<Task<F>> {
+        self.folds.prune_keys(slots);
+        let (mut tasks, mut input_bytes) = (Vec::new(), 0);
+        for sections in slots {
+            let (folded_hashes, key_bytes) = self.folds.select_keys(sections, config);
+            if folded_hashes.is_empty() {
+                continue;
+            }
+            let slot_bytes: u64 =
+                sections.iter().map(|section| section.contents().uncompressed_bytes).sum();
+            // A checkpoint also frees the history, and here costs little more.
+            tasks.push(if 2 * key_bytes > slot_bytes && can_checkpoint(sections, config) {
+                Task::new(sections, CHECKPOINT_LEVEL)
+            } else {
+                Task { folded_hashes, ..Task::new(sections, sections[sections.len() - 1].level) }
+            });
+            input_bytes += key_bytes;
+            if input_bytes >= config.compaction_step_bytes {
+                break;
+            }
+        }
+        tasks
+    }
+
     fn plan_merge<F: FileSystem>(
         &mut self,
         slots: &Slots<F>,
@@ -200,7 +254,7 @@ impl Planner {
             let output_level = level.saturating_add(1).min(CHECKPOINT_LEVEL - 1);
             let (tasks, next_cursor) = collect_tasks(slots, cursor, config, |sections| {
                 let groups = group_by_level(sections).filter(|group| group[0].level == level);
-                groups.map(|group| Task { inputs: group.to_vec(), output_level }).collect()
+                groups.map(|group| Task::new(group, output_level)).collect()
             });
             self.merge_cursors.extend(next_cursor.map(|cursor| (level, cursor)));
             if !tasks.is_empty() {
@@ -226,12 +280,10 @@ impl Planner {
         };
         let plan_slot = |sections: &[Section<F>]| {
             if needs_checkpoint && can_checkpoint(sections, config) {
-                return vec![Task { inputs: sections.to_vec(), output_level: CHECKPOINT_LEVEL }];
+                return vec![Task::new(sections, CHECKPOINT_LEVEL)];
             }
-            let copy = |section: &Section<F>| Task {
-                inputs: vec![section.clone()],
-                output_level: section.level,
-            };
+            let copy =
+                |section: &Section<F>| Task::new(std::slice::from_ref(section), section.level);
             sections.iter().filter(needs_copy).map(copy).collect()
         };
         for cursor in [self.checkpoint_cursor, 0] {

@@ -1,6 +1,7 @@
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
+use bytes::Bytes;
 use tercet_data::effect::{Effect, EffectClass, EffectError, decode_effects};
 use tercet_log::{Lsn, Record};
 
@@ -12,7 +13,7 @@ pub struct Chunk {
     /// The LSN before the first record.
     pub base_lsn: Lsn,
     pub last_lsn: Lsn,
-    records: Vec<u8>,
+    records: Bytes,
     index: OnceLock<Result<ChunkIndex, EffectError>>,
 }
 
@@ -57,8 +58,8 @@ pub fn split_records(mut records: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 impl Chunk {
-    pub fn new(base_lsn: Lsn, last_lsn: Lsn, records: Vec<u8>) -> Self {
-        Self { base_lsn, last_lsn, records, index: OnceLock::new() }
+    pub fn new(base_lsn: Lsn, last_lsn: Lsn, records: impl Into<Bytes>) -> Self {
+        Self { base_lsn, last_lsn, records: records.into(), index: OnceLock::new() }
     }
 
     /// The chunk's records after `base_lsn`, up to `last_lsn`.

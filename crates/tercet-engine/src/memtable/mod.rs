@@ -9,6 +9,7 @@ mod sort;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use chunk::Chunk;
 pub use chunk::split_records;
 pub use sort::SortedEffects;
@@ -66,6 +67,13 @@ impl Memtable {
             self.open.reserve(capacity_hint.min(MIN_CHUNK_BYTES).max(record.len()));
         }
         self.open.extend_from_slice(record);
+        self.last_lsn += 1;
+    }
+
+    /// Like `append`, but without a copy.
+    pub fn append_shared(&mut self, record: Bytes) {
+        self.seal();
+        self.sealed.push(Arc::new(Chunk::new(self.last_lsn, self.last_lsn + 1, record)));
         self.last_lsn += 1;
     }
 

@@ -10,6 +10,24 @@ use crate::selection::{IndexKey, Selection};
 
 const MAX_PREFETCHED_BYTES: usize = 512;
 const PREFETCH_COUNT: usize = 32;
+const CHECK_INTERVAL: u32 = 2048;
+
+/// Calls `should_continue` once per `CHECK_INTERVAL` steps, until it returns false.
+struct CheckInterval<'a> {
+    remaining_count: u32,
+    should_continue: &'a mut dyn FnMut() -> bool,
+}
+
+impl CheckInterval<'_> {
+    #[inline]
+    fn count_step(&mut self) -> bool {
+        if self.remaining_count == 1 && (self.should_continue)() {
+            self.remaining_count = CHECK_INTERVAL;
+        }
+        self.remaining_count = self.remaining_count.saturating_sub(1);
+        self.remaining_count > 0
+    }
+}
 
 struct SortEntry<'a> {
     index_key: IndexKey,
@@ -52,11 +70,25 @@ impl MemtableSnapshot {
         last_lsn: Lsn,
         selection: Selection<'_>,
     ) -> Result<SortedEffects<'a>, EffectError> {
+        self.sort_effects_while(last_lsn, selection, &mut || true)
+    }
+
+    /// Like `sort_effects`. Once `should_continue` returns false, the result is void.
+    pub fn sort_effects_while<'a>(
+        &'a self,
+        last_lsn: Lsn,
+        selection: Selection<'_>,
+        should_continue: &mut dyn FnMut() -> bool,
+    ) -> Result<SortedEffects<'a>, EffectError> {
         let is_single_key = matches!(selection, Selection::Key { .. });
         let mut entries = Vec::new();
         // The newest effect that supersedes the whole selection.
         let mut min_sequence = None;
         for (chunk_index, chunk) in self.chunks.iter().enumerate().rev() {
+            if !should_continue() {
+                entries.clear();
+                break;
+            }
             if selection == Selection::ALL {
                 entries.reserve((chunk.last_lsn - chunk.base_lsn) as usize);
             }
@@ -123,11 +155,21 @@ impl<'a> SortedEffects<'a> {
     }
 
     /// Emits the reduced effects. Deletes are dropped if `is_complete` is set.
-    pub fn reduce(mut self, emit: &mut impl FnMut(Effect<'_>)) -> Result<(), EffectError> {
+    pub fn reduce(self, emit: &mut impl FnMut(Effect<'_>)) -> Result<(), EffectError> {
+        self.reduce_while(emit, &mut || true)
+    }
+
+    /// Like `reduce`. Once `should_continue` returns false, the output is void.
+    pub fn reduce_while(
+        mut self,
+        emit: &mut impl FnMut(Effect<'_>),
+        should_continue: &mut dyn FnMut() -> bool,
+    ) -> Result<(), EffectError> {
+        let mut check_interval = CheckInterval { remaining_count: CHECK_INTERVAL, should_continue };
         let mut reducer = Reducer::new(self.is_complete);
         let mut rest = &mut self.entries[..];
         let mut prefetched_count = 0;
-        while let Some(first) = rest.first() {
+        while let Some(first) = rest.first().filter(|_| check_interval.count_step()) {
             if prefetched_count == 0 {
                 prefetched_count = rest.len().min(PREFETCH_COUNT);
                 prefetch_entries(&rest[..prefetched_count]);
@@ -141,7 +183,7 @@ impl<'a> SortedEffects<'a> {
                 group.sort_unstable_by_key(|entry| (entry.decode().sort_key(), entry.sequence));
                 0
             });
-            reduce_group(group, min_sequence, &mut reducer, emit)?;
+            reduce_group(group, min_sequence, &mut reducer, emit, &mut check_interval)?;
         }
         Ok(())
     }
@@ -154,6 +196,7 @@ fn reduce_group(
     min_sequence: u64,
     reducer: &mut Reducer,
     emit: &mut impl FnMut(Effect<'_>),
+    check_interval: &mut CheckInterval<'_>,
 ) -> Result<(), EffectError> {
     let is_live = |entry: &&SortEntry| entry.sequence >= min_sequence;
     let mut live_entries = group.iter().filter(is_live);
@@ -166,6 +209,9 @@ fn reduce_group(
         }
     }
     for entry in iterate_entries(group).filter(is_live) {
+        if !check_interval.count_step() {
+            return Ok(());
+        }
         reducer.push(entry.decode(), entry.sequence, emit)?;
     }
     reducer.finish(emit)

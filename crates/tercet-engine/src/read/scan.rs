@@ -121,14 +121,26 @@ impl<F: FileSystem> Scanner<F> {
         selection: Selection<'_>,
     ) -> Result<Vec<Cursor<F>>> {
         let convert_error = |error| EngineError::invalid_effects(snapshot.slot, error);
-        let mut sorted =
-            snapshot.memtable.sort_effects(snapshot.lsn, selection).map_err(convert_error)?;
+        let mut progress = Ok(());
+        let mut should_continue = || {
+            if progress.is_ok() {
+                progress = self.pool.pacer.pace_work(0);
+            }
+            progress.is_ok()
+        };
+        let mut sorted = (snapshot.memtable)
+            .sort_effects_while(snapshot.lsn, selection, &mut should_continue)
+            .map_err(convert_error)?;
         sorted.is_complete |= snapshot.sections.is_empty();
         let is_complete = sorted.is_complete;
         let mut effects = Vec::new();
         sorted
-            .reduce(&mut |effect| effects.extend_from_slice(effect.encoded))
+            .reduce_while(
+                &mut |effect| effects.extend_from_slice(effect.encoded),
+                &mut should_continue,
+            )
             .map_err(convert_error)?;
+        progress?;
 
         let mut cursors = vec![Cursor::from_effects(effects, is_complete)?];
         for section in snapshot.sections.iter().rev().filter(|_| !is_complete) {

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tercet_data::effect::ElementCounts;
 use tercet_log::HashRange;
 
 use crate::format::read_u32;
@@ -60,7 +61,7 @@ impl Fences<'_> {
     }
 }
 
-/// What the directory holds of a key that spans many blocks.
+/// What the directory holds of a key that spans many blocks, in this section or in an older one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LargeKey {
     pub hash: u64,
@@ -69,6 +70,7 @@ pub struct LargeKey {
     /// `None` if it is long, or the run has format 1.
     pub name: Option<Box<[u8]>>,
     pub has_replacement: bool,
+    pub element_counts: ElementCounts,
     /// A copy of the replacement and the deltas, if they are short.
     pub key_effects: Option<Box<[u8]>>,
     pub first_block: u32,

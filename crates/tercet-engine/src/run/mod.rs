@@ -88,12 +88,16 @@ impl SectionContents {
         self.data_length + (self.fences.len() + self.filter.len()) as u64 + DIRECTORY_ENTRY_BYTES
     }
 
+    #[inline]
+    pub fn find_large_keys(&self, key_hash: u64) -> impl Iterator<Item = &LargeKey> {
+        let start = self.large_keys.partition_point(|large_key| large_key.hash < key_hash);
+        self.large_keys[start..].iter().take_while(move |large_key| large_key.hash == key_hash)
+    }
+
     /// The entry of `key`, or one with its hash and an unknown name.
     #[inline]
     pub fn find_large_key(&self, key_hash: u64, key: &[u8]) -> Option<&LargeKey> {
-        let start = self.large_keys.partition_point(|large_key| large_key.hash < key_hash);
-        (self.large_keys[start..].iter())
-            .take_while(|large_key| large_key.hash == key_hash)
+        self.find_large_keys(key_hash)
             .find(|large_key| large_key.name.as_deref().is_none_or(|name| name == key))
     }
 

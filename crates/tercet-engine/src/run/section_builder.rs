@@ -1,6 +1,6 @@
 //! Builds the index and the directory entry of the section that is being written.
 
-use tercet_data::effect::{Effect, EffectClass};
+use tercet_data::effect::{Effect, EffectClass, ElementCounts};
 
 use super::filter::{FilterEntry, KeyContent, encode_filter};
 use super::index::{FENCE_LENGTH, LargeKey, encode_fence, get_member_prefix};
@@ -17,6 +17,7 @@ struct CurrentKey {
     /// 0 before a section's first key.
     byte_count: u64,
     has_replacement: bool,
+    element_counts: ElementCounts,
     key_effect_bytes: usize,
     /// Whole if `key_effect_bytes` is at most `MAX_COPIED_BYTES`.
     key_effects: Vec<u8>,
@@ -28,6 +29,8 @@ struct CurrentKey {
 pub struct SectionBuilder {
     min_large_key_bytes: u64,
     has_filter: bool,
+    /// The keys that get a [`LargeKey`] at any size, in ascending order.
+    tracked_hashes: Vec<u64>,
     contents: SectionContents,
     fences: Vec<u8>,
     filter_entries: Vec<FilterEntry>,
@@ -47,7 +50,13 @@ impl SectionBuilder {
         self.fences.clear();
         self.filter_entries.clear();
         self.large_keys.clear();
+        self.tracked_hashes.clear();
         self.key.byte_count = 0;
+    }
+
+    pub fn track_keys(&mut self, key_hashes: impl Iterator<Item = u64>) {
+        self.tracked_hashes.extend(key_hashes);
+        self.tracked_hashes.sort_unstable();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -66,6 +75,7 @@ impl SectionBuilder {
         let key = &mut self.key;
         self.last_effect_length = effect.encoded.len();
         key.byte_count += effect.encoded.len() as u64;
+        key.element_counts.add_effect(effect);
         if effect.member.is_none() {
             key.key_effect_bytes += effect.encoded.len();
             if key.key_effect_bytes <= MAX_COPIED_BYTES {
@@ -83,6 +93,7 @@ impl SectionBuilder {
         key.hash = effect.key_hash;
         effect.key.clone_into(&mut key.name);
         key.has_replacement = effect.class() == EffectClass::Replacement;
+        key.element_counts = ElementCounts::default();
         key.key_effect_bytes = 0;
         key.key_effects.clear();
         key.first_block = self.fences.len() / FENCE_LENGTH;
@@ -104,13 +115,15 @@ impl SectionBuilder {
         let key = &mut self.key;
         let byte_count = std::mem::take(&mut key.byte_count);
         self.contents.uncompressed_bytes += byte_count;
-        if byte_count < self.min_large_key_bytes {
+        let is_tracked = || byte_count > 0 && self.tracked_hashes.binary_search(&key.hash).is_ok();
+        if byte_count < self.min_large_key_bytes && !is_tracked() {
             return;
         }
         let mut large_key = LargeKey {
             hash: key.hash,
             byte_count,
             has_replacement: key.has_replacement,
+            element_counts: key.element_counts,
             ..LargeKey::default()
         };
         // Without the name, a reader could apply the rest to another key with the same hash.

@@ -97,6 +97,11 @@ impl<F: FileSystem> RunWriter<F> {
         self.section.reset(self.end_offset(), is_complete);
     }
 
+    /// Makes the current section's directory entry describe these keys, however small their effects.
+    pub fn track_keys(&mut self, key_hashes: impl Iterator<Item = u64>) {
+        self.section.track_keys(key_hashes);
+    }
+
     /// Adds the current section's next effect in storage order.
     #[inline]
     pub fn add_effect(&mut self, effect: Effect<'_>) {

@@ -21,7 +21,8 @@ const MEGABYTE: f64 = 1e6;
 const BURST_DURATION: Duration = Duration::from_millis(2);
 /// A waiting transfer is polled at least this often, since rates and competitors change.
 const MAX_WAIT: Duration = Duration::from_millis(10);
-/// A smaller transfer is a lookup, and does not displace lower classes.
+/// A smaller transfer is a lookup, and does not displace lower classes. It uses as much of the spare
+/// rate as one of this size, since a disk also has a limit on operations.
 const MIN_BULK_BYTES: usize = 32 << 10;
 /// Rates that keep up with the appends, as multiples of their rate.
 const COMPACTION_RATE_FACTOR: f64 = 5.0;
@@ -120,7 +121,7 @@ impl DiskScheduler {
             (self.limits.background / divisor).max(self.append_rate * COMPACTION_RATE_FACTOR);
         let (floor, limit) = match flow {
             Flow::Read(ReadClass::Demand) => (f64::INFINITY, f64::INFINITY),
-            Flow::Read(ReadClass::Recovery) => (copy_rate.max(64.0 * MEGABYTE), f64::INFINITY),
+            Flow::Read(ReadClass::Recovery) => (copy_rate.max(32.0 * MEGABYTE), f64::INFINITY),
             Flow::Read(ReadClass::Planned) => (copy_rate, f64::INFINITY),
             // A continuous backup must read the log as fast as it grows.
             Flow::Read(ReadClass::Maintenance) => (copy_rate / 2.0, f64::INFINITY),
@@ -154,6 +155,7 @@ impl DiskScheduler {
             floor_clock.charge_bytes(byte_count, floor, now);
         }
         limit_clock.charge_bytes(byte_count, limit, now);
+        let byte_count = byte_count.max(MIN_BULK_BYTES);
         self.spare_clock.charge_bytes(byte_count, spare_rate, now);
         // Floors can exceed the spare rate, and must leave no lasting debt.
         self.spare_clock.0 = self.spare_clock.0.min(now + 2 * MAX_WAIT);

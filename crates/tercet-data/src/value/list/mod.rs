@@ -11,7 +11,7 @@ pub(crate) use packed::PackedList;
 pub use view::ListView;
 
 use super::LargeValue;
-use crate::entry::Entry;
+use crate::entry::{Entry, Payload};
 use crate::memory::Buffer;
 
 /// One end of a list. `Front` is Redis's left.
@@ -68,6 +68,29 @@ pub(crate) fn set_element(entry: &mut Entry, index: usize, element: &[u8]) {
     }
     remove_range(entry, index..index + 1);
     insert(entry, index, element);
+}
+
+/// The indexes of the `max_count` occurrences of `element` that are nearest to `from`.
+pub(crate) fn find_matches(entry: &Entry, element: &[u8], max_count: usize, from: End) -> Vec<u64> {
+    let (mut unsearched, mut indexes) = (0..get_length(entry), Vec::new());
+    while !unsearched.is_empty() && indexes.len() < max_count {
+        let next_index = if from == End::Front { unsearched.start } else { unsearched.end - 1 };
+        let (chunk, start) = match entry.payload() {
+            Payload::Large(LargeValue::List(list)) => list.find_chunk(next_index),
+            _ => (PackedList::new(entry.bytes()), 0),
+        };
+        let matches = (0..chunk.len()).filter(|&index| chunk.get(index) == element);
+        let matches = matches.map(|index| (start + index) as u64);
+        let remaining_count = max_count - indexes.len();
+        if from == End::Front {
+            indexes.extend(matches.take(remaining_count));
+            unsearched.start += chunk.len();
+        } else {
+            indexes.extend(matches.rev().take(remaining_count));
+            unsearched.end = start;
+        }
+    }
+    indexes
 }
 
 /// Removes the `max_count` occurrences of `element` that are nearest to `from`, and returns

@@ -1,0 +1,51 @@
+//! Lets storage estimate how much of a collection's history is still live, without replaying it.
+
+use super::{Effect, Opcode};
+use crate::stream::StreamDelta;
+use crate::varint;
+
+/// Members, list elements, stream entries and pending entries. An overwritten member counts as
+/// added again, and the contents of a packed value are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct ElementCounts {
+    pub added_count: u64,
+    pub removed_count: u64,
+}
+
+impl ElementCounts {
+    /// A malformed body counts as far as it is valid.
+    #[inline]
+    pub fn add_effect(&mut self, Effect { opcode, mut body, .. }: Effect<'_>) {
+        use Opcode::*;
+
+        let (added_count, removed_count) = match opcode {
+            SetField | AddMember | SetScore | InsertElement => (1, 0),
+            RemoveMember => (0, 1),
+            PushFront | PushBack => {
+                (std::iter::from_fn(|| varint::read_bytes(&mut body)).count(), 0)
+            }
+            PopFront | PopBack | RemoveElements => (0, varint::read_usize(&mut body).unwrap_or(0)),
+            RemoveIndexes => (0, std::iter::from_fn(|| varint::read(&mut body)).count()),
+            UpdateStream => match postcard::from_bytes(body) {
+                Ok(StreamDelta::Append { .. }) => (1, 0),
+                Ok(StreamDelta::AppendChunk { appended_count, .. }) => (appended_count, 0),
+                Ok(StreamDelta::Deliver { ids, .. }) => (ids.len(), 0),
+                Ok(StreamDelta::Delete(_)) => (0, 1),
+                Ok(StreamDelta::Trim(count)) => (0, count),
+                Ok(StreamDelta::Acknowledge { ids, .. }) => (0, ids.len()),
+                _ => return,
+            },
+            _ => return,
+        };
+        self.add_counts(Self {
+            added_count: added_count as u64,
+            removed_count: removed_count as u64,
+        });
+    }
+
+    #[inline]
+    pub fn add_counts(&mut self, other: Self) {
+        self.added_count = self.added_count.saturating_add(other.added_count);
+        self.removed_count = self.removed_count.saturating_add(other.removed_count);
+    }
+}
