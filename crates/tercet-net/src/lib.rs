@@ -10,7 +10,6 @@ pub mod data_directory;
 mod handshake;
 pub mod monitoring;
 mod network;
-pub mod starvation;
 pub mod threads;
 
 pub use config::{NetworkConfig, NodeConfig, parse_address};

@@ -1,10 +1,8 @@
-//! Event loop threads and their priority.
+//! Event loop threads.
 
 use std::{future, io, thread};
 
 use tokio::runtime::{Builder, Handle};
-
-const BACKGROUND_NICENESS: i32 = 15;
 
 /// Starts a thread that runs a single-threaded runtime until the process exits. A task on it may
 /// call `spawn_local`.
@@ -35,9 +33,4 @@ pub fn spawn_configured_runtime(
         }
     })?;
     receiver.recv().expect("the thread sends its result")
-}
-
-/// Lets serving threads preempt the calling thread, and the threads that it starts later.
-pub fn lower_thread_priority() {
-    _ = rustix::process::nice(BACKGROUND_NICENESS);
 }

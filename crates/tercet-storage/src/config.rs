@@ -43,8 +43,7 @@ pub struct StorageConfig {
     #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_positive_size)]
     pub background_io_rate: ByteSize,
 
-    /// Size of the one disk read that scans have in flight; a larger one loads slots faster and
-    /// delays WAL writes longer
+    /// Size of a scan's disk reads; a larger one needs fewer operations and delays WAL writes longer
     #[arg(long, value_name = "SIZE", default_value = "128KiB", value_parser = parse_positive_size)]
     pub scan_read_size: ByteSize,
 

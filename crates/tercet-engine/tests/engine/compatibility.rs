@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use tercet_data::effect::Opcode;
+use tercet_data::hash_member;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_engine::{EngineConfig, EngineError, FORMAT_VERSION};
 use tercet_log::durable::LogWrite;
-use tercet_log::{Epoch, Incarnation};
+use tercet_log::{Epoch, HashRange, Incarnation};
 
 use crate::support::*;
 
@@ -16,7 +17,7 @@ fn get_fixture_path(version: u32) -> PathBuf {
 
 fn open_node(path: impl AsRef<Path>) -> Result<TestNode<LocalFileSystem>, EngineError> {
     let config =
-        EngineConfig { segment_bytes: 16 << 10, block_bytes: 1024, ..EngineConfig::minimal() };
+        EngineConfig { segment_bytes: 16 << 10, block_bytes: 256, ..EngineConfig::minimal() };
     TestNode::open(LocalFileSystem::new(path).unwrap(), config)
 }
 
@@ -69,17 +70,47 @@ fn write_fixture() {
     node.writer.write(&writes).unwrap();
 }
 
-#[test]
-fn opens_format_1() {
-    let directory = copy_fixture(1);
-    let node = open_node(&directory).unwrap();
+fn check_fixture_contents(node: &TestNode<LocalFileSystem>) {
     let state = node.engine.get_log_state(1);
     assert_eq!((state.promised_epoch, state.promised_incarnation), (Epoch(2), Incarnation(9)));
     assert_eq!((state.commit_lsn, state.last_lsn, state.history.last_epoch()), (4, 5, Epoch(2)));
-    assert_eq!(node.read_keyspace(1).unwrap(), build_keyspace(&create_payloads().concat()));
-    let inventory =
-        node.scan(create_request(1, select_key("inventory", tercet_log::HashRange::ALL))).unwrap();
-    assert_eq!(build_keyspace(&inventory.effects).len(), 1);
+    let expected = build_keyspace(&create_payloads().concat());
+    assert_eq!(node.read_keyspace(1).unwrap(), expected);
+    let read_key = |key: &str, member_range| {
+        let request = create_request(1, select_key(key, member_range));
+        let mut keyspace = build_keyspace(&node.scan(request).unwrap().effects);
+        assert_eq!(
+            build_keyspace(&collect_fetch(&node.engine, request).unwrap().effects),
+            keyspace
+        );
+        keyspace.remove(key.as_bytes())
+    };
+    for key in ["board", "inventory", "session", "absent"] {
+        assert_eq!(read_key(key, HashRange::ALL).as_ref(), expected.get(key.as_bytes()));
+    }
+    for member in (0..210).map(|index| format!("player:{index}").into_bytes()) {
+        let hash = hash_member(HASHER.hash_key(b"board"), &member);
+        let (_, members) = read_key("board", HashRange { first: hash, last: hash }).unwrap();
+        assert_eq!(members.get(&member), expected[&b"board"[..]].1.get(&member));
+    }
+}
+
+#[test]
+fn opens_every_format_and_rewrites_old_runs() {
+    for version in 1..=FORMAT_VERSION {
+        let directory = copy_fixture(version);
+        let node = open_node(&directory).unwrap();
+        check_fixture_contents(&node);
+        node.run_background_steps().unwrap();
+        drop(node);
+        check_fixture_contents(&open_node(&directory).unwrap());
+        for entry in std::fs::read_dir(&directory).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().starts_with("run-") {
+                let contents = std::fs::read(entry.path()).unwrap();
+                assert_eq!(contents[contents.len() - 12..][..4], FORMAT_VERSION.to_le_bytes());
+            }
+        }
+    }
 }
 
 #[test]

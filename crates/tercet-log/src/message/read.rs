@@ -55,9 +55,8 @@ pub enum ReadOperation {
     /// Each slot's durable records from the given LSN on: `Records` items, in which slots may
     /// interleave, and one `LogEnd` or `Failed` per slot after its records.
     ReadLog { starts: Vec<(Slot, Lsn)>, committed_only: bool },
-    /// A hint that fetches of these slots will follow. It is answered with no item.
-    PrepareFetches { slots: Vec<Slot> },
-    /// Like `Scan`, but with only the `LargeKey` items of the keys that exceed `min_key_bytes`.
+    /// Like `Scan`, but with only `SlotSize` and the `LargeKey` items of the keys that seem to exceed
+    /// `min_key_bytes`. A `Scan` may judge a key differently.
     ListLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
     /// Allows `count` more responses on this connection, and has none itself. Until the first
     /// grant, only TCP limits them.
@@ -71,6 +70,8 @@ impl ReadOperation {
     }
 }
 
+/// While a request other than a bounded fetch makes progress, it gets a response at least twice a
+/// second, which may have no item. Closing the connection cancels its requests.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadResponse {
     pub request_id: u64,

@@ -134,7 +134,6 @@ impl<F: FileSystem> StorageNode<F> {
                     scanner.scan(ScanRequest { max_key_bytes, ..scan }, emit)
                 });
             }
-            ReadOperation::PrepareFetches { .. } => {}
             ReadOperation::ListLargeKeys { ref targets, min_key_bytes } => {
                 read_slots(targets, Selection::ALL, &move |scanner, scan, emit| {
                     scanner.list_large_keys(scan, min_key_bytes, emit)

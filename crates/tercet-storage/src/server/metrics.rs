@@ -34,7 +34,7 @@ impl Metrics {
     pub fn count_read(&self, operation: &ReadOperation) {
         match operation {
             ReadOperation::Fetch { .. } => self.fetches.inc(),
-            ReadOperation::PrepareFetches { .. } | ReadOperation::GrantResponses { .. } => return,
+            ReadOperation::GrantResponses { .. } => return,
             ReadOperation::Scan { .. } | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
             ReadOperation::ReadLog { .. } => self.log_reads.inc(),
         };
