@@ -7,19 +7,20 @@ use tercet_log::{DiskMark, Incarnation, NodeId, Slot, SlotRange};
 
 use crate::round_trips::find_quorum_round_trip;
 
-/// A storage node also reports at once when `healthy`, `closed` or `learner_ready` changes.
+/// A storage node also reports at once when one of its lists changes.
 pub const STORAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 pub const COMPUTE_REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// How long after its last valid renewal a compute node stays in [`StorageReport::healthy`]. The
-/// controller adds its own timeout before it moves slots.
-pub const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageReport {
     pub mark: DiskMark,
-    /// Compute processes that renewed within [`HEALTH_TIMEOUT`] and echoed a recent grant.
+    /// Compute processes that renewed within their silence timeout and echoed a recent grant.
     pub healthy: Vec<(NodeId, Incarnation)>,
-    /// Compute processes whose lease connection closed recently and has not been reopened.
+    /// Those of `healthy` whose last renewals are missing.
+    pub overdue: Vec<(NodeId, Incarnation)>,
+    /// Connected compute processes whose lease and silence timeout have expired.
+    pub expired: Vec<(NodeId, Incarnation)>,
+    /// Compute processes whose lease connection closed recently, before they had expired.
     pub closed: Vec<(NodeId, Incarnation)>,
     /// The reporter just started or was paused, so absence from `healthy` is not evidence.
     pub is_abstaining: bool,

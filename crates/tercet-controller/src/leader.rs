@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
 use openraft::{BasicNode, ChangeMembers, Instant as _, ServerState};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -23,7 +24,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Controller;
-use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, compute_member_id};
+use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, TypeConfig, compute_member_id};
 use crate::registration::find_refusal;
 
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -108,7 +109,7 @@ async fn lead_cluster(
     // Once this entry is applied, so are those of all earlier leaders.
     let cluster_id = ClusterId(rand::random_range(1..=u64::MAX));
     let command = LeaderCommand::CreateCluster { cluster_id, hash_seed: rand::random() };
-    raft.client_write(CommandBatch(vec![Command::Leader(command)])).await?;
+    write_commands(raft, vec![Command::Leader(command)]).await?;
 
     let (proposals, receiver) = mpsc::channel(PROPOSAL_QUEUE_CAPACITY);
     let leader = Arc::new(Leader {
@@ -127,6 +128,22 @@ async fn lead_cluster(
     controller.leader.send_replace(Some(leader.clone()));
     tracing::info!(term, "elected leader");
     leader.commit_batches(receiver, &controller.session_runtime).await
+}
+
+/// openraft refuses a write while no follower has answered for 200 ms. That is too short to end the
+/// leadership, which would close every session, so the write waits for the next answer.
+async fn write_commands(raft: &Raft, commands: Vec<Command>) -> anyhow::Result<Vec<CommandResult>> {
+    let mut metrics = raft.metrics();
+    loop {
+        match raft.client_write(CommandBatch(commands.clone())).await {
+            Err(error) if is_lease_expired(&error) => _ = metrics.changed().await,
+            result => return Ok(result?.data),
+        }
+    }
+}
+
+fn is_lease_expired(error: &RaftError<TypeConfig, ClientWriteError<TypeConfig>>) -> bool {
+    error.forward_to_leader().is_some_and(|error| error.reason == ForwardReason::LeaseExpired)
 }
 
 /// Each topology version costs one write per session. Waiting for those writes, and as long again,
@@ -197,7 +214,7 @@ impl Leader {
 
             let old_version = self.node.history.borrow().topology.version;
             let proposal_time = Instant::now();
-            let results = self.raft.client_write(CommandBatch(commands)).await?.data;
+            let results = write_commands(&self.raft, commands).await?;
             self.metrics.commit_durations.observe(proposal_time.elapsed().as_secs_f64());
             for (reply, index) in replies {
                 _ = reply

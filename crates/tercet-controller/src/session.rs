@@ -184,7 +184,9 @@ impl Session {
             }
             ClientMessage::ComputeReport { node, incarnation, report } => {
                 self.compute_process = Some((node, incarnation));
-                planner.lock().handle_compute_report(read_time(), node, incarnation, report);
+                if planner.lock().handle_compute_report(read_time(), node, incarnation, report) {
+                    self.leader.plan_request.notify_one();
+                }
                 node
             }
             _ => bail!("expected a request or a report"),

@@ -302,8 +302,8 @@ mod tests {
     #[test]
     fn wall_clock_jump_ends_lease() {
         let deadline = make_reading(1000).add_lease_duration();
-        assert!(make_reading(1474).is_before(deadline));
-        assert!(!make_reading(1475).is_before(deadline));
+        assert!(make_reading(1236).is_before(deadline));
+        assert!(!make_reading(1237).is_before(deadline));
         assert!(!ClockReading { wall_clock_ms: 16_000, ..make_reading(1001) }.is_before(deadline));
     }
 }

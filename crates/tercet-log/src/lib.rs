@@ -12,6 +12,7 @@ pub mod lease_holder;
 pub mod message;
 mod record;
 pub mod replica;
+pub mod silence;
 mod types;
 pub mod writer;
 

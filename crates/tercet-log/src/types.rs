@@ -10,11 +10,12 @@ pub const SLOT_COUNT: usize = 16_384;
 pub const REPLICA_COUNT: usize = 3;
 pub const QUORUM_SIZE: usize = 2;
 
-/// How long a grantor honours a lease, counted from its receipt of the renewal.
-pub const LEASE_DURATION: Duration = Duration::from_millis(500);
+/// How long a grantor honours a lease, counted from its receipt of the renewal. A restarted replica
+/// assumes that a lease of this length is outstanding, so it cannot vary.
+pub const LEASE_DURATION: Duration = Duration::from_millis(250);
 /// The holder gives a lease up this much earlier, which tolerates a 5% clock rate difference.
-pub const LEASE_DRIFT_MARGIN: Duration = Duration::from_millis(25);
-pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+pub const LEASE_DRIFT_MARGIN: Duration = Duration::from_millis(13);
+pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A hash slot, less than [`SLOT_COUNT`].
 pub type Slot = u16;

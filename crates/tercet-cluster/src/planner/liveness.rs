@@ -21,7 +21,7 @@ pub struct Reports {
 }
 
 impl Reports {
-    /// Returns whether `report.closed` has changed and is not empty.
+    /// Returns whether `report` is the node's first, or has new evidence of a failure.
     pub fn record_storage_report(
         &mut self,
         now: Time,
@@ -32,17 +32,24 @@ impl Reports {
             Arc::make_mut(&mut report).healthy.sort_unstable();
         }
         let previous = self.storage.insert(node, (now, report.clone()));
-        !report.closed.is_empty() && previous.is_none_or(|(_, old)| old.closed != report.closed)
+        previous.is_none_or(|(_, old)| {
+            old.closed != report.closed
+                || old.expired != report.expired
+                || old.overdue != report.overdue
+        })
     }
 
+    /// Returns whether the process was not connected.
     pub fn record_compute_report(
         &mut self,
         now: Time,
         process: Process,
         report: Option<Arc<ComputeReport>>,
-    ) {
+    ) -> bool {
+        let is_new = !self.is_compute_connected(process);
         let entry = self.compute.entry(process).or_default();
         *entry = (now, report.or(entry.1.take()));
+        is_new
     }
 
     pub fn remove_compute_report(&mut self, process: Process) {
@@ -110,6 +117,11 @@ impl ComputeHealth<'_> {
     /// Closed lease connections alone are not evidence: a node closes those it no longer needs.
     pub fn has_exited(&self) -> bool {
         self.closed_zones.is_quorum() && !self.is_connected && !self.is_renewing()
+    }
+
+    /// Nobody hears from the process, and it has closed a connection, which no partition explains.
+    pub fn may_have_exited(&self) -> bool {
+        self.closed_zones.0 != 0 && self.healthy_zones.0 == 0 && !self.is_connected
     }
 }
 
@@ -234,6 +246,27 @@ impl<'a> Liveness<'a> {
     /// Whether the assigned owner renews its leases with a quorum of the replicas.
     pub fn is_owner_renewing(&self, placement: &Placement) -> bool {
         self.has_replica_quorum(placement, |report| is_owner_healthy(placement, report))
+    }
+
+    /// Whether the assigned owner's lease has expired at a quorum of the replicas.
+    pub fn is_owner_expired(&self, placement: &Placement) -> bool {
+        let owner = (placement.assigned_owner.node, placement.assigned_owner.incarnation);
+        self.has_replica_quorum(placement, |report| report.expired.contains(&owner))
+    }
+
+    /// Like [`Self::is_owner_expired`], but also counts replicas at which it is overdue or has no
+    /// connection. A partition makes leases expire at slightly different times.
+    pub fn is_owner_missing(&self, placement: &Placement) -> bool {
+        let owner = (placement.assigned_owner.node, placement.assigned_owner.incarnation);
+        self.has_replica_quorum(placement, |report| {
+            !report.is_abstaining
+                && (!is_owner_healthy(placement, report) || report.overdue.contains(&owner))
+        })
+    }
+
+    /// Counts the working links: from storage nodes to the leader, and from compute to storage nodes.
+    pub fn count_links(&self) -> usize {
+        self.reports.storage.values().map(|(_, report)| 1 + report.healthy.len()).sum()
     }
 
     /// Whether a quorum of the replicas is writable, but the assigned owner does not reach one.

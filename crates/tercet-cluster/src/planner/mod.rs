@@ -12,6 +12,7 @@ mod handoff;
 mod latency_statistics;
 mod liveness;
 mod membership;
+mod partition;
 mod recipients;
 mod registration;
 mod replicas;
@@ -121,7 +122,7 @@ impl Planner {
         }
     }
 
-    /// Returns whether the report has new evidence that a compute process has ended.
+    /// Returns whether a takeover may depend on the report.
     pub fn handle_storage_report(
         &mut self,
         now: Time,
@@ -139,14 +140,15 @@ impl Planner {
     }
 
     /// `report` is `None` for a plain heartbeat. A compute node gets slots only while it calls.
+    /// Returns whether a takeover may depend on the report.
     pub fn handle_compute_report(
         &mut self,
         now: Time,
         node: NodeId,
         incarnation: Incarnation,
         report: Option<Arc<ComputeReport>>,
-    ) {
-        self.reports.record_compute_report(now, (node, incarnation), report);
+    ) -> bool {
+        self.reports.record_compute_report(now, (node, incarnation), report)
     }
 
     /// The process's connection to the leader has closed.

@@ -1,22 +1,20 @@
 //! Decides when an owner has failed or does not complete its claim, and moves its slots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tercet_log::{Epoch, NodeId, SLOT_COUNT, SlotRange, Time};
+use tercet_log::{Epoch, LEASE_DURATION, NodeId, SLOT_COUNT, SlotRange, Time};
 
 use super::Round;
 use super::liveness::Process;
+use super::partition::PartitionDetector;
 use super::recipients::{Fallback, select_recipients};
 use super::timers::ConditionTimers;
 use crate::{LeaderCommand, Placement, ReplicaSet};
 
-/// How long an owner is missing from the reports before it loses its slots. With
-/// `HEALTH_TIMEOUT` this makes 1.5 s of silence.
-pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A new leader counts this much of the election timeout as suspicion of an owner whose whole zone
-/// is silent, since the previous leader probably failed with that zone.
-const ELECTION_CREDIT: Duration = Duration::from_millis(600);
+/// How long an owner keeps its slots on weaker evidence than an expired lease at two replicas: it has
+/// no connection to them, one of them does not report, or its quorum includes an unwritable one.
+pub const SUSPICION_TIMEOUT: Duration = LEASE_DURATION.saturating_mul(4);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slot's backoff is reset after this long without a takeover.
 const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(10);
@@ -29,7 +27,11 @@ struct Backoff {
 }
 
 impl Backoff {
-    fn get_suspicion_timeout(self) -> Duration {
+    /// Slots whose last two owners have failed may be what overloads them, so they move more slowly.
+    fn get_suspicion_timeout(self, is_lease_expired: bool) -> Duration {
+        if is_lease_expired && self.takeover_count < 2 {
+            return Duration::ZERO;
+        }
         SUSPICION_TIMEOUT * (1 << self.takeover_count.saturating_sub(2).min(2))
     }
 
@@ -38,20 +40,20 @@ impl Backoff {
     }
 }
 
-enum Verdict {
+enum OwnerStatus {
     Keep,
     /// A claim that started less than `CLAIM_TIMEOUT` ago.
     Claiming,
-    OwnerExited,
+    Exited,
     /// The owner renews with no quorum of the replicas, or of the writable ones.
-    OwnerSilent,
+    Silent,
     ClaimTimedOut,
     SwitchFailed,
 }
 
 #[derive(Default)]
 pub struct TakeoverPlanner {
-    first_round_time: Option<Time>,
+    partitions: PartitionDetector,
     suspicions: ConditionTimers<(Process, ReplicaSet)>,
     claims: ConditionTimers<(Epoch, ReplicaSet)>,
     /// By slot. Empty until the first takeover.
@@ -80,17 +82,23 @@ impl TakeoverPlanner {
     pub fn plan_commands(&mut self, round: &mut Round) {
         let (mut failed, mut silent, mut timed_out) = (Vec::new(), Vec::new(), Vec::new());
         let mut claiming_slot_count = 0;
-        self.first_round_time.get_or_insert(round.now);
+        if self.partitions.is_awaiting_reports(round) {
+            return;
+        }
+        let is_partitioned = self.partitions.detect_partition(round);
         for &(range, ref placement) in round.topology.slots.ranges() {
             let source = (range, placement.assigned_owner.node);
             match self.evaluate_range(round, range, placement) {
-                Verdict::Keep => {}
-                Verdict::Claiming => claiming_slot_count += range.slot_count(),
-                Verdict::OwnerExited => failed.push(source),
-                Verdict::OwnerSilent => silent.push(source),
-                Verdict::ClaimTimedOut => timed_out.push(source),
+                OwnerStatus::Keep => {}
+                OwnerStatus::Claiming => claiming_slot_count += range.slot_count(),
+                OwnerStatus::Exited => failed.push(source),
+                OwnerStatus::Silent
+                    if is_partitioned
+                        && !round.liveness.get_compute_health(source.1).may_have_exited() => {}
+                OwnerStatus::Silent => silent.push(source),
+                OwnerStatus::ClaimTimedOut => timed_out.push(source),
                 // A new epoch for the same owner makes all three replicas voters again.
-                Verdict::SwitchFailed => self.assign_range(round, range, source.1),
+                OwnerStatus::SwitchFailed => self.assign_range(round, range, source.1),
             }
         }
         self.suspicions.finish_round(round.now);
@@ -98,6 +106,7 @@ impl TakeoverPlanner {
 
         // Silence can be caused by overload, which takeovers would spread to the other nodes.
         if !silent.is_empty() {
+            record_nodes_as_down(round, &silent);
             let limit = count_largest_zone_slots(round);
             failed.extend(silent.into_iter().take_while(|(range, _)| {
                 let is_within_limit = claiming_slot_count < limit;
@@ -119,7 +128,7 @@ impl TakeoverPlanner {
         round: &Round,
         range: SlotRange,
         placement: &Placement,
-    ) -> Verdict {
+    ) -> OwnerStatus {
         let Round { now, liveness, .. } = *round;
         let owner = placement.assigned_owner;
         if placement.handoff.is_some() && !self.backoffs.is_empty() {
@@ -130,51 +139,38 @@ impl TakeoverPlanner {
         let is_suspected = if liveness.is_owner_renewing(placement) {
             liveness.is_owner_blocked(placement) && can_other_node_commit(round, placement)
         } else if liveness.get_compute_health(owner.node).has_exited() {
-            return Verdict::OwnerExited;
+            return OwnerStatus::Exited;
         } else {
             liveness.has_replica_quorum(placement, |report| !report.is_abstaining)
-                && !liveness.has_replica_quorum(placement, |report| report.has_rejoined)
         };
         let key = ((owner.node, owner.incarnation), placement.replicas);
+        let is_lease_expired = is_suspected && liveness.is_owner_expired(placement);
         if is_suspected
-            && self.suspicions.observe_key(key, now) + self.get_election_credit(round, placement)
-                >= self.get_backoff(range, now).get_suspicion_timeout()
+            && self.suspicions.observe_key(key, now)
+                >= self.get_backoff(range, now).get_suspicion_timeout(is_lease_expired)
         {
-            return Verdict::OwnerSilent;
+            return OwnerStatus::Silent;
         }
         if placement.is_claimed() {
-            return Verdict::Keep;
+            return OwnerStatus::Keep;
         }
         let claim_key = (owner.epoch, placement.replicas);
         if placement.replica_change.is_some_and(|change| change.is_switching) {
             let has_failed = self.claims.observe_key(claim_key, now) >= CLAIM_TIMEOUT
                 || placement.iter_voters().any(|node| round.topology.storage_nodes[&node].is_down);
-            return if has_failed { Verdict::SwitchFailed } else { Verdict::Keep };
+            return if has_failed { OwnerStatus::SwitchFailed } else { OwnerStatus::Keep };
         }
         // No other claimant would do better while the replicas are unreachable.
         if !liveness.has_replica_quorum(placement, |_| true) {
-            return Verdict::Keep;
+            return OwnerStatus::Keep;
         }
         match self.claims.observe_key(claim_key, now) {
             age if age >= self.get_backoff(range, now).get_claim_timeout() => {
-                Verdict::ClaimTimedOut
+                OwnerStatus::ClaimTimedOut
             }
-            age if age < CLAIM_TIMEOUT && placement.handoff.is_none() => Verdict::Claiming,
-            _ => Verdict::Keep,
+            age if age < CLAIM_TIMEOUT && placement.handoff.is_none() => OwnerStatus::Claiming,
+            _ => OwnerStatus::Keep,
         }
-    }
-
-    fn get_election_credit(&self, round: &Round, placement: &Placement) -> Duration {
-        let Round { now, topology, liveness, .. } = *round;
-        let owner = placement.assigned_owner.node;
-        let is_zone_silent = !liveness.get_compute_health(owner).is_connected
-            && placement.replicas.iter().any(|&node| {
-                liveness.get_storage_report(node).is_none()
-                    && topology.storage_nodes[&node].zone == topology.compute_nodes[&owner].zone
-            });
-        let is_new_leader =
-            self.first_round_time.is_some_and(|time| now < time + 2 * SUSPICION_TIMEOUT);
-        if is_zone_silent && is_new_leader { ELECTION_CREDIT } else { Duration::ZERO }
     }
 
     /// Returns whether any node could take `ranges`.
@@ -199,6 +195,17 @@ impl TakeoverPlanner {
                 .fill(Backoff { takeover_count, last_takeover_time: round.now });
             let epoch = placement.assigned_owner.epoch;
             round.push_command(LeaderCommand::Assign { range, epoch, node });
+        }
+    }
+}
+
+/// The nodes that learn of the takeover thus also learn that the old owner is unreachable.
+fn record_nodes_as_down(round: &mut Round, silent_ranges: &[(SlotRange, NodeId)]) {
+    for node in BTreeSet::from_iter(silent_ranges.iter().map(|&(_, node)| node)) {
+        if !round.topology.compute_nodes[&node].is_down
+            && !round.liveness.get_compute_health(node).is_renewing()
+        {
+            round.push_command(LeaderCommand::SetDown { node, is_down: true });
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The state machine and the planner, with mock nodes on a virtual clock.
 
 mod balancing;
+mod detection;
 mod evacuation;
 mod mock_cluster;
 mod overload;

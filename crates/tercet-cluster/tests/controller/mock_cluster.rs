@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tercet_cluster::planner::{PLAN_INTERVAL, Planner, PlannerConfig};
 use tercet_cluster::*;
-use tercet_log::{DiskMark, Incarnation, NodeId, Slot, SlotRange, Time};
+use tercet_log::{DiskMark, Incarnation, LEASE_DURATION, NodeId, Slot, SlotRange, Time};
 
 pub const ZONES: [&str; 3] = ["a", "b", "c"];
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -364,11 +364,11 @@ impl MockCluster {
                 let report = reports.get_mut(&grantor).unwrap();
                 if node.state == ProcessState::Killed {
                     report.closed.push((id, node.incarnation));
-                } else if self.now < node.last_renewal_time + HEALTH_TIMEOUT
-                    && !node.unreachable_zones.contains(&self.nodes[&grantor].zone)
-                    && !self.nodes[&grantor].is_abstaining
-                {
-                    report.healthy.push((id, node.incarnation));
+                } else if !self.nodes[&grantor].is_abstaining {
+                    let is_healthy = self.now < node.last_renewal_time + LEASE_DURATION
+                        && !node.unreachable_zones.contains(&self.nodes[&grantor].zone);
+                    let list = if is_healthy { &mut report.healthy } else { &mut report.expired };
+                    list.push((id, node.incarnation));
                 }
             }
         }

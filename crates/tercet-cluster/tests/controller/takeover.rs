@@ -48,10 +48,10 @@ fn takes_over_from_paused_node_only_after_timeout() {
     let node = cluster.get_owner(0);
     for state in [ProcessState::Paused, ProcessState::Running].repeat(5) {
         cluster.get_node_mut(node).state = state;
-        cluster.assert_no_slot_moves(1400 * MILLISECOND);
+        cluster.assert_no_slot_moves(200 * MILLISECOND);
     }
     cluster.get_node_mut(node).state = ProcessState::Paused;
-    assert_eq!(cluster.run_until(|cluster| cluster.get_owner(0) != node), 1500 * MILLISECOND);
+    assert_eq!(cluster.run_until(|cluster| cluster.get_owner(0) != node), 300 * MILLISECOND);
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn timeout_does_not_grow_if_slots_return_between_takeovers() {
     let node = cluster.get_owner(0);
     for _ in 0..6 {
         cluster.get_node_mut(node).state = ProcessState::Paused;
-        assert_eq!(cluster.run_until(|cluster| cluster.count_slots(node) == 0), 1600 * MILLISECOND);
+        assert_eq!(cluster.run_until(|cluster| cluster.count_slots(node) == 0), 400 * MILLISECOND);
         cluster.get_node_mut(node).state = ProcessState::Running;
         cluster.run_until(|cluster| cluster.get_owner(0) == node);
         cluster.run_until_stable();
@@ -74,7 +74,7 @@ fn new_leader_takes_over_lost_zone() {
     cluster.now = cluster.now + SECOND;
     cluster.replace_leader();
 
-    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) <= 600 * MILLISECOND);
+    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) <= 200 * MILLISECOND);
     cluster.assert_no_slot_moves(30 * SECOND);
     let status = cluster.get_status();
     assert!(status.compute_nodes.iter().all(|node| node.slot_count <= SLOT_COUNT / 40 + 1));
@@ -89,13 +89,13 @@ fn new_leader_takes_over_lost_zone() {
 }
 
 #[test]
-fn new_leader_waits_full_timeout_for_single_owner() {
+fn new_leader_acts_on_expired_lease_in_first_round() {
     let mut cluster = MockCluster::start(3, 3);
     let node = cluster.get_owner(0);
     cluster.get_node_mut(node).state = ProcessState::Paused;
     cluster.now = cluster.now + SECOND;
     cluster.replace_leader();
-    assert_eq!(cluster.run_until(|cluster| cluster.get_owner(0) != node), 1100 * MILLISECOND);
+    assert_eq!(cluster.run_until(|cluster| cluster.get_owner(0) != node), 100 * MILLISECOND);
 }
 
 #[test]
@@ -185,25 +185,16 @@ fn keeps_owners_without_two_witnesses() {
 }
 
 #[test]
-fn lets_owner_reconnect_only_while_two_replicas_have_rejoined() {
+fn does_not_count_leader_pause_as_suspicion() {
     let mut cluster = MockCluster::start(3, 3);
-    let (owner, [first, second, _]) = (cluster.get_owner(0), cluster.get_placement(0).replicas);
-    cluster.get_node_mut(owner).unreachable_zones = vec!["a", "b"];
-    cluster.get_node_mut(first).has_rejoined = true;
-    cluster.get_node_mut(second).has_rejoined = true;
-    cluster.assert_no_slot_moves(3 * SECOND);
-
-    cluster.get_node_mut(second).has_rejoined = false;
-    assert!(cluster.run_until(|cluster| cluster.get_owner(0) != owner) < 2 * SECOND);
-}
-
-#[test]
-fn does_not_count_leader_pause_as_silence() {
-    let mut cluster = MockCluster::start(3, 3);
-    cluster.get_node_mut(cluster.get_owner(0)).state = ProcessState::Paused;
+    let (owner, [first, ..]) = (cluster.get_owner(0), cluster.get_placement(0).replicas);
+    cluster.get_node_mut(first).state = ProcessState::Paused;
     cluster.run_for(SECOND);
+    cluster.get_node_mut(owner).unreachable_zones = vec!["b"];
+    cluster.run_for(500 * MILLISECOND);
     cluster.now = cluster.now + 10 * SECOND;
-    cluster.assert_no_slot_moves(500 * MILLISECOND);
+    cluster.assert_no_slot_moves(SECOND);
+    assert!(cluster.run_until(|cluster| cluster.get_owner(0) != owner) < SECOND);
 }
 
 #[test]

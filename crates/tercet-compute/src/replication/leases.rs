@@ -9,6 +9,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tercet_log::lease_holder::{ClockReading, LeaseHolder, LeaseId};
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
 use tercet_log::writer::Claim;
@@ -88,6 +89,7 @@ pub(super) struct Leases {
     /// Renewals are the node's sign of life, so they stop while its event loops are stuck.
     pub is_suspended: AtomicBool,
     pub grant_count: AtomicU64,
+    pub wait_count: Counter,
     state: Mutex<State>,
 }
 
@@ -113,6 +115,7 @@ impl Leases {
             appender,
             is_suspended: AtomicBool::new(false),
             grant_count: AtomicU64::new(0),
+            wait_count: Counter::default(),
             state: Mutex::default(),
         }
     }
@@ -168,7 +171,7 @@ impl Leases {
     /// Wakes all waiters, so that those that have timed out do not accumulate without a quorum.
     pub fn wake_waiters(&self) {
         let state = self.state.lock();
-        state.leases.values().flat_map(|lease| lease.take_waiters()).for_each(Waker::wake);
+        state.leases.values().for_each(|lease| self.wake_lease_waiters(lease));
     }
 
     /// Serves one lease connection until it fails.
@@ -236,8 +239,19 @@ impl Leases {
             }
             lease.renewal_wall_clock_ms.store(renewal.wall_clock_ms, Relaxed);
             if lease.renewal_monotonic_ns.swap(renewal.monotonic.0, Release) < renewal.monotonic.0 {
-                lease.take_waiters().into_iter().for_each(Waker::wake);
+                self.wake_lease_waiters(lease);
             }
         }
+    }
+
+    fn wake_lease_waiters(&self, lease: &SharedLease) {
+        let mut waiters = lease.take_waiters();
+        if self.read_mode == ReadMode::Lease {
+            // A connection registers again each time that it checks its timeout.
+            waiters.sort_unstable_by_key(Waker::data);
+            waiters.dedup_by_key(|waker| waker.data());
+            self.wait_count.inc_by(waiters.len() as u64);
+        }
+        waiters.into_iter().for_each(Waker::wake);
     }
 }

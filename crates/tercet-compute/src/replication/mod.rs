@@ -13,11 +13,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 pub use tercet_log::lease_holder::ClockReading;
 use tercet_log::message::{HandoffNotice, Hello};
 pub use tercet_log::writer::SlotStatus;
 use tercet_log::writer::{Claim, OutgoingNotice};
 use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time};
+use tercet_net::threads::spawn_runtime;
 use tercet_net::{Network, Service, clock};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -80,11 +82,12 @@ struct Shared {
 }
 
 /// Append connections run on the event loops of a small node, which saves wake-ups, and on a thread
-/// of their own on a large one. Lease connections run on the caller's runtime, which client load
-/// cannot delay.
+/// of their own on a large one. Lease connections always have their own thread, because a node
+/// whose renewals are delayed loses its slots.
 pub struct Replicator {
     shared: Arc<Shared>,
     append_runtimes: Vec<Handle>,
+    lease_runtime: Handle,
     /// `None` keeps the link closed.
     link_addresses: Mutex<BTreeMap<NodeId, watch::Sender<Option<String>>>>,
 }
@@ -106,10 +109,16 @@ impl Replicator {
         let appender = Arc::new(Appender::new(event_sender, config.thread_count(), has_own_thread));
         append_runtimes[0].spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
+        let lease_runtime = spawn_runtime("leases")?;
         let leases = Leases::new(config.ownership.read_mode, appender.clone());
         let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
         Ok((
-            Arc::new(Self { shared, append_runtimes, link_addresses: Mutex::default() }),
+            Arc::new(Self {
+                shared,
+                append_runtimes,
+                lease_runtime,
+                link_addresses: Mutex::default(),
+            }),
             event_receiver,
         ))
     }
@@ -123,7 +132,7 @@ impl Replicator {
                 let (sender, address) = watch::channel(None);
                 let shared = &self.shared;
                 runtime.spawn(shared.clone().run_link(node, Service::Append, address.clone()));
-                tokio::spawn(shared.clone().run_link(node, Service::Lease, address));
+                self.lease_runtime.spawn(shared.clone().run_link(node, Service::Lease, address));
                 sender
             });
         }
@@ -192,6 +201,11 @@ impl Replicator {
     /// Counts the answers to renewals, which a node without slots also sends.
     pub fn count_lease_grants(&self) -> u64 {
         self.shared.leases.grant_count.load(Relaxed)
+    }
+
+    /// Counts the times that a connection's reads waited because a lease had lapsed.
+    pub fn get_lease_wait_counter(&self) -> Counter {
+        self.shared.leases.wait_count.clone()
     }
 
     pub fn collect_round_trips(&self) -> Vec<(NodeId, Duration)> {

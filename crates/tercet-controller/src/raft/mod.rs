@@ -2,6 +2,7 @@
 
 mod admission;
 mod database;
+mod election;
 #[cfg(test)]
 mod fixture_tests;
 mod log_store;
@@ -25,9 +26,11 @@ use openraft::{Instant as _, SnapshotPolicy, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{Command, CommandResult};
+use tercet_log::{LEASE_DURATION, LEASE_RENEWAL_INTERVAL};
 use tercet_net::{Connection, Network, NodeConfig};
 use tokio::sync::watch;
 
+use self::election::LeaderContact;
 use self::log_store::LogStore;
 use self::peers::{PeerHealth, PeerSample};
 use self::rpc::{ConnectionPool, PeerClientFactory, PeerRequest};
@@ -76,6 +79,7 @@ pub struct RaftNode {
     /// Set after admission.
     member: OnceLock<Member>,
     peers: Mutex<BTreeMap<String, PeerSample>>,
+    leader_contact: Mutex<LeaderContact>,
 }
 
 struct Member {
@@ -96,6 +100,7 @@ impl RaftNode {
             history: watch::Sender::default(),
             member: OnceLock::new(),
             peers: Mutex::default(),
+            leader_contact: Mutex::default(),
         })
     }
 
@@ -111,12 +116,14 @@ impl RaftNode {
     /// Waits for admission, then joins the Raft group.
     pub async fn start_raft(self: &Arc<Self>) -> anyhow::Result<Raft> {
         let min_candidate_log_id = admission::wait_for_admission(self).await;
-        // A follower campaigns 800 to 1,000 ms after the last heartbeat, because openraft adds
-        // `election_timeout_max` as the leader's lease.
+        // `election` starts the campaigns. Followers refuse votes for `election_timeout_max` after the
+        // leader's last message, so that must have passed by the earliest campaign.
+        let leader_lease_ms = (LEASE_DURATION - LEASE_RENEWAL_INTERVAL).as_millis() as u64;
         let config = openraft::Config {
-            heartbeat_interval: 100,
-            election_timeout_min: 300,
-            election_timeout_max: 500,
+            enable_elect: false,
+            heartbeat_interval: leader_lease_ms / 2,
+            election_timeout_min: leader_lease_ms - 1,
+            election_timeout_max: leader_lease_ms,
             install_snapshot_timeout: rpc::SNAPSHOT_TIMEOUT.as_millis() as u64,
             snapshot_policy: SnapshotPolicy::LogsSinceLast(500),
             max_in_snapshot_log_to_keep: 100,
@@ -140,6 +147,7 @@ impl RaftNode {
         .await?;
         self.member.get_or_init(|| Member { raft: raft.clone(), min_candidate_log_id });
         tokio::spawn(peers::monitor_peers(self.clone(), raft.clone()));
+        tokio::spawn(election::run_elections(self.clone(), raft.clone()));
         let members = self.get_members();
         if !members.contains(&self.address) {
             tracing::warn!(?members, "the members recorded in --data-dir exclude this controller");
@@ -181,6 +189,9 @@ impl RaftNode {
                     connection
                         .send(&raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?)
                         .await?;
+                }
+                PeerRequest::StreamHeartbeats => {
+                    match self.receive_heartbeats(connection).await? {}
                 }
                 PeerRequest::TransferLeader(request) => {
                     connection

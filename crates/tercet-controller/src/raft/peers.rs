@@ -11,6 +11,7 @@ use tercet_cluster::status::{ControllerStatus, NodeState};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::election::send_heartbeats;
 use super::rpc::PeerRequest;
 use super::{Raft, RaftNode, compute_member_id};
 
@@ -99,18 +100,21 @@ impl RaftNode {
 }
 
 pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
-    let mut samplers = BTreeMap::new();
+    let mut peer_tasks = BTreeMap::new();
     let mut slow_sample_count = 0;
     let mut election_time = Instant::now();
     loop {
         let addresses = node.get_peer_addresses();
-        samplers.retain(|address, _| addresses.contains(address));
+        peer_tasks.retain(|address, _| addresses.contains(address));
         node.peers.lock().retain(|address, _| addresses.contains(address));
         for address in addresses {
-            // Dropping a `JoinSet` aborts its task.
-            samplers
-                .entry(address.clone())
-                .or_insert_with(|| JoinSet::from_iter([sample_peer(node.clone(), address)]));
+            // Dropping a `JoinSet` aborts its tasks.
+            peer_tasks.entry(address.clone()).or_insert_with(|| {
+                let mut tasks = JoinSet::new();
+                tasks.spawn(send_heartbeats(node.clone(), raft.clone(), address.clone()));
+                tasks.spawn(sample_peer(node.clone(), address));
+                tasks
+            });
         }
         sleep(SAMPLE_INTERVAL).await;
 

@@ -26,8 +26,8 @@ use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, TypeConfig, Vote};
 /// Longer than the deadlines that openraft suggests, which one slow sync would exceed.
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
-/// For votes, heartbeats, replication and health samples.
-const SPARE_CONNECTION_COUNT: usize = 4;
+/// For votes, both kinds of heartbeats, replication and health samples.
+const SPARE_CONNECTION_COUNT: usize = 5;
 
 /// The type of the response depends on the variant. Add new variants at the end.
 #[derive(Serialize, Deserialize)]
@@ -35,9 +35,18 @@ pub enum PeerRequest {
     GetLogSummary,
     GetHealth,
     AppendEntries(AppendEntriesRequest<TypeConfig>),
-    Vote { request: VoteRequest<TypeConfig>, is_pre_vote: bool },
-    InstallSnapshot { vote: Vote, meta: SnapshotMeta, snapshot: SnapshotData },
+    Vote {
+        request: VoteRequest<TypeConfig>,
+        is_pre_vote: bool,
+    },
+    InstallSnapshot {
+        vote: Vote,
+        meta: SnapshotMeta,
+        snapshot: SnapshotData,
+    },
     TransferLeader(TransferLeaderRequest<TypeConfig>),
+    /// Has no response. The rest of the connection carries empty messages.
+    StreamHeartbeats,
 }
 
 /// Idle connections to the other controllers. When a leader fails, every node connects to the
@@ -59,6 +68,13 @@ impl ConnectionPool {
             && let Ok(connection) = self.connect_peer(address).await
         {
             self.return_connection(address, connection);
+        }
+    }
+
+    pub async fn take_connection(&self, address: &str) -> io::Result<Connection> {
+        match self.with_connections(address, VecDeque::pop_front) {
+            Some(connection) => Ok(connection),
+            None => self.connect_peer(address).await,
         }
     }
 
@@ -97,10 +113,7 @@ impl ConnectionPool {
     ) -> Result<T, Unreachable<TypeConfig>> {
         // A failed or cancelled call drops the connection, so no later call reads its response.
         let call = async {
-            let mut connection = match self.with_connections(address, VecDeque::pop_front) {
-                Some(connection) => connection,
-                None => self.connect_peer(address).await?,
-            };
+            let mut connection = self.take_connection(address).await?;
             connection.send(&request).await?;
             let response = connection.receive().await?;
             self.return_connection(address, connection);

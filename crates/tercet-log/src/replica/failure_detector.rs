@@ -5,19 +5,24 @@ use std::time::Duration;
 
 use super::ConnectionId;
 use crate::message::Hello;
-use crate::{Incarnation, NodeId, Time};
+use crate::silence::{MAX_SILENCE_TIMEOUT, SilenceTimer};
+use crate::{Incarnation, LEASE_DURATION, NodeId, Time};
 
 /// Lets compute nodes reconnect after this process has started or resumed.
 const ABSTENTION_DURATION: Duration = Duration::from_secs(1);
-/// A longer interval between two polls means that this process was paused.
-const PAUSE_THRESHOLD: Duration = Duration::from_millis(500);
 const CLOSED_RETENTION: Duration = Duration::from_secs(10);
 const MAX_TRACKED_GRANTS: usize = 256;
 
+/// Each list is in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct HealthView {
     pub healthy: Vec<(NodeId, Incarnation)>,
-    /// The processes whose lease connections are all closed.
+    /// The healthy processes whose last renewals are missing.
+    pub overdue: Vec<(NodeId, Incarnation)>,
+    /// The connected processes that have been silent for longer than their timeout.
+    pub expired: Vec<(NodeId, Incarnation)>,
+    /// The processes whose lease connections all closed before they expired. A connection that
+    /// closes later may have timed out in a partition.
     pub closed: Vec<(NodeId, Incarnation)>,
     /// This node just started or resumed, so absence from `healthy` means nothing.
     pub is_abstaining: bool,
@@ -28,24 +33,25 @@ struct ComputeProcess {
     connections: BTreeSet<ConnectionId>,
     /// The ID and send time of each grant that is not echoed yet.
     grants: VecDeque<(u64, Time)>,
-    healthy_deadline: Time,
+    timer: SilenceTimer,
+    is_reported_overdue: bool,
+    is_reported_expired: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct FailureDetector {
-    health_timeout: Duration,
     processes: BTreeMap<(NodeId, Incarnation), ComputeProcess>,
-    last_poll_time: Time,
+    poll_time: Time,
+    has_unreported_return: bool,
     abstention_deadline: Time,
 }
 
 impl FailureDetector {
-    /// A process is healthy for `health_timeout` after the last grant that it has echoed.
-    pub fn new(health_timeout: Duration, now: Time) -> Self {
+    pub fn new(now: Time) -> Self {
         Self {
-            health_timeout,
             processes: BTreeMap::new(),
-            last_poll_time: now,
+            poll_time: now + LEASE_DURATION,
+            has_unreported_return: false,
             abstention_deadline: now + ABSTENTION_DURATION,
         }
     }
@@ -55,13 +61,16 @@ impl FailureDetector {
         let process = ComputeProcess {
             connections: BTreeSet::new(),
             grants: VecDeque::new(),
-            healthy_deadline: now + self.health_timeout,
+            timer: SilenceTimer::new(now),
+            is_reported_overdue: false,
+            is_reported_expired: false,
         };
         let entry = self.processes.entry((hello.compute_node, hello.incarnation));
         entry.or_insert(process).connections.insert(connection);
     }
 
-    /// Records a renewal that is answered at `now`.
+    /// Records a renewal that is answered at `now`. It counts only if it echoes a new and recent
+    /// grant, which shows that the link works in both directions.
     pub fn handle_renewal(
         &mut self,
         hello: &Hello,
@@ -69,11 +78,13 @@ impl FailureDetector {
         last_grant_id: u64,
         now: Time,
     ) {
-        let health_timeout = self.health_timeout;
-        let Some(process) = self.find_process(hello) else { return };
-        while let Some((_, send_time)) = process.grants.pop_front_if(|(id, _)| *id <= last_grant_id)
-        {
-            process.healthy_deadline = process.healthy_deadline.max(send_time + health_timeout);
+        let key = (hello.compute_node, hello.incarnation);
+        let Some(process) = self.processes.get_mut(&key) else { return };
+        let echoed_count = process.grants.partition_point(|&(id, _)| id <= last_grant_id);
+        let echoed_grant = process.grants.drain(..echoed_count).next_back();
+        if echoed_grant.is_some_and(|(_, send_time)| now < send_time + MAX_SILENCE_TIMEOUT) {
+            process.timer.record_signal(now);
+            self.has_unreported_return |= process.is_reported_overdue;
         }
         if process.grants.len() == MAX_TRACKED_GRANTS {
             process.grants.pop_front();
@@ -82,42 +93,52 @@ impl FailureDetector {
     }
 
     pub fn handle_disconnect(&mut self, hello: &Hello, connection: ConnectionId) {
-        if let Some(process) = self.find_process(hello) {
+        if let Some(process) = self.processes.get_mut(&(hello.compute_node, hello.incarnation)) {
             process.connections.remove(&connection);
         }
     }
 
-    fn find_process(&mut self, hello: &Hello) -> Option<&mut ComputeProcess> {
-        self.processes.get_mut(&(hello.compute_node, hello.incarnation))
+    /// Whether a process that the last view listed as overdue or expired has renewed.
+    pub fn has_unreported_return(&self) -> bool {
+        self.has_unreported_return
     }
 
-    /// When a process next leaves the healthy set, unless it renews.
-    pub fn get_deadline(&self, now: Time) -> Option<Time> {
-        self.processes
-            .values()
-            .map(|process| process.healthy_deadline)
-            .filter(|&time| time > now)
-            .min()
+    /// When the next [`Self::poll_view`] is due. A later call counts as a stall of this process.
+    pub fn get_poll_time(&self) -> Time {
+        self.poll_time
     }
 
-    /// The driver calls this at least every 250 ms, and after a connection opens or closes.
+    /// The driver also calls this after a connection opens or closes, and after a return.
     pub fn poll_view(&mut self, now: Time) -> HealthView {
-        if now.duration_since(self.last_poll_time) > PAUSE_THRESHOLD {
+        if now > self.poll_time + MAX_SILENCE_TIMEOUT {
             self.abstention_deadline = now + ABSTENTION_DURATION;
         }
-        self.last_poll_time = now;
         self.processes.retain(|_, process| {
-            !process.connections.is_empty() || now < process.healthy_deadline + CLOSED_RETENTION
+            !process.connections.is_empty() || now < process.timer.get_deadline() + CLOSED_RETENTION
         });
         let is_abstaining = now < self.abstention_deadline;
         let mut view = HealthView { is_abstaining, ..Default::default() };
-        for (&identity, process) in &self.processes {
+        let mut next_poll_time = now + LEASE_DURATION;
+        for (&identity, process) in &mut self.processes {
             if process.connections.is_empty() {
-                view.closed.push(identity);
-            } else if now < process.healthy_deadline {
+                view.closed.extend((!process.is_reported_expired).then_some(identity));
+                continue;
+            }
+            if !process.is_reported_expired {
+                process.timer.discount_stall(self.poll_time, now);
+            }
+            let poll_time = process.timer.get_poll_time(now);
+            process.is_reported_overdue = process.timer.is_overdue(now);
+            process.is_reported_expired = poll_time.is_none();
+            if let Some(poll_time) = poll_time {
                 view.healthy.push(identity);
+                view.overdue.extend(process.is_reported_overdue.then_some(identity));
+                next_poll_time = next_poll_time.min(poll_time);
+            } else if !is_abstaining {
+                view.expired.push(identity);
             }
         }
+        (self.poll_time, self.has_unreported_return) = (next_poll_time, false);
         view
     }
 }

@@ -31,7 +31,7 @@ use crate::controller::Session;
 use crate::network::{Packet, Socket};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-const TICKS_PER_HEARTBEAT: u64 = 5;
+const TICKS_PER_HEARTBEAT: u64 = 10;
 
 struct OwnedSlot {
     claim: Claim,

@@ -97,7 +97,13 @@ impl StorageProcess {
                 self.send_report(context, session);
                 self.needs_batch = true;
             }
-            _ => self.needs_batch = true,
+            _ => {
+                if context.read_clock(self.host) >= self.node.get_report_time() {
+                    self.send_report(context, session);
+                }
+                context.set_deadline(self.host, self.node.get_report_time());
+                self.needs_batch = true;
+            }
         }
         Ok(())
     }
@@ -125,6 +131,7 @@ impl StorageProcess {
     fn send_report(&self, context: &mut Context, session: &Session) {
         let report = self.node.build_report(context.read_clock(self.host));
         session.send(context, Packet::StorageReport(self.node.id(), Arc::new(report)));
+        context.set_deadline(self.host, self.node.get_report_time());
     }
 
     pub fn handle_packet(
@@ -174,6 +181,9 @@ impl StorageProcess {
                     wall_clock_ms,
                 );
                 context.send(socket, Packet::LeaseGrant(grant.expect("a valid request")));
+                if node.has_unreported_return() {
+                    self.send_report(context, session);
+                }
             }
             Packet::ReadRequest(request) => node.serve_read(&request, &mut |response| {
                 send_items_separately(context, socket, response);

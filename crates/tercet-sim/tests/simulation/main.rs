@@ -1,4 +1,5 @@
 //! Random seeds, and scripted interleavings that random search is unlikely to reach.
 
+mod detection;
 mod recovery;
 mod seeds;

@@ -18,7 +18,7 @@ pub use digest::SlotDigest;
 pub use fragments::{FragmentAssembler, FragmentError};
 use parking_lot::{Mutex, MutexGuard};
 pub use recovery::RecoveredDisk;
-use tercet_cluster::{HEALTH_TIMEOUT, StorageReport, Topology};
+use tercet_cluster::{StorageReport, Topology};
 use tercet_data::KeyHasher;
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{Engine, EngineConfig, RecordFile, StagedSnapshot};
@@ -103,7 +103,7 @@ impl<F: FileSystem> StorageNode<F> {
             engine,
             hasher: KeyHasher::new(topology.hash_seed),
             replica: Mutex::new(replica),
-            detector: Mutex::new(FailureDetector::new(HEALTH_TIMEOUT, now)),
+            detector: Mutex::new(FailureDetector::new(now)),
             maintenance: Mutex::new(MaintenanceState::new(identity, now)),
             batch_timer: BatchTimer::default(),
             has_down_peer: AtomicBool::new(false),
@@ -197,9 +197,14 @@ impl<F: FileSystem> StorageNode<F> {
         self.detector.lock().handle_disconnect(hello, connection);
     }
 
-    /// When a compute node next leaves the healthy set, unless it renews.
-    pub fn get_health_deadline(&self, now: Time) -> Option<Time> {
-        self.detector.lock().get_deadline(now)
+    /// When the failure detector needs the next [`Self::build_report`].
+    pub fn get_report_time(&self) -> Time {
+        self.detector.lock().get_poll_time()
+    }
+
+    /// Whether a compute node that the last report listed as overdue or expired has renewed.
+    pub fn has_unreported_return(&self) -> bool {
+        self.detector.lock().has_unreported_return()
     }
 
     /// Does no disk I/O, so a node with a stalled disk keeps reporting.
@@ -210,6 +215,8 @@ impl<F: FileSystem> StorageNode<F> {
         StorageReport {
             mark: replica.mark(),
             healthy: view.healthy,
+            overdue: view.overdue,
+            expired: view.expired,
             closed: view.closed,
             is_abstaining: view.is_abstaining,
             has_rejoined: false,

@@ -1,8 +1,13 @@
-//! Lease connections.
+//! Lease connections, and the reports that tell the controller who renews.
 
+use std::sync::Arc;
+
+use tercet_cluster::{STORAGE_REPORT_INTERVAL, StorageReport};
+use tercet_log::Time;
 use tercet_log::message::{Hello, LeaseRequest};
 use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_net::{Connection, clock};
+use tokio::time::timeout;
 
 use super::{Server, read_clock};
 
@@ -33,6 +38,29 @@ async fn answer_requests(
         let wall_clock_ms = clock::read_wall_clock_ms();
         let grant =
             server.node.answer_lease_request(hello, &request, read_clock(), wall_clock_ms)?;
+        if server.node.has_unreported_return() {
+            server.report_requested.notify_one();
+        }
         connection.send(&grant).await?;
+    }
+}
+
+pub(super) async fn send_reports(server: Arc<Server>) {
+    let (mut previous, mut send_time) = (StorageReport::default(), Time(0));
+    let mut is_requested = false;
+    loop {
+        let now = read_clock();
+        let report = server.node.build_report(now);
+        if report.expired != previous.expired {
+            tracing::info!(expired = ?report.expired, "the set of expired compute nodes changed");
+        }
+        let has_changed = report.healthy != previous.healthy || report.expired != previous.expired;
+        if is_requested || has_changed || now >= send_time {
+            server.controller.send_storage_report(report.clone());
+            send_time = now + STORAGE_REPORT_INTERVAL;
+        }
+        previous = report;
+        let delay = server.node.get_report_time().min(send_time).duration_since(read_clock());
+        is_requested = timeout(delay, server.report_requested.notified()).await.is_ok();
     }
 }

@@ -26,7 +26,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use tercet_cluster::{STORAGE_REPORT_INTERVAL, StorageRegistration};
+use tercet_cluster::StorageRegistration;
 use tercet_controller_client::ControllerClient;
 use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
@@ -37,7 +37,7 @@ use tercet_net::threads::spawn_runtime;
 use tercet_net::{Listener, Network, Service, clock};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use self::append::AppendState;
 use self::background::BackgroundState;
@@ -146,7 +146,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
     tokio::spawn(control::watch_peers(server.clone()));
-    tokio::spawn(send_reports(server.clone()));
+    tokio::spawn(lease::send_reports(server.clone()));
     tracing::info!(node = %server.node.id(), address = server.config.node.listen, "storage node started");
 
     tokio::select! {
@@ -237,15 +237,5 @@ async fn follow_topology(server: Arc<Server>) {
         if topologies.changed().await.is_err() {
             return;
         }
-    }
-}
-
-async fn send_reports(server: Arc<Server>) {
-    loop {
-        let now = read_clock();
-        server.controller.send_storage_report(server.node.build_report(now));
-        let expiry = server.node.get_health_deadline(now).map(|time| time.duration_since(now));
-        let delay = expiry.unwrap_or(STORAGE_REPORT_INTERVAL).min(STORAGE_REPORT_INTERVAL);
-        _ = timeout(delay, server.report_requested.notified()).await;
     }
 }

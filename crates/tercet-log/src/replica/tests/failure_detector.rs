@@ -9,19 +9,30 @@ const HELLO: Hello = Hello {
     storage_node: NODE,
     witnessed_mark: DiskMark { boot_count: 0, wal_position: 0 },
 };
+const RENEWAL_COUNT: u64 = 200;
 
-/// Runs 3 s of renewals, and returns the detector and the time.
+/// Returns the detector and the time of the last renewal.
 fn run_renewals(receives_grants: bool) -> (FailureDetector, Time) {
     let mut now = Time(0);
-    let mut detector = FailureDetector::new(LEASE_DURATION, now);
+    let mut detector = FailureDetector::new(now);
     detector.handle_connect(&HELLO, ConnectionId(1), now);
-    for request_id in 1..=30 {
+    for request_id in 1..=RENEWAL_COUNT {
         now = now + LEASE_RENEWAL_INTERVAL;
         let last_grant_id = if receives_grants { request_id - 1 } else { 0 };
         detector.handle_renewal(&HELLO, request_id, last_grant_id, now);
         detector.poll_view(now);
     }
     (detector, now)
+}
+
+/// Polls as the detector requests, and returns when it lists the process as expired.
+fn poll_until_expiry(detector: &mut FailureDetector) -> Time {
+    loop {
+        let now = detector.get_poll_time();
+        if detector.poll_view(now).expired == [PROCESS] {
+            return now;
+        }
+    }
 }
 
 #[test]
@@ -32,7 +43,22 @@ fn process_is_healthy_only_while_it_echoes_grants() {
         HealthView { healthy: vec![PROCESS], ..Default::default() }
     );
     let (mut detector, now) = run_renewals(false);
-    assert_eq!(detector.poll_view(now), HealthView::default());
+    assert_eq!(
+        detector.poll_view(now),
+        HealthView { expired: vec![PROCESS], ..Default::default() }
+    );
+}
+
+#[test]
+fn process_expires_with_its_lease_and_later_after_a_false_expiry() {
+    let (mut detector, renewal_time) = run_renewals(true);
+    let now = poll_until_expiry(&mut detector);
+    assert_eq!(now, renewal_time + LEASE_DURATION);
+
+    detector.handle_renewal(&HELLO, RENEWAL_COUNT + 1, RENEWAL_COUNT, now);
+    assert!(detector.has_unreported_return());
+    assert_eq!(detector.poll_view(now).healthy, [PROCESS]);
+    assert!(poll_until_expiry(&mut detector) > now + 2 * LEASE_DURATION);
 }
 
 #[test]
@@ -46,7 +72,18 @@ fn process_is_closed_once_its_last_connection_closes() {
 }
 
 #[test]
-fn paused_reporter_abstains() {
-    let (mut detector, now) = run_renewals(true);
-    assert!(detector.poll_view(now + Duration::from_secs(15)).is_abstaining);
+fn connection_that_closes_after_expiry_is_no_evidence_of_exit() {
+    let (mut detector, _) = run_renewals(true);
+    let now = poll_until_expiry(&mut detector);
+    detector.handle_disconnect(&HELLO, ConnectionId(1));
+    assert_eq!(detector.poll_view(now), HealthView::default());
+}
+
+#[test]
+fn paused_reporter_lists_no_expiry() {
+    for (pause_ms, is_abstaining) in [(300, false), (1000, false), (15_000, true)] {
+        let (mut detector, now) = run_renewals(true);
+        let view = detector.poll_view(now + Duration::from_millis(pause_ms));
+        assert_eq!((view.healthy, view.is_abstaining), (vec![PROCESS], is_abstaining));
+    }
 }

@@ -51,18 +51,18 @@ fn third_owner_waits_for_lease_of_first() {
     let (mut harness, first) = Harness::with_records(1);
     harness.renew_lease(first);
     harness.advance_ms(100);
-    assert_eq!(harness.request_barrier_ms(&[(2, 1)]), 400);
+    assert_eq!(harness.request_barrier_ms(&[(2, 1)]), 150);
 
     let second = harness.connect(&[(2, 1)]);
     harness.renew_lease(second);
     harness.release_lease(second);
     harness.advance_ms(100);
-    assert_eq!(harness.request_barrier_ms(&[(3, 1)]), 300);
+    assert_eq!(harness.request_barrier_ms(&[(3, 1)]), 50);
 }
 
 #[test]
 fn added_range_shares_deadline_only_while_it_is_requested() {
-    for (last_range_count, expected_barrier_ms) in [(2, 500), (1, 400)] {
+    for (last_range_count, expected_barrier_ms) in [(2, 250), (1, 150)] {
         let (mut harness, owner) = Harness::with_records(1);
         let other_range = SlotRange::new(SLOT + 1, SLOT + 1);
         harness.hosting.range = SlotRange::new(SLOT, SLOT + 1);
@@ -96,14 +96,14 @@ fn delayed_release_keeps_lease_of_later_epoch() {
     assert_eq!(harness.request_promise(same_process).lease_barrier, Duration::ZERO);
     harness.renew_lease(same_process);
     harness.release_lease(owner);
-    assert_eq!(harness.request_barrier_ms(&[(3, 1)]), 500);
+    assert_eq!(harness.request_barrier_ms(&[(3, 1)]), 250);
 }
 
 #[test]
 fn restarted_replica_assumes_full_lease() {
     let (mut harness, _) = Harness::with_records(1);
     harness.restart(DiskMark::default());
-    assert_eq!(harness.request_barrier_ms(&[(2, 1)]), 500);
+    assert_eq!(harness.request_barrier_ms(&[(2, 1)]), 250);
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn new_member_assumes_full_lease() {
         harness.hosting.role = role;
         harness.publish_topology(&[]);
     }
-    assert_eq!(harness.request_barrier_ms(&[(2, 1)]), 500);
+    assert_eq!(harness.request_barrier_ms(&[(2, 1)]), 250);
 }
 
 #[test]

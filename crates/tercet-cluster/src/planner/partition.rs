@@ -1,0 +1,120 @@
+//! Decides whether the network is a likelier cause of silence than the silent owners are.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tercet_log::{LEASE_DURATION, QUORUM_SIZE, SLOT_COUNT, Time};
+
+use super::Round;
+use super::takeover::SUSPICION_TIMEOUT;
+
+/// How long silence that spans zones is tolerated. It leaves half of P5's 10 s for the takeover.
+const PARTITION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Links that return over 10 s, and the last connection attempt.
+const MAX_HEAL_DURATION: Duration = Duration::from_secs(12);
+
+/// The time after an outage. It lasts while links keep returning.
+struct Heal {
+    start_time: Time,
+    last_return_time: Time,
+}
+
+/// Describes the current period in which some owner is silent.
+#[derive(Default)]
+struct Episode {
+    /// Since when owners in more than one zone have been missing at two replicas.
+    spread_time: Option<Time>,
+    /// Since when most slots have had silent owners, in more than one zone.
+    outage_time: Option<Time>,
+    /// The storage zones that have reported `has_rejoined`, by their index in a replica set.
+    rejoined_zones: BTreeSet<usize>,
+    link_count: usize,
+    heal: Option<Heal>,
+}
+
+#[derive(Default)]
+pub struct PartitionDetector {
+    first_round_time: Option<Time>,
+    episode: Episode,
+}
+
+impl PartitionDetector {
+    /// A new leader has every report one round trip after its election. Before that, it would choose
+    /// recipients among the first nodes to connect. It does not wait for the nodes of one zone, which
+    /// may have failed with its predecessor.
+    pub fn is_awaiting_reports(&mut self, round: &Round) -> bool {
+        let Round { now, topology, liveness, .. } = *round;
+        if now >= *self.first_round_time.get_or_insert(now) + LEASE_DURATION {
+            return false;
+        }
+        let compute_zones = (topology.compute_nodes.iter())
+            .filter(|&(&id, node)| !node.is_down && !liveness.get_compute_health(id).is_connected)
+            .map(|(_, node)| &node.zone);
+        let storage_zones = (topology.storage_nodes.iter())
+            .filter(|&(&id, node)| !node.is_down && liveness.get_storage_report(id).is_none())
+            .map(|(_, node)| &node.zone);
+        BTreeSet::from_iter(compute_zones.chain(storage_zones)).len() > 1
+    }
+
+    /// Call it in every round. Returns whether silent owners keep their slots for now.
+    pub fn detect_partition(&mut self, round: &Round) -> bool {
+        let Round { now, topology, liveness, .. } = *round;
+        let episode = &mut self.episode;
+        let (mut silent_slot_count, mut silent_zones) = (0, BTreeSet::new());
+        let mut missing_zones = BTreeSet::new();
+        for (range, placement) in topology.slots.ranges() {
+            let owner = placement.assigned_owner.node;
+            if liveness.get_compute_health(owner).may_have_exited() {
+                continue;
+            }
+            let zone = &topology.compute_nodes[&owner].zone;
+            missing_zones.extend(liveness.is_owner_missing(placement).then_some(zone));
+            if liveness.is_owner_renewing(placement) {
+                continue;
+            }
+            silent_slot_count += range.slot_count();
+            silent_zones.insert(zone);
+            for (zone_index, &node) in placement.replicas.iter().enumerate() {
+                if liveness.get_storage_report(node).is_some_and(|report| report.has_rejoined) {
+                    episode.rejoined_zones.insert(zone_index);
+                }
+            }
+        }
+        if silent_slot_count == 0 {
+            *episode = Episode::default();
+            return false;
+        }
+
+        let link_count = liveness.count_links();
+        let has_link_returned = std::mem::replace(&mut episode.link_count, link_count) < link_count;
+        let is_outage = silent_slot_count > SLOT_COUNT / 2 && silent_zones.len() > 1;
+        // This round's returns may have ended the outage, and it may have begun before this term.
+        let is_outage_confirmed =
+            (episode.outage_time.or(is_outage.then_some(now))).is_some_and(|time| {
+                now >= time + SUSPICION_TIMEOUT || !episode.rejoined_zones.is_empty()
+            });
+        measure_condition(&mut episode.outage_time, is_outage, now);
+        if (is_outage_confirmed && has_link_returned)
+            || (episode.heal.is_none() && episode.rejoined_zones.len() >= QUORUM_SIZE)
+        {
+            episode.heal = Some(Heal { start_time: now, last_return_time: now });
+        }
+        let spread_duration =
+            measure_condition(&mut episode.spread_time, missing_zones.len() > 1, now);
+        match &mut episode.heal {
+            Some(heal) if now < heal.last_return_time + PARTITION_TIMEOUT => {
+                if has_link_returned {
+                    heal.last_return_time = now;
+                }
+                now < heal.start_time + MAX_HEAL_DURATION
+            }
+            _ => spread_duration.is_some_and(|duration| duration < PARTITION_TIMEOUT),
+        }
+    }
+}
+
+/// Returns for how long the condition has held without interruption.
+fn measure_condition(start_time: &mut Option<Time>, holds: bool, now: Time) -> Option<Duration> {
+    *start_time = holds.then(|| start_time.unwrap_or(now));
+    start_time.map(|time| now.duration_since(time))
+}

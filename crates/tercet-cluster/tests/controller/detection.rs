@@ -1,0 +1,98 @@
+//! Silence that the network explains better than a failure of the silent nodes does.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tercet_log::NodeId;
+
+use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
+
+fn find_compute_node(cluster: &MockCluster, zone: &str) -> NodeId {
+    let topology = cluster.get_topology();
+    *topology.compute_nodes.iter().find(|(_, node)| node.zone == zone).unwrap().0
+}
+
+#[test]
+fn records_silent_owner_as_down_with_its_takeover() {
+    let mut cluster = MockCluster::start(6, 6);
+    let node = cluster.get_owner(0);
+    cluster.get_node_mut(node).state = ProcessState::Paused;
+    cluster.run_until(|cluster| cluster.get_owner(0) != node);
+    assert!(cluster.get_topology().compute_nodes[&node].is_down);
+}
+
+#[test]
+fn tolerates_silence_that_spans_zones_until_it_is_confined_to_one() {
+    for does_second_return in [true, false] {
+        let mut cluster = MockCluster::start(6, 6);
+        let [first, second] = ["a", "b"].map(|zone| find_compute_node(&cluster, zone));
+        cluster.get_node_mut(first).state = ProcessState::Paused;
+        cluster.get_node_mut(second).state = ProcessState::Paused;
+        cluster.assert_no_slot_moves(4 * SECOND);
+        if does_second_return {
+            cluster.get_node_mut(second).state = ProcessState::Running;
+        }
+        let limit = if does_second_return { 200 * MILLISECOND } else { 2 * SECOND };
+        assert!(cluster.run_until(|cluster| cluster.count_slots(first) == 0) <= limit);
+    }
+}
+
+#[test]
+fn lets_owner_reconnect_only_if_two_replicas_have_rejoined() {
+    for (rejoined_count, expected) in [(1, 0..1), (2, 5..6)] {
+        let mut cluster = MockCluster::start(3, 3);
+        let (owner, replicas) = (cluster.get_owner(0), cluster.get_placement(0).replicas);
+        cluster.get_node_mut(owner).unreachable_zones = vec!["a", "b"];
+        for &replica in &replicas[..rejoined_count] {
+            cluster.get_node_mut(replica).has_rejoined = true;
+        }
+        let elapsed = cluster.run_until(|cluster| cluster.get_owner(0) != owner);
+        assert!(expected.contains(&elapsed.as_secs()), "{elapsed:?}");
+    }
+}
+
+/// Separates all zones, elects a new leader, and restores each node's links at random times within
+/// 10 s. The owner of slot 0 fails during the partition if `has_failure` is set.
+fn run_gradual_heal(seed: u64, has_failure: bool) -> MockCluster {
+    let (mut cluster, mut random) = (MockCluster::start(30, 15), ChaCha8Rng::seed_from_u64(seed));
+    let (expected, owner) = (cluster.get_topology().slots.clone(), cluster.get_owner(0));
+    let mut returns = Vec::new();
+    for (&id, node) in &mut cluster.nodes {
+        node.is_partitioned_from_leader = node.zone != "a";
+        node.unreachable_zones = ZONES.into_iter().filter(|&zone| zone != node.zone).collect();
+        returns.extend((0..3).map(|link_index| (random.random_range(0..100), id, link_index)));
+    }
+    if has_failure {
+        cluster.get_node_mut(owner).state = ProcessState::Paused;
+    }
+    cluster.now = cluster.now + 20 * SECOND;
+    cluster.replace_leader();
+    for step in 0..100 {
+        for &(return_step, id, link_index) in &returns {
+            let node = cluster.get_node_mut(id);
+            if link_index == 0 {
+                node.is_partitioned_from_leader &= step < return_step;
+                node.has_rejoined = (return_step..return_step + 20).contains(&step);
+            } else if step == return_step {
+                node.unreachable_zones.pop();
+            }
+        }
+        cluster.run_for(100 * MILLISECOND);
+        assert!(cluster.get_topology().slots == expected, "seed {seed}, step {step}");
+    }
+    cluster.nodes.values_mut().for_each(|node| node.has_rejoined = false);
+    cluster
+}
+
+#[test]
+fn heal_whose_links_return_over_ten_seconds_moves_no_slot() {
+    for seed in 0..20 {
+        run_gradual_heal(seed, false).assert_no_slot_moves(20 * SECOND);
+    }
+}
+
+#[test]
+fn replaces_owner_that_failed_during_partition_once_heal_has_ended() {
+    let mut cluster = run_gradual_heal(0, true);
+    let owner = cluster.get_owner(0);
+    assert!(cluster.run_until(|cluster| cluster.count_slots(owner) == 0) < 6 * SECOND);
+}
