@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use tercet_log::Time;
+use tercet_log::silence::MAX_SILENCE_TIMEOUT;
+use tercet_log::{LEASE_DURATION, Time};
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -20,13 +21,17 @@ use crate::slots::{Access, AdmissionError};
 use crate::statistics::Total;
 use crate::worker::Worker;
 
-const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const LEASE_CHECK_INTERVAL: Duration = LEASE_DURATION.saturating_mul(2);
 /// By this many failed checks in a row, the controller has given the slots to other nodes.
-const MAX_FAILED_LEASE_CHECKS: u32 = 3;
-const CONTACT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_FAILED_LEASE_CHECKS: u32 = count_checks(LEASE_CHECK_INTERVAL);
+const CONTACT_CHECK_INTERVAL: Duration = LEASE_DURATION;
 /// Checks are counted instead of time, so that a pause of this process is not taken for isolation.
-const MAX_FAILED_CONTACT_CHECKS: u32 = 15;
+const MAX_FAILED_CONTACT_CHECKS: u32 = count_checks(CONTACT_CHECK_INTERVAL);
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+const fn count_checks(interval: Duration) -> u32 {
+    (MAX_SILENCE_TIMEOUT.as_millis() / interval.as_millis()) as u32
+}
 
 /// Spawns the tasks on the current thread.
 pub(crate) fn spawn_tasks(

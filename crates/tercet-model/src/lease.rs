@@ -207,8 +207,9 @@ impl Model for LeaseModel {
                 }
                 // The owner attaches a replica, which fences it, before it can get a grant.
                 grantor.promised_epoch = grantor.promised_epoch.max(epoch);
-                grantor.lease_ticks[epoch as usize] = self.lease_ticks;
-                let grant = Grant { epoch, replica, lease_ticks: self.lease_ticks };
+                let lease_ticks = self.lease_ticks + u8::from(!has_guard(Guard::FixLeaseDuration));
+                grantor.lease_ticks[epoch as usize] = lease_ticks;
+                let grant = Grant { epoch, replica, lease_ticks };
                 if is_delayed {
                     next.delayed_grant = Some(grant)
                 } else {

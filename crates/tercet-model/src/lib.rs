@@ -56,6 +56,8 @@ pub enum Guard {
     RetainEarlierLeases,
     /// A restarted replica assumes that a full lease is outstanding.
     AssumeLeaseAfterRestart,
+    /// Every lease has that length: only the failure detector's timeout follows the jitter.
+    FixLeaseDuration,
     /// A holder counts a lease from its request, not from the reply.
     CountLeaseFromRequest,
     /// A release ends the leases of one epoch only.

@@ -105,6 +105,7 @@ fn leases_need_each_guard() {
         Guard::WaitForLeaseBarrier,
         Guard::RetainEarlierLeases,
         Guard::AssumeLeaseAfterRestart,
+        Guard::FixLeaseDuration,
         Guard::CountLeaseFromRequest,
         Guard::ReleaseOneEpoch,
         Guard::CompareReleasedEpoch,
