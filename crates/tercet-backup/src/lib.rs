@@ -9,7 +9,12 @@
 mod backup;
 mod format;
 mod location;
+mod reader;
 mod restore;
+mod table;
 
 pub use backup::{BackupArgs, run_backup};
+pub use format::Item;
+pub use reader::{ItemSink, Positions, Source};
 pub use restore::{ListBackupsArgs, RestoreArgs, run_list_backups, run_restore};
+pub use table::{apply_effect, apply_effects, visit_keys};

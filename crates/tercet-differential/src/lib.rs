@@ -84,6 +84,13 @@ impl Comparison<'_> {
     }
 }
 
+/// Returns endless random commands of `program`, on the keys of the hash tag `seed`.
+pub fn generate_commands(seed: u64, program: ReferenceProgram) -> impl Iterator<Item = Command> {
+    let mut session = Session::new(seed, program);
+    let batches = std::iter::repeat_with(move || session.generate_batch(&[Mode::Multi]));
+    batches.flatten().map(|request| request.command)
+}
+
 /// Runs groups of sessions until enough commands are sent or a group finds a difference.
 pub fn run_comparison(server: &mut dyn Server, settings: Settings) -> Report {
     let mut comparison = Comparison {

@@ -9,7 +9,7 @@ use crate::comparison::{are_replies_equivalent, parse_reply};
 use crate::grammar::Expander;
 use crate::request::{generate_requests, insert_errno_resets};
 use crate::server::Event;
-use crate::{Batch, Comparison, ReferenceProgram, Request};
+use crate::{Batch, Comparison, Mode, ReferenceProgram, Request};
 
 const BATCH_SIZE: usize = 150;
 const REDIS_RULES: [&str; 11] = [
@@ -50,7 +50,7 @@ impl Session {
         }
     }
 
-    pub(crate) fn run_random_batch(&mut self, comparison: &mut Comparison) -> Verdict {
+    pub(crate) fn generate_batch(&mut self, modes: &[Mode]) -> Vec<Request> {
         let mut requests = Vec::new();
         while requests.len() < BATCH_SIZE {
             let rule = match (self.program, self.expander.rng.random_range(0..10)) {
@@ -59,12 +59,13 @@ impl Session {
                 (_, 1) => REDIS_RULES.choose(&mut self.expander.rng).expect("there are rules"),
                 _ => self.main_rule,
             };
-            requests.extend(generate_requests(
-                &mut self.expander,
-                rule,
-                comparison.server.get_modes(),
-            ));
+            requests.extend(generate_requests(&mut self.expander, rule, modes));
         }
+        requests
+    }
+
+    pub(crate) fn run_random_batch(&mut self, comparison: &mut Comparison) -> Verdict {
+        let requests = self.generate_batch(comparison.server.get_modes());
         comparison.report.command_count += requests.len();
         let requests = insert_errno_resets(requests, &self.expander.hash_tag);
         self.compare_requests(comparison, &requests).map(drop)

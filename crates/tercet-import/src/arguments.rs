@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use tercet_loader::ClientArgs;
+use tercet_loader::{ClientArgs, Connector};
 use tercet_net::NetworkConfig;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -27,6 +27,10 @@ pub struct ImportArgs {
     /// Allow a cluster that has keys. Keys in each file, in order, replace those of the same name
     #[arg(long, conflicts_with_all = ["source", "verify"])]
     pub(crate) overwrite: bool,
+
+    /// File to write at the cut-over, from which `tercet export` can keep the source up to date
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rdb", "verify"])]
+    pub(crate) lsn_file: Option<PathBuf>,
 
     /// Slots to write concurrently
     #[arg(long, value_name = "COUNT", default_value_t = 128, value_parser = clap::value_parser!(u16).range(1..=4096))]
@@ -61,4 +65,16 @@ pub struct ImportArgs {
 
     #[command(flatten)]
     pub(crate) client: ClientArgs,
+}
+
+impl ImportArgs {
+    pub(crate) fn create_source_connector(&self) -> anyhow::Result<Connector> {
+        Connector::default()
+            .with_login(self.source_user.as_deref(), self.source_password_file.as_deref())?
+            .with_tls(
+                self.source_tls_authority.as_deref(),
+                self.source_tls_identity.as_deref(),
+                self.source_tls_name.as_deref(),
+            )
+    }
 }

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures_util::future::try_join_all;
+use tercet_backup::Source;
 use tercet_loader::ClusterClient;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::clock::{release_import_clock, set_import_clock};
 use crate::libraries::Libraries;
+use crate::lsn_file::write_lsn_file;
 use crate::preflight::check_shard;
 use crate::session::{POLL_INTERVAL, Session, Sink, run_with_progress};
 use crate::source::follower::{Follower, Progress};
@@ -32,9 +34,17 @@ struct Migration {
     first_libraries: Libraries,
 }
 
-pub async fn follow_source(args: &ImportArgs, client: ClusterClient) -> Result<()> {
+pub async fn follow_source(
+    args: &ImportArgs,
+    shards: Vec<Shard>,
+    client: ClusterClient,
+    storage: &Source,
+) -> Result<()> {
     let cut_over_requests = signal(SignalKind::user_defined1())?;
-    let shards = Shard::discover_all(args).await?;
+    if let Some(path) = &args.lsn_file {
+        // This finds a wrong path early, and invalidates the file of an earlier import.
+        std::fs::write(path, "").with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let check = async {
         try_join_all(shards.iter().map(check_shard)).await?;
         read_libraries(&shards).await
@@ -58,6 +68,11 @@ pub async fn follow_source(args: &ImportArgs, client: ClusterClient) -> Result<(
     };
     let result =
         session.run(run_with_progress(import, async || migration.format_progress().await)).await;
+    // While the clock is stopped, not even expiry writes to the logs.
+    let result = match (result, &args.lsn_file) {
+        (Ok(time), Some(path)) => write_lsn_file(path, storage).await.map(|()| time),
+        (result, _) => result,
+    };
     let release_result = release_import_clock(&migration.client, clock_ms).await;
     if let Err(error) = &release_result {
         tracing::error!("keys do not expire until this is done by hand: {error:#}");

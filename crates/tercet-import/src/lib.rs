@@ -10,6 +10,7 @@ mod clock;
 mod files;
 mod follow;
 mod libraries;
+mod lsn_file;
 mod preflight;
 mod session;
 mod source;
@@ -17,7 +18,13 @@ mod verify;
 
 use anyhow::{Context, Result, ensure};
 pub use arguments::ImportArgs;
+pub use libraries::Libraries;
+pub use lsn_file::read_lsn_file;
+pub use session::run_with_progress;
+pub use source::topology::{Info, Shard};
+use tercet_backup::Source;
 use tercet_loader::{ClusterClient, Connector, connect_to_cluster};
+pub use verify::{Direction, Peer, verify_peer};
 
 /// More threads than this only contend for the queue.
 const MAX_WRITER_THREADS: usize = 8;
@@ -39,19 +46,25 @@ async fn select_mode(args: &ImportArgs) -> Result<()> {
         std::fs::metadata(path).with_context(|| format!("cannot open {}", path.display()))?;
     }
     let (network, controller) = connect_to_cluster(&args.network).await?;
-    let client = ClusterClient::new(controller, Connector::new(&args.client, &network)?);
+    let client = ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
+    let verify = |peer| verify_peer(peer, client.clone(), Direction::Import, args.ttl_tolerance_ms);
+    let Some(address) = &args.source else {
+        if args.verify {
+            return verify(Peer::Files(args.rdb.clone())).await;
+        }
+        return files::import_files(args, client).await;
+    };
+    let shards = Shard::discover_all(&args.create_source_connector()?, address)
+        .await
+        .with_context(|| format!("cannot use --source {address}"))?;
     if args.verify {
-        return verify::verify_target(args, client).await;
+        return verify(Peer::Shards(shards)).await;
     }
-    if args.rdb.is_empty() {
-        follow::follow_source(args, client).await
-    } else {
-        files::import_files(args, client).await
-    }
+    follow::follow_source(args, shards, client, &Source::new(network, controller)).await
 }
 
 /// Unlike `println!`, this does not end a migration because the reader of its output has exited.
-fn print_line(line: impl std::fmt::Display) {
+pub fn print_line(line: impl std::fmt::Display) {
     use std::io::Write;
     _ = writeln!(std::io::stdout(), "{line}");
 }

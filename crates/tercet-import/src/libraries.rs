@@ -35,6 +35,15 @@ impl Libraries {
         libraries.map(|(header, _)| &header[..])
     }
 
+    pub fn iter_sources(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.values().map(Vec::as_slice)
+    }
+
+    /// Returns the payload of FUNCTION RESTORE.
+    pub fn encode_payload(&self) -> Vec<u8> {
+        tercet_rdb::encode_library_payload(self.iter_sources())
+    }
+
     /// Loads these libraries in place of `previous`. The cluster keeps any others that it has.
     pub async fn replace_in(&self, client: &ClusterClient, previous: &Self) -> Result<()> {
         let mut result = Self::read_from(client).await?;
@@ -44,7 +53,7 @@ impl Libraries {
         if result.0 == current.0 {
             return Ok(());
         }
-        let payload = tercet_rdb::encode_library_payload(result.0.values().map(Vec::as_slice));
+        let payload = result.encode_payload();
         let request = [&b"FUNCTION"[..], b"RESTORE", &payload, b"FLUSH"];
         client.change_metadata(&request).await.context("cannot load the function libraries")
     }

@@ -75,15 +75,11 @@ fn has_write_flag(spec: &Value) -> bool {
 
 /// Whether the node has a module, or is of a release with types that Tercet lacks.
 fn can_have_other_types(info: &Info) -> bool {
-    let parse_version = |name| -> Option<(u32, u32)> {
-        let mut numbers = info.find_field(name)?.split('.').map_while(|text| text.parse().ok());
-        numbers.next().zip(numbers.next())
-    };
     // Valkey lists its script engine as a module.
     info.iter_fields("module")
         .any(|(suffix, module)| suffix.is_empty() && !module.starts_with("name=lua,"))
-        || parse_version("redis_version") >= Some((8, 8))
-        || parse_version("valkey_version") >= Some((9, 2))
+        || info.parse_version("redis_version") >= Some((8, 8))
+        || info.parse_version("valkey_version") >= Some((9, 2))
 }
 
 async fn check_keys(connection: Connection) -> Result<()> {

@@ -17,8 +17,12 @@ use crate::{Connection, Connector, Pipeline};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
-const TRANSIENT_ERRORS: [&str; 6] =
-    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "UNKNOWNOUTCOME", "FENCED"];
+/// The codes of Tercet, and then those that only Redis and Valkey use.
+#[rustfmt::skip]
+const TRANSIENT_ERRORS: [&str; 12] = [
+    "MOVED", "TRYAGAIN", "CLUSTERDOWN", "BUSY", "UNKNOWNOUTCOME", "FENCED",
+    "ASK", "LOADING", "MASTERDOWN", "NOREPLICAS", "NOSCRIPT", "READONLY",
+];
 pub const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn connect_to_cluster(config: &NetworkConfig) -> Result<(Network, ControllerClient)> {
@@ -60,7 +64,8 @@ impl Retry {
 
 /// Turns a redirection, or an error reply that a failover causes, into a transient error.
 pub fn check_transient_errors(replies: &[Value]) -> Result<()> {
-    let is_transient = |error: &&str| TRANSIENT_ERRORS.iter().any(|code| error.starts_with(code));
+    let is_transient =
+        |error: &&str| error.split(' ').next().is_some_and(|code| TRANSIENT_ERRORS.contains(&code));
     match replies.iter().filter_map(Value::as_error).find(is_transient) {
         Some(error) => Err(io::Error::other(error).into()),
         None => Ok(()),

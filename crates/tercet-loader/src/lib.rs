@@ -9,6 +9,7 @@ mod connection;
 mod loader;
 mod pipeline;
 mod queue;
+mod stop_signals;
 mod writer;
 
 pub use batch::Write;
@@ -19,7 +20,8 @@ pub use connection::{ClientArgs, Connection, Connector, Stream};
 pub use loader::{Loader, LoaderConfig};
 pub use pipeline::Pipeline;
 pub use queue::{BATCH_BYTES, WriteQueue};
-pub use writer::is_marker;
+pub use stop_signals::StopSignals;
+pub use writer::{EXPORT_MARKER_PREFIX, get_hash_tag, is_marker};
 
 /// Quotes untrusted bytes for a message.
 pub fn quote_bytes(bytes: &[u8]) -> String {

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Result, anyhow, ensure};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use anyhow::{Result, ensure};
 use tokio::task::JoinSet;
 
 use crate::writer::{Markers, SlotWriter};
-use crate::{ClusterClient, WriteQueue};
+use crate::{ClusterClient, StopSignals, WriteQueue};
 
 pub struct LoaderConfig {
     /// The slots that may be written.
@@ -26,7 +25,7 @@ pub struct Loader {
     client: ClusterClient,
     markers: Arc<Markers>,
     writers: JoinSet<Result<()>>,
-    stop_signals: [Signal; 2],
+    stop_signals: StopSignals,
 }
 
 impl Loader {
@@ -49,7 +48,7 @@ impl Loader {
             let writer = SlotWriter { client, markers, overwrites };
             writers.spawn(async move { writer.write_batches(&queue).await });
         }
-        let stop_signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+        let stop_signals = StopSignals::listen()?;
         Ok(Self { queue, client, markers, writers, stop_signals })
     }
 
@@ -60,14 +59,11 @@ impl Loader {
     /// Runs `work` until it ends, a writer fails or a signal arrives. Then stops the writers and
     /// deletes their markers. `work` must wait for the writes that it queues.
     pub async fn run<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let [interrupt, terminate] = &mut self.stop_signals;
         let result = tokio::select! {
-            result = work => result,
+            result = self.stop_signals.run(work) => result,
             Some(result) = self.writers.join_next() => {
                 Err(result?.expect_err("a writer returns only an error"))
             }
-            _ = interrupt.recv() => Err(anyhow!("received SIGINT")),
-            _ = terminate.recv() => Err(anyhow!("received SIGTERM")),
         };
         self.writers.shutdown().await;
         let cleanup = self.markers.delete_all(&self.client).await;

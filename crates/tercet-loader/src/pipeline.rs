@@ -15,15 +15,17 @@ pub struct Pipeline {
     pub requests: Vec<u8>,
     /// The offset in `requests` after each command.
     end_offsets: Vec<usize>,
+    part_bytes: usize,
+    dialect: Dialect,
 }
 
 /// Returns how many of the leading elements, given by their lengths, make one part.
-fn count_part_elements(lengths: impl Iterator<Item = usize>) -> usize {
+fn count_part_elements(lengths: impl Iterator<Item = usize>, max_part_bytes: usize) -> usize {
     let mut part_bytes = 0;
     let has_space = |length: &usize| {
         let preceding_bytes = part_bytes;
         part_bytes += length + ELEMENT_OVERHEAD_BYTES;
-        preceding_bytes < PART_BYTES
+        preceding_bytes < max_part_bytes
     };
     lengths.take_while(has_space).count()
 }
@@ -46,7 +48,12 @@ fn is_large_collection(value: &RdbValue) -> bool {
 
 impl Pipeline {
     pub fn new(slot: u16) -> Self {
-        Self { slot, requests: Vec::new(), end_offsets: Vec::new() }
+        Self::with_format(slot, PART_BYTES, Dialect::Redis)
+    }
+
+    /// For a server that needs other parts or payloads than Tercet.
+    pub fn with_format(slot: u16, part_bytes: usize, dialect: Dialect) -> Self {
+        Self { slot, requests: Vec::new(), end_offsets: Vec::new(), part_bytes, dialect }
     }
 
     pub fn from_command(slot: u16, arguments: &[&[u8]]) -> Self {
@@ -87,7 +94,7 @@ impl Pipeline {
             self.add_command(&[b"DEL", key]);
             self.add_elements(key, value, deadline_ms);
         } else {
-            let payload = value.encode_payload(Dialect::Redis);
+            let payload = value.encode_payload(self.dialect);
             self.add_command(&[b"RESTORE", key, deadline, &payload, b"REPLACE", b"ABSTTL"]);
         }
     }
@@ -148,7 +155,7 @@ impl Pipeline {
     ) {
         let mut writer = ReplyWriter::new(&mut self.requests, Protocol::Resp2);
         while !elements.is_empty() {
-            let count = count_part_elements(elements.iter().map(&get_length));
+            let count = count_part_elements(elements.iter().map(&get_length), self.part_bytes);
             writer.write_array_header(name_and_key.len() + count * arguments_per_element);
             name_and_key.iter().for_each(|argument| writer.write_bulk(argument));
             elements[..count].iter().for_each(|element| write_element(&mut writer, element));

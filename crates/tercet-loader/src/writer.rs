@@ -12,8 +12,8 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ use crate::queue::{WritePermit, WriteQueue};
 use crate::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors, quote_bytes};
 
 const MARKER_PREFIX: &str = "tercet-import:";
+pub const EXPORT_MARKER_PREFIX: &str = "tercet-export:";
 /// Far longer than the retries of a transaction. Markers expire only if the importer is killed.
 const MARKER_TTL_SECONDS: &[u8] = b"86400";
 const KEYS_PER_DELETION: &[u8] = b"1000";
@@ -31,8 +32,6 @@ const KEYS_PER_DELETION: &[u8] = b"1000";
 /// The marker keys, named uniquely for this process.
 pub struct Markers {
     run_id: u32,
-    /// A hash tag of each slot.
-    tags: Vec<u32>,
     used_permits: Mutex<BTreeSet<WritePermit>>,
     /// Transactions whose commit only a marker confirmed.
     pub lost_reply_count: AtomicU64,
@@ -40,23 +39,17 @@ pub struct Markers {
 
 impl Markers {
     pub fn generate() -> Self {
-        let (mut tags, mut tag, mut remaining_count) = (vec![0; SLOT_COUNT.into()], 0, SLOT_COUNT);
-        while remaining_count > 0 {
-            tag += 1;
-            let slot = usize::from(hash_slot(itoa::Buffer::new().format(tag).as_bytes()));
-            remaining_count -= u16::from(std::mem::replace(&mut tags[slot], tag) == 0);
-        }
         let (used_permits, lost_reply_count) = Default::default();
-        Self { run_id: rand::random(), tags, used_permits, lost_reply_count }
+        Self { run_id: rand::random(), used_permits, lost_reply_count }
     }
 
     fn format_key(&self, WritePermit { slot, marker_index }: WritePermit) -> Vec<u8> {
-        let tag = self.tags[usize::from(slot)];
+        let tag = get_hash_tag(slot);
         format!("{MARKER_PREFIX}{:08x}:{{{tag}}}:{marker_index}", self.run_id).into_bytes()
     }
 
     fn format_guard_key(&self, slot: u16) -> Vec<u8> {
-        format!("{MARKER_PREFIX}{{{}}}", self.tags[usize::from(slot)]).into_bytes()
+        format!("{MARKER_PREFIX}{{{}}}", get_hash_tag(slot)).into_bytes()
     }
 
     /// Aborts every transaction of `slots` that has been sent and has not executed. The guard is
@@ -93,8 +86,25 @@ impl Markers {
     }
 }
 
+/// Whether `key` belongs to an import, a restore or an export.
 pub fn is_marker(key: &[u8]) -> bool {
-    key.starts_with(MARKER_PREFIX.as_bytes())
+    [MARKER_PREFIX, EXPORT_MARKER_PREFIX].iter().any(|prefix| key.starts_with(prefix.as_bytes()))
+}
+
+/// Returns the smallest positive number whose decimal form hashes to `slot`.
+pub fn get_hash_tag(slot: u16) -> u32 {
+    static TAGS: LazyLock<Vec<u32>> = LazyLock::new(|| {
+        let (mut tags, mut tag, mut remaining_count) = (vec![0; SLOT_COUNT.into()], 0, SLOT_COUNT);
+        while remaining_count > 0 {
+            tag += 1;
+            let slot = usize::from(hash_slot(itoa::Buffer::new().format(tag).as_bytes()));
+            if tags[slot] == 0 {
+                (tags[slot], remaining_count) = (tag, remaining_count - 1);
+            }
+        }
+        tags
+    });
+    TAGS[usize::from(slot)]
 }
 
 async fn execute_all(client: &ClusterClient, pipelines: Vec<Pipeline>) -> Result<()> {

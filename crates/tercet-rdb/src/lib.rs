@@ -10,6 +10,7 @@ mod bytes;
 mod decoder;
 mod encoder;
 mod file;
+mod file_writer;
 mod format;
 mod packed;
 mod recording_reader;
@@ -21,6 +22,7 @@ pub use bytes::Bytes;
 pub use decoder::{decode_library_payload, decode_payload, decode_value};
 pub use encoder::{Dialect, encode_library_payload, finish_payload};
 pub use file::{FileEntry, FileReader, KeyHeader};
+pub use file_writer::{EncodedEntries, FileWriter};
 pub use format::PORTABLE_VERSION;
 pub use value::{HashField, MAX_FIELD_DEADLINE_MS, RdbValue};
 

@@ -59,6 +59,8 @@ enum Command {
     ReplaceController(admin::ReplaceControllerArgs),
     /// Copy data from RDB files, or from a live Redis or Valkey cluster
     Import(tercet_import::ImportArgs),
+    /// Copy data to an RDB file, or to a live Redis or Valkey cluster
+    Export(tercet_export::ExportArgs),
     /// Back up a cluster to a directory or S3
     Backup(tercet_backup::BackupArgs),
     /// Write a backup's keys to a cluster
@@ -103,6 +105,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::ResumeMoves(arguments) => admin::run_set_moves_frozen(arguments, false),
         Command::ReplaceController(arguments) => admin::run_replace_controller(arguments),
         Command::Import(arguments) => tercet_import::run_import(arguments),
+        Command::Export(arguments) => tercet_export::run_export(arguments),
         Command::Backup(arguments) => tercet_backup::run_backup(arguments),
         Command::Restore(arguments) => tercet_backup::run_restore(arguments),
         Command::ListBackups(arguments) => tercet_backup::run_list_backups(arguments),

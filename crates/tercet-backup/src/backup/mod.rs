@@ -2,7 +2,6 @@
 
 mod increment;
 mod object_writer;
-mod source;
 
 use std::cell::Cell;
 use std::io::Write;
@@ -11,13 +10,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use increment::BackupWriter;
-use source::Source;
 use tercet_loader::connect_to_cluster;
 use tercet_net::NetworkConfig;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use crate::location::{Location, LocationArgs};
+use crate::reader::Source;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct BackupArgs {
@@ -60,13 +59,11 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     let result = runtime.block_on(async {
         let (network, controller) = connect_to_cluster(&args.network).await?;
         let source = Source {
-            network,
-            controller,
             retry_timeout: args.storage_timeout,
-            progress_timeout: args.progress_timeout,
             log_read_interval: args.continuous.then_some(args.archive_interval),
+            ..Source::new(network, controller)
         };
-        let backup = create_backup(&source, &location).await?;
+        let backup = create_backup(&args, &source, &location).await?;
         if args.continuous {
             archive_continuously(&args, &source, &location, backup).await?;
         }
@@ -77,8 +74,12 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     result
 }
 
-async fn create_backup(source: &Source, location: &Location) -> Result<BackupWriter> {
-    let mut backup = BackupWriter::new(source.clone(), location.clone());
+async fn create_backup(
+    args: &BackupArgs,
+    source: &Source,
+    location: &Location,
+) -> Result<BackupWriter> {
+    let mut backup = BackupWriter::new(source.clone(), location.clone(), args.progress_timeout);
     let size = ByteSize(backup.write_increment().await?.count_stored_bytes());
     writeln!(std::io::stdout(), "Created backup {} ({size}) in {}.", backup.name, location.name)?;
     Ok(backup)
@@ -99,7 +100,7 @@ async fn archive_continuously(
             // The old backup continues past the end of the new snapshot, which leaves no gap.
             let is_created = Cell::new(false);
             let create_next = async {
-                let result = create_backup(source, location).await;
+                let result = create_backup(args, source, location).await;
                 is_created.set(true);
                 Ok(result)
             };

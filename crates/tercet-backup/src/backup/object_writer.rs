@@ -10,6 +10,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::format::{Frame, Item, SlotGroup, format_data_path, get_slot_group};
 use crate::location::Location;
+use crate::reader::ItemSink;
 
 const OBJECT_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 3;
@@ -34,6 +35,32 @@ pub struct ObjectWriter {
     frames: Vec<Frame>,
 }
 
+impl ItemSink for ObjectWriter {
+    type Output = Vec<Frame>;
+
+    /// Starts an upload once the buffered items fill an object.
+    async fn add_item(&mut self, item: Item) -> Result<()> {
+        let items = self.items_by_group.entry(get_slot_group(item.slot())).or_default();
+        let previous_length = items.len();
+        postcard::to_io(&item, &mut *items).expect("serialization to a Vec cannot fail");
+        self.buffered_bytes += items.len() - previous_length;
+        if self.buffered_bytes >= OBJECT_BYTES {
+            self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1).await?;
+            self.start_upload();
+        }
+        Ok(())
+    }
+
+    /// Returns the frames, in order, once all are stored.
+    async fn finish(mut self) -> Result<Vec<Frame>> {
+        if self.buffered_bytes > 0 {
+            self.start_upload();
+        }
+        self.wait_for_uploads(0).await?;
+        Ok(self.frames)
+    }
+}
+
 impl ObjectWriter {
     pub fn new(destination: Destination) -> Self {
         Self {
@@ -43,31 +70,6 @@ impl ObjectWriter {
             uploads: VecDeque::new(),
             frames: Vec::new(),
         }
-    }
-
-    pub fn add_item(&mut self, item: &Item) {
-        let items = self.items_by_group.entry(get_slot_group(item.slot())).or_default();
-        let previous_length = items.len();
-        postcard::to_io(item, &mut *items).expect("serialization to a Vec cannot fail");
-        self.buffered_bytes += items.len() - previous_length;
-    }
-
-    /// Starts an upload once the buffered items fill an object.
-    pub async fn upload_if_full(&mut self) -> Result<()> {
-        if self.buffered_bytes >= OBJECT_BYTES {
-            self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1).await?;
-            self.start_upload();
-        }
-        Ok(())
-    }
-
-    /// Returns the frames, in order, once all are stored.
-    pub async fn finish(mut self) -> Result<Vec<Frame>> {
-        if self.buffered_bytes > 0 {
-            self.start_upload();
-        }
-        self.wait_for_uploads(0).await?;
-        Ok(self.frames)
     }
 
     async fn wait_for_uploads(&mut self, max_remaining_count: usize) -> Result<()> {

@@ -15,13 +15,12 @@ use rand::seq::SliceRandom;
 use replay::{plan_batches, replay_batch};
 use tercet_cluster::ClusterId;
 use tercet_controller_client::ControllerClient;
-use tercet_data::{KeyHasher, SlotTable};
+use tercet_data::KeyHasher;
 use tercet_loader::{
     CONTROLLER_TIMEOUT, ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, WriteQueue,
     connect_to_cluster,
 };
 use tercet_net::NetworkConfig;
-use tercet_net::clock::read_wall_clock_ms;
 use tercet_resp::SLOT_COUNT;
 use tokio::runtime::Runtime;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -29,6 +28,7 @@ use tokio::time::timeout;
 
 use crate::format::{Manifest, SlotGroup, format_time};
 use crate::location::{Location, LocationArgs};
+use crate::table::visit_keys;
 
 const WRITER_COUNT: usize = 128;
 const QUEUE_BYTES: usize = 128 << 20;
@@ -202,33 +202,17 @@ impl Restore {
                 replay_batch(&self.location, &self.backup, groups, self.time_ms, hasher).await?;
             let queue = self.queue.clone();
             let queue_tables = move || -> Result<u64> {
-                tables.into_iter().map(|table| queue_table(table, &queue)).sum()
+                let queue_table = |table| {
+                    visit_keys(table, |key, value, deadline_ms| {
+                        queue.push_replacement(key, value, deadline_ms)
+                    })
+                };
+                tables.into_iter().map(queue_table).sum()
             };
             self.key_count.fetch_add(spawn_blocking(queue_tables).await??, Ordering::Relaxed);
             tracing::info!(key_count = self.key_count.load(Ordering::Relaxed), "restoring");
         }
         Ok(())
-    }
-}
-
-/// Queues the keys that have not expired, and returns their number.
-fn queue_table(mut table: SlotTable, queue: &WriteQueue) -> Result<u64> {
-    let (mut expiry_effects, mut keys) = (Vec::new(), Vec::new());
-    let mut transaction = table.begin(read_wall_clock_ms(), &mut expiry_effects);
-    let (mut cursor, mut key_count) = (0, 0);
-    loop {
-        cursor = transaction.scan(cursor, 1024, |key, _| keys.push(key.to_vec()))?;
-        for key in keys.drain(..) {
-            if let Some(metadata) = transaction.get_metadata(&key)?
-                && let Some(value) = transaction.get_value(&key)?
-            {
-                queue.push_replacement(&key, &value.into(), metadata.deadline_ms);
-                key_count += 1;
-            }
-        }
-        if cursor == 0 {
-            return Ok(key_count);
-        }
     }
 }
 

@@ -5,13 +5,13 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tercet_data::effect::{Effect, decode_effects};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_log::{Lsn, Slot};
 
 use super::catalog::Backup;
 use crate::format::{Frame, GROUP_COUNT, Item, SLOTS_PER_GROUP, SlotGroup, format_data_path};
 use crate::location::Location;
+use crate::table::apply_effects;
 
 /// The items of a batch, unless a single group has more. This bounds the memory of a restore.
 const BATCH_BYTES: u64 = 128 << 20;
@@ -128,16 +128,6 @@ impl Replay {
         }
         Ok(())
     }
-}
-
-/// Keys are hashed again, because a backup does not contain its cluster's secret hash seed.
-fn apply_effects(table: &mut SlotTable, effects: &[u8]) -> Result<()> {
-    for effect in decode_effects(effects) {
-        let effect = effect?;
-        table.apply_effect(Effect { key_hash: table.hasher().hash_key(effect.key), ..effect })?;
-    }
-    drop(table.take_garbage());
-    Ok(())
 }
 
 #[cfg(test)]

@@ -11,11 +11,13 @@
 //! and passes them to a [`Reducer`]; it never interprets an opcode or a body.
 
 pub(crate) mod apply;
+mod change;
 mod element_counts;
 mod list_deltas;
 mod reducer;
 mod snapshot;
 
+pub use change::Change;
 pub use element_counts::ElementCounts;
 pub use reducer::Reducer;
 pub(crate) use snapshot::PushBatch;

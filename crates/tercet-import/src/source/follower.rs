@@ -169,7 +169,7 @@ impl Follower {
                 }
             }
             CommandKind::FlushSlots(slots) => {
-                let is_owned = |slot: &u16| self.shard.slots.check_contains(*slot).is_ok();
+                let is_owned = |slot: &u16| self.shard.slots.contains(*slot);
                 slots
                     .into_iter()
                     .filter(is_owned)

@@ -1,4 +1,4 @@
-//! The source's shards, and the current primary of each.
+//! The shards of a Redis or Valkey cluster, and the current primary of each.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -11,9 +11,8 @@ use tercet_loader::{Connection, Connector, check_transient_errors};
 use tercet_resp::{SLOT_COUNT, Value};
 
 use super::replication::Position;
-use crate::ImportArgs;
 
-pub const RESHARDING_ERROR: &str = "the source must not move slots during an import";
+pub const RESHARDING_ERROR: &str = "Redis or Valkey must not move slots during a migration";
 pub const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,12 +23,13 @@ impl SlotSet {
         self.0.iter().cloned().flatten()
     }
 
-    pub fn check_contains(&self, slot: u16) -> Result<()> {
+    pub fn contains(&self, slot: u16) -> bool {
         let index = self.0.partition_point(|range| *range.end() < slot);
-        ensure!(
-            self.0.get(index).is_some_and(|range| range.contains(&slot)),
-            "this primary does not own slot {slot}; {RESHARDING_ERROR}"
-        );
+        self.0.get(index).is_some_and(|range| range.contains(&slot))
+    }
+
+    pub fn check_contains(&self, slot: u16) -> Result<()> {
+        ensure!(self.contains(slot), "this primary does not own slot {slot}; {RESHARDING_ERROR}");
         Ok(())
     }
 }
@@ -83,7 +83,7 @@ pub async fn read_text(connection: &mut Connection, arguments: &[&str]) -> Resul
     let reply = connection.call(arguments).await?;
     check_transient_errors(std::slice::from_ref(&reply))?;
     let text = reply.as_str().map(String::from);
-    text.with_context(|| format!("the source answered {} with {reply:?}", arguments.join(" ")))
+    text.with_context(|| format!("the server answered {} with {reply:?}", arguments.join(" ")))
 }
 
 /// The reply to INFO.
@@ -108,7 +108,13 @@ impl Info {
     }
 
     pub fn get_field(&self, name: &str) -> Result<&str> {
-        self.find_field(name).with_context(|| format!("the source's INFO has no {name}"))
+        self.find_field(name).with_context(|| format!("INFO has no {name}"))
+    }
+
+    /// Returns the major and the minor version.
+    pub fn parse_version(&self, name: &str) -> Option<(u32, u32)> {
+        let mut numbers = self.find_field(name)?.split('.').map_while(|text| text.parse().ok());
+        numbers.next().zip(numbers.next())
     }
 
     /// Returns the end of the node's replication stream.
@@ -142,7 +148,7 @@ async fn read_nodes(connection: &mut Connection, address: &str) -> Result<Vec<No
     text.lines().map(parse_line).collect()
 }
 
-/// A source primary and its replicas.
+/// A primary and its replicas.
 pub struct Shard {
     pub slots: SlotSet,
     pub connector: Connector,
@@ -156,18 +162,9 @@ fn list_shard_addresses(primary: &Node, nodes: &[Node]) -> Vec<String> {
 }
 
 impl Shard {
-    /// Returns the shards of `--source`, after checking that each has a reachable primary.
-    pub async fn discover_all(args: &ImportArgs) -> Result<Vec<Self>> {
-        let address = args.source.as_deref().expect("--source is required without --rdb");
-        let connector = Connector::default()
-            .with_login(args.source_user.as_deref(), args.source_password_file.as_deref())?
-            .with_tls(
-                args.source_tls_authority.as_deref(),
-                args.source_tls_identity.as_deref(),
-                args.source_tls_name.as_deref(),
-            )?;
-        let nodes = async { read_nodes(&mut connector.connect(address).await?, address).await };
-        let nodes = nodes.await.with_context(|| format!("cannot use --source {address}"))?;
+    /// Returns the shards that `address` knows, after checking that each has a reachable primary.
+    pub async fn discover_all(connector: &Connector, address: &str) -> Result<Vec<Self>> {
+        let nodes = read_nodes(&mut connector.connect(address).await?, address).await?;
         let mut shards = Vec::new();
         for primary in nodes.iter().filter(|node| !node.slots.0.is_empty()) {
             let addresses = Mutex::new(list_shard_addresses(primary, &nodes));
@@ -179,7 +176,7 @@ impl Shard {
         let slot_count = shards.iter().flat_map(|shard| shard.slots.iter()).count();
         ensure!(
             slot_count == usize::from(SLOT_COUNT),
-            "the source's primaries own {slot_count} slots instead of {SLOT_COUNT}"
+            "the primaries own {slot_count} slots instead of {SLOT_COUNT}"
         );
         Ok(shards)
     }

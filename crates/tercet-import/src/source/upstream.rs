@@ -36,7 +36,7 @@ impl Info {
     }
 
     /// Leaves out importers, which report port 0.
-    fn list_replica_addresses(&self) -> impl Iterator<Item = String> {
+    pub fn list_replica_addresses(&self) -> impl Iterator<Item = String> {
         let replicas = (0..).map_while(|index| self.find_field(&format!("slave{index}")));
         replicas.filter_map(|replica| {
             let find_value = |prefix| replica.split(',').find_map(|pair| pair.strip_prefix(prefix));

@@ -1,9 +1,10 @@
-//! `tercet import --verify`: compares each key of a source snapshot with the target's DUMP, then
-//! lists the target's keys to find those that the source lacks.
+//! `--verify` of import and export: compares each key of a snapshot of Redis or Valkey with
+//! Tercet's DUMP, then lists Tercet's keys to find those that the snapshot lacks.
 
 mod compare;
 
 use std::io::BufRead;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,12 +21,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::files::{MAX_CONCURRENT_FILES, read_files};
 use crate::libraries::Libraries;
+use crate::print_line;
 use crate::session::run_with_progress;
 use crate::source::replication::ReplicationStream;
 use crate::source::snapshot::read_snapshot;
 use crate::source::topology::Shard;
 use crate::source::upstream::Upstream;
-use crate::{ImportArgs, print_line};
 
 const TASK_COUNT: usize = 8;
 const BATCH_BYTES: u64 = 256 << 10;
@@ -35,21 +36,50 @@ const MAX_PRINTED_DIFFERENCES: u64 = 100;
 /// Allows for the difference between this machine's clock and the servers'.
 const CLOCK_TOLERANCE_MS: u64 = 1000;
 
-/// Keys, each with the source's version.
+/// Keys, each with the peer's version.
 type Batch = Vec<(Vec<u8>, Option<Version>)>;
 
+/// What Tercet is compared with.
+pub enum Peer {
+    Files(Vec<PathBuf>),
+    Shards(Vec<Shard>),
+}
+
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Import,
+    Export,
+}
+
+impl Direction {
+    /// Returns the source's and the target's version of something.
+    fn order_sides<T>(self, peer: T, tercet: T) -> (T, T) {
+        match self {
+            Self::Import => (peer, tercet),
+            Self::Export => (tercet, peer),
+        }
+    }
+}
+
 struct Verification {
+    direction: Direction,
     ttl_tolerance_ms: u64,
-    /// The hashes of the source's keys, by slot.
+    /// The hashes of the peer's keys, by slot.
     key_hashes: Vec<Mutex<Vec<u64>>>,
     libraries: Mutex<Libraries>,
     key_count: AtomicU64,
     difference_count: AtomicU64,
 }
 
-pub async fn verify_target(args: &ImportArgs, client: ClusterClient) -> Result<()> {
+pub async fn verify_peer(
+    peer: Peer,
+    client: ClusterClient,
+    direction: Direction,
+    ttl_tolerance_ms: u64,
+) -> Result<()> {
     let verification = Arc::new(Verification {
-        ttl_tolerance_ms: args.ttl_tolerance_ms,
+        direction,
+        ttl_tolerance_ms,
         key_hashes: (0..SLOT_COUNT).map(|_| Mutex::default()).collect(),
         libraries: Mutex::default(),
         key_count: AtomicU64::new(0),
@@ -63,7 +93,7 @@ pub async fn verify_target(args: &ImportArgs, client: ClusterClient) -> Result<(
         async { task.await? }
     }));
     let produce = async {
-        verification.read_source(args, &sender).await?;
+        verification.read_peer(peer, &sender).await?;
         verification.compare_libraries(&client).await?;
         verification.find_extra_keys(client.clone(), sender).await
     };
@@ -97,16 +127,15 @@ impl Verification {
         }
     }
 
-    async fn read_source(
-        self: &Arc<Self>,
-        args: &ImportArgs,
-        sender: &mpsc::Sender<Batch>,
-    ) -> Result<()> {
-        if !args.rdb.is_empty() {
-            let (verification, sender) = (self.clone(), sender.clone());
-            let read_file = move |input| verification.send_snapshot(input, &sender);
-            return read_files(&args.rdb, MAX_CONCURRENT_FILES, read_file).await;
-        }
+    async fn read_peer(self: &Arc<Self>, peer: Peer, sender: &mpsc::Sender<Batch>) -> Result<()> {
+        let shards = match peer {
+            Peer::Shards(shards) => shards,
+            Peer::Files(paths) => {
+                let (verification, sender) = (self.clone(), sender.clone());
+                let read_file = move |input| verification.send_snapshot(input, &sender);
+                return read_files(&paths, MAX_CONCURRENT_FILES, read_file).await;
+            }
+        };
         let read_shard = async |shard: Shard| {
             let connection = Upstream::select(&shard).await?.connection;
             let mut stream =
@@ -116,9 +145,9 @@ impl Verification {
                 stream.read_psync_reply()?;
                 stream.read_snapshot(|data| verification.send_snapshot(data, &sender))
             });
-            reader.await?.with_context(|| format!("source {}", shard.get_primary_address()))
+            reader.await?.with_context(|| shard.get_primary_address())
         };
-        try_join_all(Shard::discover_all(args).await?.into_iter().map(&read_shard)).await.map(drop)
+        try_join_all(shards.into_iter().map(&read_shard)).await.map(drop)
     }
 
     fn send_snapshot(&self, input: impl BufRead, sender: &mpsc::Sender<Batch>) -> Result<()> {
@@ -126,6 +155,9 @@ impl Verification {
         let (mut batch, mut batch_offset) = (Batch::new(), 0);
         read_snapshot(input, &self.libraries, |reader| {
             let key = reader.get_key().clone();
+            if is_marker(&key.name) {
+                return reader.read_value().map(drop).map_err(Into::into);
+            }
             self.key_hashes[usize::from(hash_slot(&key.name))].lock().push(xxh3_64(&key.name));
             batch.push((key.name, Some((reader.read_value()?, key.deadline_ms))));
             if reader.get_offset() - batch_offset > BATCH_BYTES {
@@ -138,8 +170,10 @@ impl Verification {
     }
 
     async fn compare_libraries(&self, client: &ClusterClient) -> Result<()> {
-        let target_libraries = Libraries::read_from(client).await?;
-        for header in self.libraries.lock().find_differences(&target_libraries) {
+        let tercet_libraries = Libraries::read_from(client).await?;
+        let (source, target) =
+            self.direction.order_sides(self.libraries.lock().clone(), tercet_libraries);
+        for header in source.find_differences(&target) {
             self.report_difference("Library", header, "is missing or different in the target");
         }
         Ok(())
@@ -197,9 +231,10 @@ impl Verification {
                 ttl_tolerance_ms: self.ttl_tolerance_ms,
             };
             self.key_count.fetch_add(batch.len() as u64, Relaxed);
-            for ((key, source), replies) in batch.into_iter().zip(replies) {
-                let target = parse_version(&replies)
+            for ((key, peer_version), replies) in batch.into_iter().zip(replies) {
+                let version = parse_version(&replies)
                     .with_context(|| format!("cannot read key {}", quote_bytes(&key)))?;
+                let (source, target) = self.direction.order_sides(peer_version, version);
                 if let Some(description) = comparison.find_difference(source, target) {
                     self.report_difference("Key", &key, description);
                 }

@@ -136,17 +136,7 @@ fn expired_log_causes_a_reported_gap_and_a_new_snapshot() {
     archiver.send_signal(Signal::STOP);
     increment_counters(&mut client);
     let time_in_gap = capture_time();
-    let storage_nodes = cluster.find_nodes(Role::Storage);
-    wait_until("the removal of the WAL's start", DEFAULT_TIMEOUT, || {
-        client.call_until_success([&b"SET"[..], b"filler", &vec![0; 1 << 20]]);
-        storage_nodes.iter().all(|&node| {
-            let names = std::fs::read_dir(cluster.node(node).data_dir.as_ref().unwrap()).unwrap();
-            let numbers = names.filter_map(|entry| {
-                entry.ok()?.file_name().to_str()?.strip_prefix("wal-")?.parse::<u64>().ok()
-            });
-            numbers.min() >= Some(2)
-        })
-    });
+    fill_log(&cluster);
     archiver.send_signal(Signal::CONT);
     archiver.wait_for_time_ranges(&cluster, 2);
     archiver.stop(&mut cluster);

@@ -1,7 +1,7 @@
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use tercet_testkit::{ClusterClient, Value};
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, Value, wait_until};
 
 pub fn call_all(client: &mut ClusterClient, commands: &[&str]) -> Vec<Value> {
     let call = |command: &&str| client.call_until_success(command.split(' ').collect::<Vec<_>>());
@@ -78,6 +78,22 @@ pub fn read_all_types(client: &mut ClusterClient) -> Vec<Value> {
         }
     }
     replies
+}
+
+/// Writes until every storage node has removed the start of its WAL.
+pub fn fill_log(cluster: &Cluster) {
+    let mut client = cluster.connect();
+    let storage_nodes = cluster.find_nodes(Role::Storage);
+    wait_until("the removal of the WAL's start", DEFAULT_TIMEOUT, || {
+        client.call_until_success([&b"SET"[..], b"filler", &vec![0; 1 << 20]]);
+        storage_nodes.iter().all(|&node| {
+            let names = std::fs::read_dir(cluster.node(node).data_dir.as_ref().unwrap()).unwrap();
+            let numbers = names.filter_map(|entry| {
+                entry.ok()?.file_name().to_str()?.strip_prefix("wal-")?.parse::<u64>().ok()
+            });
+            numbers.min() >= Some(2)
+        })
+    });
 }
 
 /// Returns a time that is later than all earlier writes and earlier than all later ones.

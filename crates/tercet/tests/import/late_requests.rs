@@ -7,7 +7,7 @@ use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Value, wait_until}
 
 use crate::data_set::call_all;
 use crate::holding_proxy::HoldingProxy;
-use crate::support::{Importer, save_snapshot, start_source};
+use crate::support::{Migration, save_snapshot, start_source};
 
 /// Enough that a key is written in parts.
 const MEMBER_COUNT: i64 = 20_000;
@@ -118,7 +118,7 @@ fn abandoned_request_neither_stops_the_clock_nor_replaces_a_library() {
     source.call_until_success(["FUNCTION", "LOAD", &format_library(1)]);
     ["import-clock-ms", "name=library"].into_iter().for_each(|text| proxy.hold_request(text));
     let held = std::thread::scope(|scope| {
-        scope.spawn(|| Importer::start(&mut cluster, &[&server.address()]).cut_over());
+        scope.spawn(|| Migration::start_import(&mut cluster, &[&server.address()]).cut_over());
         [(); 2].map(|()| proxy.wait_for_held_connection().disconnect_client())
     });
     client.call_until_success(["FUNCTION", "LOAD", "REPLACE", &format_library(2)]);

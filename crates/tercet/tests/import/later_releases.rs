@@ -3,7 +3,7 @@
 use tercet_testkit::{Cluster, ReferenceServer, Value};
 
 use crate::data_set::{assert_fails_with, call_all};
-use crate::support::{Importer, start_source};
+use crate::support::{Migration, start_source};
 
 #[test]
 fn follows_trims_and_later_commands() {
@@ -27,7 +27,7 @@ fn follows_trims_and_later_commands() {
         [("redis-server", &redis_commands[..]), ("valkey-server", &valkey_commands)]
     {
         let (server, mut source) = start_source(program, &[]);
-        let importer = Importer::start(&mut cluster, &[&server.address()]);
+        let importer = Migration::start_import(&mut cluster, &[&server.address()]);
         call_all(&mut source, commands);
         importer.cut_over();
         cluster.run_command(&["import", "--verify", "--source", &server.address()]);
@@ -63,7 +63,7 @@ fn library_that_the_source_deletes_during_the_import_is_not_kept() {
     let (mut client, (server, mut source)) = (cluster.connect(), start_source("redis-server", &[]));
     let library = "#!lua name=old\nredis.register_function('get', function() return 1 end)";
     source.call_until_success(["FUNCTION", "LOAD", library]);
-    let importer = Importer::start(&mut cluster, &[&server.address()]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
     assert_eq!(client.call_until_success(["FCALL", "get", "1", "key"]), 1.into());
     source.call_until_success(["FUNCTION", "FLUSH"]);
     importer.cut_over();

@@ -10,12 +10,9 @@ use tercet_testkit::{
 };
 
 use crate::data_set::{assert_fails_with, call_all, read_all_types, write_all_types};
-use crate::support::{Importer, start_source, start_valkey_cluster, wait_for_gossip};
-
-#[track_caller]
-fn wait_for_reply(client: &mut ClusterClient, command: &str, expected: Value) {
-    wait_until(command, DEFAULT_TIMEOUT, || call_all(client, &[command])[0] == expected);
-}
+use crate::support::{
+    Migration, start_source, start_valkey_cluster, wait_for_gossip, wait_for_reply,
+};
 
 #[test]
 fn cuts_over_from_a_valkey_cluster_under_game_load() {
@@ -28,7 +25,7 @@ fn cuts_over_from_a_valkey_cluster_under_game_load() {
     workload.preload(&endpoint, &load).unwrap();
     let importer = std::thread::scope(|scope| {
         scope.spawn(|| workload.measure(&Run::new(&endpoint, &load, Default::default())).unwrap());
-        Importer::start(&mut cluster, &[&address])
+        Migration::start_import(&mut cluster, &[&address])
     });
     importer.cut_over();
     let output = cluster.run_command(&["import", "--verify", "--source", &address]);
@@ -41,7 +38,7 @@ fn applies_each_write_once_across_target_failures() {
     let mut cluster = Cluster::start();
     let (server, _) = start_source("valkey-server", &[]);
     let keys: Vec<_> = (0..100).map(|index| format!("counter:{index}")).collect();
-    let mut importer = Importer::start(&mut cluster, &[&server.address()]);
+    let mut importer = Migration::start_import(&mut cluster, &[&server.address()]);
     let mut client = importer.cluster.connect().with_timeout(Duration::from_secs(1));
     let (mut connection, keys) = (server.connect(), &keys);
     let round_count = std::thread::scope(|scope| {
@@ -95,7 +92,7 @@ fn applies_each_write_once_across_target_failures() {
 fn key_survives_when_its_ttl_extension_arrives_after_the_old_deadline() {
     let mut cluster = Cluster::start();
     let (mut client, (server, mut source)) = (cluster.connect(), start_source("redis-server", &[]));
-    let importer = Importer::start(&mut cluster, &[&server.address()]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
     call_all(&mut source, &["SET expired 1 PX 3000", "SET extended 1 PX 3000"]);
     wait_for_reply(&mut client, "GET extended", "1".into());
     importer.send_signal(Signal::STOP);
@@ -116,7 +113,7 @@ fn follows_every_type_through_a_flush_and_both_kinds_of_resynchronization() {
     let arguments = ["--repl-diskless-sync", "no", "--enable-debug-command", "yes"];
     let (server, mut source) = start_source("valkey-server", &arguments);
     call_all(&mut source, &["SET flushed 1"]);
-    let mut importer = Importer::start(&mut cluster, &[&server.address()]);
+    let mut importer = Migration::start_import(&mut cluster, &[&server.address()]);
     call_all(&mut source, &["FLUSHALL", "INCR count", "CLIENT KILL TYPE replica", "INCR count"]);
     wait_for_reply(&mut client, "GET count", "2".into());
     wait_for_reply(&mut client, "GET flushed", Value::Null);
@@ -144,7 +141,7 @@ fn follows_a_source_failover_and_refuses_a_resharding() {
     let (servers, address) = start_valkey_cluster(Replication::Async);
     wait_for_gossip(&servers);
     let mut source = ClusterClient::new(vec![address.clone()]);
-    let importer = Importer::start(&mut cluster, &[&address]);
+    let importer = Migration::start_import(&mut cluster, &[&address]);
     call_all(&mut source, &["INCR a", "INCR b", "INCR c"]);
     let mut replica = Connection::open(&servers.get_nodes()[3].address).unwrap();
     assert!(replica.call(["CLUSTER", "FAILOVER"]).is_ok());
@@ -167,7 +164,7 @@ fn follows_a_source_failover_and_refuses_a_resharding() {
 fn refuses_the_cut_over_after_a_primary_has_lost_a_slot() {
     let mut cluster = Cluster::start();
     let (server, _) = start_source("redis-server", &[]);
-    let mut importer = Importer::start(&mut cluster, &[&server.address()]);
+    let mut importer = Migration::start_import(&mut cluster, &[&server.address()]);
     assert!(server.connect().call(["CLUSTER", "DELSLOTS", "0"]).is_ok());
     importer.send_signal(Signal::USR1);
     importer.wait_for_output("Cut-over refused: the slots of");
@@ -192,11 +189,11 @@ fn standalone_source_needs_its_password_and_single_slot_commands() {
     connection.call(["AUTH", "s3cret"]);
     let user = "ACL SETUSER importer on >s3cret +psync +replconf +info +time +function|dump";
     assert!(connection.call(user.split(' ').collect::<Vec<_>>()).is_ok());
-    let importer = Importer::start(&mut cluster, &arguments);
+    let importer = Migration::start_import(&mut cluster, &arguments);
     connection.call(["PUBLISH", "channel", "text"]);
     assert!(importer.cut_over().contains("1 PUBLISH and SCRIPT commands were not forwarded"));
 
-    let importer = Importer::start(&mut cluster, &arguments);
+    let importer = Migration::start_import(&mut cluster, &arguments);
     connection.call(["MSET", "a", "1", "b", "2"]);
     wait_for_reply(&mut client, "GET b", "2".into());
     connection.call(["RENAME", "a", "b"]);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, ReferenceServer, wait_until};
 
 use crate::data_set::assert_fails_with;
-use crate::support::Importer;
+use crate::support::Migration;
 
 fn wait_for_info(connection: &mut Connection, expected: &str) {
     wait_until(expected, DEFAULT_TIMEOUT, || {
@@ -29,7 +29,7 @@ fn importer_does_not_count_for_min_replicas_to_write_or_wait() {
     assert_fails_with(import, "would count the importer for min-replicas-to-write");
 
     require_replicas("0");
-    let importer = Importer::start(&mut cluster, &[&address]);
+    let importer = Migration::start_import(&mut cluster, &[&address]);
     connection.call(["INCR", "count"]);
     assert_eq!(connection.call(["WAIT", "1", "500"]), 0.into());
     replica.connect().call(["REPLICAOF", "127.0.0.1", &primary.port().to_string()]);
@@ -44,7 +44,7 @@ fn importer_does_not_count_for_min_replicas_to_write_or_wait() {
     cluster.run_command(&["import", "--verify", "--source", &address]);
 
     client.call_until_success(["FLUSHALL"]);
-    let _importer = Importer::start(&mut cluster, &[&address]);
+    let _importer = Migration::start_import(&mut cluster, &[&address]);
     drop(replica);
     wait_for_info(&mut connection, "connected_slaves:0");
     assert!(connection.call(["INCR", "count"]).as_error().unwrap().starts_with("NOREPLICAS"));
@@ -56,7 +56,7 @@ fn source_shuts_down_without_waiting_and_its_last_write_is_imported() {
     let mut client = cluster.connect();
     let arguments = ["--repl-diskless-sync-delay", "0", "--shutdown-timeout", "60"];
     let server = ReferenceServer::start("valkey-server", &arguments);
-    let _importer = Importer::start(&mut cluster, &[&server.address()]);
+    let _importer = Migration::start_import(&mut cluster, &[&server.address()]);
     let (mut connection, start) = (server.connect(), Instant::now());
     connection.set_timeout(2 * DEFAULT_TIMEOUT);
     connection.call(["SET", "last", "1"]);

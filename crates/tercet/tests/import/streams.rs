@@ -1,7 +1,7 @@
 use tercet_testkit::{Cluster, ClusterClient};
 
 use crate::data_set::{assert_fails_with, call_all};
-use crate::support::{Importer, start_source};
+use crate::support::{Migration, start_source};
 
 fn read_max_idle_ms(client: &mut ClusterClient) -> i64 {
     let replies = call_all(client, &["XPENDING jobs group - + 9", "XINFO CONSUMERS jobs group"]);
@@ -16,7 +16,7 @@ fn read_max_idle_ms(client: &mut ClusterClient) -> i64 {
 fn deliveries_during_an_import_keep_their_times_and_verify_compares_them() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let (mut client, (server, mut source)) = (cluster.connect(), start_source("redis-server", &[]));
-    let importer = Importer::start(&mut cluster, &[&server.address()]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
     let start = std::time::Instant::now();
     call_all(
         &mut source,

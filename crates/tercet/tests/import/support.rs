@@ -4,9 +4,11 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use tercet_bench::testbed::{PeerCluster, PeerConfig, Replication, Testbed};
 use tercet_testkit::{
-    Cluster, ClusterClient, Connection, DEFAULT_TIMEOUT, ReferenceServer, wait_for_value,
+    Cluster, ClusterClient, Connection, DEFAULT_TIMEOUT, ReferenceServer, Value, wait_for_value,
     wait_until,
 };
+
+use crate::data_set::call_all;
 
 pub fn start_source(program: &str, arguments: &[&str]) -> (ReferenceServer, ClusterClient) {
     let arguments = [&["--repl-diskless-sync-delay", "0"], arguments].concat();
@@ -47,28 +49,36 @@ pub fn wait_for_gossip(servers: &PeerCluster) {
     }
 }
 
+#[track_caller]
+pub fn wait_for_reply(client: &mut ClusterClient, command: &str, expected: Value) {
+    wait_until(command, DEFAULT_TIMEOUT, || call_all(client, &[command])[0] == expected);
+}
+
 pub fn save_snapshot(server: &ReferenceServer) -> String {
     assert!(server.connect().call(["SAVE"]).is_ok());
     server.directory().join("dump.rdb").display().to_string()
 }
 
-/// A running `tercet import --source`, and its target.
-pub struct Importer<'a> {
+/// A running `tercet import --source` or `tercet export --target`, and its Tercet cluster.
+pub struct Migration<'a> {
     pub cluster: &'a mut Cluster,
     pid: u32,
     log_name: String,
 }
 
-impl<'a> Importer<'a> {
+impl<'a> Migration<'a> {
+    pub fn start_import(cluster: &'a mut Cluster, source_arguments: &[&str]) -> Self {
+        Self::start(cluster, &[&["import", "--source"], source_arguments].concat())
+    }
+
     /// Returns once the snapshots have been read.
-    pub fn start(cluster: &'a mut Cluster, source_arguments: &[&str]) -> Self {
-        let mut command =
-            cluster.build_command(&[&["import", "--source"], source_arguments].concat());
-        let log_name = format!("import-{}", rand::random::<u32>());
+    pub fn start(cluster: &'a mut Cluster, arguments: &[&str]) -> Self {
+        let mut command = cluster.build_command(arguments);
+        let log_name = format!("migration-{}", rand::random::<u32>());
         let pid = cluster.processes_mut().spawn(&mut command, &log_name);
-        let mut importer = Self { cluster, pid, log_name };
-        importer.wait_for_output("Following");
-        importer
+        let mut migration = Self { cluster, pid, log_name };
+        migration.wait_for_output("Following");
+        migration
     }
 
     pub fn read_output(&mut self) -> String {
@@ -106,7 +116,7 @@ impl<'a> Importer<'a> {
     #[track_caller]
     pub fn assert_exit(mut self, expected_code: i32, expected_output: &str) -> String {
         let status =
-            wait_for_value("the importer exits", DEFAULT_TIMEOUT, || self.get_exit_status());
+            wait_for_value("the migration exits", DEFAULT_TIMEOUT, || self.get_exit_status());
         let output = self.read_output();
         assert!(
             status.code() == Some(expected_code) && output.contains(expected_output),

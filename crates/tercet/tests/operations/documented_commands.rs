@@ -5,8 +5,16 @@ use crate::read_repository_file;
 #[test]
 fn each_command_in_the_manual_has_the_flags_shown() {
     let mut command_count = 0;
-    for page in ["backup", "deployment", "limits", "migration", "monitoring", "runbook", "security"]
-    {
+    for page in [
+        "backup",
+        "deployment",
+        "export",
+        "limits",
+        "migration",
+        "monitoring",
+        "runbook",
+        "security",
+    ] {
         let text = read_repository_file(&format!("docs/{page}.md")).replace("\\\n", "");
         for command in text.split(['`', '\n', '|']).filter_map(|text| text.strip_prefix("tercet "))
         {

@@ -1,18 +1,24 @@
 //! Reads from storage nodes.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tercet_cluster::Topology;
+use tercet_cluster::{ClusterId, Topology};
 use tercet_controller_client::ControllerClient;
-use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
-use tercet_log::{Lsn, NodeId, QUORUM_SIZE, Slot};
+use tercet_loader::Retry;
+use tercet_log::message::{
+    ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
+};
+use tercet_log::{HashRange, Lsn, NodeId, QUORUM_SIZE, Slot, SlotRange};
 use tercet_net::{Connection, Network, Service};
 use tokio::time::timeout;
 
+const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A storage node is silent while it folds a large list or searches its WAL.
@@ -22,9 +28,9 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Source {
     pub network: Network,
     pub controller: ControllerClient,
+    pub cluster_id: ClusterId,
+    /// How long to retry a slot that no replica serves.
     pub retry_timeout: Duration,
-    /// The longest time without progress, whatever the cause.
-    pub progress_timeout: Duration,
     /// Snapshots pause this often so that the logs of finished slots are read before they expire.
     pub log_read_interval: Option<Duration>,
 }
@@ -51,7 +57,76 @@ impl ItemStream {
 pub type LastLsns = BTreeMap<Slot, Vec<(NodeId, Lsn)>>;
 
 impl Source {
-    pub async fn start_read(
+    pub fn new(network: Network, controller: ControllerClient) -> Self {
+        let cluster_id = controller.get_topology().cluster_id;
+        Self {
+            network,
+            controller,
+            cluster_id,
+            retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            log_read_interval: None,
+        }
+    }
+
+    /// Returns an LSN of at least `min_lsn`, and the effects that create `key` as it was then.
+    pub async fn fetch_key(&self, slot: Slot, key: Bytes, min_lsn: Lsn) -> Result<(Lsn, Vec<u8>)> {
+        let target = ReadTarget { slot, owner_epoch: None, min_lsn };
+        let operation =
+            ReadOperation::Fetch { target, key, member_range: HashRange::ALL, max_key_bytes: None };
+        let mut retry = Retry::default();
+        loop {
+            let topology = self.controller.get_topology();
+            let placement = topology.slots.get(slot).into_iter();
+            let nodes: Vec<_> = placement.flat_map(|placement| placement.iter_voters()).collect();
+            let node = nodes[rand::random_range(..nodes.len())];
+            match self.fetch_from(&topology, node, operation.clone()).await {
+                Ok(result) => return Ok(result),
+                Err(error) => {
+                    let message = format!("cannot read a key of slot {slot}: {error:#}");
+                    retry.wait_after(io::Error::other(message).into()).await?;
+                }
+            }
+        }
+    }
+
+    async fn fetch_from(
+        &self,
+        topology: &Topology,
+        node: NodeId,
+        operation: ReadOperation,
+    ) -> Result<(Lsn, Vec<u8>)> {
+        let (mut stream, mut all_effects) =
+            (self.start_read(topology, node, operation).await?, Vec::new());
+        loop {
+            match stream.receive_item().await? {
+                Some(ReadItem::Effects { effects, .. }) => all_effects.extend(effects),
+                Some(ReadItem::SnapshotEnd { lsn, .. }) => return Ok((lsn, all_effects)),
+                Some(ReadItem::Failed { error, .. }) => return Err(error.into()),
+                _ => bail!("the reply has no end"),
+            }
+        }
+    }
+
+    /// Returns an LSN for each slot that no acknowledged write exceeds.
+    pub async fn read_last_lsns(&self) -> Result<BTreeMap<Slot, Lsn>> {
+        let (slots, mut retry) = (Vec::from_iter(SlotRange::ALL.iter()), Retry::default());
+        let select_lsn = |(slot, answers): (Slot, Vec<(NodeId, Lsn)>)| {
+            ensure!(
+                answers.len() >= QUORUM_SIZE,
+                io::Error::other(format!("slot {slot} has no quorum"))
+            );
+            Ok((slot, answers.iter().fold(0, |max_lsn, answer| answer.1.max(max_lsn))))
+        };
+        loop {
+            let answers = self.probe_slots(&self.controller.get_topology(), &slots).await;
+            match answers.into_iter().map(select_lsn).collect() {
+                Ok(lsns) => return Ok(lsns),
+                Err(error) => retry.wait_after(error).await?,
+            }
+        }
+    }
+
+    pub(super) async fn start_read(
         &self,
         topology: &Topology,
         node: NodeId,
@@ -78,7 +153,7 @@ impl Source {
     }
 
     /// Asks the replicas where their logs end, until each slot has a quorum of answers.
-    pub async fn probe_slots(&self, topology: &Topology, slots: &[Slot]) -> LastLsns {
+    pub(super) async fn probe_slots(&self, topology: &Topology, slots: &[Slot]) -> LastLsns {
         let mut slots_by_node: BTreeMap<NodeId, Vec<Slot>> = BTreeMap::new();
         for &slot in slots {
             for node in

@@ -1,0 +1,45 @@
+//! Slots that are rebuilt in memory from their effects.
+
+use anyhow::Result;
+use tercet_data::SlotTable;
+use tercet_data::effect::{Effect, decode_effects};
+use tercet_loader::is_marker;
+use tercet_net::clock::read_wall_clock_ms;
+use tercet_rdb::RdbValue;
+
+/// The key is hashed again, because a reader does not have its cluster's secret hash seed.
+pub fn apply_effect(table: &mut SlotTable, effect: Effect) -> Result<()> {
+    table.apply_effect(Effect { key_hash: table.hasher().hash_key(effect.key), ..effect })?;
+    Ok(())
+}
+
+pub fn apply_effects(table: &mut SlotTable, effects: &[u8]) -> Result<()> {
+    decode_effects(effects).try_for_each(|effect| apply_effect(table, effect?))?;
+    drop(table.take_garbage());
+    Ok(())
+}
+
+/// Calls `visit` with each key, its value and its deadline, and returns the number of keys. Leaves
+/// out what has expired, and the markers of an import or a restore.
+pub fn visit_keys(
+    mut table: SlotTable,
+    mut visit: impl FnMut(&[u8], &RdbValue, Option<u64>),
+) -> Result<u64> {
+    let (mut expiry_effects, mut keys) = (Vec::new(), Vec::new());
+    let mut transaction = table.begin(read_wall_clock_ms(), &mut expiry_effects);
+    let (mut cursor, mut key_count) = (0, 0);
+    loop {
+        cursor = transaction.scan(cursor, 1024, |key, _| keys.push(key.to_vec()))?;
+        for key in keys.drain(..).filter(|key| !is_marker(key)) {
+            if let Some(metadata) = transaction.get_metadata(&key)?
+                && let Some(value) = transaction.get_value(&key)?
+            {
+                visit(&key, &value.into(), metadata.deadline_ms);
+                key_count += 1;
+            }
+        }
+        if cursor == 0 {
+            return Ok(key_count);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! `tercet export --rdb`.
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use tempfile::NamedTempFile;
+use tercet_backup::{Item, ItemSink, Source, visit_keys};
+use tercet_import::{Libraries, print_line, run_with_progress};
+use tercet_loader::{ClusterClient, StopSignals};
+use tercet_rdb::{Dialect, EncodedEntries, FileWriter};
+use tokio::task::block_in_place;
+
+use crate::snapshot::SnapshotBuilder;
+
+struct Output {
+    dialect: Dialect,
+    writer: Mutex<FileWriter<BufWriter<File>>>,
+    slot_count: AtomicU64,
+    key_count: AtomicU64,
+}
+
+struct FileSink {
+    output: Arc<Output>,
+    builder: SnapshotBuilder,
+}
+
+impl ItemSink for FileSink {
+    type Output = ();
+
+    async fn add_item(&mut self, item: Item) -> Result<()> {
+        let Some(snapshot) = self.builder.add_item(&item)? else { return Ok(()) };
+        block_in_place(|| {
+            let mut entries = EncodedEntries::new(self.output.dialect);
+            let key_count = visit_keys(snapshot.table, |key, value, deadline_ms| {
+                entries.add_key(key, value, deadline_ms);
+            })?;
+            self.output.key_count.fetch_add(key_count, Relaxed);
+            self.output.slot_count.fetch_add(1, Relaxed);
+            Ok(self.output.writer.lock().write_entries(&entries)?)
+        })
+    }
+
+    async fn finish(self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// The file appears only once it is complete and durable.
+pub async fn export_file(
+    path: &Path,
+    dialect: Dialect,
+    slots: RangeInclusive<u16>,
+    source: &Source,
+    client: &ClusterClient,
+) -> Result<()> {
+    let describe_failure = || format!("cannot write {}", path.display());
+    let absolute_path = std::path::absolute(path).with_context(describe_failure)?;
+    // The rename would replace a device or a pipe.
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        bail!("{} exists and is not a regular file", path.display());
+    }
+    let directory = absolute_path.parent().with_context(describe_failure)?;
+    let mut stop_signals = StopSignals::listen()?;
+    let file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
+    let mut writer = FileWriter::new(BufWriter::new(file.as_file().try_clone()?))?;
+    let mut libraries = EncodedEntries::new(dialect);
+    Libraries::read_from(client).await?.iter_sources().for_each(|code| libraries.add_library(code));
+    writer.write_entries(&libraries)?;
+
+    let (slot_count, key_count) = Default::default();
+    let output = Arc::new(Output { dialect, writer: Mutex::new(writer), slot_count, key_count });
+    let positions = slots.clone().map(|slot| (slot, None)).collect();
+    let create_sink = || FileSink { output: output.clone(), builder: SnapshotBuilder::default() };
+    let format_progress = async || {
+        let (slot_count, key_count) =
+            (output.slot_count.load(Relaxed), output.key_count.load(Relaxed));
+        format!("Wrote {slot_count} of {} slots, {key_count} keys.", slots.len())
+    };
+    let read = run_with_progress(source.read_slots(&positions, create_sink), format_progress);
+    stop_signals.run(read).await.with_context(describe_failure)?;
+
+    let complete = || {
+        let version = output.writer.lock().finish()?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all().map(|()| version)
+    };
+    let version = complete().with_context(describe_failure)?;
+    let key_count = output.key_count.load(Relaxed);
+    print_line(format_args!(
+        "Exported {key_count} keys to {} in RDB version {version}.",
+        path.display()
+    ));
+    Ok(())
+}

@@ -1,0 +1,88 @@
+#!lua
+-- Applies one batch to the slot of the marker KEYS[1].
+--
+-- ARGV has the expected and the new marker, a marker for an unknown state, a count and that many keys
+-- that must exist, and then each command as its length and its words. The result is 1 if the marker
+-- has its new value, 0 if it has another, or else the keys that are missing.
+local marker = redis.call('GET', KEYS[1])
+if marker == ARGV[2] then return 1 end
+if marker ~= ARGV[1] then return 0 end
+
+local first_command_index = 5 + tonumber(ARGV[4])
+local deadlines, missing_keys = {}, {}
+for index = 5, first_command_index - 1 do
+  local key = ARGV[index]
+  local deadline = redis.call('PEXPIRETIME', key)
+  if deadline == -2 then missing_keys[#missing_keys + 1] = key end
+  if deadline >= 0 then deadlines[key] = deadline end
+end
+if #missing_keys > 0 then return missing_keys end
+
+-- What no single command does.
+local operations = {}
+
+function operations.clear(slot)
+  repeat
+    local keys = redis.call('CLUSTER', 'GETKEYSINSLOT', slot, 1000)
+    redis.call('UNLINK', unpack(keys))
+    redis.call('SET', KEYS[1], ARGV[3])
+  until #keys < 1000
+end
+
+-- A key that was empty for a moment has lost its deadline.
+function operations.restore_deadlines()
+  for key, deadline in pairs(deadlines) do
+    if redis.call('PEXPIRETIME', key) == -1 then
+      redis.call('PEXPIREAT', key, string.format('%.0f', deadline))
+    end
+  end
+end
+
+function operations.remove_member(key, member)
+  local name = ({ hash = 'HDEL', set = 'SREM', zset = 'ZREM' })[redis.call('TYPE', key).ok]
+  if name then redis.call(name, key, member) end
+end
+
+function operations.pad(key, length)
+  if redis.call('STRLEN', key) < tonumber(length) then redis.call('SETRANGE', key, length - 1, '\0') end
+end
+
+-- These two use the unique marker as an element that no list has.
+function operations.remove_indexes(key, ...)
+  for _, index in ipairs({ ... }) do redis.call('LSET', key, index, ARGV[3]) end
+  redis.call('LREM', key, 0, ARGV[3])
+end
+
+function operations.insert(key, index, element)
+  local displaced = redis.call('LINDEX', key, index)
+  if not displaced then return redis.call('RPUSH', key, element) end
+  redis.call('LSET', key, index, ARGV[3])
+  redis.call('LINSERT', key, 'BEFORE', ARGV[3], element)
+  redis.call('LSET', key, index + 1, displaced)
+end
+
+function operations.trim(key, count)
+  redis.call('XTRIM', key, 'MAXLEN', redis.call('XLEN', key) - count)
+end
+
+function operations.set_group(key, group, id, read_count)
+  if redis.pcall('XGROUP', 'SETID', key, group, id, 'ENTRIESREAD', read_count).err then
+    redis.call('XGROUP', 'CREATE', key, group, id, 'ENTRIESREAD', read_count)
+  end
+end
+
+-- An error ends the script without undoing its writes. The slot is then copied again.
+redis.call('SET', KEYS[1], ARGV[3])
+local index = first_command_index
+while index <= #ARGV do
+  local last_index = index + tonumber(ARGV[index])
+  local operation = operations[ARGV[index + 1]]
+  if operation then
+    operation(unpack(ARGV, index + 2, last_index))
+  else
+    redis.call(unpack(ARGV, index + 1, last_index))
+  end
+  index = last_index + 1
+end
+redis.call('SET', KEYS[1], ARGV[2])
+return 1

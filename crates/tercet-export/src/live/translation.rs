@@ -1,0 +1,225 @@
+//! Translation of a slot's effects into commands for `apply.lua`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail};
+use tercet_backup::{apply_effect, visit_keys};
+use tercet_data::End;
+use tercet_data::effect::{Change, Effect, EffectClass, decode_effects};
+use tercet_data::stream::{Stream, StreamDelta, StreamId};
+use tercet_loader::{Pipeline, is_marker};
+use tercet_resp::DoubleBuffer;
+
+use crate::snapshot::create_table;
+
+const MAX_ELEMENTS_PER_COMMAND: usize = 2000;
+
+/// Adds a command whose arguments are any mix of bytes and strings.
+macro_rules! add_command {
+    ($commands:expr, $($argument:expr),+) => {
+        $commands.add_command(&[$(AsRef::<[u8]>::as_ref(&$argument)),+])
+    };
+}
+
+fn format_id(id: StreamId) -> String {
+    format!("{}-{}", id.milliseconds, id.sequence)
+}
+
+/// A deadline that has passed on the target deletes at once what later effects still change. So
+/// only the last deadline of each key and field is set, after all other changes.
+#[derive(Default)]
+struct Deadlines<'a> {
+    keys: BTreeMap<&'a [u8], Option<u64>>,
+    fields: BTreeMap<(&'a [u8], &'a [u8]), u64>,
+}
+
+/// Adds the commands for the concatenated effects in `payloads`, which must be whole records.
+/// Returns the keys that must exist on the target.
+///
+/// The effects of a replaced key are applied here, and the result is written whole. Redis has no
+/// empty collection to which they could be applied one by one.
+pub fn translate_effects<'a>(
+    payloads: impl Iterator<Item = &'a [u8]>,
+    commands: &mut Pipeline,
+) -> Result<Vec<&'a [u8]>> {
+    let mut effects = payloads.flat_map(decode_effects).collect::<Result<Vec<_>, _>>()?;
+    if let Some(index) = effects.iter().rposition(|effect| effect.class() == EffectClass::Clear) {
+        effects.drain(..=index);
+        add_clear(commands);
+    }
+    effects.retain(|effect| !is_marker(effect.key));
+    let is_replacement =
+        |(_, effect): &(usize, &Effect)| effect.class() == EffectClass::Replacement;
+    let replacements = effects.iter().enumerate().filter(is_replacement);
+    let mut replacement_indexes = BTreeMap::new();
+    replacement_indexes.extend(replacements.map(|(index, effect)| (effect.key, index)));
+
+    let (mut table, mut deadlines) = (create_table(), Deadlines::default());
+    let mut required_keys = BTreeSet::new();
+    for (index, effect) in effects.into_iter().enumerate() {
+        match replacement_indexes.get(effect.key) {
+            Some(&replacement_index) if index < replacement_index => {}
+            Some(_) => apply_effect(&mut table, effect)?,
+            None => {
+                required_keys.insert(effect.key);
+                add_change(commands, effect.key, effect.decode_change()?, &mut deadlines)?;
+            }
+        }
+    }
+    add_command!(commands, "restore_deadlines");
+    for ((key, field), deadline_ms) in deadlines.fields {
+        add_command!(commands, "HPEXPIREAT", key, deadline_ms.to_string(), "FIELDS", "1", field);
+    }
+    for (key, deadline_ms) in deadlines.keys {
+        match deadline_ms {
+            Some(deadline_ms) => add_command!(commands, "PEXPIREAT", key, deadline_ms.to_string()),
+            None => add_command!(commands, "PERSIST", key),
+        }
+    }
+    visit_keys(table, |key, value, deadline_ms| {
+        replacement_indexes.remove(key);
+        commands.add_replacement(key, value, deadline_ms);
+    })?;
+    replacement_indexes.keys().for_each(|key| add_command!(commands, "UNLINK", key));
+    Ok(required_keys.into_iter().collect())
+}
+
+pub fn add_clear(commands: &mut Pipeline) {
+    add_command!(commands, "clear", commands.slot.to_string());
+}
+
+fn add_change<'a>(
+    commands: &mut Pipeline,
+    key: &'a [u8],
+    change: Change<'a>,
+    deadlines: &mut Deadlines<'a>,
+) -> Result<()> {
+    match change {
+        Change::RemoveMember(member) => add_command!(commands, "remove_member", key, member),
+        Change::SetField { name, value, deadline_ms } => {
+            add_command!(commands, "HSET", key, name, value);
+            match deadline_ms {
+                Some(deadline_ms) => deadlines.fields.insert((key, name), deadline_ms),
+                None => deadlines.fields.remove(&(key, name)),
+            };
+        }
+        Change::AddMember(member) => add_command!(commands, "SADD", key, member),
+        Change::SetScore { member, score } => {
+            add_command!(commands, "ZADD", key, DoubleBuffer::new().format(score), member);
+        }
+        Change::SetDeadline(deadline_ms) => _ = deadlines.keys.insert(key, deadline_ms),
+        Change::SetRange { offset, bytes: [] } => {
+            add_command!(commands, "pad", key, offset.to_string())
+        }
+        Change::SetRange { offset, bytes } => {
+            add_command!(commands, "SETRANGE", key, offset.to_string(), bytes);
+        }
+        Change::Push { end, elements } => {
+            let name: &[u8] = if end == End::Front { b"LPUSH" } else { b"RPUSH" };
+            for elements in elements.chunks(MAX_ELEMENTS_PER_COMMAND) {
+                commands.add_command(&[&[name, key], elements].concat());
+            }
+        }
+        Change::Pop { end: End::Front, count } => {
+            add_command!(commands, "LTRIM", key, count.to_string(), "-1");
+        }
+        Change::Pop { end: End::Back, count } => {
+            add_command!(commands, "LTRIM", key, "0", format!("-{}", count + 1));
+        }
+        Change::SetElement { index, element } => {
+            add_command!(commands, "LSET", key, index.to_string(), element);
+        }
+        Change::InsertElement { index, element } => {
+            add_command!(commands, "insert", key, index.to_string(), element);
+        }
+        Change::RemoveElements { max_count, from, element } => {
+            let count = max_count.min(i64::MAX as usize) as i64;
+            let count = if from == End::Front { count } else { -count };
+            add_command!(commands, "LREM", key, count.to_string(), element);
+        }
+        Change::RemoveIndexes(indexes) => {
+            for indexes in indexes.chunks(MAX_ELEMENTS_PER_COMMAND) {
+                let indexes = indexes.iter().map(usize::to_string);
+                add_list_command(commands, &[b"remove_indexes", key], indexes, &[]);
+            }
+        }
+        Change::UpdateStream(delta) => add_stream_delta(commands, key, delta)?,
+    }
+    Ok(())
+}
+
+fn add_stream_delta(commands: &mut Pipeline, key: &[u8], delta: StreamDelta) -> Result<()> {
+    match delta {
+        StreamDelta::Append { id, .. } => {
+            let (mut stream, id_text) = (Stream::default(), format_id(id));
+            let entry = stream.apply(&delta).and_then(|()| stream.get_entry(id));
+            let fields = entry.context("a stream entry is malformed")?.iter_fields();
+            let mut arguments = vec![b"XADD", key, id_text.as_bytes()];
+            arguments.extend(fields.flat_map(|(name, value)| [name, value]));
+            commands.add_command(&arguments);
+        }
+        StreamDelta::AppendChunk { .. } => bail!("a stream's chunk follows no replacement"),
+        StreamDelta::Delete(id) => add_command!(commands, "XDEL", key, format_id(id)),
+        StreamDelta::Trim(count) => add_command!(commands, "trim", key, count.to_string()),
+        StreamDelta::SetMetadata(metadata) => {
+            let [id, deleted_id] = [metadata.last_id, metadata.max_deleted_id].map(format_id);
+            let count = metadata.added_count.to_string();
+            add_command!(
+                commands,
+                "XSETID",
+                key,
+                id,
+                "ENTRIESADDED",
+                count,
+                "MAXDELETEDID",
+                deleted_id
+            );
+        }
+        StreamDelta::SetGroup { group, position } => {
+            let count =
+                position.read_count.and_then(|count| i64::try_from(count).ok()).unwrap_or(-1);
+            let id = format_id(position.last_delivered_id);
+            add_command!(commands, "set_group", key, group, id, count.to_string());
+        }
+        StreamDelta::DeleteGroup { group } => {
+            add_command!(commands, "XGROUP", "DESTROY", key, group)
+        }
+        StreamDelta::SetConsumer { group, consumer, .. } => {
+            add_command!(commands, "XGROUP", "CREATECONSUMER", key, group, consumer);
+        }
+        StreamDelta::DeleteConsumer { group, consumer } => {
+            add_command!(commands, "XGROUP", "DELCONSUMER", key, group, consumer);
+        }
+        StreamDelta::Deliver { group, consumer, ids, delivery } => {
+            let (time, count) = (delivery.time_ms.to_string(), delivery.count.to_string());
+            let options =
+                ["TIME", &time, "RETRYCOUNT", &count, "FORCE", "JUSTID"].map(str::as_bytes);
+            add_list_command(
+                commands,
+                &[b"XCLAIM", key, group, consumer, b"0"],
+                ids.iter().copied().map(format_id),
+                &options,
+            );
+        }
+        StreamDelta::Acknowledge { group, ids } => {
+            add_list_command(
+                commands,
+                &[b"XACK", key, group],
+                ids.iter().copied().map(format_id),
+                &[],
+            );
+        }
+    }
+    Ok(())
+}
+
+fn add_list_command(
+    commands: &mut Pipeline,
+    prefix: &[&[u8]],
+    items: impl Iterator<Item = String>,
+    suffix: &[&[u8]],
+) {
+    let items: Vec<_> = items.collect();
+    let items: Vec<_> = items.iter().map(String::as_bytes).collect();
+    commands.add_command(&[prefix, &items, suffix].concat());
+}

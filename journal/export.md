@@ -1,0 +1,54 @@
+# The way back to Redis
+
+**Problem.** A studio does not approve a migration that it cannot undo. The way back must follow a live
+cluster, and its target is worse than import's: it loses its last writes in a failover, and no setting stops
+its expiry clock.
+
+## What to send
+
+The log has effects, not commands, and the reader is that of the backup. Its loop now takes any sink.
+
+| Option | Verdict |
+|---|---|
+| Read each changed key from a compute node with `DUMP` | Idempotent, but one `ZINCRBY` sends a board of 5M members, and a transaction's keys arrive apart |
+| Keep a copy of all slots in the exporter | 2 TB of memory |
+| **Translate each effect** | Needs a few operations that Redis lacks, such as inserting at an index. They are Lua functions |
+
+Redis has no empty collection, while Tercet logs an empty one and then its members. So a key that is replaced
+within a batch is rebuilt in the exporter, and sent whole.
+
+## Exactly once
+
+Import's `WATCH` takes two round trips and a connection for each slot, and under `game` nearly every slot
+changes in every round. A script that compares a marker is pipelined instead. Its limit of 8,000 arguments,
+which ruled it out for import, is met with smaller parts. The marker is the LSN, so it also says where to
+continue after the target has lost writes. That is noticed at the slot's next write, at a check every 5 s, and
+twice in the cut-over.
+
+A first design let the script that starts a slot's copy expect an absent marker. After the cut-over all
+markers are absent, so a late copy of that script would have emptied a live slot. Markers are now created by
+`SET NX` with a value that is new in each attempt, and no script matches an absent one.
+
+## Late renewals
+
+| Option | Verdict |
+|---|---|
+| Add a margin to all deadlines, and remove it at the cut-over | The pause grows with the number of keys |
+| Copy the slot again | 120 MB for one session, at the customer's size |
+| **Fetch the key** | The script first checks that each key that gets a delta exists. A missing one is fetched from storage, and enters the batch as a replacement at the LSN of the fetch |
+
+The same danger exists within a batch: a deadline that has passed on the target deletes the key before the
+record that renews it. Only the last deadline of each key and field is sent, after the other changes.
+
+## Evidence
+
+The differential test's generator sends 19,800 random commands of every type, in 30 rounds, and `--verify`
+then finds no difference. The round trip imports `game` from three Valkey primaries, exports from the cut-over's
+LSNs at 2,000 operations per second, promotes a replica that lacks the last writes, and kills a Tercet zone. It
+copied no key again. In one run of a debug build, on a machine with a load average of 50, 18 slots had lost
+writes, and the cut-over took 380 ms, of which 200 ms is the quiet period.
+
+## Files
+
+A file gets version 11, which every server since 7.2 loads, unless a hash has field deadlines. That is known only at
+the end, and the checksum covers the header, so the two checksums are combined.
