@@ -54,6 +54,21 @@ fn parse_command_info(reply: &[u8]) -> Option<Vec<Value>> {
     Some(fields)
 }
 
+/// Whether `argument` is, or starts with, an option that Redis 7.2 lacks.
+fn is_later_option(argument: &Value) -> bool {
+    let get_text = |name| argument.get_field(name).and_then(Value::as_str);
+    match get_text("token") {
+        Some("COUNT") => get_text("type") == Some("pure-token"),
+        Some(token) => {
+            "ANDOR BYPOLYGON DIFF DIFF1 IFDEQ IFDNE IFEQ IFNE KEEPREF MAXAGE NOVALUES ONE"
+                .split(' ')
+                .any(|option| option == token)
+        }
+        None => (argument.get_field("arguments").and_then(Value::as_array))
+            .is_some_and(|children| is_later_option(&children[0])),
+    }
+}
+
 /// Returns the arguments without their names and descriptions.
 fn parse_command_docs(reply: &[u8]) -> Option<Vec<Value>> {
     fn extract_arguments(parent: &Value) -> Vec<Value> {
@@ -63,12 +78,15 @@ fn parse_command_docs(reply: &[u8]) -> Option<Vec<Value>> {
             Value::Array(values.chain(extract_arguments(argument)).collect())
         };
         let arguments = parent.get_field("arguments").and_then(Value::as_array);
-        arguments.unwrap_or_default().iter().map(extract_argument).collect()
+        arguments
+            .unwrap_or_default()
+            .iter()
+            .filter(|argument| !is_later_option(argument))
+            .map(extract_argument)
+            .collect()
     }
     let Value::Map(commands) = Value::parse(reply).unwrap()?.0 else { panic!("not a map") };
-    // These two also have the options of a later version.
-    let (name, fields) =
-        commands.first().filter(|(name, _)| !matches!(name.as_str(), Some("set" | "hscan")))?;
+    let (name, fields) = commands.first()?;
     Some([vec![name.clone()], extract_arguments(fields)].concat())
 }
 
