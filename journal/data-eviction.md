@@ -32,6 +32,10 @@ a ticket for its range, and eviction keeps names there until the ticket is dropp
 **A trap.** A deleted key has no tombstone if nothing matches it. Evicting a colliding key then makes it unknown, and storage still has it until the
 delete commits. So an uncommitted key protects its whole prefix. The property test uses only keys that collide in pairs.
 
+**Two costs that only a load test showed.** Installing a segment sizes the index from its key density. One key in a range of one prefix
+looks like 268M keys, so each verification allocated over a megabyte, and the node evicted everything else. And a range read cost one disk read
+in each of up to 40 sections, so storage's filters now use the same 28 bits as a fingerprint.
+
 **Large values** keep their name if it is under 1/256 of their size, because storage reads a value to supply its name.
 
 ## Which keys to evict

@@ -13,6 +13,8 @@ pub const CURSOR_BITS: u32 = 24;
 pub(crate) const CURSOR_SUFFIX_MASK: u64 = u64::MAX >> CURSOR_BITS;
 /// The most fingerprints in one range of [`SlotTable::find_due_names`].
 const MAX_VERIFIED_COUNT: usize = 512;
+/// Fewer keys do not tell the density of a slot: their range may have been chosen around them.
+const MIN_DENSITY_SAMPLE_COUNT: usize = 64;
 
 /// The right to install the segments of one scan, whose `min_lsn` must be a commit LSN from after
 /// the ticket was issued.
@@ -82,7 +84,7 @@ impl SlotTable {
             self.garbage.add(usize::MAX, segment);
             return is_valid;
         };
-        if !segment.keeps_only_fingerprints {
+        if !segment.keeps_only_fingerprints && segment.entries.len() >= MIN_DENSITY_SAMPLE_COUNT {
             self.entries.reserve_range(&range, segment.entries.len(), |entry, _| {
                 self.hasher.hash_key(entry.key())
             });

@@ -219,6 +219,19 @@ fn evicted_key_takes_at_most_eight_bytes_and_absent_keys_need_no_fetch() {
 }
 
 #[test]
+fn verifying_an_overwritten_key_takes_no_other_memory() {
+    let write_key = |transaction: &mut Transaction<'_>, key: &[u8]| {
+        transaction.set_string(key, b"1", ExpiryUpdate::Clear).unwrap();
+    };
+    let (mut table, log) = create_evicted_table(1000, write_key);
+    let (old_bytes, mut effects) = (table.memory_bytes(), Vec::new());
+    let mut transaction = table.begin(1, &mut effects);
+    write_key(&mut transaction, &7u32.to_le_bytes());
+    assert_eq!(count_keys(&mut transaction, (&log, b"")), 1000);
+    assert!(table.memory_bytes() < old_bytes + 100, "memory_bytes {}", table.memory_bytes());
+}
+
+#[test]
 fn evicted_hash_is_removed_when_its_last_field_expires() {
     let (mut table, log) = create_evicted_table(200, |transaction, key| {
         let mut writer = transaction.write_hash(key).unwrap();
