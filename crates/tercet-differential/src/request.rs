@@ -84,6 +84,8 @@ impl Request {
                         && !self.command[1].ends_with(b"}distinct")
                 }
                 "xadd" => self.has_argument("*"),
+                // Redis 7.2 lacks this ID.
+                "xread" => self.has_argument("+"),
                 "hscan" | "sscan" | "zscan" => {
                     self.command[2] != b"0"
                         || !self.has_argument("COUNT")
