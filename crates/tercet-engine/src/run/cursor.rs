@@ -53,6 +53,7 @@ impl CursorPool {
         };
         let extent = match selection {
             Selection::Key { key_hash, .. } if !section.may_contain_key(key_hash) => 0..0,
+            Selection::Range(range) if !section.may_contain_range(range) => 0..0,
             _ => section.find_extent(selection.key_range()),
         };
         buffers.direct.pacer.clone_from(&self.pacer);

@@ -1,6 +1,7 @@
 //! A section's split-block Bloom filter. An entry sets one bit in each of the eight 32-bit words of
 //! one block, so a lookup costs one cache miss.
 
+use tercet_data::FINGERPRINT_BITS;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const BLOCK_LENGTH: usize = 32;
@@ -18,6 +19,11 @@ const MULTIPLIERS: [u32; 8] = [
     0xed5a_d4bb,
 ];
 
+#[inline]
+pub fn get_hash_prefix(key_hash: u64) -> u64 {
+    key_hash >> (u64::BITS - FINGERPRINT_BITS)
+}
+
 /// What a section holds of a key. The entries of one key share a block.
 #[derive(Clone, Copy)]
 pub enum KeyContent {
@@ -34,10 +40,12 @@ pub enum KeyContent {
 pub struct FilterEntry(u64);
 
 impl FilterEntry {
+    /// Keys with the same hash prefix have the same entry, because that prefix is all that a compute
+    /// node knows of an evicted key.
     #[inline]
     pub fn for_key(key_hash: u64, content: KeyContent) -> Self {
         let salt = (content as u32).wrapping_mul(MULTIPLIERS[0]);
-        Self(xxh3_64_with_seed(&key_hash.to_le_bytes(), 0) ^ u64::from(salt))
+        Self(xxh3_64_with_seed(&get_hash_prefix(key_hash).to_le_bytes(), 0) ^ u64::from(salt))
     }
 
     /// An update of one member, of a key without a replacement.
@@ -86,7 +94,8 @@ mod tests {
 
     #[test]
     fn filter_has_no_false_negatives_and_few_false_positives() {
-        let create_entries = |content| (0..100_000).map(move |n| FilterEntry::for_key(n, content));
+        let create_entries =
+            |content| (0..100_000).map(move |n| FilterEntry::for_key(n << 40, content));
         let mut filter = Vec::new();
         encode_filter(&Vec::from_iter(create_entries(KeyContent::Replacement)), &mut filter);
         assert!(create_entries(KeyContent::Replacement).all(|entry| entry.may_be_in(&filter)));

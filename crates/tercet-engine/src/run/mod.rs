@@ -141,6 +141,13 @@ impl<F: FileSystem> Section<F> {
             .any(|content| self.may_contain(key_hash, FilterEntry::for_key(key_hash, content)))
     }
 
+    /// Uses the filter if all of `key_range` has one hash prefix.
+    pub fn may_contain_range(&self, key_range: HashRange) -> bool {
+        filter::get_hash_prefix(key_range.first) != filter::get_hash_prefix(key_range.last)
+            || !self.run.format_1_filters.is_empty()
+            || self.may_contain_key(key_range.first)
+    }
+
     /// The file offsets of the blocks that can hold a key of `key_range`.
     pub fn find_extent(&self, key_range: HashRange) -> Range<u64> {
         self.get_extent(self.get_fences().find_blocks(key_range))

@@ -105,6 +105,22 @@ fn small_key_or_member_costs_one_read() {
 }
 
 #[test]
+fn scan_of_one_hash_prefix_skips_the_sections_without_it() {
+    let node = create_node_with_large_key();
+    let mut total_bytes = 0;
+    for key in (0..500).map(|index| index.to_string()) {
+        let (key_hash, bit_count) =
+            (HASHER.hash_key(key.as_bytes()), tercet_data::FINGERPRINT_BITS);
+        let range = HashRange::from_prefix(key_hash >> (u64::BITS - bit_count), bit_count);
+        let (output, read_bytes) = measure_scan(&node, create_request(1, Selection::Range(range)));
+        assert_eq!(output.effects, encode_set(&key, b"value"));
+        total_bytes += read_bytes;
+    }
+    // Two of the five sections: the key's, and the oldest, which has no filter.
+    assert!(total_bytes <= 500 * 2 * 8192, "total_bytes {total_bytes}");
+}
+
+#[test]
 fn fenced_slot_is_indexed_before_its_first_fetch() {
     let mut node = TestNode::open(SimulatedDisk::new(0).mount(), EngineConfig::default()).unwrap();
     node.commit(1, (0..50_000).map(|index| encode_set(&index.to_string(), b"value"))).unwrap();
