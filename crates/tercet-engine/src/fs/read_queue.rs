@@ -4,6 +4,7 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::time::Duration;
 
 use rustix::event::{EventfdFlags, eventfd};
 
@@ -121,16 +122,29 @@ impl<T> ReadQueue<T> {
         self.unsubmitted.clear();
     }
 
-    /// Visits the completed reads, with `None` for a failed or short one. It does not wait.
-    pub fn visit_completions(&mut self, mut visit: impl FnMut(T, Option<&[u8]>)) {
+    /// The number of reads that were pushed and not yet visited.
+    pub fn get_incomplete_count(&self) -> usize {
+        self.entries.len() - self.free_indexes.len()
+    }
+
+    /// Waits until `min_count` reads have completed, for at most `max_wait`. Then visits all that
+    /// have, with `None` for a failed or short one.
+    pub fn visit_completions(
+        &mut self,
+        min_count: usize,
+        max_wait: Duration,
+        mut visit: impl FnMut(T, Option<&[u8]>),
+    ) {
         let (events, capacity) = (self.events.as_mut_ptr(), self.events.len());
-        let timeout = libc::timespec::default();
+        let mut timeout = libc::timespec::default();
+        (timeout.tv_sec, timeout.tv_nsec) =
+            (max_wait.as_secs() as _, max_wait.subsec_nanos().into());
         // SAFETY: the kernel writes at most `capacity` events, and only reads `timeout`.
         let count = unsafe {
             libc::syscall(
                 libc::SYS_io_getevents,
                 self.context,
-                0usize,
+                min_count,
                 capacity,
                 events,
                 &raw const timeout,
@@ -183,8 +197,10 @@ mod tests {
                 queue.push_read(&file, range.start as u64..range.end as u64, range);
             }
             queue.submit_reads();
-            while queue.free_indexes.len() < 4 {
-                queue.visit_completions(|range, bytes| assert!(bytes == contents.get(range)));
+            while queue.get_incomplete_count() > 0 {
+                queue.visit_completions(2, Duration::from_millis(1), |range, bytes| {
+                    assert!(bytes == contents.get(range))
+                });
             }
         }
     }

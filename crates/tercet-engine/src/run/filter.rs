@@ -1,10 +1,11 @@
 //! A section's split-block Bloom filter. An entry sets one bit in each of the eight 32-bit words of
 //! one block, so a lookup costs one cache miss.
 
-use tercet_data::FINGERPRINT_BITS;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const BLOCK_LENGTH: usize = 32;
+/// Part of the format. A compute node's fingerprints must be at least as long to use the filter.
+const HASH_PREFIX_BITS: u32 = 28;
 /// A false positive rate of 0.05%. A fetch makes two lookups in each of up to about 40 sections.
 const BITS_PER_ENTRY: usize = 20;
 /// Odd constants that derive the eight bit indexes from one hash.
@@ -21,7 +22,7 @@ const MULTIPLIERS: [u32; 8] = [
 
 #[inline]
 pub fn get_hash_prefix(key_hash: u64) -> u64 {
-    key_hash >> (u64::BITS - FINGERPRINT_BITS)
+    key_hash >> (u64::BITS - HASH_PREFIX_BITS)
 }
 
 /// What a section holds of a key. The entries of one key share a block.
@@ -60,15 +61,22 @@ impl FilterEntry {
     }
 
     #[inline]
-    fn compute_masks(self) -> [u32; 8] {
-        MULTIPLIERS.map(|multiplier| 1 << ((self.0 as u32).wrapping_mul(multiplier) >> 27))
+    fn compute_masks(self) -> impl Iterator<Item = u32> {
+        MULTIPLIERS
+            .iter()
+            .map(move |&multiplier| 1 << ((self.0 as u32).wrapping_mul(multiplier) >> 27))
+    }
+
+    #[inline]
+    pub fn find_block(self, filter: &[u8]) -> Option<&[u8; BLOCK_LENGTH]> {
+        let blocks = filter.as_chunks().0;
+        blocks.get(self.get_block_index(blocks.len()))
     }
 
     /// An empty `filter` stands for none, and so may contain any entry.
     #[inline]
     pub fn may_be_in(self, filter: &[u8]) -> bool {
-        let blocks = filter.as_chunks::<BLOCK_LENGTH>().0;
-        let Some(block) = blocks.get(self.get_block_index(blocks.len())) else { return true };
+        let Some(block) = self.find_block(filter) else { return true };
         let words = block.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word));
         words.zip(self.compute_masks()).fold(0, |missing, (word, mask)| missing | mask & !word) == 0
     }

@@ -135,6 +135,12 @@ impl<F: FileSystem> Section<F> {
         }
     }
 
+    #[inline]
+    pub fn prefetch_filter(&self, entry: FilterEntry) {
+        let block = entry.find_block(self.run.get_index_bytes(&self.filter));
+        block.into_iter().for_each(tercet_prefetch::prefetch_value);
+    }
+
     pub fn may_contain_key(&self, key_hash: u64) -> bool {
         [KeyContent::Replacement, KeyContent::Update]
             .into_iter()

@@ -16,8 +16,12 @@ fn get_fixture_path(version: u32) -> PathBuf {
 }
 
 fn open_node(path: impl AsRef<Path>) -> Result<TestNode<LocalFileSystem>, EngineError> {
-    let config =
-        EngineConfig { segment_bytes: 16 << 10, block_bytes: 256, ..EngineConfig::minimal() };
+    let config = EngineConfig {
+        segment_bytes: 16 << 10,
+        block_bytes: 256,
+        checkpoint_min_tail_bytes: u64::MAX,
+        ..EngineConfig::minimal()
+    };
     TestNode::open(LocalFileSystem::new(path).unwrap(), config)
 }
 

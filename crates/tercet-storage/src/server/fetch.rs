@@ -6,6 +6,7 @@
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use slab::Slab;
 use tercet_engine::fs::{LocalFileSystem, ReadQueue};
@@ -24,6 +25,11 @@ use crate::scheduler::{FetchQueue, Foreground, MAX_READS_IN_FLIGHT};
 const MAX_BATCH_LENGTH: usize = 32;
 /// The most threads for fetches that are too large for this task.
 const MAX_BLOCKING_COUNT: usize = 8;
+
+/// With many reads in flight, the task waits for one in this many. They then share the system calls
+/// and wake-ups on both nodes, while the others keep the disk busy.
+const COALESCING_DIVISOR: usize = 4;
+const MAX_COALESCING_WAIT: Duration = Duration::from_micros(500);
 
 pub(super) struct FetchJob {
     pub request: ReadRequest,
@@ -134,8 +140,9 @@ impl FetchTask {
     }
 
     fn handle_completions(&mut self, reads: &mut Reads) {
-        let now = read_clock();
-        reads.visit_completions(|(id, start_time), bytes| {
+        let (min_count, mut time) = (reads.get_incomplete_count() / COALESCING_DIVISOR, None);
+        reads.visit_completions(min_count, MAX_COALESCING_WAIT, |(id, start_time), bytes| {
+            let now = *time.get_or_insert_with(read_clock);
             let latency = now.duration_since(start_time);
             self.queue.handle_completion(latency);
             self.server.disk.lock_scheduler().record_latency(Foreground::Fetch, latency, now);
