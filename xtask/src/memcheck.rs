@@ -36,7 +36,7 @@ const CHECKS: &[Check] = &[
     define_check("tercet_data", "pages", "thin_bytes:: slab::"),
     define_check("slot_table", "blocks", "committed_reads::busy_leaderboard committed_reads::small_stream"),
     define_check("slot_table", "blocks", "effects::corrupt_effects effects::small_collection"),
-    define_check("slot_table", "blocks", "expiry:: large_values::long_list large_values::member_ residency::keys_are"),
+    define_check("slot_table", "blocks", "expiry:: large_values::long_list large_values::member_ residency::keys_that"),
     define_check("tercet_compute", "blocks", "slots::lock::"),
     define_check("tercet_scripting", "blocks", "lua::"),
     define_check("scripting", "blocks", "isolation::aborted isolation::text limits::aborts limits::bounds limits::keeps limits::rejects_overflowing"),
