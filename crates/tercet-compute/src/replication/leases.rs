@@ -21,6 +21,8 @@ use tokio::time::timeout;
 use super::appender::Appender;
 use super::read_clocks;
 
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(10);
+
 /// How a reply that commits no record is shown to be current.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum ReadMode {
@@ -184,14 +186,21 @@ impl Leases {
             let link = state.links.entry(node).or_default();
             (link.releases, link.round_trip) = (None, None);
         }
+        let grants = Notify::new();
         tokio::select! {
-            result = self.send_requests(sender, node) => result,
-            result = self.receive_grants(receiver, node) => result,
+            result = self.send_requests(sender, node, &grants) => result,
+            result = self.receive_grants(receiver, node, &grants) => result,
         }
     }
 
-    async fn send_requests(&self, mut sender: Sender, node: NodeId) -> io::Result<()> {
+    async fn send_requests(
+        &self,
+        mut sender: Sender,
+        node: NodeId,
+        grants: &Notify,
+    ) -> io::Result<()> {
         let trigger = self.state.lock().links.entry(node).or_default().trigger.clone();
+        let mut is_probe = false;
         loop {
             let now = read_clocks();
             for request in self.take_requests(node, now) {
@@ -201,7 +210,19 @@ impl Leases {
             // All links renew at the same instants, so an idle node wakes rarely.
             let interval_ns = LEASE_RENEWAL_INTERVAL.as_nanos() as u64;
             let delay = Duration::from_nanos(interval_ns - now.monotonic.0 % interval_ns);
-            _ = timeout(delay, trigger.notified()).await;
+            is_probe = tokio::select! {
+                _ = timeout(delay, trigger.notified()) => false,
+                () = self.wait_for_late_grant(node, grants), if !is_probe => true,
+            };
+        }
+    }
+
+    /// TCP retransmits a lost packet when a later one arrives, and otherwise only after 200 ms. So a
+    /// renewal whose grant is late is followed by one more. Never returns if the grant arrives.
+    async fn wait_for_late_grant(&self, node: NodeId, grants: &Notify) {
+        let round_trip = self.state.lock().links[&node].round_trip.unwrap_or_default();
+        if timeout(MIN_PROBE_DELAY + 2 * round_trip, grants.notified()).await.is_ok() {
+            std::future::pending().await
         }
     }
 
@@ -215,9 +236,15 @@ impl Leases {
         requests
     }
 
-    async fn receive_grants(&self, mut receiver: Receiver, node: NodeId) -> io::Result<()> {
+    async fn receive_grants(
+        &self,
+        mut receiver: Receiver,
+        node: NodeId,
+        grants: &Notify,
+    ) -> io::Result<()> {
         loop {
             self.handle_grant(node, &receiver.receive().await?);
+            grants.notify_waiters();
         }
     }
 
