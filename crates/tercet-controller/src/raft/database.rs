@@ -52,7 +52,13 @@ type Job = (Vec<Write>, Box<dyn FnOnce() + Send>);
 /// Writes become durable in order. Those queued during a sync share the next one.
 pub struct DatabaseWriter {
     jobs: mpsc::Sender<Job>,
-    sync_start_time: Arc<Mutex<Option<Instant>>>,
+    sync_times: Arc<Mutex<SyncTimes>>,
+}
+
+#[derive(Default)]
+struct SyncTimes {
+    current_start_time: Option<Instant>,
+    last_duration: Duration,
 }
 
 impl DatabaseWriter {
@@ -63,19 +69,21 @@ impl DatabaseWriter {
         File::open(directory.join(".."))?.sync_all()?;
 
         let (jobs, receiver) = mpsc::channel::<Job>();
-        let writer = Self { jobs, sync_start_time: Arc::default() };
-        let sync_start_time = writer.sync_start_time.clone();
+        let writer = Self { jobs, sync_times: Arc::default() };
+        let sync_times = writer.sync_times.clone();
         std::thread::Builder::new().name("raft-log".to_owned()).spawn(move || {
             while let Ok(job) = receiver.recv() {
                 let (writes, callbacks): (Vec<_>, Vec<_>) =
                     [job].into_iter().chain(receiver.try_iter()).unzip();
-                *sync_start_time.lock() = Some(Instant::now());
+                let start_time = Instant::now();
+                sync_times.lock().current_start_time = Some(start_time);
                 if let Err(error) = commit_writes(&database, writes.into_iter().flatten()) {
                     // After a failed sync the file's contents are unknown.
                     eprintln!("error: cannot write {FILE_NAME}: {error:#}");
                     std::process::exit(1);
                 }
-                *sync_start_time.lock() = None;
+                *sync_times.lock() =
+                    SyncTimes { current_start_time: None, last_duration: start_time.elapsed() };
                 callbacks.into_iter().for_each(|callback| callback());
             }
         })?;
@@ -89,7 +97,11 @@ impl DatabaseWriter {
 
     /// How long the current sync has taken so far.
     pub fn get_sync_delay(&self) -> Duration {
-        self.sync_start_time.lock().map_or(Duration::ZERO, |time| time.elapsed())
+        self.sync_times.lock().current_start_time.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    pub fn get_last_sync_duration(&self) -> Duration {
+        self.sync_times.lock().last_duration
     }
 }
 

@@ -24,6 +24,8 @@ use crate::leader::read_time;
 
 /// The time allowed for an election doubles up to this, so that one completes on any working disk.
 const MAX_ELECTION_DURATION: Duration = Duration::from_secs(4);
+/// The candidate and the voter each sync the vote, and then its commitment.
+const SYNCS_PER_ELECTION: u32 = 4;
 const MAX_PRE_VOTE_INTERVAL: Duration = LEASE_DURATION.saturating_mul(2);
 
 /// What a follower has heard from leaders.
@@ -118,18 +120,22 @@ async fn campaign_until_leader_exists(node: &RaftNode, raft: &Raft) -> anyhow::R
     let get_candidate = || node.store.get_summary().vote.map(|vote| vote.leader_id);
     let (heartbeat_count, mut candidate) = (count_heartbeats(), get_candidate());
     let (mut pre_vote_interval, mut election_duration) = (LEASE_RENEWAL_INTERVAL, LEASE_DURATION);
-    let mut campaign_time = Time(0);
+    let (mut pre_vote_time, mut election_deadline) = (Time(0), None);
     // The random delays keep the two followers from starting together.
     sleep(LEASE_RENEWAL_INTERVAL.mul_f64(rand::random_range(0.0..0.3))).await;
     while count_heartbeats() == heartbeat_count && !raft.is_leader() {
         let (now, current_candidate) = (read_time(), get_candidate());
         if current_candidate != candidate {
             candidate = current_candidate;
-            campaign_time = now + election_duration.mul_f64(rand::random_range(1.0..1.5));
+            election_deadline = Some(now + election_duration.mul_f64(rand::random_range(1.0..1.5)));
             election_duration = MAX_ELECTION_DURATION.min(election_duration * 2);
-        } else if now >= campaign_time && node.store.get_sync_delay().is_zero() {
+        }
+        let sync_allowance =
+            MAX_ELECTION_DURATION.min(SYNCS_PER_ELECTION * node.store.get_last_sync_duration());
+        let is_election_running = election_deadline.is_some_and(|time| now < time + sync_allowance);
+        if !is_election_running && now >= pre_vote_time && node.store.get_sync_delay().is_zero() {
             raft.trigger().elect(true).await?;
-            campaign_time = now + pre_vote_interval.mul_f64(rand::random_range(0.5..1.0));
+            pre_vote_time = now + pre_vote_interval.mul_f64(rand::random_range(0.5..1.0));
             pre_vote_interval = MAX_PRE_VOTE_INTERVAL.min(pre_vote_interval * 2);
         }
         sleep(LEASE_RENEWAL_INTERVAL / 2).await;

@@ -67,6 +67,10 @@ impl LogStore {
         self.writer.get_sync_delay()
     }
 
+    pub fn get_last_sync_duration(&self) -> Duration {
+        self.writer.get_last_sync_duration()
+    }
+
     pub fn get_snapshot(&self) -> Option<Snapshot> {
         self.contents.lock().snapshot.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot })
     }

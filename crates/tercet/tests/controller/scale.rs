@@ -67,11 +67,10 @@ fn build_reports(topology: &Topology, stopped_zone: &str) -> BTreeMap<NodeId, Cl
         );
     }
     for (&node, _) in topology.storage_nodes.iter().filter(|(_, node)| node.zone != stopped_zone) {
-        let holders = holders.remove(&node).unwrap_or_default().into_iter().filter(is_running);
-        let report = StorageReport {
-            healthy: holders.map(|holder| (holder, INCARNATION)).collect(),
-            ..Default::default()
-        };
+        let holders = holders.remove(&node).unwrap_or_default().into_iter();
+        let (healthy, expired) =
+            holders.map(|holder| (holder, INCARNATION)).partition(|(holder, _)| is_running(holder));
+        let report = StorageReport { healthy, expired, ..Default::default() };
         reports.insert(node, ClientMessage::StorageReport { node, report: Arc::new(report) });
     }
     reports
