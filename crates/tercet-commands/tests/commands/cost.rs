@@ -9,6 +9,10 @@ use tercet_resp::{Protocol, ReplyWriter};
 
 use crate::{TestSlot, split_arguments};
 
+/// The server's allocator. That of glibc charges one command for the previous one's deallocations.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const MAX_INLINE_TIME: Duration = Duration::from_millis(5);
 
 /// Everyday commands, which must stay on the event loop. `s`, `h`, `l`, `t`, `z` and `x` are a large
