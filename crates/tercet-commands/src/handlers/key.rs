@@ -122,11 +122,10 @@ pub(crate) fn execute_object_refcount(context: &mut Context, arguments: &[&[u8]]
     Ok(())
 }
 
-/// `redis-cli --hotkeys` calls this for every key, so it fetches none.
 pub(crate) fn execute_object_freq(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let key = arguments[2];
-    match (context.transaction.contains_key(key), context.key_frequencies) {
-        (Ok(false), _) => context.reply.write_null(),
+    match (context.transaction.contains_key(key)?, context.key_frequencies) {
+        (false, _) => context.reply.write_null(),
         (_, None) => context.reply.write_count(0),
         (_, Some(frequencies)) => context.reply.write_count(frequencies.get_frequency(key).into()),
     }

@@ -89,8 +89,8 @@ fn define_key_commands() -> Vec<CommandSpec> {
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output")
                 .with_difference("Names the Redis encoding nearest to the one in use."),
             define_data("object|freq", 3, "readonly @keyspace", key::execute_object_freq).without_touch()
-                .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Nothing)
-                .with_difference("`8 × log2(1 + uses per minute)`, estimated from samples. A key that is not in memory is taken to exist."),
+                .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata)
+                .with_difference("`8 × log2(1 + uses per minute)`, estimated from samples."),
             define_help("object|help", "loading stale @keyspace"),
             define_data("object|idletime", 3, "readonly @keyspace", key::execute_object_idletime).without_touch()
                 .with_keys(Index(2), "RO").with_tips("nondeterministic_output").with_residency(Metadata)
