@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, timeout_at};
 
 use super::Ownership;
+use super::growth::GrowthTracker;
 use super::operations::OperationQueue;
 use super::routing::ServedEpochs;
 use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog, read_time};
@@ -52,6 +53,7 @@ pub(super) struct Manager {
     operations: OperationQueue<OperationResult>,
     tasks: JoinSet<TaskResult>,
     loads: JoinSet<Outcome>,
+    growth: GrowthTracker,
 }
 
 impl Manager {
@@ -68,6 +70,7 @@ impl Manager {
             operations: OperationQueue::new(),
             tasks: JoinSet::new(),
             loads: JoinSet::new(),
+            growth: GrowthTracker::new(),
         }
     }
 
@@ -103,7 +106,7 @@ impl Manager {
                 }
                 Some(()) = self.operations.wait_for_result() => {}
                 () = sleep(self.lifecycle.next_timeout().duration_since(read_time())) => {}
-                _ = status_timer.tick() => self.residency.publish_status(self.lifecycle.get_status()),
+                _ = status_timer.tick() => self.publish_status(),
             }
             loop {
                 for (slot, result) in std::mem::take(&mut self.operations.results) {
@@ -122,6 +125,14 @@ impl Manager {
                     break;
                 }
             }
+        }
+    }
+
+    fn publish_status(&mut self) {
+        self.residency.publish_status(self.lifecycle.get_status());
+        let (claimed_slots, topology) = (self.logs.keys().copied(), self.controller.get_topology());
+        for notice in self.growth.collect_notices(claimed_slots, &self.slots, &topology) {
+            self.replicator.send_notice(&notice);
         }
     }
 

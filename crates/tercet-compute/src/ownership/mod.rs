@@ -1,5 +1,6 @@
 //! Claims and hands off slots.
 
+mod growth;
 mod manager;
 mod operations;
 mod report;

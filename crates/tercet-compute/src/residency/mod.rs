@@ -41,7 +41,7 @@ use crate::replication::{SlotLog, read_time};
 use crate::slots::Slots;
 
 /// A larger key is not fetched whole, but loaded in the background.
-const LARGE_KEY_BYTES: u64 = 1 << 20;
+pub(crate) const LARGE_KEY_BYTES: u64 = 1 << 20;
 const BYTES_PER_SCAN: u64 = 32 << 20;
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// Two per replica, so that the link stays busy while a stream connects or waits for the disk.

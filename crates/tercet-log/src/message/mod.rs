@@ -103,6 +103,8 @@ pub enum NoticeKind {
     /// The sender has served in the epoch, and will never use its lease again.
     Released,
     Serving,
+    /// To the slots' successor, outside any handoff: they may have a new large key.
+    Grown,
 }
 
 /// Tells a replica which log the owner adopted. It implies a fence at `history.last_epoch()`, is

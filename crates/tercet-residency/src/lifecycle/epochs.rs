@@ -26,10 +26,9 @@ impl Lifecycle {
         if let Some(placement) = self.placements.get(slot)
             && let (Some(_), Some(source)) = (placement.handoff, placement.advertised_owner)
         {
-            let recipient = match kind {
-                NoticeKind::Released => placement.assigned_owner.incarnation,
-                NoticeKind::Serving => source.incarnation,
-            };
+            let owner =
+                if kind == NoticeKind::Released { placement.assigned_owner } else { source };
+            let recipient = owner.incarnation;
             self.pending.notices.push((slot, (epoch, kind, placement.replicas, recipient)));
         }
     }

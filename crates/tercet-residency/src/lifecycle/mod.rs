@@ -191,6 +191,7 @@ impl Lifecycle {
     pub fn handle_notice(&mut self, HandoffNotice { slots, epoch, kind }: HandoffNotice) {
         for slot in slots.iter() {
             match (kind, self.slots.get_mut(&slot)) {
+                (NoticeKind::Grown, _) => self.scheduler.request_listing(slot),
                 (NoticeKind::Released, _) => self.record_release(slot, epoch),
                 (NoticeKind::Serving, Some(state))
                     if state.phase == Phase::Released && state.epoch < epoch =>

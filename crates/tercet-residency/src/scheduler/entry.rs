@@ -59,6 +59,7 @@ pub(super) struct Entry {
     pub scan_count: u32,
     /// The last one. Its large keys are kept only for [`Goal::LargeKeys`].
     pub listing: Option<Box<Listing>>,
+    pub is_listing_stale: bool,
     /// A moving average of the records between two listings.
     pub write_rate: f32,
     /// The followed table may hold other keys than `keys`.
@@ -80,6 +81,7 @@ impl Entry {
             log_count: 0,
             scan_count: 0,
             listing: None,
+            is_listing_stale: false,
             write_rate: 0.0,
             has_followed: false,
             remaining_pass_count: HANDOFF_PASS_COUNT,
@@ -109,6 +111,14 @@ impl Entry {
 
     pub fn has_large_keys_loaded(&self) -> bool {
         self.listing.is_some() && self.keys.values().all(|state| matches!(state, KeyState::Loaded))
+    }
+
+    pub fn is_active(&self) -> bool {
+        let has_large_keys = self.listing.as_ref().is_some_and(|last| !last.large_keys.is_empty());
+        self.get_follower().is_some()
+            || has_large_keys
+            || self.goal == Goal::Owned && !self.is_loaded()
+            || self.goal == Goal::LargeKeys && self.is_listing_stale
     }
 
     pub fn is_loaded(&self) -> bool {

@@ -24,11 +24,11 @@ use crate::{MemoryStatus, Priority};
 
 /// Shorter than a flush, so that the records are still in the replica's memory.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
-/// How often a successor looks for large keys.
-const LISTING_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a successor looks for large keys that no notice has announced.
+const LISTING_INTERVAL: Duration = Duration::from_secs(5);
 /// Clients wait meanwhile. After this long, serving with no key resident is the lesser cost.
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
-const WRITE_RATE_SMOOTHING: f32 = 1.0 / 64.0;
+const WRITE_RATE_SMOOTHING: f32 = 1.0 / 16.0;
 const MAX_SLOTS_PER_SCAN: usize = 256;
 const MAX_RANGES_PER_SLOT: u64 = 1024;
 
@@ -53,6 +53,8 @@ pub(crate) struct LoadScheduler {
     config: SchedulerConfig,
     pub hasher: KeyHasher,
     entries: BTreeMap<Slot, Entry>,
+    /// Includes every entry that needs periodic work, so that the others cost an idle node nothing.
+    active_slots: BTreeSet<Slot>,
     queue: LoadQueue,
     /// Slots that may need a listing or a pass over their log now.
     due_slots: BTreeSet<Slot>,
@@ -71,6 +73,7 @@ impl LoadScheduler {
             config,
             hasher: KeyHasher::new(0),
             entries: BTreeMap::new(),
+            active_slots: BTreeSet::new(),
             due_slots: BTreeSet::new(),
             follow_time: Time(0),
             listing_time: Time(0),
@@ -101,7 +104,12 @@ impl LoadScheduler {
         if let Goal::CatchUp { deadline, .. } = goal {
             self.catch_up_deadlines.insert(deadline);
         }
+        self.active_slots.insert(slot);
         self.due_slots.insert(slot);
+    }
+
+    fn iter_active_entries(&self) -> impl DoubleEndedIterator<Item = (Slot, &Entry)> {
+        self.active_slots.iter().filter_map(|slot| Some((*slot, self.entries.get(slot)?)))
     }
 
     /// `table` equals the log at the committed `position`.
@@ -130,6 +138,7 @@ impl LoadScheduler {
     fn insert_entry(&mut self, slot: Slot, entry: Entry) {
         self.remove_slot(slot);
         self.entries.insert(slot, entry);
+        self.active_slots.insert(slot);
     }
 
     /// Drops the followed table, and starts an empty one at the last listing if `is_followed`.
@@ -144,6 +153,15 @@ impl LoadScheduler {
         (new_entry.listing, new_entry.write_rate) = (listing, entry.write_rate);
         new_entry.needs_trimming = false;
         self.insert_entry(slot, new_entry);
+    }
+
+    /// Makes a successor look for large keys now.
+    pub fn request_listing(&mut self, slot: Slot) {
+        if let Some(entry) = self.entries.get_mut(&slot) {
+            entry.is_listing_stale = true;
+            self.active_slots.insert(slot);
+            self.due_slots.insert(slot);
+        }
     }
 
     /// Loads a large key of an owned slot ahead of everything else.
@@ -168,7 +186,7 @@ impl LoadScheduler {
 
     pub fn get_status(&self) -> LoadStatus {
         let mut status = LoadStatus::default();
-        for entry in self.entries.values() {
+        for (_, entry) in self.iter_active_entries() {
             match entry.goal {
                 Goal::Owned => status.loading_slot_count += u32::from(!entry.is_loaded()),
                 Goal::LargeKeys => status.cold_large_key_count += entry.count_loading_keys() as u32,
@@ -201,6 +219,7 @@ impl LoadScheduler {
                         let count = listing.position.lsn.saturating_sub(old.position.lsn) as f32;
                         entry.write_rate += (count - entry.write_rate) * WRITE_RATE_SMOOTHING;
                     }
+                    self.active_slots.extend((!listing.large_keys.is_empty()).then_some(slot));
                     entry.listing = Some(Box::new(listing));
                     listed_slots.extend((entry.goal != Goal::LargeKeys).then_some(slot));
                 }
@@ -329,39 +348,38 @@ impl LoadScheduler {
     pub fn start_loads(&mut self, now: Time, memory: MemoryStatus) -> Vec<Load> {
         if self.catch_up_deadlines.extract_if(..=now, |_| true).count() > 0 {
             let is_late = |goal| matches!(goal, Goal::CatchUp { deadline, .. } if deadline <= now);
-            let late = self.entries.iter().filter(|(_, entry)| is_late(entry.goal));
-            for slot in Vec::from_iter(late.map(|(&slot, _)| slot)) {
+            let late = self.iter_active_entries().filter(|(_, entry)| is_late(entry.goal));
+            for slot in Vec::from_iter(late.map(|(slot, _)| slot)) {
                 self.finish_catch_up(slot, None);
             }
         }
-        let is_listing_due = now >= self.listing_time;
         if now >= self.follow_time {
             self.follow_time = now + FOLLOW_INTERVAL;
             self.shrink_retained_tables(now, memory);
-            if is_listing_due {
-                self.listing_time = now + LISTING_INTERVAL;
-            }
-            let is_due = |entry: &Entry| {
-                entry.get_follower().is_some() || is_listing_due && entry.goal == Goal::LargeKeys
-            };
-            let due = self.entries.iter().filter(|(_, entry)| is_due(entry));
-            self.due_slots.extend(due.map(|(&slot, _)| slot));
-            self.poll_due_slots(now, is_listing_due);
+            self.active_slots.retain(|slot| self.entries.get(slot).is_some_and(Entry::is_active));
+            self.due_slots.extend(&self.active_slots);
         }
-        self.poll_due_slots(now, false);
+        if now >= self.listing_time {
+            self.listing_time = now + LISTING_INTERVAL;
+            let successors = self.entries.iter().filter(|(_, entry)| entry.goal == Goal::LargeKeys);
+            for slot in Vec::from_iter(successors.map(|(&slot, _)| slot)) {
+                self.request_listing(slot);
+            }
+        }
+        self.poll_due_slots(now);
         self.queue.start_loads(now)
     }
 
     /// Slots with the same replicas and goal share one request.
-    fn poll_due_slots(&mut self, now: Time, is_listing_due: bool) {
+    fn poll_due_slots(&mut self, now: Time) {
         let mut listings = BTreeMap::<_, Destinations>::new();
         let mut passes = BTreeMap::<_, (Destinations, Vec<_>)>::new();
         for slot in std::mem::take(&mut self.due_slots) {
-            let Some(entry) = self.entries.get(&slot) else { continue };
+            let Some(entry) = self.entries.get_mut(&slot) else { continue };
             let group = (entry.replicas, entry.goal.get_key_priority());
             let needs_listing = match entry.goal {
                 Goal::Owned => entry.listing.is_none(),
-                Goal::LargeKeys => entry.listing.is_none() || is_listing_due,
+                Goal::LargeKeys => entry.listing.is_none() || entry.is_listing_stale,
                 // A table that cannot catch up is replaced before anything is loaded into it.
                 Goal::AllKeys => {
                     entry.listing.is_none()
@@ -370,6 +388,7 @@ impl LoadScheduler {
                 Goal::Retained | Goal::CatchUp { .. } => false,
             };
             if needs_listing && entry.list_count == 0 {
+                entry.is_listing_stale = false;
                 listings.entry(group).or_default().push(entry.destination.clone());
             }
             if entry.get_follower().is_some() && entry.log_count == 0 {

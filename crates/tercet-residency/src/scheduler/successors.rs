@@ -35,7 +35,7 @@ impl LoadScheduler {
     /// Follows the large keys of the busiest slots, as far as the successors' budget allows.
     pub(super) fn plan_successors(&mut self, now: Time, memory: MemoryStatus) {
         let mut candidates = Vec::new();
-        for (&slot, entry) in self.entries.iter().filter(|(_, e)| e.goal == Goal::LargeKeys) {
+        for (slot, entry) in self.iter_active_entries().filter(|(_, e)| e.goal == Goal::LargeKeys) {
             let Some(listing) = &entry.listing else { continue };
             let is_followed = entry.get_follower().is_some();
             if is_followed || !listing.large_keys.is_empty() {
@@ -74,7 +74,7 @@ impl LoadScheduler {
     pub(super) fn shrink_retained_tables(&mut self, now: Time, memory: MemoryStatus) {
         let mut excess_bytes = memory.excess_bytes;
         let mut slots = Vec::new();
-        for (&slot, entry) in self.entries.iter().rev() {
+        for (slot, entry) in self.iter_active_entries().rev() {
             if excess_bytes == 0 {
                 break;
             }
