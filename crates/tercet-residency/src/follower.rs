@@ -3,6 +3,9 @@
 //! A snapshot from storage is installed exactly when the table has applied the log up to the
 //! snapshot's LSN. Until then its keys are unknown, and their updates are skipped. While a snapshot
 //! is being read, the table stops at a barrier that the snapshot cannot precede.
+//!
+//! Receiving records never waits for applying them: a follower that stops reading during a burst of
+//! writes finds its records folded, and must load everything again.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
@@ -40,16 +43,19 @@ pub(crate) struct Snapshot {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Diverged;
 
+struct Inbox {
+    /// The last record received.
+    position: LogPosition,
+    /// The records that are not applied yet, without a gap.
+    records: VecDeque<Record>,
+    barriers: Vec<(Lsn, Weak<()>)>,
+}
+
 struct State {
     table: SlotTable,
     /// The last record applied.
     position: LogPosition,
-    /// The records after `position`, without a gap.
-    records: VecDeque<Record>,
     snapshots: Vec<Snapshot>,
-    barriers: Vec<(Lsn, Weak<()>)>,
-    /// The size of `records` and `snapshots`.
-    buffered_bytes: u64,
     /// The greatest `max_lsn` of the installed snapshots.
     exact_lsn: Lsn,
     /// The table knows only single keys, and ignores the effects of all others.
@@ -57,81 +63,81 @@ struct State {
 }
 
 pub(crate) struct Follower {
-    /// `None` once the table has diverged or been taken.
+    inbox: Mutex<Inbox>,
+    /// `None` once the table has diverged or been taken. It is locked before `inbox`.
     state: Mutex<Option<State>>,
-    reservation: Reservation,
+    record_memory: Reservation,
+    table_memory: Reservation,
 }
 
 impl Follower {
     /// `table` must equal the log at the committed `position`, as far as it knows keys.
     pub fn new(table: SlotTable, position: LogPosition, total_bytes: Arc<AtomicU64>) -> Self {
-        let reservation = Reservation::new(total_bytes);
-        reservation.resize(table.memory_bytes() as u64);
+        let [record_memory, table_memory] = [(); 2].map(|()| Reservation::new(total_bytes.clone()));
+        table_memory.resize(table.memory_bytes() as u64);
         let is_sparse = table.key_count() == 0 && table.unloaded_ranges() == [0..=u64::MAX];
-        let (records, snapshots, barriers, buffered_bytes, exact_lsn) = Default::default();
-        let state = State {
-            table,
-            position,
-            records,
-            snapshots,
-            barriers,
-            buffered_bytes,
-            exact_lsn,
-            is_sparse,
-        };
-        Self { state: Mutex::new(Some(state)), reservation }
+        let state = State { table, position, snapshots: Vec::new(), exact_lsn: 0, is_sparse };
+        let inbox = Inbox { position, records: VecDeque::new(), barriers: Vec::new() };
+        Self { inbox: inbox.into(), state: Some(state).into(), record_memory, table_memory }
     }
 
     /// Takes no lock.
     pub fn get_memory_bytes(&self) -> u64 {
-        self.reservation.get_bytes()
+        self.record_memory.get_bytes() + self.table_memory.get_bytes()
     }
 
     /// Stops counting the table, which is about to be deallocated.
     pub fn release_reservation(&self) {
-        self.reservation.resize(0);
+        self.record_memory.resize(0);
+        self.table_memory.resize(0);
     }
 
-    pub fn get_received_lsn(&self) -> Option<Lsn> {
-        Some(self.state.lock().as_ref()?.get_received_position().lsn)
+    pub fn get_received_lsn(&self) -> Lsn {
+        self.inbox.lock().position.lsn
+    }
+
+    pub fn has_records(&self) -> bool {
+        !self.inbox.lock().records.is_empty()
     }
 
     /// Sets a barrier for a read, and lets `inspect` say what the table lacks.
     pub fn begin_read<R>(&self, inspect: impl FnOnce(&SlotTable) -> R) -> Option<(Barrier, R)> {
-        let mut guard = self.state.lock();
-        let state = guard.as_mut()?;
-        let (min_lsn, token) = (state.get_received_position().lsn, Arc::new(()));
-        state.barriers.push((min_lsn, Arc::downgrade(&token)));
-        Some((Barrier { min_lsn, _token: token }, inspect(&state.table)))
+        let result = inspect(&self.state.lock().as_ref()?.table);
+        let mut inbox = self.inbox.lock();
+        let (min_lsn, token) = (inbox.position.lsn, Arc::new(()));
+        inbox.barriers.push((min_lsn, Arc::downgrade(&token)));
+        Some((Barrier { min_lsn, _token: token }, result))
     }
 
     /// Takes committed records in LSN order. It skips those that do not continue the log.
     pub fn add_records(&self, records: impl IntoIterator<Item = Record>) -> Result<(), Diverged> {
-        self.update_state(|state| {
-            for record in records {
-                let (last, header) = (state.get_received_position(), record.header());
-                if header.lsn != last.lsn + 1 {
-                    continue;
-                }
-                // `--accept-data-loss` can replace committed records.
-                if header.epoch != last.epoch && header.kind != RecordKind::EpochStart {
-                    return Err(Diverged);
-                }
-                state.buffered_bytes += record.as_bytes().len() as u64;
-                state.records.push_back(record);
+        let (mut inbox, mut size_bytes) = (self.inbox.lock(), 0);
+        for record in records {
+            let header = record.header();
+            if header.lsn != inbox.position.lsn + 1 {
+                continue;
             }
-            Ok(())
-        })
+            // `--accept-data-loss` can replace committed records.
+            if header.epoch != inbox.position.epoch && header.kind != RecordKind::EpochStart {
+                return Err(Diverged);
+            }
+            size_bytes += record.as_bytes().len() as u64;
+            inbox.position = record.position();
+            inbox.records.push_back(record);
+        }
+        self.record_memory.resize(self.record_memory.get_bytes() + size_bytes);
+        Ok(())
+    }
+
+    /// Applies the records that have been received and that no barrier holds back.
+    pub fn apply_records(&self) -> Result<(), Diverged> {
+        self.update_state(|_| {})
     }
 
     /// The caller holds the barrier that it set before the read.
     pub fn add_snapshot(&self, snapshot: Snapshot) -> Result<(), Diverged> {
         self.update_state(|state| {
-            if snapshot.min_lsn >= state.position.lsn {
-                state.buffered_bytes += snapshot.size_bytes;
-                state.snapshots.push(snapshot);
-            }
-            Ok(())
+            state.snapshots.extend((snapshot.min_lsn >= state.position.lsn).then_some(snapshot));
         })
     }
 
@@ -145,17 +151,14 @@ impl Follower {
                     state.install_key(key, loaded);
                 }
             }
-            Ok(())
         })
     }
 
     /// Returns the table for a claim that adopted the log up to `adopted`, or `None` if records are
     /// missing. Reads in progress are abandoned.
     pub fn take_table(&self, adopted: LogPosition) -> Result<Option<SlotTable>, Diverged> {
-        self.update_state(|state| {
-            state.barriers.clear();
-            Ok(())
-        })?;
+        self.inbox.lock().barriers.clear();
+        self.apply_records()?;
         let Some(state) = self.state.lock().take_if(|state| state.position.lsn >= adopted.lsn)
         else {
             return Ok(None);
@@ -167,43 +170,42 @@ impl Follower {
         if is_adopted && is_exact { Ok(Some(state.table)) } else { Err(Diverged) }
     }
 
-    fn update_state(
-        &self,
-        update: impl FnOnce(&mut State) -> Result<(), Diverged>,
-    ) -> Result<(), Diverged> {
+    fn take_records(&self) -> Vec<Record> {
+        let inbox = &mut *self.inbox.lock();
+        inbox.barriers.retain(|(_, token)| token.strong_count() > 0);
+        let max_lsn = inbox.barriers.iter().map(|barrier| barrier.0).min().unwrap_or(Lsn::MAX);
+        let count = inbox.records.partition_point(|record| record.header().lsn <= max_lsn);
+        let records = Vec::from_iter(inbox.records.drain(..count));
+        let size_bytes: usize = records.iter().map(|record| record.as_bytes().len()).sum();
+        self.record_memory.resize(self.record_memory.get_bytes().saturating_sub(size_bytes as u64));
+        records
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State)) -> Result<(), Diverged> {
         let mut guard = self.state.lock();
         let state = guard.as_mut().ok_or(Diverged)?;
-        let result = update(state).and_then(|()| state.advance());
+        update(state);
+        state.install_due_snapshots();
+        let result = self.take_records().into_iter().try_for_each(|record| {
+            state.apply_record(&record).map(|()| state.install_due_snapshots())
+        });
         state.table.take_garbage();
-        self.reservation.resize(state.table.memory_bytes() as u64 + state.buffered_bytes);
+        let snapshot_bytes: u64 = state.snapshots.iter().map(|next| next.size_bytes).sum();
+        self.table_memory.resize(state.table.memory_bytes() as u64 + snapshot_bytes);
         result.inspect_err(|_| *guard = None)
     }
 }
 
 impl State {
-    fn get_received_position(&self) -> LogPosition {
-        self.records.back().map_or(self.position, Record::position)
-    }
-
-    fn advance(&mut self) -> Result<(), Diverged> {
-        self.barriers.retain(|(_, token)| token.strong_count() > 0);
-        let max_lsn = self.barriers.iter().map(|barrier| barrier.0).min().unwrap_or(Lsn::MAX);
-        loop {
-            let is_due = |snapshot: &Snapshot| snapshot.min_lsn == self.position.lsn;
-            if let Some(index) = self.snapshots.iter().position(is_due) {
-                let snapshot = self.snapshots.swap_remove(index);
-                self.install_snapshot(snapshot);
-            } else if let Some(record) = self.records.pop_front_if(|_| self.position.lsn < max_lsn)
-            {
-                self.apply_record(&record)?;
-            } else {
-                return Ok(());
-            }
+    fn install_due_snapshots(&mut self) {
+        let lsn = self.position.lsn;
+        while let Some(index) = self.snapshots.iter().position(|next| next.min_lsn == lsn) {
+            let snapshot = self.snapshots.swap_remove(index);
+            self.install_snapshot(snapshot);
         }
     }
 
     fn install_snapshot(&mut self, snapshot: Snapshot) {
-        self.buffered_bytes -= snapshot.size_bytes;
         self.exact_lsn = self.exact_lsn.max(snapshot.max_lsn);
         match snapshot.contents {
             Contents::Key(key, loaded) => self.install_key(&key, loaded),
@@ -224,7 +226,6 @@ impl State {
     }
 
     fn apply_record(&mut self, record: &Record) -> Result<(), Diverged> {
-        self.buffered_bytes -= record.as_bytes().len() as u64;
         self.position = record.position();
         let result = decode_effects(record.payload()).try_for_each(|effect| {
             let effect = effect?;
@@ -317,7 +318,7 @@ mod tests {
             let mut random = SmallRng::seed_from_u64(seed);
             let (records, states) = generate_log(&mut random);
             let (follower, mut reads) = (create_follower(), Vec::new());
-            while follower.get_received_lsn() < Some(LAST_LSN) || !reads.is_empty() {
+            while follower.get_received_lsn() < LAST_LSN || !reads.is_empty() {
                 let index = random.random_range(0..KEYS.len());
                 match random.random_range(0..8) {
                     0 => reads.push((index, follower.begin_read(|_| ()).unwrap().0)),
@@ -333,6 +334,7 @@ mod tests {
                     3 if random.random_ratio(1, 10) => {
                         follower.retain_keys(&[KEYS[index].into()]).unwrap();
                     }
+                    4 | 5 => follower.apply_records().unwrap(),
                     // Includes gaps and repetitions.
                     _ => {
                         let batch = records.iter().skip(random.random_range(0..records.len()));

@@ -25,10 +25,21 @@ impl<H: Host> Run<'_, H> {
     pub(super) async fn follow_logs(&mut self) {
         let destinations = self.load.destinations.iter().filter(|next| !next.is_cancelled());
         let mut followed = Followed::from_iter(destinations.map(|next| (next.slot, next.clone())));
-        for slot in self.read_logs(&mut followed, |request| request).await {
-            self.reports.extend(followed.remove(&slot).zip(Some(Report::Followed)));
+        // Falling behind would cost a reload, so a successor's reads are not maintenance.
+        let set_class = |request| StreamRequest { class: ReadClass::Planned, ..request };
+        let complete_slots = self.read_logs(&mut followed, set_class).await;
+        for destination in complete_slots.iter().filter_map(|slot| followed.remove(slot)) {
+            let has_records = get_follower(&destination).has_records();
+            self.reports.push((destination, Report::Followed { has_records }));
         }
         self.retry_work(Work::Follow, followed.into_values());
+    }
+
+    pub(super) fn apply_records(&mut self) {
+        for destination in self.load.destinations.iter().filter(|next| !next.is_cancelled()) {
+            let result = get_follower(destination).apply_records();
+            self.add_report(destination, result.map_or(Report::Lost, |()| Report::Applied));
+        }
     }
 
     pub(super) async fn catch_up(&mut self, positions: &[LogPosition]) {
@@ -75,14 +86,9 @@ impl<H: Host> Run<'_, H> {
         followed: &mut Followed,
         adjust_request: impl FnOnce(StreamRequest) -> StreamRequest,
     ) -> Vec<Slot> {
-        let (mut starts, mut lost_slots) = (Vec::new(), BTreeSet::new());
-        for (&slot, destination) in &*followed {
-            match get_follower(destination).get_received_lsn() {
-                Some(lsn) => starts.push((slot, lsn + 1)),
-                None => _ = lost_slots.insert(slot),
-            }
-        }
-        let mut complete_slots = Vec::new();
+        let get_start = |next: &Arc<_>| get_follower(next).get_received_lsn() + 1;
+        let starts = Vec::from_iter(followed.iter().map(|(&slot, next)| (slot, get_start(next))));
+        let (mut complete_slots, mut lost_slots) = (Vec::new(), BTreeSet::new());
         if let Some(&(slot, _)) = starts.first() {
             let operation = ReadOperation::ReadLog { starts, committed_only: true };
             let request = adjust_request(self.build_request(slot, operation));
@@ -107,35 +113,22 @@ impl<H: Host> Run<'_, H> {
     ) -> io::Result<()> {
         let mut stream = self.host.open_stream(request).await?;
         while let Some(item) = stream.next_item(self.load.priority).await? {
-            let (slot, is_applied) = match item {
+            match item {
+                ReadItem::Records(_) if followed.values().all(|next| next.is_cancelled()) => break,
                 ReadItem::Records(batch) => {
                     let records: Vec<Record> =
                         batch.decode().collect::<Result<_, _>>().map_err(io::Error::other)?;
-                    let mut is_needed = records.is_empty();
                     for group in records.chunk_by(|a, b| a.header().slot == b.header().slot) {
                         let slot = group[0].header().slot;
                         let Some(destination) = followed.get(&slot) else { continue };
-                        is_needed |= !destination.is_cancelled();
                         if get_follower(destination).add_records(group.iter().cloned()).is_err() {
                             lost_slots.insert(slot);
                         }
                     }
-                    if !is_needed && followed.values().all(|next| next.is_cancelled()) {
-                        break;
-                    }
-                    continue;
                 }
-                ReadItem::LogEnd { slot, .. } => {
-                    complete_slots.push(slot);
-                    // A barrier may have been dropped since the last record.
-                    let advance = |next| get_follower(next).add_records([]).is_ok();
-                    (slot, followed.get(&slot).map(Arc::as_ref).is_none_or(advance))
-                }
-                ReadItem::Failed { slot, error } => (slot, error != ReadError::TooOld),
-                _ => continue,
-            };
-            if !is_applied {
-                lost_slots.insert(slot);
+                ReadItem::LogEnd { slot, .. } => complete_slots.push(slot),
+                ReadItem::Failed { slot, error: ReadError::TooOld } => _ = lost_slots.insert(slot),
+                _ => {}
             }
         }
         Ok(())

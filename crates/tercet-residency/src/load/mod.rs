@@ -127,8 +127,10 @@ pub(crate) enum Work {
     /// Loads a large key, or divides it into member ranges.
     Key(Arc<KeyLoad>),
     MemberRange(Arc<MemberRanges>, HashRange),
-    /// Applies the new committed records to followed tables.
+    /// Receives the new committed records of followed tables.
     Follow,
+    /// Applies those.
+    Apply,
     /// Follows up to these positions, one per destination, and returns the tables.
     CatchUp(Vec<LogPosition>),
     /// Reduces a followed table to these keys.
@@ -150,7 +152,10 @@ pub(crate) enum Report {
     FoundLargeKey(Bytes, u64),
     /// The key is resident, or needs no load for now.
     FinishedKey(Bytes),
-    Followed,
+    Followed {
+        has_records: bool,
+    },
+    Applied,
     CaughtUp(Box<SlotTable>),
     /// The followed table is of no use, for example because the records that it needs are gone.
     Lost,
@@ -169,9 +174,13 @@ impl Load {
         Self { work, destinations, priority, attempt: 0, replica_offset: 0 }
     }
 
-    /// Whether it transfers much data. The others should not wait for a thread behind it.
+    /// Whether it may keep its thread busy. The others should not wait for a thread behind it.
     pub fn is_bulk(&self) -> bool {
         !matches!(self.work, Work::List | Work::Follow | Work::CatchUp(_))
+    }
+
+    pub(crate) fn is_paced(&self) -> bool {
+        matches!(self.work, Work::Scan(_) | Work::Key(_) | Work::MemberRange(..))
     }
 
     pub(crate) fn get_priority(&self) -> Priority {
@@ -191,6 +200,7 @@ impl Load {
             Work::Key(key) => run.load_key(key).await,
             Work::MemberRange(ranges, range) => run.load_member_range(ranges, *range).await,
             Work::Follow => run.follow_logs().await,
+            Work::Apply => run.apply_records(),
             Work::CatchUp(positions) => run.catch_up(positions).await,
             Work::Trim(keys) => run.trim_table(keys),
         }
@@ -215,7 +225,7 @@ impl<H: Host> Run<'_, H> {
             Priority::SuccessorKey => ReadClass::Maintenance,
         };
         let idle_timeout = IDLE_TIMEOUT * (1 + attempt / tercet_log::REPLICA_COUNT as u32);
-        let is_paced = self.load.is_bulk();
+        let is_paced = self.load.is_paced();
         StreamRequest { slot, class, operation, is_paced, replica_offset, attempt, idle_timeout }
     }
 

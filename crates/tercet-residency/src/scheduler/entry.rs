@@ -56,6 +56,7 @@ pub(super) struct Entry {
     /// The loads of `destination` that have not finished, by kind.
     pub list_count: u32,
     pub log_count: u32,
+    pub apply_count: u32,
     pub scan_count: u32,
     /// The last one. Its large keys are kept only for [`Goal::LargeKeys`].
     pub listing: Option<Box<Listing>>,
@@ -79,6 +80,7 @@ impl Entry {
             keys: BTreeMap::new(),
             list_count: 0,
             log_count: 0,
+            apply_count: 0,
             scan_count: 0,
             listing: None,
             is_listing_stale: false,
@@ -100,6 +102,7 @@ impl Entry {
         match work {
             Work::List => Some(&mut self.list_count),
             Work::Follow | Work::CatchUp(_) => Some(&mut self.log_count),
+            Work::Apply => Some(&mut self.apply_count),
             Work::Scan(_) => Some(&mut self.scan_count),
             Work::Key(_) | Work::MemberRange(..) | Work::Trim(_) => None,
         }
@@ -111,6 +114,15 @@ impl Entry {
 
     pub fn has_large_keys_loaded(&self) -> bool {
         self.listing.is_some() && self.keys.values().all(|state| matches!(state, KeyState::Loaded))
+    }
+
+    /// Records that a pass over the log is applied. Returns whether a handoff waits for more.
+    pub fn finish_pass(&mut self) -> bool {
+        self.has_followed = true;
+        let is_loaded = self.is_loaded();
+        self.remaining_pass_count = self.remaining_pass_count.saturating_sub(is_loaded.into());
+        self.goal == Goal::AllKeys
+            && (self.listing.is_none() || is_loaded && self.remaining_pass_count > 0)
     }
 
     pub fn is_active(&self) -> bool {

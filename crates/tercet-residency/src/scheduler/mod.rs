@@ -34,7 +34,7 @@ const MAX_RANGES_PER_SLOT: u64 = 1024;
 
 #[derive(Clone, Debug)]
 pub struct SchedulerConfig {
-    /// The limit on the running bulk loads of one priority.
+    /// The limit on the running paced loads of one priority.
     pub stream_count: usize,
     pub bytes_per_scan: u64,
     /// Kept at the size of all followed tables.
@@ -205,7 +205,7 @@ impl LoadScheduler {
         let Outcome { load, reports, next_loads } = outcome;
         self.queue.handle_finished(&load);
         self.count_load(&load, -1);
-        let mut listed_slots = Vec::new();
+        let (mut listed_slots, mut unapplied) = (Vec::new(), Vec::new());
         for (destination, report) in reports {
             let slot = destination.slot;
             let Some(entry) = self.entries.get_mut(&slot).filter(|_| !destination.is_cancelled())
@@ -228,23 +228,19 @@ impl LoadScheduler {
                     _ = entry.keys.remove(&key)
                 }
                 Report::FinishedKey(key) => _ = entry.keys.insert(key, KeyState::Loaded),
-                Report::Followed if entry.goal == Goal::AllKeys => {
-                    if entry.is_loaded() {
-                        entry.remaining_pass_count = entry.remaining_pass_count.saturating_sub(1);
-                    }
-                    entry.has_followed = true;
-                    if entry.listing.is_none()
-                        || entry.is_loaded() && entry.remaining_pass_count > 0
-                    {
-                        self.due_slots.insert(slot);
-                    }
+                Report::Followed { .. } if entry.apply_count > 0 => {}
+                Report::Followed { has_records: true } => unapplied.push(destination),
+                Report::Followed { has_records: false } | Report::Applied => {
+                    self.due_slots.extend(entry.finish_pass().then_some(slot));
                 }
-                Report::Followed => {}
                 Report::CaughtUp(table) => self.finish_catch_up(slot, Some(table)),
                 Report::Lost => self.handle_lost_table(slot),
             }
         }
         next_loads.into_iter().for_each(|load| self.push_load(now, load));
+        if !unapplied.is_empty() {
+            self.push_load(now, Load::new(Work::Apply, unapplied, load.priority));
+        }
         self.plan_loads(now, &listed_slots);
         // It may hold the last reference to a table or to the parts of a key.
         if load.destinations.iter().any(|destination| destination.is_cancelled()) {

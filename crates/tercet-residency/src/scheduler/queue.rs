@@ -16,7 +16,7 @@ pub(super) struct LoadQueue {
     max_running_count: usize,
     waiting: BTreeMap<(Priority, u64), Load>,
     delayed: BTreeMap<(Time, u64), Load>,
-    /// The running bulk loads, by the priority with which they were created.
+    /// The running paced loads, by the priority with which they were created.
     running_counts: BTreeMap<Priority, usize>,
     started: Vec<Load>,
     sequence_number: u64,
@@ -42,7 +42,7 @@ impl LoadQueue {
     }
 
     fn enqueue(&mut self, sequence_number: u64, load: Load) {
-        if load.is_bulk() {
+        if load.is_paced() {
             self.waiting.insert((load.get_priority(), sequence_number), load);
         } else {
             self.started.push(load);
@@ -59,7 +59,7 @@ impl LoadQueue {
     }
 
     pub fn handle_finished(&mut self, load: &Load) {
-        if load.is_bulk() {
+        if load.is_paced() {
             *self.running_counts.entry(load.priority).or_default() -= 1;
         }
     }
