@@ -50,6 +50,18 @@ pub enum Guard {
     RestorePromise,
     /// An owner forgets a replica's acknowledgements when it attaches it again.
     ResetAcknowledgements,
+    /// A witness's acknowledgement counts only with that of its partner.
+    PairWitnessWithPartner,
+    /// A witness's promise counts only with those of its partners.
+    RequirePartnerPromise,
+    /// Those promises must be verified.
+    RequireVerifiedPartner,
+    /// A witness that gets another partner still depends on the earlier one.
+    RetainEarlierPartners,
+    /// A hole covers only committed records, so a witness copies a claimant's adopted tail.
+    WitnessAdoptedTail,
+    /// A switching epoch has no witnesses.
+    CompleteRetainedReplicas,
     /// A claimant waits for the lease barriers of its promises (I5).
     WaitForLeaseBarrier,
     /// A barrier covers the leases of all earlier epochs, not only the outgoing one.
@@ -75,6 +87,8 @@ pub struct Parameters {
     pub has_replica_change: bool,
     /// One replica may restart once. In the log model its disk is also rolled back.
     pub has_restart: bool,
+    /// Acknowledgements by replicas that lack earlier records.
+    pub witness_count: u8,
     pub removed_guard: Option<Guard>,
 }
 

@@ -1,4 +1,4 @@
-//! Fencing, tail recovery, disk rollback and replica change.
+//! Fencing, tail recovery, disk rollback, replica change and witnesses.
 
 use std::fmt;
 
@@ -56,6 +56,35 @@ struct Replica {
     is_unverified: bool,
     /// The log length at which an unverified, attached replica has caught up.
     verification_length: u8,
+    /// The log that the replica has acknowledged as a witness, until its own log covers it.
+    obligation: Log,
+    /// A bit for each replica with which those acknowledgements count.
+    partners: u8,
+    /// The witness log: by index, the epoch of each record in it.
+    witnessed_epochs: [Option<Epoch>; MAX_LOG_LENGTH],
+}
+
+impl Replica {
+    fn has_record(&self, index: usize, epoch: Epoch) -> bool {
+        self.log.as_slice().get(index) == Some(&epoch)
+            || self.witnessed_epochs[index] == Some(epoch)
+    }
+
+    /// An obligation ends when the log is no longer a proper prefix of it.
+    fn settle_obligation(&mut self) {
+        let length = self.log.length;
+        if length >= self.obligation.length
+            || self.log.count_common_records(&self.obligation) < length
+        {
+            (self.obligation, self.partners, self.witnessed_epochs) = Default::default();
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Promise {
+    is_unverified: bool,
+    partners: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -63,8 +92,7 @@ enum Owner {
     Fencing {
         best_log: Log,
         best_position: (Option<Epoch>, u8),
-        /// The `is_unverified` of each replica that has promised.
-        promises: [Option<bool>; REPLICA_COUNT],
+        promises: [Option<Promise>; REPLICA_COUNT],
     },
     Writing(Writer),
 }
@@ -86,6 +114,8 @@ struct Writer {
     start_length: u8,
     committed_length: u8,
     acknowledged_lengths: [u8; REPLICA_COUNT],
+    /// The partner and the length of each witness's last acknowledgement.
+    witnessed_lengths: [(ReplicaIndex, u8); REPLICA_COUNT],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -94,6 +124,7 @@ pub struct State {
     owners: [Owner; MAX_EPOCH_COUNT],
     replicas: [Replica; REPLICA_COUNT],
     write_count: u8,
+    witness_count: u8,
     has_restarted: bool,
 }
 
@@ -103,6 +134,16 @@ impl State {
             Owner::Writing(writer) => Some(writer),
             Owner::Fencing { .. } => None,
         }
+    }
+
+    /// The longest log that an owner up to `last_epoch` has committed.
+    fn find_committed_log(&self, last_epoch: Epoch) -> Log {
+        let writers = (0..=last_epoch).filter_map(|epoch| self.get_writer(epoch));
+        let writer =
+            writers.max_by_key(|writer| writer.committed_length).copied().unwrap_or_default();
+        let mut log = writer.log;
+        log.truncate(writer.committed_length);
+        log
     }
 
     fn is_serving(&self, epoch: Epoch) -> bool {
@@ -123,9 +164,18 @@ pub enum Action {
     Attach(Epoch, ReplicaIndex),
     /// The replica gets its next record, from the owner or from a peer.
     AppendRecord(Epoch, ReplicaIndex),
+    /// The replica acknowledges the owner's whole log, of which it stores only the uncommitted part.
+    Witness {
+        epoch: Epoch,
+        replica: ReplicaIndex,
+        partner: ReplicaIndex,
+    },
+    /// Without an owner, the replica appends the next record of its obligation.
+    FillHole(ReplicaIndex),
     RollBack {
         replica: ReplicaIndex,
         length: u8,
+        keeps_obligation: bool,
     },
 }
 
@@ -161,6 +211,7 @@ impl LogModel {
         let replica = &mut state.replicas[index as usize];
         self.accept_epoch(replica, epoch)?;
         update(writer, replica)?;
+        replica.settle_obligation();
         let lacks_start =
             replica.log.length < writer.start_length && self.0.has_guard(Guard::RequireEpochStart);
         if lacks_start || replica.log.length < replica.verification_length {
@@ -168,13 +219,68 @@ impl LogModel {
         }
         (replica.is_unverified, replica.verification_length) = (false, 0);
         writer.acknowledged_lengths[index as usize] = replica.log.length.min(writer.log.length);
+        self.advance_commit(writer, state.controller.get_voters(&self.0, epoch));
+        Some(())
+    }
+
+    fn advance_commit(&self, writer: &mut Writer, voters: &[ReplicaIndex]) {
         let mut lengths = [0; REPLICA_COUNT];
-        for &voter in state.controller.get_voters(&self.0, epoch) {
+        for &voter in voters {
             lengths[voter as usize] = writer.acknowledged_lengths[voter as usize];
+            let (partner, length) = writer.witnessed_lengths[voter as usize];
+            let partner_length = writer.acknowledged_lengths[partner as usize];
+            writer.committed_length = writer.committed_length.max(length.min(partner_length));
+            if !self.0.has_guard(Guard::PairWitnessWithPartner) {
+                lengths[voter as usize] = lengths[voter as usize].max(length);
+            }
         }
         lengths.sort_unstable();
         writer.committed_length = writer.committed_length.max(lengths[REPLICA_COUNT - QUORUM_SIZE]);
+    }
+
+    fn acknowledge_as_witness(
+        &self,
+        state: &mut State,
+        epoch: Epoch,
+        index: ReplicaIndex,
+        partner: ReplicaIndex,
+    ) -> Option<()> {
+        // The largest hole that any knowledge of commits allows.
+        let committed_length = state.find_committed_log(epoch).length;
+        let Owner::Writing(writer) = &mut state.owners[epoch as usize] else { return None };
+        let replica = &mut state.replicas[index as usize];
+        self.accept_epoch(replica, epoch)?;
+        (replica.attached_epoch == Some(epoch) && replica.log.length < writer.log.length)
+            .then_some(())?;
+        let hole_end = match self.0.has_guard(Guard::WitnessAdoptedTail) {
+            true => committed_length,
+            false => committed_length.max(writer.start_length - 1),
+        };
+        for record_index in usize::from(hole_end.max(replica.log.length))..writer.log.length.into()
+        {
+            replica.witnessed_epochs[record_index] = Some(writer.log.epochs[record_index]);
+        }
+        replica.obligation = writer.log;
+        replica.partners *= u8::from(self.0.has_guard(Guard::RetainEarlierPartners));
+        replica.partners |= 1 << partner;
+        writer.witnessed_lengths[index as usize] = (partner, writer.log.length);
+        self.advance_commit(writer, state.controller.get_voters(&self.0, epoch));
         Some(())
+    }
+
+    /// Returns the `is_unverified` of each promise that counts.
+    fn list_counted_promises(&self, promises: &[Option<Promise>; REPLICA_COUNT]) -> Vec<bool> {
+        let is_covered = |promise: &&Promise| {
+            let mut partners =
+                (0..REPLICA_COUNT).filter(|index| promise.partners & 1 << index != 0);
+            partners.all(|partner| match promises[partner] {
+                None => !self.0.has_guard(Guard::RequirePartnerPromise),
+                Some(other) => {
+                    !other.is_unverified || !self.0.has_guard(Guard::RequireVerifiedPartner)
+                }
+            })
+        };
+        promises.iter().flatten().filter(is_covered).map(|promise| promise.is_unverified).collect()
     }
 }
 
@@ -192,7 +298,18 @@ impl Model for LogModel {
         actions.extend(controller_actions.into_iter().map(Action::Controller));
         for epoch in 0..=state.controller.last_epoch {
             actions.extend([Action::AdoptLog(epoch), Action::WriteRecord(epoch)]);
-            for &replica in state.controller.get_voters(&self.0, epoch) {
+            let voters = state.controller.get_voters(&self.0, epoch);
+            let allows_witnesses = state.witness_count < self.0.witness_count
+                && (voters.len() > QUORUM_SIZE
+                    || !self.0.has_guard(Guard::CompleteRetainedReplicas));
+            for &replica in voters {
+                let partners =
+                    voters.iter().filter(|&&partner| allows_witnesses && partner != replica);
+                actions.extend(partners.map(|&partner| Action::Witness {
+                    epoch,
+                    replica,
+                    partner,
+                }));
                 actions.extend(match state.get_writer(epoch) {
                     None => [false, true].map(|is_reply_lost| Action::Fence {
                         epoch,
@@ -205,10 +322,16 @@ impl Model for LogModel {
                 });
             }
         }
+        actions.extend(state.controller.get_members().iter().copied().map(Action::FillHole));
         if self.0.has_restart && !state.has_restarted {
             for &replica in state.controller.get_members() {
-                let lengths = 0..=state.replicas[replica as usize].log.length;
-                actions.extend(lengths.map(|length| Action::RollBack { replica, length }));
+                for length in 0..=state.replicas[replica as usize].log.length {
+                    actions.extend([false, true].map(|keeps_obligation| Action::RollBack {
+                        replica,
+                        length,
+                        keeps_obligation,
+                    }));
+                }
             }
         }
     }
@@ -224,7 +347,10 @@ impl Model for LogModel {
                     &mut next.owners[epoch as usize]
                     && !is_reply_lost
                 {
-                    promises[index as usize] = Some(replica.is_unverified);
+                    promises[index as usize] = Some(Promise {
+                        is_unverified: replica.is_unverified,
+                        partners: replica.partners,
+                    });
                     if self.get_position(replica) > *best_position {
                         (*best_log, *best_position) = (replica.log, self.get_position(replica));
                     }
@@ -235,10 +361,10 @@ impl Model for LogModel {
                 let Owner::Fencing { best_log: mut log, promises, .. } = *owner else {
                     return None;
                 };
+                let promises = self.list_counted_promises(&promises);
                 let verified_count =
-                    promises.iter().filter(|&&promise| promise == Some(false)).count();
-                if verified_count < QUORUM_SIZE && promises.iter().flatten().count() <= QUORUM_SIZE
-                {
+                    promises.iter().filter(|&&is_unverified| !is_unverified).count();
+                if verified_count < QUORUM_SIZE && promises.len() <= QUORUM_SIZE {
                     return None;
                 }
                 log.push(epoch);
@@ -262,6 +388,7 @@ impl Model for LogModel {
                     }
                     if self.0.has_guard(Guard::ResetAcknowledgements) {
                         writer.acknowledged_lengths[index as usize] = 0;
+                        writer.witnessed_lengths[index as usize] = (0, 0);
                     }
                     if replica.is_unverified {
                         replica.verification_length =
@@ -276,10 +403,27 @@ impl Model for LogModel {
                     (replica.attached_epoch == Some(epoch)).then_some(())
                 })?
             }
-            Action::RollBack { replica, length } => {
+            Action::Witness { epoch, replica, partner } => {
+                self.acknowledge_as_witness(&mut next, epoch, replica, partner)?;
+                next.witness_count += 1;
+            }
+            Action::FillHole(replica) => {
+                let replica = &mut next.replicas[replica as usize];
+                replica.log.push(*replica.obligation.as_slice().get(replica.log.length as usize)?);
+                replica.attached_epoch = None;
+                replica.settle_obligation();
+            }
+            Action::RollBack { replica, length, keeps_obligation } => {
                 let replica = &mut next.replicas[replica as usize];
                 replica.log.truncate(length);
-                *replica = Replica { log: replica.log, ..Replica::default() };
+                let kept = if keeps_obligation { *replica } else { Replica::default() };
+                *replica = Replica {
+                    log: replica.log,
+                    attached_epoch: None,
+                    verification_length: 0,
+                    promised_epoch: 0,
+                    ..kept
+                };
                 replica.is_unverified = self.0.has_guard(Guard::VerifyRestartedReplica);
                 if self.0.has_guard(Guard::RestorePromise) {
                     replica.promised_epoch = state.controller.last_epoch;
@@ -308,6 +452,18 @@ impl Model for LogModel {
                 state.replicas.iter().all(|Replica { log, .. }| {
                     let writer = log.get_last_epoch().and_then(|epoch| state.get_writer(epoch));
                     writer.is_none_or(|writer| log.count_common_records(&writer.log) == log.length)
+                })
+            }),
+            // With one replica lost, the other two can therefore fill their holes.
+            Property::always("two members hold each committed record", |_, state: &State| {
+                let log = state.find_committed_log(state.controller.last_epoch);
+                let members = state.controller.get_members();
+                log.as_slice().iter().enumerate().all(|(index, &epoch)| {
+                    let has_record = |&&member: &&ReplicaIndex| {
+                        state.replicas[member as usize].has_record(index, epoch)
+                    };
+                    members.iter().filter(has_record).count()
+                        >= QUORUM_SIZE - usize::from(state.has_restarted)
                 })
             }),
             Property::sometimes(

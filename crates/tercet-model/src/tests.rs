@@ -11,8 +11,9 @@ use crate::{Guard, LeaseModel, LogModel, Parameters};
 enum Fault {
     ReplicaChange,
     Restart,
+    Lag,
 }
-use Fault::{ReplicaChange, Restart};
+use Fault::{Lag, ReplicaChange, Restart};
 
 fn build_parameters(epoch_count: u8, write_count: u8, faults: &[Fault]) -> Parameters {
     Parameters {
@@ -20,6 +21,7 @@ fn build_parameters(epoch_count: u8, write_count: u8, faults: &[Fault]) -> Param
         write_count,
         has_replica_change: faults.contains(&ReplicaChange),
         has_restart: faults.contains(&Restart),
+        witness_count: faults.iter().filter(|&&fault| fault == Lag).count() as u8,
         removed_guard: None,
     }
 }
@@ -67,6 +69,19 @@ fn log_is_safe() {
 }
 
 #[test]
+fn witnesses_are_safe() {
+    check_log(build_parameters(2, 0, &[Lag, Lag]));
+    check_log(build_parameters(2, 0, &[Lag, ReplicaChange, Restart]));
+    check_log(build_parameters(2, 1, &[Lag]));
+    check_log(build_parameters(2, 0, &[Lag, Lag, ReplicaChange, Restart]));
+    check_log(build_parameters(2, 1, &[Lag, Lag]));
+    check_log(build_parameters(2, 1, &[Lag, ReplicaChange, Restart]));
+    check_log(build_parameters(3, 0, &[Lag]));
+    check_log(build_parameters(2, 1, &[Lag, Lag, Restart]));
+    check_log(build_parameters(3, 0, &[Lag, ReplicaChange]));
+}
+
+#[test]
 fn leases_are_safe() {
     check_leases(build_parameters(3, 0, &[ReplicaChange, Restart]), 1);
     check_leases(build_parameters(2, 0, &[ReplicaChange, Restart]), 3);
@@ -93,6 +108,12 @@ fn log_needs_each_guard() {
         (Guard::VerifyRestartedReplica, build_parameters(2, 0, &[Restart])),
         (Guard::RestorePromise, build_parameters(2, 0, &[Restart])),
         (Guard::ResetAcknowledgements, build_parameters(2, 1, &[Restart])),
+        (Guard::PairWitnessWithPartner, build_parameters(2, 0, &[Lag])),
+        (Guard::RequirePartnerPromise, build_parameters(2, 0, &[Lag])),
+        (Guard::RequireVerifiedPartner, build_parameters(2, 0, &[Lag, Restart])),
+        (Guard::RetainEarlierPartners, build_parameters(2, 0, &[Lag, Lag])),
+        (Guard::WitnessAdoptedTail, build_parameters(2, 0, &[Lag])),
+        (Guard::CompleteRetainedReplicas, build_parameters(2, 0, &[Lag, ReplicaChange])),
     ] {
         check_log(Parameters { removed_guard: Some(guard), ..parameters });
     }
