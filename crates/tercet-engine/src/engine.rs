@@ -138,7 +138,7 @@ impl<F: FileSystem> Engine<F> {
     pub fn open(fs: F, config: EngineConfig, salt: u64) -> Result<(Self, LogWriter<F>)> {
         let shared = Arc::new(recover(Arc::new(fs), config, salt)?);
         shared.counters.live_bytes.set(shared.counters.run_bytes.get());
-        Ok((Self { shared: shared.clone() }, LogWriter::new(shared)))
+        Ok((Self { shared: shared.clone() }, LogWriter::open(shared)?))
     }
 
     /// The slot's durable state.

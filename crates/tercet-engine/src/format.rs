@@ -41,6 +41,7 @@ pub(crate) fn deserialize<T: serde::de::DeserializeOwned>(
 /// Whether the engine owns the file. It ignores all others in its directory.
 pub fn is_engine_file(name: &str) -> bool {
     name.starts_with(crate::catalog::MANIFEST_NAME)
+        || name.starts_with(crate::witness_log::WITNESS_PREFIX)
         || FileKind::ALL.iter().any(|kind| name.starts_with(kind.prefix()))
 }
 

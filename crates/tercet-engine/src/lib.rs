@@ -33,6 +33,7 @@ mod slot_table;
 mod snapshot;
 mod statistics;
 mod wal;
+mod witness_log;
 mod write_queue;
 
 pub use config::EngineConfig;
@@ -46,3 +47,4 @@ pub use record_file::{RecordFile, RecordFileWriter};
 pub use selection::Selection;
 pub use snapshot::{SnapshotBuilder, SnapshotSlot, StagedSnapshot};
 pub use statistics::EngineStatistics;
+pub use witness_log::WitnessLog;

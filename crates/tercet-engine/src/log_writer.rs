@@ -11,6 +11,7 @@ use crate::record_file::RecordFile;
 use crate::run::Section;
 use crate::snapshot::StagedSnapshot;
 use crate::wal::{Reset, WalWriter, encode_reference, encode_reset, encode_write};
+use crate::witness_log::WitnessLog;
 use crate::write_queue::is_deferrable;
 
 /// Entries that need no sync are written anyway once they reach this size.
@@ -29,18 +30,19 @@ pub struct LogWriter<F: FileSystem> {
     batch: Vec<u8>,
     batch_entry_count: u64,
     record_files: Vec<RecordFile<F>>,
+    witness_log: WitnessLog<F>,
 }
 
 impl<F: FileSystem> LogWriter<F> {
-    pub(crate) fn new(shared: Arc<Shared<F>>) -> Self {
+    pub(crate) fn open(shared: Arc<Shared<F>>) -> Result<Self> {
+        let witness_log = WitnessLog::open(shared.clone())?;
         let wal_writer = WalWriter::new(&shared.wal);
-        Self {
-            shared,
-            wal_writer,
-            batch: Vec::new(),
-            batch_entry_count: 0,
-            record_files: Vec::new(),
-        }
+        let (batch, batch_entry_count, record_files) = Default::default();
+        Ok(Self { shared, wal_writer, batch, batch_entry_count, record_files, witness_log })
+    }
+
+    pub fn get_witness_log(&mut self) -> &mut WitnessLog<F> {
+        &mut self.witness_log
     }
 
     /// The end of the durable WAL. It never decreases, across restarts too.

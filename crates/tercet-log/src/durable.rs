@@ -1,8 +1,10 @@
 //! The contract between the replica state machine and the storage engine.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, EpochHistory, Incarnation, Lsn, Record, RecordKind, Slot};
+use crate::{Epoch, EpochHistory, Incarnation, Lsn, NodeId, Record, RecordKind, Slot};
 
 /// A change that the replica asks the engine to persist. Writes become durable in the order
 /// issued, so a crash keeps a prefix of them.
@@ -97,6 +99,65 @@ impl LogState {
             }
             LogWrite::Commit { lsn, .. } => self.commit_lsn = self.commit_lsn.max(lsn),
             LogWrite::PruneHistory { epoch, .. } => self.history.prune_before(epoch),
+        }
+    }
+}
+
+/// What a replica has acknowledged as a witness, and its log does not have yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Obligation {
+    /// The replicas with which the acknowledgements count.
+    pub partners: Vec<NodeId>,
+    /// Identifies the records up to `last_lsn`.
+    pub history: EpochHistory,
+    /// The witness log has no record before this one.
+    pub first_lsn: Lsn,
+    pub last_lsn: Lsn,
+}
+
+impl Obligation {
+    /// A log that has left `history` follows a later owner, and has all that they share.
+    pub fn is_fulfilled(&self, log: &LogState) -> bool {
+        let expected_epoch = self.history.find_epoch(log.last_lsn);
+        log.last_lsn >= self.last_lsn
+            || expected_epoch.is_some_and(|epoch| epoch != log.history.last_epoch())
+    }
+
+    pub fn add_record(&mut self, record: &Record) {
+        self.last_lsn = self.last_lsn.max(record.header().lsn);
+    }
+
+    /// A later epoch's log has every record of `earlier` that can commit.
+    pub fn include(&mut self, earlier: &Self) {
+        self.partners.retain(|partner| !earlier.partners.contains(partner));
+        self.partners.extend(&earlier.partners);
+        self.first_lsn = self.first_lsn.min(earlier.first_lsn);
+        if self.history.last_epoch() == earlier.history.last_epoch() {
+            self.last_lsn = self.last_lsn.max(earlier.last_lsn);
+        }
+    }
+}
+
+/// A change to the witness log. It becomes durable after the [`LogWrite`]s of its batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum WitnessWrite {
+    /// Replaces the slot's obligation.
+    Obligation(Slot, Obligation),
+    /// Adds a record to it.
+    Append(Record),
+    /// Removes the whole log.
+    Clear,
+}
+
+impl WitnessWrite {
+    pub fn apply_to(self, obligations: &mut BTreeMap<Slot, Obligation>) {
+        match self {
+            Self::Obligation(slot, obligation) => _ = obligations.insert(slot, obligation),
+            Self::Append(record) => {
+                let entry = obligations.entry(record.header().slot);
+                entry.and_modify(|obligation| obligation.add_record(&record));
+            }
+            Self::Clear => obligations.clear(),
         }
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Epoch, Lsn};
+use crate::{Epoch, Lsn, Record, RecordKind};
 
 /// Names one record forever (I4). The order is the one in which recovery ranks logs.
 #[derive(
@@ -43,6 +43,15 @@ impl EpochHistory {
     /// The epoch of the record at `lsn`, or `None` if `lsn` precedes the oldest entry.
     pub fn find_epoch(&self, lsn: Lsn) -> Option<Epoch> {
         self.0.iter().rev().find(|start| start.lsn <= lsn).map(|start| start.epoch)
+    }
+
+    /// Whether `record` is in a log with this history. Its position decides this (I4).
+    pub fn contains(&self, record: &Record) -> bool {
+        let position = record.position();
+        let is_epoch_start = record.header().kind == RecordKind::EpochStart;
+        self.0.iter().rfind(|start| start.lsn <= position.lsn).is_some_and(|start| {
+            start.epoch == position.epoch && is_epoch_start == (start.lsn == position.lsn)
+        })
     }
 
     /// Removes the entries of records after `last_lsn`.

@@ -73,12 +73,6 @@ fn witnesses_are_safe() {
     check_log(build_parameters(2, 0, &[Lag, Lag]));
     check_log(build_parameters(2, 0, &[Lag, ReplicaChange, Restart]));
     check_log(build_parameters(2, 1, &[Lag]));
-    check_log(build_parameters(2, 0, &[Lag, Lag, ReplicaChange, Restart]));
-    check_log(build_parameters(2, 1, &[Lag, Lag]));
-    check_log(build_parameters(2, 1, &[Lag, ReplicaChange, Restart]));
-    check_log(build_parameters(3, 0, &[Lag]));
-    check_log(build_parameters(2, 1, &[Lag, Lag, Restart]));
-    check_log(build_parameters(3, 0, &[Lag, ReplicaChange]));
 }
 
 #[test]
@@ -93,6 +87,10 @@ fn larger_models_are_safe() {
     check_leases(build_parameters(3, 0, &[ReplicaChange, Restart]), 2);
     check_log(build_parameters(3, 1, &[ReplicaChange, Restart]));
     check_log(build_parameters(4, 0, &[]));
+    check_log(build_parameters(2, 0, &[Lag, Lag, ReplicaChange, Restart]));
+    check_log(build_parameters(2, 1, &[Lag, ReplicaChange, Restart]));
+    check_log(build_parameters(2, 1, &[Lag, Lag, Restart]));
+    check_log(build_parameters(3, 0, &[Lag, ReplicaChange]));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Message framing: a 32-bit little-endian length, then the postcard encoding.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use serde::Serialize;
@@ -100,6 +101,20 @@ impl Receiver {
             if self.reader.read_buf(&mut self.buffer).await? == 0 {
                 let kind = io::ErrorKind::UnexpectedEof;
                 return Err(io::Error::new(kind, "the peer closed the connection"));
+            }
+        }
+    }
+
+    /// Like `receive`, but fails after a period of `timeout` in which no byte arrives.
+    pub async fn receive_unless_silent<T: DeserializeOwned>(
+        &mut self,
+        timeout: Duration,
+    ) -> io::Result<T> {
+        loop {
+            let previous_length = self.buffer.len();
+            match tokio::time::timeout(timeout, self.receive()).await {
+                Err(_) if self.buffer.len() > previous_length => {}
+                result => return result?,
             }
         }
     }

@@ -98,6 +98,20 @@ const MUTATIONS: &[Mutation] = &[
         original: "position > self.adopted",
         replacement: "position.lsn > self.adopted.lsn",
     },
+    Mutation {
+        name: "partner required for a witness's promise",
+        scenario: None,
+        path: "tercet-log/src/writer/slot.rs",
+        original: "|&(_, partner)| is_verified(partner)",
+        replacement: "|_| true",
+    },
+    Mutation {
+        name: "obligations restored after a restart",
+        scenario: None,
+        path: "tercet-log/src/replica/witness.rs",
+        original: "|_| !accepts_data_loss",
+        replacement: "|_| false",
+    },
 ];
 
 /// Makes a compute node believe in its lease forever, and learn of a fence only by appending.

@@ -27,6 +27,10 @@ pub enum Fault {
     OneWayPartition {
         receiver: HostId,
     },
+    /// Separates a storage host from the others, which stands for a long copy of its gaps.
+    PeerPartition,
+    /// A short [`Self::Kill`] at the start of a [`Self::PeerPartition`], which leaves lasting gaps.
+    Lag,
     AddedLatency,
     /// Some connections fail at this end, and their last messages arrive much later.
     ConnectionReset,
@@ -55,7 +59,12 @@ impl Fault {
         self.is_damaging()
             || matches!(
                 self,
-                Self::DiskStall | Self::KillDuringDiskOperation | Self::FullDisk | Self::IoErrors
+                Self::DiskStall
+                    | Self::KillDuringDiskOperation
+                    | Self::FullDisk
+                    | Self::IoErrors
+                    | Self::PeerPartition
+                    | Self::Lag
             )
     }
 
@@ -64,13 +73,15 @@ impl Fault {
     }
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 20] = [
+const FAULT_WEIGHTS: [(Fault, usize); 22] = [
     (Fault::Kill, 6),
     (Fault::PowerLoss, 4),
     (Fault::Pause, 4),
     (Fault::Isolation, 2),
     (Fault::ZonePartition, 5),
     (Fault::OneWayPartition { receiver: 0 }, 10),
+    (Fault::PeerPartition, 2),
+    (Fault::Lag, 6),
     (Fault::AddedLatency, 2),
     (Fault::ConnectionReset, 4),
     (Fault::Disconnection, 1),
@@ -103,8 +114,10 @@ impl Simulation {
             if let Fault::OneWayPartition { receiver } = &mut fault {
                 *receiver = self.context.random.random_range(0..self.context.hosts.len());
             }
-            let max_duration =
-                Duration::from_millis(self.context.choose(&[30, 300, 300, 1500, 5000]));
+            let max_duration = Duration::from_millis(match fault {
+                Fault::Lag => 8000,
+                _ => self.context.choose(&[30, 300, 300, 1500, 5000]),
+            });
             for host in self.choose_targets(fault, damaged_zone) {
                 let duration = self.context.draw_duration(max_duration);
                 self.inject_fault(host, fault, duration);
@@ -202,6 +215,15 @@ impl Simulation {
                 let (inside, outside): (Vec<_>, Vec<_>) =
                     (0..context.hosts.len()).partition(is_inside);
                 self.separate_hosts(&inside, &outside, duration);
+            }
+            Fault::PeerPartition => {
+                let mut peers = Vec::from_iter(self.storage_hosts.keys().copied());
+                peers.retain(|&peer| peer != host);
+                self.separate_hosts(&[host], &peers, duration);
+            }
+            Fault::Lag => {
+                self.stop_process(host, duration / 8);
+                self.inject_fault(host, Fault::PeerPartition, duration);
             }
             Fault::AddedLatency => {
                 context.hosts[host].added_latency =

@@ -51,6 +51,8 @@ define_statistics!(
     copied_records,
     installed_snapshots,
     repaired_slots,
+    witness_sessions,
+    witness_log_reads,
     flushes,
     compactions,
 );

@@ -60,6 +60,9 @@ pub enum WriterMessage {
     Fragment(Fragment),
     /// The rest of the slot's record will not be sent.
     CancelFragments(Slot),
+    /// Asks a replica that has a gap to acknowledge the records behind it, with `Witnessed`. One
+    /// that has no gap, or cannot, ignores it.
+    Witness(Vec<WitnessRequest>),
     /// All three replicas hold the `EpochStart` record of these epochs, which is therefore
     /// committed, and the history before it is no longer needed.
     PruneHistory(Vec<(SlotRange, Epoch)>),
@@ -68,6 +71,16 @@ pub enum WriterMessage {
         recipient: Incarnation,
         notice: HandoffNotice,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WitnessRequest {
+    pub slot: Slot,
+    pub epoch: Epoch,
+    /// A replica that has acknowledged the owner's log without a gap.
+    pub partner: NodeId,
+    /// The witness needs every later record, including those that a claimant adopted.
+    pub commit_lsn: Lsn,
 }
 
 /// The next part of one large encoded record.
@@ -144,6 +157,9 @@ pub enum ReplicaMessage {
     /// waits. While a quorum is full, the owner refuses writes other than removals.
     DiskFull(bool),
     Relayed(HandoffNotice),
+    /// Each slot's uncommitted records up to `lsn` are durable behind a gap. That commits them only
+    /// together with an acknowledgement of the given partner.
+    Witnessed(Vec<(SlotProgress, NodeId)>),
     FragmentProcessed(FragmentReceipt),
     /// The replica works, but delays records until its flush or compaction has progressed.
     Throttled,
@@ -156,6 +172,10 @@ pub struct Promise {
     pub epoch: Epoch,
     pub history: EpochHistory,
     pub last_lsn: Lsn,
+    pub commit_lsn: Lsn,
+    /// The replica has acknowledged records after `last_lsn` as a witness of these replicas. Its
+    /// promise counts only if all of them have made a `Verified` one.
+    pub partners: Vec<NodeId>,
     /// The time until every lease that this replica granted to an earlier epoch has expired.
     pub lease_barrier: Duration,
     pub trust: Trust,

@@ -4,14 +4,14 @@ use tercet_prefetch::Lookahead;
 
 use super::slot::Stream;
 use super::{ConnectionId, DiskSpace, Replica};
-use crate::durable::LogWrite;
+use crate::durable::{LogState, LogWrite};
 use crate::message::{
     Attachment, Hello, Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, Trust,
     WriterMessage,
 };
 use crate::{
-    Epoch, EpochHistory, Incarnation, LogPosition, Lsn, NodeId, Record, RecordError, RecordKind,
-    SLOT_COUNT, Slot, SlotRange, Time,
+    Epoch, Incarnation, LogPosition, Lsn, NodeId, Record, RecordError, RecordKind, SLOT_COUNT,
+    Slot, SlotRange, Time,
 };
 
 /// A reason to close a connection.
@@ -101,6 +101,13 @@ impl Replica {
             WriterMessage::Fragment(_) | WriterMessage::CancelFragments(_) => {
                 return Err(ProtocolError::UnexpectedMessage);
             }
+            WriterMessage::Witness(requests) => {
+                for request in requests {
+                    if self.check_stream(connection, request.slot, request.epoch) == Ok(true) {
+                        self.handle_witness_request(request);
+                    }
+                }
+            }
             WriterMessage::PruneHistory(ranges) => {
                 for (slot, epoch) in expand_ranges(&ranges)? {
                     self.prune_history(slot, epoch);
@@ -178,7 +185,11 @@ impl Replica {
     }
 
     fn remove_stream(&mut self, slot: Slot) -> Option<Stream> {
-        let stream = self.slots.get_mut(slot)?.stream.take()?;
+        let state = self.slots.get_mut(slot)?;
+        let stream = state.stream.take()?;
+        if state.get_obligation().is_some() {
+            self.catch_up.schedule_slot(state);
+        }
         self.held_bytes -= stream.held_records.byte_count();
         Some(stream)
     }
@@ -215,13 +226,15 @@ impl Replica {
         }
         let state = self.slots.get(slot).expect("a fenced slot is hosted");
         let trust = self.get_voting_trust(state, now);
-        let (history, last_lsn) = match trust {
-            Trust::Stale => (EpochHistory::default(), 0),
-            Trust::Verified | Trust::Unverified => (state.log.history.clone(), state.log.last_lsn),
+        let (LogState { history, last_lsn, commit_lsn, .. }, obligation) = match trust {
+            Trust::Stale => (LogState::default(), None),
+            Trust::Verified | Trust::Unverified => (state.log.clone(), state.get_obligation()),
         };
+        let partners = obligation.map(|obligation| obligation.partners.clone()).unwrap_or_default();
         let lease_barrier =
             self.lease_groups.get_barrier(&state.leases, state.log.promised_incarnation, now);
-        let promise = Promise { slot, epoch, history, last_lsn, lease_barrier, trust };
+        let promise =
+            Promise { slot, epoch, history, last_lsn, commit_lsn, partners, lease_barrier, trust };
         self.get_connection(connection).queued_promises.push(promise);
     }
 
@@ -268,6 +281,7 @@ impl Replica {
             is_fence_queued: true,
             commit_lsn: 0,
             held_records: Default::default(),
+            witness_session: None,
         });
         state.mark_changed(&mut self.queue);
         if state.count_missing_records() > 0 {
@@ -344,6 +358,7 @@ impl Replica {
             if !is_receiving_snapshot && self.held_bytes > self.limits.max_held_bytes / 16 {
                 self.held_bytes -= stream.discard_committed_records();
             }
+            state.witness_record(&record, &mut self.queue);
             // Slots that wait for their turn must leave memory for those being transferred, whose
             // peers may fold these records before the transfer ends.
             let divisor = if is_receiving_snapshot { 1 } else { 4 };

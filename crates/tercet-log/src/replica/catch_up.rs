@@ -10,6 +10,7 @@ use tercet_prefetch::Lookahead;
 
 use super::slot::SlotReplica;
 use super::{DiskSpace, DiskWrite, Replica, ReplicaLimits, ReplicaRole};
+use crate::durable::Obligation;
 use crate::message::{
     ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadTarget, RejectionReason,
 };
@@ -17,6 +18,8 @@ use crate::{EpochHistory, HashRange, Lsn, NodeId, Record, RecordKind, Slot, Time
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// After this many failures, the sources that were ruled out are tried again.
+const RETRY_ALL_FAILURE_COUNT: u32 = 5;
 const LEARNER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the 100 ms after which an idle owner sends its commit LSNs.
 const URGENCY_CHECK_INTERVAL: Duration = Duration::from_millis(150);
@@ -41,6 +44,26 @@ enum CopyKind {
     /// Records that no history identifies, so the peer must know them to be committed.
     Committed,
     Snapshot,
+    /// The snapshot of one slot that its peer is slow to produce, which must not delay others.
+    SlowSnapshot,
+    /// A claimant's adopted records, for a witness.
+    AdoptedRecords,
+    /// Records that this node has acknowledged as a witness, which no peer may have any more.
+    WitnessLog,
+}
+
+impl CopyKind {
+    fn is_snapshot(self) -> bool {
+        matches!(self, Self::Snapshot | Self::SlowSnapshot)
+    }
+
+    fn get_max_slot_count(self, limits: &ReplicaLimits) -> usize {
+        match self {
+            Self::Snapshot => limits.max_snapshot_slot_count,
+            Self::SlowSnapshot => 1,
+            _ => usize::MAX,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +78,8 @@ struct ActiveCopy {
 pub(super) struct CatchUp {
     /// A superset of the slots that need data.
     pending_slots: BTreeSet<Slot>,
+    /// Slots whose witness session needs adopted records that are not requested yet.
+    adopting_slots: BTreeSet<Slot>,
     copies: BTreeMap<CopyId, ActiveCopy>,
     last_copy_id: CopyId,
     deadline: Option<Time>,
@@ -68,8 +93,11 @@ pub(super) struct CatchUp {
 pub(super) struct SlotCatchUp {
     pub is_corrupt: bool,
     pub is_learner_ready: bool,
+    has_slow_snapshot: bool,
     /// The `last_lsn` whose successor a peer had already folded.
     too_old_lsn: Option<Lsn>,
+    /// The `last_lsn` whose successor the witness log did not yield.
+    unwitnessed_lsn: Option<Lsn>,
     /// Whether a request other than `ShortGap` is active.
     has_bulk_request: bool,
     failure_count: u32,
@@ -86,6 +114,11 @@ impl CatchUp {
         self.lower_deadline(Time(0));
     }
 
+    pub fn schedule_adopted_records(&mut self, slot: Slot) {
+        self.adopting_slots.insert(slot);
+        self.lower_deadline(Time(0));
+    }
+
     fn lower_deadline(&mut self, time: Time) {
         self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
     }
@@ -96,10 +129,24 @@ fn choose_copy_kind(state: &SlotReplica, limits: &ReplicaLimits) -> Option<CopyK
     let needs_records = missing_count > 0 || state.role == Some(ReplicaRole::Learner);
     let is_too_old = state.catch_up.too_old_lsn == Some(state.log.last_lsn);
     let next_epoch =
-        state.stream.as_ref().and_then(|s| s.history.find_epoch(state.log.last_lsn + 1));
+        state.get_target_history().and_then(|history| history.find_epoch(state.log.last_lsn + 1));
+    let may_be_witnessed = |obligation: &Obligation| {
+        obligation.first_lsn <= state.log.last_lsn + 1
+            && state.catch_up.unwitnessed_lsn != Some(state.log.last_lsn)
+    };
+    if missing_count > 0
+        && state.catch_up.failure_count > 0
+        && state.get_obligation().is_some_and(may_be_witnessed)
+    {
+        return Some(CopyKind::WitnessLog);
+    }
     // A gap comes first: a repair needs a peer's commit, which may be waiting for this replica.
     if (state.catch_up.is_corrupt && missing_count == 0) || (needs_records && is_too_old) {
-        Some(CopyKind::Snapshot)
+        Some(if state.catch_up.has_slow_snapshot {
+            CopyKind::SlowSnapshot
+        } else {
+            CopyKind::Snapshot
+        })
     } else if !needs_records {
         None
     } else if next_epoch.is_none() {
@@ -113,8 +160,16 @@ fn choose_copy_kind(state: &SlotReplica, limits: &ReplicaLimits) -> Option<CopyK
     }
 }
 
-/// The peers to ask, in order of preference.
-fn list_sources(state: &SlotReplica, kind: CopyKind, down_nodes: &[NodeId]) -> Vec<NodeId> {
+/// The nodes to ask, in order of preference.
+fn list_sources(
+    state: &SlotReplica,
+    kind: CopyKind,
+    own_node: NodeId,
+    down_nodes: &[NodeId],
+) -> Vec<NodeId> {
+    if kind == CopyKind::WitnessLog {
+        return vec![own_node];
+    }
     let mut peers = state.peers.clone();
     // The controller may be unable to update its record, so a down peer is a last resort.
     let is_up = |peer: &NodeId| !down_nodes.contains(peer);
@@ -157,34 +212,43 @@ impl Replica {
             if (state.catch_up.has_bulk_request && !is_hedged) || state.is_receiving_snapshot {
                 return true;
             }
-            for peer in list_sources(state, kind, &self.down_nodes) {
+            for peer in list_sources(state, kind, self.node, &self.down_nodes) {
                 if busy.contains(&(peer, kind)) {
                     continue;
                 }
                 let batch = batches.entry((peer, kind)).or_default();
                 if is_hedged {
                     batch.insert(slot);
-                } else if kind != CopyKind::Snapshot
-                    || batch.len() < self.limits.max_snapshot_slot_count
-                {
+                } else if batch.len() < kind.get_max_slot_count(&self.limits) {
                     batch.insert(slot);
                     state.catch_up.has_bulk_request = true;
-                    state.is_receiving_snapshot = kind == CopyKind::Snapshot;
+                    state.is_receiving_snapshot = kind.is_snapshot();
                     break;
                 }
             }
             true
         });
         self.catch_up.pending_slots = pending_slots;
+        self.catch_up.adopting_slots.retain(|&slot| {
+            let session = self.slots.get(slot).and_then(SlotReplica::get_witness_session);
+            let Some(lane) = session.map(|session| (session.partner, CopyKind::AdoptedRecords))
+            else {
+                return false;
+            };
+            if !busy.contains(&lane) {
+                batches.entry(lane).or_default().insert(slot);
+            }
+            busy.contains(&lane)
+        });
         let copies =
             batches.into_iter().map(|((peer, kind), slots)| ActiveCopy { peer, kind, slots });
-        copies.map(|copy| self.start_copy(copy)).collect()
+        copies.map(|copy| self.start_copy(copy, now)).collect()
     }
 
-    fn start_copy(&mut self, copy: ActiveCopy) -> ReadRequest {
+    fn start_copy(&mut self, copy: ActiveCopy, now: Time) -> ReadRequest {
         let states =
             copy.slots.iter().map(|&slot| self.slots.get(slot).expect("a pending slot is hosted"));
-        let operation = if copy.kind == CopyKind::Snapshot {
+        let operation = if copy.kind.is_snapshot() {
             // Unless it repairs the slot, a snapshot from an equally lagging peer is no progress.
             let make_target = |state: &SlotReplica| ReadTarget {
                 slot: state.slot,
@@ -194,13 +258,22 @@ impl Replica {
             let targets = states.map(make_target).collect();
             ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None }
         } else {
-            let starts = states.map(|state| (state.slot, state.log.last_lsn + 1)).collect();
+            let find_start = |state: &SlotReplica| match copy.kind {
+                CopyKind::AdoptedRecords => state.find_missing_adopted_lsn().unwrap_or(Lsn::MAX),
+                _ => state.log.last_lsn + 1,
+            };
+            let starts = states.map(|state| (state.slot, find_start(state))).collect();
             ReadOperation::ReadLog { starts, committed_only: copy.kind == CopyKind::Committed }
         };
         self.catch_up.last_copy_id += 1;
         let (request_id, storage_node) = (self.catch_up.last_copy_id, copy.peer);
         self.catch_up.copies.insert(request_id, copy);
-        ReadRequest { request_id, storage_node, class: ReadClass::Recovery, operation }
+        let class = match self.poll_copy_urgency(request_id, now) {
+            true if self.is_copy_for_claim(request_id) => ReadClass::Demand,
+            true => ReadClass::Recovery,
+            false => ReadClass::Planned,
+        };
+        ReadRequest { request_id, storage_node, class, operation }
     }
 
     /// False once the replica has cancelled the request; the driver may then stop reading.
@@ -208,9 +281,20 @@ impl Replica {
         self.catch_up.copies.contains_key(&id)
     }
 
-    /// Whether the same records are requested from every peer.
-    pub fn is_copy_hedged(&self, id: CopyId) -> bool {
-        self.catch_up.copies.get(&id).is_some_and(|copy| copy.kind == CopyKind::ShortGap)
+    fn is_copy_for_claim(&self, id: CopyId) -> bool {
+        let kind = self.catch_up.copies.get(&id).map(|copy| copy.kind);
+        matches!(kind, Some(CopyKind::ShortGap | CopyKind::AdoptedRecords))
+    }
+
+    /// Reports that the peer works on the slot after `last_complete_slot` but sends nothing. Returns
+    /// whether the driver must end the request, so that its other slots can proceed.
+    pub fn handle_slow_snapshot(&mut self, id: CopyId, last_complete_slot: Option<Slot>) -> bool {
+        let copy = self.catch_up.copies.get(&id).filter(|copy| copy.kind == CopyKind::Snapshot);
+        let slot =
+            copy.and_then(|copy| copy.slots.iter().find(|&&slot| Some(slot) > last_complete_slot));
+        let Some(state) = slot.and_then(|&slot| self.slots.get_mut(slot)) else { return false };
+        state.catch_up.has_slow_snapshot = true;
+        true
     }
 
     /// Whether commits may be waiting for the request, whose rate the driver then does not limit.
@@ -221,7 +305,8 @@ impl Replica {
         }
         let Some(copy) = self.catch_up.copies.get(&id) else { return false };
         let mut states = copy.slots.iter().filter_map(|&slot| self.slots.get(slot));
-        self.is_copy_hedged(id) || (self.catch_up.is_urgent && states.any(SlotReplica::is_member))
+        self.is_copy_for_claim(id)
+            || (self.catch_up.is_urgent && states.any(SlotReplica::is_member))
     }
 
     /// A record that stays uncommitted shows that the peers form no quorum, seconds before the
@@ -233,8 +318,15 @@ impl Replica {
             stream.is_some_and(|stream| stream.commit_lsn < lsn)
         });
         for state in pending_slots.iter().filter_map(|&slot| self.slots.get(slot)) {
-            *is_urgent |=
-                state.is_member() && self.down_nodes.iter().any(|node| state.peers.contains(node));
+            // Claims may wait for an obligation. Commits do not wait for an active witness.
+            *is_urgent |= match state.get_witness_session() {
+                Some(session) if session.is_active => false,
+                _ if state.stream.is_none() && state.get_obligation().is_some() => true,
+                _ => {
+                    state.is_member()
+                        && self.down_nodes.iter().any(|node| state.peers.contains(node))
+                }
+            };
             if let Some(stream) = &state.stream
                 && stream.commit_lsn + 1 < stream.next_lsn
             {
@@ -246,7 +338,7 @@ impl Replica {
     /// Handles the contents of a `Records` item, which the driver verifies without the replica.
     pub fn handle_copy_records(&mut self, id: CopyId, records: &[Record]) {
         let Some(copy) = self.catch_up.copies.get(&id) else { return };
-        let is_committed = copy.kind == CopyKind::Committed;
+        let kind = copy.kind;
         let groups: Vec<&[Record]> = records
             .chunk_by(|a, b| a.header().slot == b.header().slot)
             .filter(|group| copy.slots.contains(&group[0].header().slot))
@@ -254,7 +346,10 @@ impl Replica {
         let mut lookahead = Lookahead::new(groups.iter());
         for group in &groups {
             lookahead.prefetch_next(|group| self.slots.prefetch_slot(group[0].header().slot));
-            self.append_copied_records(group, is_committed);
+            match kind {
+                CopyKind::AdoptedRecords => self.add_adopted_records(group),
+                _ => self.append_copied_records(group, kind == CopyKind::Committed),
+            }
         }
     }
 
@@ -271,7 +366,7 @@ impl Replica {
             }
             ReadItem::Failed { slot, error } if copy.slots.contains(&slot) => {
                 let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
-                if error == ReadError::TooOld {
+                if error == ReadError::TooOld && copy.kind != CopyKind::AdoptedRecords {
                     state.catch_up.too_old_lsn = Some(state.log.last_lsn);
                 }
                 self.finish_slot_copy(id, slot, None, now);
@@ -284,18 +379,20 @@ impl Replica {
     fn append_copied_records(&mut self, records: &[Record], is_committed: bool) {
         let state = self.slots.get_mut(records[0].header().slot).expect("the slot is hosted");
         // Otherwise the log may end in a divergent record, which nothing must follow (I4).
-        let is_prefix = state.stream.is_some() || !state.is_member();
+        let is_prefix = state.get_target_history().is_some() || !state.is_member();
         if !is_prefix || state.is_receiving_snapshot {
             return;
         }
         let previous_lsn = state.log.last_lsn;
         for record in records {
             let header = record.header();
-            let is_identified = match &state.stream {
-                Some(stream) if stream.history.find_epoch(header.lsn).is_some() => {
-                    stream.contains(record)
+            let is_identified = match state.get_target_history() {
+                Some(history) if history.find_epoch(header.lsn).is_some() => {
+                    history.contains(record)
                 }
-                _ => is_committed,
+                Some(_) => is_committed,
+                // An obligation may have been fulfilled by the previous record.
+                None => is_committed && !state.is_member(),
             };
             let is_successor = header.lsn == state.log.last_lsn + 1
                 && match header.kind {
@@ -367,6 +464,7 @@ impl Replica {
         state.log.history = history.clone();
         (state.log.last_lsn, state.log.commit_lsn) = (lsn, lsn);
         state.mark_changed(&mut self.queue);
+        state.catch_up.has_slow_snapshot = false;
         self.counters.installed_snapshots += 1;
         self.counters.repaired_slots += u64::from(std::mem::take(&mut state.catch_up.is_corrupt));
 
@@ -385,20 +483,28 @@ impl Replica {
         if !copy.slots.remove(&slot) {
             return;
         }
+        if copy.kind == CopyKind::AdoptedRecords {
+            return self.activate_session(slot);
+        }
         let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
         let catch_up = &mut state.catch_up;
         let backoff = MIN_RETRY_DELAY.saturating_mul(1 << catch_up.failure_count.min(16));
         catch_up.retry_time = now + delay.unwrap_or(backoff.min(MAX_RETRY_DELAY));
         catch_up.failure_count = if delay.is_some() { 0 } else { catch_up.failure_count + 1 };
         self.catch_up.deadline = Some(now);
-        if copy.kind != CopyKind::ShortGap {
-            catch_up.has_bulk_request = false;
+        catch_up.has_bulk_request &= copy.kind == CopyKind::ShortGap;
+        if copy.kind == CopyKind::WitnessLog {
+            catch_up.unwitnessed_lsn = Some(state.log.last_lsn);
+        } else if catch_up.failure_count.is_multiple_of(RETRY_ALL_FAILURE_COUNT) {
+            catch_up.unwitnessed_lsn = None;
+        }
+        if !matches!(copy.kind, CopyKind::ShortGap | CopyKind::WitnessLog) {
             catch_up.last_failed_peer = delay.is_none().then_some(copy.peer);
         }
-        if copy.kind == CopyKind::Snapshot {
+        if copy.kind.is_snapshot() {
             state.is_receiving_snapshot = false;
             // Once every peer has failed to send a snapshot, one may still have the records.
-            if catch_up.failure_count.is_multiple_of(5) {
+            if catch_up.failure_count.is_multiple_of(RETRY_ALL_FAILURE_COUNT) {
                 catch_up.too_old_lsn = None;
             }
             self.held_bytes -= state.release_held_records(&mut self.queue);

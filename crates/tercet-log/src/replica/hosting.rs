@@ -102,6 +102,7 @@ impl Replica {
                 self.host_slot(slot, hosting, now);
             }
         }
+        self.review_obligations();
         self.has_topology = true;
     }
 
@@ -128,7 +129,7 @@ impl Replica {
             ReplicaRole::Learner => {
                 // An earlier membership can have left a divergent tail.
                 state.truncate_log(state.log.commit_lsn, &mut self.queue);
-                state.catch_up.is_learner_ready = false;
+                (state.catch_up.is_learner_ready, state.obligation) = (false, None);
                 self.catch_up.schedule_slot(state);
                 self.detach_slot(slot, RejectionReason::Unavailable);
             }

@@ -15,6 +15,7 @@ mod read;
 mod slot;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -30,7 +31,8 @@ use self::append::AppendConnection;
 use self::catch_up::CatchUp;
 use self::lease::LeaseGroups;
 use self::slot::{SlotMap, SlotReplica, WriteQueue};
-use crate::durable::{LogState, LogWrite};
+use self::witness::Witnesses;
+use crate::durable::{LogState, LogWrite, WitnessWrite};
 use crate::message::{ReplicaMessage, SlotProgress, Trust};
 use crate::{DiskMark, NodeId, Slot, Time};
 
@@ -53,6 +55,8 @@ pub enum DiskWrite {
     },
     /// Deletes the slots' data. Their promises remain.
     DropSlots(Vec<Slot>),
+    /// Takes effect after all other kinds of its batch.
+    Witness(WitnessWrite),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,6 +102,7 @@ pub struct ReplicaCounters {
     pub copied_records: u64,
     pub installed_snapshots: u64,
     pub repaired_slots: u64,
+    pub witness_sessions: u64,
 }
 
 /// The replicas of one storage node.
@@ -128,6 +133,7 @@ pub struct Replica {
     held_bytes: usize,
     lease_groups: LeaseGroups,
     catch_up: CatchUp,
+    witnesses: Witnesses,
     counters: ReplicaCounters,
 }
 
@@ -163,6 +169,7 @@ impl Replica {
             held_bytes: 0,
             lease_groups: LeaseGroups::default(),
             catch_up: CatchUp::default(),
+            witnesses: Witnesses::default(),
             counters: ReplicaCounters::default(),
         }
     }
@@ -188,6 +195,7 @@ impl Replica {
     /// depend on an empty batch too.
     pub fn take_writes(&mut self, batch: &mut Vec<DiskWrite>) {
         assert!(batch.is_empty() && self.in_flight_slots.is_empty(), "a batch is in flight");
+        self.prepare_witness_batch();
         mem::swap(batch, &mut self.queue.writes);
         mem::swap(&mut self.in_flight_slots, &mut self.queue.changed_slots);
         let mut lookahead = Lookahead::new(self.in_flight_slots.iter());
@@ -231,6 +239,7 @@ impl Replica {
             connection.acknowledgements.push(SlotProgress { slot, epoch, lsn: state.durable_lsn });
         }
         self.in_flight_slots.clear();
+        self.send_witness_acknowledgements();
 
         let mark = self.mark;
         for (&id, connection) in &mut self.connections {

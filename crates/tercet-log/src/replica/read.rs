@@ -29,7 +29,12 @@ impl Replica {
     }
 
     /// Admits a `ReadLog`. Returns the LSN up to which the engine's records are committed.
-    pub fn admit_log_read(&mut self, slot: Slot) -> Result<Lsn, ReadError> {
+    pub fn admit_log_read(&mut self, slot: Slot, first_lsn: Lsn) -> Result<Lsn, ReadError> {
+        // A backup reads from past the end to find all that a quorum has acknowledged.
+        let state = find_readable_slot(&mut self.slots, slot)?;
+        if state.get_obligation().is_some() && first_lsn > state.log.last_lsn {
+            return Err(RejectionReason::Unavailable.into());
+        }
         self.admit_read(&ReadTarget { slot, owner_epoch: None, min_lsn: 0 })
     }
 }

@@ -5,8 +5,9 @@ use std::mem::offset_of;
 use super::catch_up::SlotCatchUp;
 use super::held_records::HeldRecords;
 use super::lease::SlotLeases;
+use super::witness::WitnessSession;
 use super::{ConnectionId, DiskWrite, ReplicaRole};
-use crate::durable::{LogState, LogWrite};
+use crate::durable::{LogState, LogWrite, Obligation};
 use crate::message::{RejectionReason, Trust};
 use crate::{Epoch, EpochHistory, Incarnation, LogPosition, Lsn, NodeId, Record, RecordKind, Slot};
 
@@ -35,6 +36,8 @@ pub(super) struct SlotReplica {
     pub peers: Vec<NodeId>,
     pub leases: SlotLeases,
     pub catch_up: SlotCatchUp,
+    /// May be fulfilled already.
+    pub obligation: Option<Box<Obligation>>,
 }
 
 /// The attachment of the promised epoch's owner. While it exists, the replica's log is a prefix
@@ -58,20 +61,23 @@ pub(super) struct Stream {
     /// The owner's commit LSN, which can be past the end of the replica's log.
     pub commit_lsn: Lsn,
     pub history: EpochHistory,
+    pub witness_session: Option<Box<WitnessSession>>,
 }
 
 impl Stream {
     /// Whether `record` is in the owner's log. Its position decides this (I4).
     pub fn contains(&self, record: &Record) -> bool {
-        let position = record.position();
-        let is_epoch_start = record.header().kind == RecordKind::EpochStart;
-        let start = match self.start.lsn <= position.lsn {
-            true => Some(&self.start),
-            false => self.history.entries().iter().rfind(|start| start.lsn <= position.lsn),
-        };
-        start.is_some_and(|start| {
-            start.epoch == position.epoch && is_epoch_start == (start.lsn == position.lsn)
-        })
+        match self.start.lsn < record.header().lsn {
+            true => {
+                record.header().epoch == self.start.epoch
+                    && record.header().kind != RecordKind::EpochStart
+            }
+            false => self.history.contains(record),
+        }
+    }
+
+    pub fn get_first_held_lsn(&self) -> Lsn {
+        self.next_lsn - self.held_records.record_count()
     }
 
     /// Extends the gap over the held records that a peer is known to have, and returns their size.
@@ -102,6 +108,7 @@ impl SlotReplica {
             stream: None,
             leases: SlotLeases::default(),
             catch_up: SlotCatchUp::default(),
+            obligation: None,
         }
     }
 
@@ -169,11 +176,20 @@ impl SlotReplica {
         }
     }
 
-    /// The number of records that the log lacks before the first one that the stream provides.
+    /// The number of records that the log lacks before the first one that the stream provides, or
+    /// without a stream, up to the end of its obligation.
     pub fn count_missing_records(&self) -> u64 {
-        let Some(stream) = &self.stream else { return 0 };
-        let first_lsn = stream.next_lsn - stream.held_records.record_count();
-        first_lsn.saturating_sub(self.log.last_lsn + 1)
+        let last_missing_lsn = match &self.stream {
+            Some(stream) => stream.get_first_held_lsn() - 1,
+            None => self.get_obligation().map_or(0, |obligation| obligation.last_lsn),
+        };
+        last_missing_lsn.saturating_sub(self.log.last_lsn)
+    }
+
+    /// The history of which the log is a prefix, and which identifies the missing records.
+    pub fn get_target_history(&self) -> Option<&EpochHistory> {
+        let stream_history = self.stream.as_ref().map(|stream| &stream.history);
+        stream_history.or_else(|| Some(&self.get_obligation()?.history))
     }
 
     /// Appends the held records if they now follow the log, and returns the bytes no longer held.
@@ -190,6 +206,7 @@ impl SlotReplica {
                 }
             }
         }
+        self.end_needless_session();
         self.advance_commit(commit_lsn, queue);
         released_bytes
     }

@@ -13,6 +13,7 @@ mod replica_set;
 mod slot;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Debug;
@@ -30,9 +31,9 @@ pub use self::replica_set::{
     Capacity, MAX_SLOT_CHARGE_BYTES, ReplicaSetKey, build_replica_set_key,
 };
 use self::slot::{Phase, SlotWriter};
+use self::witness::WitnessSchedule;
 use crate::message::{
-    HandoffNotice, Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, Trust,
-    WriterMessage,
+    HandoffNotice, Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, WriterMessage,
 };
 use crate::{
     DiskMark, Epoch, Incarnation, LogPosition, NodeId, REPLICA_COUNT, Record, RecordBatch,
@@ -117,6 +118,7 @@ pub struct Writer {
     capacity_changes: BTreeMap<ReplicaSetKey, Capacity>,
     isolated_slots: BTreeMap<Slot, IsolatedSlot>,
     pending_append_count: usize,
+    witness_schedule: WitnessSchedule,
     lease_barriers: BTreeSet<(Time, Slot, Epoch)>,
     retries: BTreeSet<(Time, NodeId, Slot)>,
     uncommitted_bytes: usize,
@@ -282,6 +284,7 @@ impl Writer {
                     false => self.handle_protocol_error(node, &receipt),
                 }
             }
+            ReplicaMessage::Witnessed(slots) => self.handle_witnessed(node, slots, now),
             ReplicaMessage::Throttled => outbox.delivery.progress_time = now,
             ReplicaMessage::Promised { promises, mark } => {
                 link.witnessed_mark = link.witnessed_mark.max(mark);
@@ -329,6 +332,7 @@ impl Writer {
             self.replica_sets.start_tick();
             self.update_replica_sets(now);
             self.check_isolated_slots(now);
+            self.request_witnesses(now);
             self.update_replica_sets(now);
         }
     }
@@ -371,7 +375,6 @@ impl Writer {
         let mut streams = Vec::new();
         for promise in promises {
             let Some(writer) = self.slots.find(promise.slot, promise.epoch) else { continue };
-            let is_verified = promise.trust == Trust::Verified;
             if let Some(epoch_start) = writer.handle_promise(node, promise, now) {
                 self.uncommitted_bytes += epoch_start.as_bytes().len();
                 let (lsn, record) = (epoch_start.header().lsn, epoch_start.as_bytes().clone());
@@ -380,8 +383,10 @@ impl Writer {
                 let create_entry = || Entry::Records(epoch_start.clone().into());
                 self.links.broadcast(writer.get_recipients(), create_entry);
                 streams.extend(writer.replicas.iter().map(|replica| (replica.node, writer.slot)));
-            } else if writer.phase == Phase::Fencing && !is_verified {
-                // The replica becomes verified if the controller records a peer as down.
+                self.witness_schedule.starting_slots.push((writer.slot, writer.epoch, now));
+            } else if writer.needs_promise(node) {
+                // The replica becomes verified if the controller records a peer as down, and a
+                // witness independent when it has closed its gap.
                 self.retries.insert((now + BACKGROUND_RETRY_DELAY, node, writer.slot));
             }
         }
@@ -458,8 +463,9 @@ impl Writer {
     }
 
     fn detach(&mut self, node: NodeId, slot: Slot) {
-        if let Some(replica) = self.slots.get_mut(slot).and_then(|writer| writer.find_replica(node))
-        {
+        let Some(writer) = self.slots.get_mut(slot) else { return };
+        writer.witnesses.retain(|witnessed| witnessed.node != node);
+        if let Some(replica) = writer.find_replica(node) {
             // The replica may return with a rolled-back disk, and then catches up only to the
             // commit LSN, so its earlier acknowledgements must not commit anything more.
             (replica.is_attached, replica.durable_lsn) = (false, 0);

@@ -7,7 +7,9 @@ use smallvec::SmallVec;
 
 use super::bulk_queues::BulkQueues;
 use super::delivery::Delivery;
-use crate::message::{Attachment, FragmentReceipt, HandoffNotice, SlotProgress, WriterMessage};
+use crate::message::{
+    Attachment, FragmentReceipt, HandoffNotice, SlotProgress, WitnessRequest, WriterMessage,
+};
 use crate::{Epoch, Incarnation, RecordBatch, Slot, SlotRange, Time};
 
 /// The size of a fragment, and the size at which a batch ends.
@@ -23,6 +25,7 @@ pub(super) enum Entry {
     PruneHistory(Slot, Epoch),
     Relay(Incarnation, HandoffNotice),
     CancelFragments(Slot),
+    Witness(WitnessRequest),
 }
 
 impl Entry {
@@ -33,6 +36,7 @@ impl Entry {
             Self::Attach(attachment) => Some(attachment.slot),
             Self::Records(records) => Some(records.peek_records().next()?.0.slot),
             Self::Commit(progress) => Some(progress.slot),
+            Self::Witness(request) => Some(request.slot),
             Self::Fence(..) | Self::Relay(..) | Self::CancelFragments(_) => None,
         }
     }
@@ -145,6 +149,10 @@ impl Outbox {
             &Entry::CancelFragments(slot) => (WriterMessage::CancelFragments(slot), 1),
             Entry::Attach(_) => merge_prefix(queue, WriterMessage::Attach, |entry| match entry {
                 Entry::Attach(attachment) => Some(Attachment::clone(attachment)),
+                _ => None,
+            }),
+            Entry::Witness(_) => merge_prefix(queue, WriterMessage::Witness, |entry| match entry {
+                Entry::Witness(request) => Some(*request),
                 _ => None,
             }),
             Entry::Fence(..) => merge_prefix(

@@ -17,7 +17,7 @@ pub(super) struct IsolatedSlot {
     commit_lsn: Lsn,
     /// The record after `commit_lsn` entered the links' main queues no later than this.
     enqueue_time: Time,
-    progress_time: Time,
+    pub progress_time: Time,
 }
 
 impl IsolatedSlot {

@@ -8,6 +8,7 @@ use tercet_prefetch::prefetch_bytes_for_write;
 
 use super::links::{Links, Recipients};
 use super::outbox::{Entry, FRAGMENT_LENGTH};
+use super::witness::Witnessed;
 use super::{Claim, SlotStatus};
 use crate::message::{Attachment, Promise, SlotProgress, Trust};
 use crate::{
@@ -59,9 +60,14 @@ pub(super) struct SlotWriter {
     /// This epoch's uncommitted records, encoded.
     pub tail: SmallVec<[Bytes; 1]>,
     pub tail_bytes: usize,
+    pub witnesses: Vec<Witnessed>,
     /// The last record of the adopted log.
     pub adopted: LogPosition,
     pub lease_barrier: Time,
+    /// The highest commit LSN in a promise.
+    pub adopted_commit_lsn: Lsn,
+    /// Each replica whose promise has partners, with one of them.
+    promise_partners: Vec<(NodeId, NodeId)>,
     released_epoch: Option<Epoch>,
     history: EpochHistory,
     claim_timestamp_ms: u64,
@@ -88,6 +94,9 @@ impl SlotWriter {
             commit_lsn: 0,
             tail: SmallVec::new(),
             tail_bytes: 0,
+            witnesses: Vec::new(),
+            adopted_commit_lsn: 0,
+            promise_partners: Vec::new(),
             adopted: LogPosition::default(),
             lease_barrier: Time(0),
             released_epoch: claim.released_epoch,
@@ -107,11 +116,12 @@ impl SlotWriter {
 
     /// Queues the `Fence` or `Attach` that `node` needs. Returns whether the tail must follow.
     pub fn open_stream(&mut self, node: NodeId, links: &mut Links) -> bool {
+        let needs_promise = self.needs_promise(node);
         let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == node) else {
             return false;
         };
         if self.phase == Phase::Fencing {
-            if replica.is_voter && replica.trust != Some(Trust::Verified) {
+            if needs_promise {
                 links.enqueue(node, Entry::Fence(self.slot, self.epoch));
             }
             return false;
@@ -131,6 +141,9 @@ impl SlotWriter {
             return None;
         }
         self.find_replica(node).filter(|replica| replica.is_voter)?.trust = Some(promise.trust);
+        self.promise_partners.retain(|&(witness, _)| witness != node);
+        self.promise_partners.extend(promise.partners.iter().map(|&partner| (node, partner)));
+        self.adopted_commit_lsn = self.adopted_commit_lsn.max(promise.commit_lsn);
         self.lease_barrier = self.lease_barrier.max(now + promise.lease_barrier);
         let position = LogPosition { epoch: promise.history.last_epoch(), lsn: promise.last_lsn };
         if position > self.adopted {
@@ -152,8 +165,30 @@ impl SlotWriter {
         Some(record)
     }
 
+    /// Whether another promise of `node` could count for more than its last one.
+    pub fn needs_promise(&self, node: NodeId) -> bool {
+        let mut voters = self.replicas.iter().filter(|replica| replica.is_voter);
+        self.phase == Phase::Fencing
+            && voters.any(|replica| {
+                replica.node == node && self.get_counted_trust(replica) != Some(Trust::Verified)
+            })
+    }
+
+    /// A witness's promise omits records that only its partners' promises show.
+    fn get_counted_trust(&self, replica: &Replica) -> Option<Trust> {
+        let is_verified = |node| {
+            self.replicas
+                .iter()
+                .any(|other| other.node == node && other.trust == Some(Trust::Verified))
+        };
+        let mut partners =
+            self.promise_partners.iter().filter(|(witness, _)| *witness == replica.node);
+        replica.trust.filter(|_| partners.all(|&(_, partner)| is_verified(partner)))
+    }
+
     fn has_promise_quorum(&self) -> bool {
-        let count = |trust| self.replicas.iter().filter(|replica| replica.trust == trust).count();
+        let trusts = self.replicas.each_ref().map(|replica| self.get_counted_trust(replica));
+        let count = |expected| trusts.iter().filter(|&&trust| trust == expected).count();
         count(Some(Trust::Verified)) >= QUORUM_SIZE
             || (count(None) == 0 && count(Some(Trust::Stale)) <= REPLICA_COUNT - QUORUM_SIZE)
     }
@@ -179,9 +214,9 @@ impl SlotWriter {
         if self.phase == Phase::Fencing || lsn <= self.adopted.lsn {
             return;
         }
-        let is_current = lsn > self.commit_lsn || lsn == self.last_lsn;
+        self.record_catch_up(node, lsn);
+        self.witnesses.retain(|witnessed| witnessed.node != node || witnessed.lsn > lsn);
         let Some(replica) = self.find_replica(node) else { return };
-        replica.was_detached &= !is_current;
         let is_first_acknowledgement = replica.durable_lsn == 0;
         replica.durable_lsn = replica.durable_lsn.max(lsn);
 
@@ -194,9 +229,18 @@ impl SlotWriter {
         }
     }
 
+    #[inline]
+    pub fn record_catch_up(&mut self, node: NodeId, acknowledged_lsn: Lsn) {
+        let is_current = acknowledged_lsn > self.commit_lsn || acknowledged_lsn == self.last_lsn;
+        if let Some(replica) = self.find_replica(node) {
+            replica.was_detached &= !is_current;
+        }
+    }
+
     pub fn advance_commit_lsn(&mut self, links: &mut Links) {
         let get_vote = |replica: &Replica| if replica.is_voter { replica.durable_lsn } else { 0 };
         let lsn = find_quorum_value(self.replicas.each_ref().map(get_vote));
+        let lsn = lsn.max(self.find_witnessed_commit_lsn());
         if lsn <= self.commit_lsn {
             return;
         }
@@ -228,7 +272,7 @@ impl SlotWriter {
         let get_time = |replica: &Replica| {
             let is_counted = replica.is_voter && replica.is_attached && !replica.was_detached;
             let outbox = links.get_outbox(replica.node).filter(|_| is_counted)?;
-            if replica.durable_lsn > self.commit_lsn {
+            if replica.durable_lsn.max(self.get_witnessed_lsn(replica.node)) > self.commit_lsn {
                 return Some(now);
             }
             (outbox.delivery.delivered_time < enqueue_time || outbox.has_fragments(self.slot))

@@ -206,6 +206,7 @@ impl ComputeProcess {
     }
 
     pub fn drain_outputs(&mut self, context: &mut Context, config: &Config) {
+        assert_eq!(self.writer.count_protocol_errors(), 0, "I4: a replica confirmed unsent data");
         if self.lifecycle.is_none() {
             return;
         }

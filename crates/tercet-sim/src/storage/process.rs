@@ -251,7 +251,12 @@ impl StorageProcess {
         while let Some((connection, message)) = replica.poll_message() {
             context.send(connection.into(), Packet::Replica(message));
         }
-        for request in replica.poll_copy_requests(now) {
+        let own_id = self.node.id();
+        let (own_requests, requests): (Vec<_>, Vec<_>) = replica
+            .poll_copy_requests(now)
+            .into_iter()
+            .partition(|request| request.storage_node == own_id);
+        for request in requests {
             match session.connect_to_storage(context, self.host, request.storage_node) {
                 Some(socket) => {
                     self.copies.insert(
@@ -263,7 +268,14 @@ impl StorageProcess {
                 None => replica.handle_copy_end(request.request_id, Vec::new(), now),
             }
         }
-        if let Some(deadline) = replica.get_copy_deadline() {
+        drop(replica);
+        for request in own_requests {
+            context.statistics.witness_log_reads += 1;
+            let receiver = CopyReceiver::new(request.request_id);
+            keep_fatal_error(receiver.read_witness_log(&self.node, &mut drop))?;
+            keep_fatal_error(receiver.finish(&self.node, now))?;
+        }
+        if let Some(deadline) = self.node.lock_replica().get_copy_deadline() {
             context.set_deadline(self.host, deadline);
         }
         Ok(())

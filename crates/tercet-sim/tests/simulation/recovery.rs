@@ -293,3 +293,74 @@ fn plain_restart_during_disk_stall_does_not_block_takeover() {
         assert!(cluster.wait_for_writes() < TAKEOVER_TIMEOUT);
     });
 }
+
+/// Leaves B with a gap that it cannot copy for `gap_duration`, and C down for `down_duration`.
+/// Returns the LSN of a record that A and B have then committed.
+fn commit_with_witness(
+    cluster: &mut Simulation,
+    owner: HostId,
+    gap_duration: Duration,
+    down_duration: Duration,
+) -> Lsn {
+    cluster.inject_fault(B, Fault::PeerPartition, gap_duration);
+    cluster.inject_fault(B, Fault::Kill, SECOND);
+    let last_complete_lsn = get_last_lsn(cluster, A);
+    (0..5).for_each(|_| _ = execute_write(cluster, owner));
+    cluster.run_for(2 * SECOND);
+    cluster.inject_fault(C, Fault::PowerLoss, down_duration);
+    let lsn = execute_write(cluster, owner);
+    assert!(cluster.run_until(SECOND, |cluster| cluster.get_commit_lsn(SLOT) == lsn));
+    assert_eq!(get_last_lsn(cluster, B), last_complete_lsn);
+    lsn
+}
+
+#[test]
+fn lagging_replica_commits_writes_and_takeovers_as_a_witness() {
+    run_script(|cluster, owner| {
+        let lsn = commit_with_witness(cluster, owner, 30 * SECOND, 30 * SECOND);
+        assert_eq!(execute_write(cluster, owner), cluster.get_commit_lsn(SLOT));
+        cluster.run_for(3 * SECOND);
+        cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        cluster.wait_for_writes();
+        assert!(get_last_lsn(cluster, B) < lsn);
+
+        cluster.run_for(30 * SECOND);
+        cluster.verify_replicas();
+        assert!(
+            !cluster.get_disk(B).list_files().iter().any(|(name, _)| name.starts_with("witness-"))
+        );
+    });
+}
+
+#[test]
+fn witnessed_record_survives_the_loss_of_the_partner_and_a_restart() {
+    run_script(|cluster, owner| {
+        let lsn = commit_with_witness(cluster, owner, 8 * SECOND, 2 * SECOND);
+        cluster.inject_fault(A, Fault::PowerLoss, FOREVER);
+        cluster.inject_fault(owner, Fault::PowerLoss, FOREVER);
+        cluster.inject_fault(B, Fault::PowerLoss, SECOND);
+        cluster.run_for(5 * SECOND);
+        assert!(get_last_lsn(cluster, C) < lsn);
+        cluster.wait_for_writes();
+        assert_eq!(get_epoch_start_lsn(cluster, C), lsn + 1);
+    });
+}
+
+#[test]
+fn witness_keeps_the_record_that_a_claimant_adopted() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(B, Fault::Pause, 2 * SECOND);
+        cluster.inject_fault(B, Fault::Disconnection, SHORT);
+        block_links(cluster, &[owner], &[B], FOREVER);
+        (0..5).for_each(|_| _ = execute_write(cluster, owner));
+        cluster.run_for(3 * SECOND);
+        cluster.inject_fault(B, Fault::PeerPartition, 5 * SECOND);
+        cluster.inject_fault(C, Fault::PowerLoss, FOREVER);
+        let lsn = execute_write(cluster, owner);
+        cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        // Only A has the record, so it must not commit until B can copy it.
+        cluster.run_for(4 * SECOND);
+        assert_eq!(cluster.get_commit_lsn(SLOT), lsn - 1);
+        cluster.wait_for_writes();
+    });
+}

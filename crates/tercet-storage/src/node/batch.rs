@@ -8,7 +8,7 @@ use std::time::Duration;
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{EngineError, LogWriter, Result};
 use tercet_log::Time;
-use tercet_log::durable::LogWrite;
+use tercet_log::durable::{LogWrite, WitnessWrite};
 use tercet_log::replica::DiskWrite;
 
 use super::StorageNode;
@@ -49,11 +49,14 @@ pub struct BatchWriter<F: FileSystem> {
     /// Precede `remaining_writes`.
     log_writes: Vec<LogWrite>,
     remaining_writes: VecDeque<DiskWrite>,
+    /// Follow `remaining_writes`.
+    witness_writes: Vec<WitnessWrite>,
 }
 
 impl<F: FileSystem> BatchWriter<F> {
     pub(super) fn new(writer: LogWriter<F>) -> Self {
-        Self { writer, log_writes: Vec::new(), remaining_writes: VecDeque::new() }
+        let (log_writes, remaining_writes, witness_writes) = Default::default();
+        Self { writer, log_writes, remaining_writes, witness_writes }
     }
 
     /// Starts a batch, and returns whether it needs a sync.
@@ -76,10 +79,14 @@ impl<F: FileSystem> BatchWriter<F> {
     /// After an error the process must stop.
     pub fn write_batch(&mut self, node: &StorageNode<F>) -> Result<BatchOutcome> {
         loop {
-            while let Some(DiskWrite::Log(write)) =
-                self.remaining_writes.pop_front_if(|write| matches!(write, DiskWrite::Log(_)))
-            {
-                self.log_writes.push(write);
+            let is_batched =
+                |write: &mut _| matches!(write, DiskWrite::Log(_) | DiskWrite::Witness(_));
+            while let Some(write) = self.remaining_writes.pop_front_if(is_batched) {
+                match write {
+                    DiskWrite::Log(write) => self.log_writes.push(write),
+                    DiskWrite::Witness(write) => self.witness_writes.push(write),
+                    _ => unreachable!("no other kind is batched"),
+                }
             }
             match self.writer.write(&self.log_writes) {
                 Err(error) if !error.is_fatal() => return Ok(BatchOutcome::Blocked(error)),
@@ -95,6 +102,11 @@ impl<F: FileSystem> BatchWriter<F> {
                 }
                 Some(DiskWrite::DropSlots(slots)) => self.writer.remove_slots(&slots)?,
                 _ => {
+                    match self.writer.get_witness_log().write(&self.witness_writes) {
+                        Err(error) if !error.is_fatal() => return Ok(BatchOutcome::Blocked(error)),
+                        result => result?,
+                    }
+                    self.witness_writes.clear();
                     self.writer.remove_unused_record_files();
                     node.batch_timer.stop();
                     return Ok(BatchOutcome::Durable { wal_position: self.writer.wal_position() });

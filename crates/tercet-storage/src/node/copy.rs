@@ -1,10 +1,12 @@
 //! The receiving side of a catch-up request.
 
+use std::ops::ControlFlow;
+
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{Result, SnapshotBuilder};
-use tercet_log::Time;
 use tercet_log::message::ReadItem;
 use tercet_log::replica::{CopyId, SnapshotEnd};
+use tercet_log::{Record, Slot, Time};
 
 use super::StorageNode;
 use super::read::measure_item;
@@ -15,11 +17,18 @@ pub struct CopyReceiver<F: FileSystem> {
     builder: Option<SnapshotBuilder<F>>,
     received_bytes: usize,
     complete_snapshot_bytes: usize,
+    last_complete_slot: Option<Slot>,
 }
 
 impl<F: FileSystem> CopyReceiver<F> {
     pub fn new(id: CopyId) -> Self {
-        Self { id, builder: None, received_bytes: 0, complete_snapshot_bytes: 0 }
+        Self {
+            id,
+            builder: None,
+            received_bytes: 0,
+            complete_snapshot_bytes: 0,
+            last_complete_slot: None,
+        }
     }
 
     pub fn received_bytes(&self) -> usize {
@@ -50,15 +59,11 @@ impl<F: FileSystem> CopyReceiver<F> {
             }
             ReadItem::SnapshotEnd { slot, lsn, history } => {
                 self.complete_snapshot_bytes = self.received_bytes;
+                self.last_complete_slot = Some(slot);
                 self.get_builder(node)?.finish_slot(slot, lsn, history)
             }
             ReadItem::Records(batch) => {
-                let records: Vec<_> = batch.decode().map_while(Result::ok).collect();
-                let files =
-                    records.iter().filter_map(|record| node.write_record_file(record).transpose());
-                let files: Vec<_> = files.collect::<Result<_>>()?;
-                node.offer_records(files, |replica| replica.handle_copy_records(self.id, &records));
-                Ok(())
+                self.handle_records(node, &Vec::from_iter(batch.decode().map_while(Result::ok)))
             }
             item => {
                 if let (ReadItem::Failed { .. }, Some(builder)) = (&item, &mut self.builder) {
@@ -68,6 +73,34 @@ impl<F: FileSystem> CopyReceiver<F> {
                 Ok(())
             }
         }
+    }
+
+    fn handle_records(&self, node: &StorageNode<F>, records: &[Record]) -> Result<()> {
+        let files = records.iter().filter_map(|record| node.write_record_file(record).transpose());
+        let files: Vec<_> = files.collect::<Result<_>>()?;
+        node.offer_records(files, |replica| replica.handle_copy_records(self.id, records));
+        Ok(())
+    }
+
+    /// Serves a request that the replica addressed to its own node. `pace` gets each batch's size.
+    pub fn read_witness_log(
+        &self,
+        node: &StorageNode<F>,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<()> {
+        let mut result = Ok(());
+        node.engine.read_witness_log(&mut |records| {
+            result = self.handle_records(node, &records);
+            pace(records.iter().map(|record| record.as_bytes().len()).sum());
+            let is_active = result.is_ok() && node.lock_replica().is_copy_active(self.id);
+            if is_active { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result
+    }
+
+    /// Reports that the peer works but sends nothing. Returns whether the request must end.
+    pub fn handle_slow_peer(&self, node: &StorageNode<F>) -> bool {
+        node.lock_replica().handle_slow_snapshot(self.id, self.last_complete_slot)
     }
 
     fn get_builder(&mut self, node: &StorageNode<F>) -> Result<&mut SnapshotBuilder<F>> {

@@ -90,12 +90,14 @@ impl<F: FileSystem> StorageNode<F> {
         topology: &Topology,
         now: Time,
     ) -> (Self, BatchWriter<F>) {
-        let RecoveredDisk { fs, options, identity, engine, writer } = disk;
+        let RecoveredDisk { fs, options, identity, engine, mut writer } = disk;
         let recovered = (options.slot_ranges.iter())
             .flat_map(|range| range.iter())
             .map(|slot| (slot, engine.get_log_state(slot)))
             .filter(|(_, log)| *log != LogState::default());
-        let replica = Replica::new(id, options.limits, identity.boots.clone(), recovered, now);
+        let mut replica = Replica::new(id, options.limits, identity.boots.clone(), recovered, now);
+        let obligations = writer.get_witness_log().take_recovered_obligations();
+        replica.restore_obligations(obligations, options.accepts_data_loss);
         let node = Self {
             id,
             fs,

@@ -173,10 +173,10 @@ impl<F: FileSystem> StorageNode<F> {
         writer: &mut ResponseWriter<'_>,
     ) {
         let mut starts = starts.to_vec();
-        starts.retain(|&(slot, _)| {
+        starts.retain(|&(slot, first_lsn)| {
             let admission = self
                 .check_node(storage_node)
-                .and_then(|()| self.lock_replica().admit_log_read(slot));
+                .and_then(|()| self.lock_replica().admit_log_read(slot, first_lsn));
             admission.inspect_err(|&error| writer.add_failure(slot, error)).is_ok()
         });
         self.engine.read_log(&starts, committed_only, pacer, &mut |item| writer.add_item(item));

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
@@ -17,7 +17,10 @@ use crate::scheduler::Flow;
 
 /// Each request has a new connection, whose handshake detects a paused peer.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A working peer sends something twice a second.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A slot whose snapshot yields no data for this long gets a request of its own.
+const SLOW_SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
 /// A request is ended and installed at this size, because its slots hold streamed records.
 const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
 
@@ -48,12 +51,18 @@ pub(super) fn spawn_copy(server: &Arc<Server>, request: ReadRequest) {
     let (runtime, server) = (&server.copy_runtime, server.clone());
     runtime.spawn_blocking(move || {
         let mut receiver = CopyReceiver::new(request.request_id);
-        let result = server.copy_runtime.block_on(receive_copy(&server, &request, &mut receiver));
+        let mut pacer = CopyPacer { server: &server, request: &request, queued_bytes: 0 };
+        let result = if request.storage_node == server.node.id() {
+            let pace = &mut |byte_count| server.copy_runtime.block_on(pacer.pace_copy(byte_count));
+            receiver.read_witness_log(&server.node, pace).map_err(Into::into)
+        } else {
+            server.copy_runtime.block_on(receive_copy(&mut pacer, &mut receiver))
+        };
         match result.map_err(anyhow::Error::downcast::<EngineError>) {
             Ok(()) => {}
             Err(Ok(error)) => server.handle_engine_error("catch-up", error),
             Err(Err(error)) => {
-                tracing::debug!(peer = %request.storage_node, %error, "a copy failed")
+                tracing::warn!(peer = %request.storage_node, %error, "a copy failed and will be repeated")
             }
         }
         if let Err(error) = receiver.finish(&server.node, read_clock()) {
@@ -65,42 +74,68 @@ pub(super) fn spawn_copy(server: &Arc<Server>, request: ReadRequest) {
 
 /// Blocks on the disk, so it must have a thread to itself.
 async fn receive_copy(
-    server: &Server,
-    request: &ReadRequest,
+    pacer: &mut CopyPacer<'_>,
     receiver: &mut CopyReceiver<LocalFileSystem>,
 ) -> anyhow::Result<()> {
-    let (node, id) = (&server.node, request.request_id);
-    // A hedged request has no other peer to fail over to.
-    let is_hedged = node.lock_replica().is_copy_hedged(id);
-    let connect_timeout = if is_hedged { RESPONSE_TIMEOUT } else { CONNECT_TIMEOUT };
-    let connection = server.connect_without_timeout(request.storage_node, Service::Copy);
-    let mut connection = timeout(connect_timeout, connection).await??;
-    timeout(RESPONSE_TIMEOUT, connection.send(request)).await??;
+    let CopyPacer { server, request, .. } = *pacer;
+    let (node, id, peer) = (&server.node, request.request_id, request.storage_node);
+    // A claim's request has no other peer to fail over to.
+    let is_for_claim = request.class == ReadClass::Demand;
+    let connect_timeout = if is_for_claim { SILENCE_TIMEOUT } else { CONNECT_TIMEOUT };
+    let connection = timeout(connect_timeout, server.connect_without_timeout(peer, Service::Copy));
+    // The controller reports a peer that is down.
+    let Ok(Ok(mut connection)) = connection.await else { return Ok(()) };
+    timeout(SILENCE_TIMEOUT, connection.send(request)).await??;
 
-    let is_urgent = || node.lock_replica().poll_copy_urgency(id, read_clock());
-    let mut queued_bytes = 0;
+    let mut data_time = Instant::now();
     loop {
-        let response: ReadResponse = timeout(RESPONSE_TIMEOUT, connection.receive()).await??;
+        let response: ReadResponse =
+            connection.receiver.receive_unless_silent(SILENCE_TIMEOUT).await?;
         let previous_bytes = receiver.received_bytes();
         receiver.handle_items(node, response.items, read_clock())?;
         let response_bytes = receiver.received_bytes() - previous_bytes;
         server.metrics.copied_bytes.inc_by(response_bytes as u64);
+        let is_slow = response_bytes == 0 && data_time.elapsed() >= SLOW_SNAPSHOT_DELAY;
         if response.is_last
             || receiver.complete_snapshot_bytes() >= MAX_SNAPSHOT_BYTES
             || !node.lock_replica().is_copy_active(id)
+            || (is_slow && receiver.handle_slow_peer(node))
+            // The next request tells the peer of the urgency.
+            || (request.class == ReadClass::Planned && pacer.is_urgent())
         {
             return Ok(());
         }
+        if response_bytes > 0 {
+            pacer.pace_copy(response_bytes).await;
+            data_time = Instant::now();
+        }
+    }
+}
+
+/// Keeps a copy from outrunning the WAL, and from delaying commits that do not wait for it.
+struct CopyPacer<'a> {
+    server: &'a Server,
+    request: &'a ReadRequest,
+    queued_bytes: usize,
+}
+
+impl CopyPacer<'_> {
+    fn is_urgent(&self) -> bool {
+        self.server.node.lock_replica().poll_copy_urgency(self.request.request_id, read_clock())
+    }
+
+    async fn pace_copy(&mut self, byte_count: usize) {
+        let Self { server, request, .. } = *self;
         if matches!(request.operation, ReadOperation::ReadLog { .. }) {
             server.append.request_batch();
-            server.throttle_copy(response_bytes).await;
-            queued_bytes += response_bytes;
-            if queued_bytes >= MAX_QUEUED_BYTES {
-                queued_bytes = 0;
+            server.throttle_copy(byte_count).await;
+            self.queued_bytes += byte_count;
+            if self.queued_bytes >= MAX_QUEUED_BYTES {
+                self.queued_bytes = 0;
                 server.append.wait_for_batch().await;
             }
         }
-        let flow = if is_urgent() { Flow::Read(ReadClass::Demand) } else { Flow::CatchUp };
-        server.disk.pace_transfer_while(flow, response_bytes, || !is_urgent());
+        let flow = if self.is_urgent() { Flow::Read(ReadClass::Demand) } else { Flow::CatchUp };
+        server.disk.pace_transfer_while(flow, byte_count, || !self.is_urgent());
     }
 }

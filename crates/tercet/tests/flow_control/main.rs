@@ -99,3 +99,36 @@ fn large_record_commits_however_long_it_takes_while_other_slots_are_served() {
     }
     assert!(cluster.connect().call_until_success(["GET", "large"]).as_bytes() == Some(&value));
 }
+
+/// Copies pass through the proxies too, so the gap takes longer than the commit timeout to close,
+/// and its one record longer than a copy may be silent.
+#[test]
+fn writes_continue_when_a_replica_dies_while_another_copies_a_large_gap() {
+    let mut cluster = start_slow_cluster();
+    let [lagging_node, failed_node, complete_node] =
+        cluster.find_nodes(Role::Storage).try_into().unwrap();
+    let mut client = cluster.connect();
+    cluster.kill(lagging_node);
+    let value = vec![7; 6 * BYTES_PER_SECOND];
+    client.call_until_success([&b"SET"[..], b"{slot}:large", &value]);
+    cluster.restart(lagging_node);
+    wait_until("the gap", DEFAULT_TIMEOUT, || {
+        cluster.run_command(&["status"]).contains("catching up")
+    });
+
+    cluster.kill(failed_node);
+    let mut connection = client.connect_to_owner("{slot}").unwrap();
+    wait_until("a lease", DEFAULT_TIMEOUT, || {
+        connection.call(["GET", "{slot}:counter"]).as_error().is_none()
+    });
+    assert_eq!(connection.call(["INCR", "{slot}:counter"]).as_integer(), Some(1));
+    assert!(cluster.run_command(&["status"]).contains("catching up"));
+
+    wait_until("the copy", DEFAULT_TIMEOUT, || {
+        !cluster.run_command(&["status"]).contains("catching up")
+    });
+    let compute_node = cluster.find_nodes(Role::Compute)[0];
+    cluster.kill_nodes(&[complete_node, compute_node]);
+    [failed_node, compute_node].into_iter().for_each(|node| cluster.restart(node));
+    assert_eq!(client.call_until_success(["GET", "{slot}:counter"]).as_str(), Some("1"));
+}

@@ -226,3 +226,61 @@ fn copy_is_urgent_while_a_record_stays_uncommitted_or_a_peer_is_down() {
     harness.publish_topology(&PEERS[1..]);
     assert!(poll_urgency(&mut harness));
 }
+
+#[test]
+fn witness_copies_the_adopted_records_before_it_acknowledges() {
+    let (mut harness, _) = Harness::with_records(2);
+    let claimant = harness.connect(&[(1, 1), (2, 500)]);
+    harness.attach(claimant, 500);
+    harness.append(claimant, [500]);
+    harness.wait_for_request();
+    let request =
+        WitnessRequest { slot: SLOT, epoch: Epoch(2), partner: PEERS[1], commit_lsn: 497 };
+    harness.send(claimant, WriterMessage::Witness(vec![request]));
+    assert_eq!(harness.sync().witnessed_lsns, []);
+
+    let request = harness.wait_for_request();
+    let expected = ReadOperation::ReadLog { starts: vec![(SLOT, 498)], committed_only: false };
+    assert_eq!((request.storage_node, &request.operation), (PEERS[1], &expected));
+    harness.receive_records(&request, claimant.starts, 498..=500);
+    harness.end_request(&request, ReadItem::LogEnd { slot: SLOT, commit_lsn: 497 });
+    assert_eq!(harness.sync(), Replies { witnessed_lsns: vec![500], ..Replies::default() });
+    assert_eq!((harness.durable.last_lsn, &harness.witness_log_lsns), (2, &vec![498, 499, 500]));
+    assert_eq!(
+        harness.replica.admit_log_read(SLOT, Lsn::MAX),
+        Err(RejectionReason::Unavailable.into())
+    );
+    assert!(harness.replica.admit_log_read(SLOT, 2).is_ok());
+}
+
+#[test]
+fn slow_snapshot_does_not_hold_back_the_slots_beside_it() {
+    let (range, role, peers) = (SlotRange::new(0, 3), ReplicaRole::Learner, vec![PEERS[0]]);
+    let hosting = Hosting { range, role, peers, epoch: Epoch(1), incarnation: Incarnation(1) };
+    let mut replica =
+        Replica::new(NODE, ReplicaLimits::default(), BootHistory::default(), [], Time(0));
+    replica.handle_topology(&[hosting], Vec::new(), Time(0));
+    let list_snapshot_slots = |request: &ReadRequest| match &request.operation {
+        ReadOperation::Scan { targets, .. } => {
+            Vec::from_iter(targets.iter().map(|target| target.slot))
+        }
+        operation => panic!("unexpected {operation:?}"),
+    };
+    let id = replica.poll_copy_requests(Time(0))[0].request_id;
+    for slot in range.iter() {
+        replica.handle_copy_item(id, ReadItem::Failed { slot, error: ReadError::TooOld }, Time(0));
+    }
+    replica.handle_copy_end(id, Vec::new(), Time(0));
+
+    let now = Time(0) + Duration::from_millis(10);
+    let id = replica.poll_copy_requests(now)[0].request_id;
+    assert!(replica.handle_slow_snapshot(id, Some(0)));
+    let snapshot = SnapshotEnd { slot: 0, lsn: 9, history: build_history(&[(1, 1)]) };
+    replica.handle_copy_end(id, vec![snapshot], now);
+    let requests = replica.poll_copy_requests(now + Duration::from_millis(10));
+    assert_eq!(
+        Vec::from_iter(requests[1..].iter().map(list_snapshot_slots)),
+        [vec![2, 3], vec![1]]
+    );
+    assert!(!replica.handle_slow_snapshot(requests[2].request_id, None));
+}

@@ -56,6 +56,7 @@ impl Owner {
 #[derive(Debug, Default, PartialEq)]
 struct Replies {
     promises: Vec<Promise>,
+    witnessed_lsns: Vec<Lsn>,
     acknowledgements: Vec<(u32, Lsn)>,
     rejections: Vec<(ConnectionId, RejectionReason)>,
     notices: Vec<(ConnectionId, HandoffNotice)>,
@@ -64,6 +65,7 @@ struct Replies {
 struct Harness {
     replica: Replica,
     durable: LogState,
+    witness_log_lsns: Vec<Lsn>,
     wal_position: u64,
     hosting: Hosting,
     connection_count: u64,
@@ -78,6 +80,7 @@ impl Harness {
         let mut harness = Self {
             replica: Replica::new(NODE, ReplicaLimits::default(), boots, [], Time(0)),
             durable: LogState::default(),
+            witness_log_lsns: Vec::new(),
             wal_position: 0,
             hosting: Hosting {
                 range: RANGE,
@@ -175,6 +178,10 @@ impl Harness {
         self.wal_position += batch.len() as u64;
         for write in batch {
             match write {
+                DiskWrite::Witness(WitnessWrite::Append(record)) => {
+                    self.witness_log_lsns.push(record.header().lsn)
+                }
+                DiskWrite::Witness(_) => {}
                 DiskWrite::Log(write) => self.durable.apply(&write),
                 DiskWrite::DropSlots(_) => self.durable = LogState::default(),
                 DiskWrite::InstallSnapshots { snapshots, .. } => {
@@ -200,6 +207,9 @@ impl Harness {
                     replies.rejections.extend(rejections.iter().map(|r| (connection, r.reason)));
                 }
                 ReplicaMessage::Relayed(notice) => replies.notices.push((connection, notice)),
+                ReplicaMessage::Witnessed(slots) => {
+                    replies.witnessed_lsns.extend(slots.iter().map(|(progress, _)| progress.lsn));
+                }
                 ReplicaMessage::DiskFull(_) => {}
                 other => panic!("only the driver sends {other:?}"),
             }

@@ -43,18 +43,11 @@ impl Model {
                 0,
             );
             for node in replicas {
-                let build_promise = |slot| {
-                    let (history, lease_barrier) = Default::default();
-                    Promise {
-                        slot,
-                        epoch: EPOCH,
-                        history,
-                        last_lsn: 0,
-                        lease_barrier,
-                        trust: Trust::Verified,
-                    }
-                };
-                writer.handle_promises(node, slots.iter().map(build_promise).collect(), START);
+                writer.handle_promises(
+                    node,
+                    slots.iter().map(build_empty_promise).collect(),
+                    START,
+                );
             }
         }
         let (capacities, append_times, max_latencies, stalled_slots) = Default::default();

@@ -1,4 +1,5 @@
 mod flow_control;
+mod witnesses;
 
 use std::iter::from_fn;
 
@@ -6,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::message::{Attachment, Fragment, FragmentReceipt};
+use crate::message::{Attachment, Fragment, FragmentReceipt, Trust};
 use crate::{EpochHistory, Lsn, RecordHeader};
 
 const A: NodeId = NodeId(1);
@@ -41,15 +42,28 @@ fn build_history(starts: &[(u32, Lsn)]) -> EpochHistory {
     history
 }
 
+fn build_empty_promise(slot: Slot) -> Promise {
+    let (history, partners, lease_barrier) = Default::default();
+    let trust = Trust::Verified;
+    Promise {
+        slot,
+        epoch: EPOCH,
+        history,
+        last_lsn: 0,
+        commit_lsn: 0,
+        partners,
+        lease_barrier,
+        trust,
+    }
+}
+
 fn send_promise(writer: &mut Writer, node: NodeId, starts: &[(u32, Lsn)], last_lsn: Lsn, ms: u64) {
     let lease_barrier = Duration::from_millis(ms);
     let build_promise = |slot| Promise {
-        slot,
-        epoch: EPOCH,
         history: build_history(starts),
         last_lsn,
         lease_barrier,
-        trust: Trust::Verified,
+        ..build_empty_promise(slot)
     };
     let promises = [0, 1].map(build_promise).into();
     let mark = DiskMark::default();
@@ -151,9 +165,7 @@ fn unverified_replica_makes_claim_wait_for_all_three_promises() {
     for (trusts, expected) in cases {
         let mut writer = claim_slots(None);
         for (node, &trust) in [A, B, C].into_iter().zip(trusts) {
-            let (history, lease_barrier) = Default::default();
-            let promise =
-                Promise { slot: 0, epoch: EPOCH, history, last_lsn: 0, lease_barrier, trust };
+            let promise = Promise { trust, ..build_empty_promise(0) };
             writer.handle_promises(node, vec![promise], START);
         }
         assert_eq!(writer.slots.get(0).unwrap().phase, expected, "{trusts:?}");

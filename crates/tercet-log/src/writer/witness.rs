@@ -1,0 +1,147 @@
+//! The owner's side of [`crate::replica`]'s witnesses: lagging replicas that acknowledge records
+//! behind their gap, each together with a partner that has the whole log.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::links::Links;
+use super::outbox::Entry;
+use super::slot::{Phase, SlotWriter};
+use super::{TICK_INTERVAL, Writer};
+use crate::message::{SlotProgress, WitnessRequest};
+use crate::{Epoch, Lsn, NodeId, Slot, Time};
+
+/// How often the slots beside a waiting one are searched for lagging replicas.
+const REPLICA_SET_SCAN_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The last acknowledgement of a witness.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Witnessed {
+    pub node: NodeId,
+    pub partner: NodeId,
+    pub lsn: Lsn,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct WitnessSchedule {
+    /// Slots whose `EpochStart` may be uncommitted, with the time at which it was sent.
+    pub starting_slots: Vec<(Slot, Epoch, Time)>,
+    next_request_time: Time,
+    next_scan_time: Time,
+}
+
+impl SlotWriter {
+    fn get_durable_lsn(&self, node: NodeId) -> Lsn {
+        let replica = self.replicas.iter().find(|replica| replica.node == node);
+        replica.filter(|replica| replica.is_voter).map_or(0, |replica| replica.durable_lsn)
+    }
+
+    pub fn get_witnessed_lsn(&self, node: NodeId) -> Lsn {
+        let witnessed = self.witnesses.iter().find(|witnessed| witnessed.node == node);
+        witnessed.map_or(0, |witnessed| witnessed.lsn)
+    }
+
+    /// The last record that a witness and its partner have both acknowledged.
+    #[inline]
+    pub fn find_witnessed_commit_lsn(&self) -> Lsn {
+        let get_lsn =
+            |witnessed: &Witnessed| witnessed.lsn.min(self.get_durable_lsn(witnessed.partner));
+        self.witnesses.iter().map(get_lsn).max().unwrap_or(0)
+    }
+
+    fn handle_witnessed(&mut self, witnessed: Witnessed, links: &mut Links) {
+        if witnessed.lsn > self.adopted.lsn && self.phase != Phase::Fencing {
+            self.witnesses.retain(|other| other.node != witnessed.node);
+            self.witnesses.push(witnessed);
+            self.record_catch_up(witnessed.node, witnessed.lsn);
+            self.advance_commit_lsn(links);
+        }
+    }
+
+    /// The replica that has the first uncommitted record.
+    fn find_partner(&self) -> Option<NodeId> {
+        Some(self.replicas.iter().find(|replica| replica.durable_lsn > self.commit_lsn)?.node)
+    }
+
+    /// Asks the replicas that have not acknowledged `lsn`, either alone or with `partner`.
+    fn request_witnesses(&self, partner: NodeId, lsn: Lsn, links: &mut Links) {
+        // A replica change relies on two retained members that have every committed record.
+        if self.replicas.iter().any(|replica| !replica.is_voter)
+            || self.get_durable_lsn(partner) < lsn
+        {
+            return;
+        }
+        let commit_lsn = self.commit_lsn.max(self.adopted_commit_lsn);
+        let request = WitnessRequest { slot: self.slot, epoch: self.epoch, partner, commit_lsn };
+        for replica in
+            self.replicas.iter().filter(|replica| replica.is_attached && replica.durable_lsn < lsn)
+        {
+            let is_current = |witnessed: &Witnessed| {
+                (witnessed.node, witnessed.partner) == (replica.node, partner)
+                    && witnessed.lsn >= lsn
+            };
+            if !self.witnesses.iter().any(is_current) {
+                links.enqueue(replica.node, Entry::Witness(request));
+            }
+        }
+    }
+}
+
+impl Writer {
+    pub(super) fn handle_witnessed(
+        &mut self,
+        node: NodeId,
+        slots: Vec<(SlotProgress, NodeId)>,
+        now: Time,
+    ) {
+        for (progress @ SlotProgress { slot, epoch, lsn }, partner) in slots {
+            let Some(writer) = self.slots.find(slot, epoch) else { continue };
+            if lsn > writer.last_lsn || partner == node {
+                return self.handle_protocol_error(node, &progress);
+            }
+            self.update_commit_lsn(slot, now, |writer, links| {
+                writer.handle_witnessed(Witnessed { node, partner, lsn }, links);
+            });
+        }
+    }
+
+    /// Asks for witnesses where a commit has waited for a tick. A witness makes claims depend on its
+    /// partner, so there are none while two replicas acknowledge by themselves.
+    pub(super) fn request_witnesses(&mut self, now: Time) {
+        let schedule = &mut self.witness_schedule;
+        // Claims cause additional ticks.
+        if now < schedule.next_request_time {
+            return;
+        }
+        schedule.next_request_time = now + TICK_INTERVAL / 2;
+        schedule.starting_slots.retain(|&(slot, epoch, _)| {
+            self.slots.find(slot, epoch).is_some_and(|writer| writer.commit_lsn == 0)
+        });
+        let starting_slots = schedule.starting_slots.iter().map(|&(slot, _, time)| (slot, time));
+        let isolated_slots =
+            self.isolated_slots.iter().map(|(&slot, isolated)| (slot, isolated.progress_time));
+        let mut partners = BTreeSet::new();
+        for (slot, time) in starting_slots.chain(isolated_slots) {
+            let writer = self.slots.get(slot).expect("a waiting slot exists");
+            if now >= time + TICK_INTERVAL
+                && let Some(partner) = writer.find_partner()
+            {
+                writer.request_witnesses(partner, writer.commit_lsn + 1, &mut self.links);
+                partners.insert((writer.replica_set_index, partner));
+            }
+        }
+        if partners.is_empty() || now < schedule.next_scan_time {
+            return;
+        }
+        schedule.next_scan_time = now + REPLICA_SET_SCAN_INTERVAL;
+        // Otherwise each slot's next write would have to wait for its own request.
+        for writer in self.slots.0.iter().flatten().filter(|writer| writer.commit_lsn > 0) {
+            let index = writer.replica_set_index;
+            if let Some(&(_, partner)) =
+                partners.range((index, NodeId(0))..(index + 1, NodeId(0))).next()
+            {
+                writer.request_witnesses(partner, writer.commit_lsn, &mut self.links);
+            }
+        }
+    }
+}

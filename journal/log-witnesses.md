@@ -1,0 +1,47 @@
+# Logs with holes: a lagging replica as a witness
+
+**Problem.** If a storage node died while another replica was behind, writes waited for the copy: 3 s for 250 MB, 20 s for 1.6 GB, and 14 s
+per GB of snapshots. That was the last exception to the 10 s.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Holes in the slot's log, as in Aurora | One log, written once | Memtables, flushes, run LSN ranges, snapshots and `ReadLog` all assume a gap-free log. Claims must rank logs with holes, and peers must serve records from behind one. |
+| Write to a spare node, as in BookKeeper | No hole | Needs a controller commit and a fourth node, and readers must merge ranges. |
+| **A separate witness log, whose acknowledgements count only with one partner's** | The engine's logs, reads and the ranking of promises are unchanged | Records are written twice, with a second sync per batch, until the gap is closed |
+
+Only the third was built.
+
+## Why it is safe
+
+Call the complete replica A, the witness B and the failed one C. B's witness log has every record after the commit LSN at which it started.
+
+- The hole is committed, and B is no holder of it, so A and C are. Every committed record is thus on two replicas, and after the loss of
+  any one, the other two can complete each other: the lowest missing record is in a peer's log or in the own witness log. So a witness log is
+  never served to peers.
+- Whatever B's acknowledgement commits is in A's log. A claimant that has A's verified promise can ignore B's witness log. Without it,
+  B's promise does not count until B's own log has reached what it acknowledged, which needs no owner.
+- B's ordinary acknowledgement still means "everything up to here". Only that one verifies a restarted disk, prunes history and completes a replica change.
+- A backup finds the end of a log by asking two replicas. B refuses that question while it has an obligation.
+
+A restarted replica may be a witness, since a restart is the usual cause of a gap. One that is known to have lost data may not. An undetected
+rollback of B leaves the hole on A alone, as it is without witnesses.
+
+## Wrong guesses
+
+- *Always be a witness while lagging.* Then the failure of the partner, which is the very case to survive, blocks claims. The owner asks only after a commit has waited.
+- *Replace the partner once the new one has all that B acknowledged.* The new partner can be rolled back and verified again while an old acknowledgement
+  is still in flight. Partners accumulate instead.
+- *Treat the witness log as one more peer in the rotation.* The model cannot see that; 6 of 20,000 simulator seeds then made no progress. A claim's short gap never
+  asked it, and a peer that answered `TooOld` and then failed to send a snapshot kept its turn forever. The witness log is now read after any failure,
+  once for each end of the log.
+
+The model (`docs/model-checking.md`) found no counterexample in 45 million states with replica changes and rollbacks, and one for each of six removed rules. Without a limit on the
+number of witness acknowledgements, even its smallest configuration did not finish in two minutes.
+
+## Copies that make progress
+
+A copy had 5 s for each response. A peer now reports progress twice a second, and the receiver counts any byte, so one record of 400 MB on a slow link does not time
+out. A snapshot request is ended after 2 s without data, and the slot at which it stood continues alone. Ending it after 2 s on one slot was rejected: at 120 MB per slot every
+slot would restart once.
