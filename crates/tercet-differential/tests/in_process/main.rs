@@ -6,6 +6,9 @@ use tercet_differential::{
 };
 use tercet_resp::{Protocol, Value};
 
+const LATER_COMMANDS: &str =
+    "blmovem bzmove delex digest lmovem msetex xackdel xdelex xnack zmove zmovemember";
+
 #[test]
 fn every_data_command_matches_its_reference() {
     let reports = [(ReferenceProgram::Redis, 250), (ReferenceProgram::Valkey, 50)].map(
@@ -16,9 +19,19 @@ fn every_data_command_matches_its_reference() {
             report
         },
     );
+    // Later commands are compared with a recording instead.
+    let transcript =
+        include_str!("../../../tercet-commands/tests/commands/redis-8.12-transcript.txt");
+    let successes = transcript.lines().filter(|line| !line.contains(" => -"));
+    let recorded_names: Vec<_> = successes.filter_map(|line| line.split(' ').next()).collect();
+    let is_recorded = |name: &str| {
+        LATER_COMMANDS.split(' ').any(|later| later == name)
+            && recorded_names.contains(&&*name.to_uppercase())
+    };
     for spec in get_all_commands().iter().filter(|spec| matches!(spec.handler, Handler::Data(_))) {
         assert!(
-            reports.iter().any(|report| report.succeeded_commands.contains(spec.name)),
+            reports.iter().any(|report| report.succeeded_commands.contains(spec.name))
+                || is_recorded(spec.name),
             "{} never succeeded",
             spec.name
         );
