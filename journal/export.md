@@ -52,3 +52,9 @@ writes, and the cut-over took 380 ms, of which 200 ms is the quiet period.
 
 A file gets version 11, which every server since 7.2 loads, unless a hash has field deadlines. That is known only at
 the end, and the checksum covers the header, so the two checksums are combined.
+
+## A mistake
+
+Round trips by hand with Redis 7.4, 8.8 and 8.12 and Valkey 9.2 found one false difference. The comparison allows
+Redis to have counted more deliveries of a stream entry, since it does not replicate them all. Swapping the
+sides for an export had moved that allowance to Tercet.

@@ -3,12 +3,13 @@
 use tercet_data::stream::{ConsumerGroup, Delivery, Stream, StreamId};
 use tercet_rdb::{HashField, RdbValue};
 
-use super::CLOCK_TOLERANCE_MS;
+use super::{CLOCK_TOLERANCE_MS, Direction};
 
 /// A value and its key's deadline.
 pub type Version = (RdbValue<'static>, Option<u64>);
 
 pub struct Comparison {
+    pub direction: Direction,
     /// Anything whose deadline is at most this may be absent from either side.
     pub expiry_time_ms: u64,
     pub ttl_tolerance_ms: u64,
@@ -19,10 +20,10 @@ impl Comparison {
         deadline_ms.is_some_and(|deadline_ms| deadline_ms <= self.expiry_time_ms)
     }
 
-    fn are_deadlines_equal(&self, source_ms: Option<u64>, target_ms: Option<u64>) -> bool {
-        match source_ms.zip(target_ms) {
-            Some((source_ms, target_ms)) => source_ms.abs_diff(target_ms) <= self.ttl_tolerance_ms,
-            None => source_ms == target_ms,
+    fn are_deadlines_equal(&self, peer_ms: Option<u64>, tercet_ms: Option<u64>) -> bool {
+        match peer_ms.zip(tercet_ms) {
+            Some((peer_ms, tercet_ms)) => peer_ms.abs_diff(tercet_ms) <= self.ttl_tolerance_ms,
+            None => peer_ms == tercet_ms,
         }
     }
 
@@ -46,74 +47,74 @@ impl Comparison {
     /// Describes the difference, if there is one.
     pub fn find_difference(
         &self,
-        source: Option<Version>,
-        target: Option<Version>,
+        peer: Option<Version>,
+        tercet: Option<Version>,
     ) -> Option<&'static str> {
-        match [source, target].map(|version| self.normalize_version(version?)) {
-            [None, None] => None,
-            [Some(_), None] => Some("is missing from the target"),
-            [None, Some(_)] => Some("is only in the target"),
-            [Some(source), Some(target)] if !self.are_values_equal(&source.0, &target.0) => {
-                Some("has a different value")
-            }
-            [Some(source), Some(target)] => {
-                (!self.are_deadlines_equal(source.1, target.1)).then_some("has a different TTL")
-            }
+        let [peer, tercet] = [peer, tercet].map(|version| self.normalize_version(version?));
+        let (Some(peer), Some(tercet)) = (&peer, &tercet) else {
+            return match self.direction.order_sides(peer.is_some(), tercet.is_some()) {
+                (true, _) => Some("is missing from the target"),
+                (_, true) => Some("is only in the target"),
+                _ => None,
+            };
+        };
+        if !self.are_values_equal(&peer.0, &tercet.0) {
+            return Some("has a different value");
         }
+        (!self.are_deadlines_equal(peer.1, tercet.1)).then_some("has a different TTL")
     }
 
-    fn are_values_equal(&self, source: &RdbValue, target: &RdbValue) -> bool {
+    fn are_values_equal(&self, peer: &RdbValue, tercet: &RdbValue) -> bool {
         use RdbValue::{Hash, List, Set, SortedSet, Stream, String};
-        let are_fields_equal = |source: &HashField, target: &HashField| {
-            (&source.name, &source.value) == (&target.name, &target.value)
-                && self.are_deadlines_equal(source.deadline_ms, target.deadline_ms)
+        let are_fields_equal = |peer: &HashField, tercet: &HashField| {
+            (&peer.name, &peer.value) == (&tercet.name, &tercet.value)
+                && self.are_deadlines_equal(peer.deadline_ms, tercet.deadline_ms)
         };
-        match (source, target) {
-            (String(source), String(target)) => source == target,
-            (List(source), List(target)) | (Set(source), Set(target)) => source == target,
-            (SortedSet(source), SortedSet(target)) => source == target,
-            (Hash(source), Hash(target)) => are_all_equal(source, target, are_fields_equal),
-            (Stream(source), Stream(target)) => are_streams_equal(source, target),
+        match (peer, tercet) {
+            (String(peer), String(tercet)) => peer == tercet,
+            (List(peer), List(tercet)) | (Set(peer), Set(tercet)) => peer == tercet,
+            (SortedSet(peer), SortedSet(tercet)) => peer == tercet,
+            (Hash(peer), Hash(tercet)) => are_all_equal(peer, tercet, are_fields_equal),
+            (Stream(peer), Stream(tercet)) => are_streams_equal(peer, tercet),
             _ => false,
         }
     }
 }
 
 fn are_all_equal<I: IntoIterator>(
-    source: I,
-    target: I,
+    peer: I,
+    tercet: I,
     are_equal: impl Fn(I::Item, I::Item) -> bool,
 ) -> bool {
-    let mut target = target.into_iter();
-    source.into_iter().all(|item| target.next().is_some_and(|other| are_equal(item, other)))
-        && target.next().is_none()
+    let mut tercet = tercet.into_iter();
+    peer.into_iter().all(|item| tercet.next().is_some_and(|other| are_equal(item, other)))
+        && tercet.next().is_none()
 }
 
-/// Redis does not replicate that a consumer has read its pending entries again, so the source can be
-/// some deliveries ahead.
-fn are_deliveries_equal(source: Delivery, target: Delivery) -> bool {
-    source.count > target.count
-        || source.count == target.count
-            && source.time_ms.abs_diff(target.time_ms) <= CLOCK_TOLERANCE_MS
+/// Redis does not replicate that a consumer has read its pending entries again, so it can be
+/// some deliveries ahead, also after a round trip.
+fn are_deliveries_equal(peer: Delivery, tercet: Delivery) -> bool {
+    peer.count > tercet.count
+        || peer.count == tercet.count && peer.time_ms.abs_diff(tercet.time_ms) <= CLOCK_TOLERANCE_MS
 }
 
 /// Leaves out what Redis itself does not replicate exactly: consumers' times, and read counts.
-fn are_streams_equal(source: &Stream, target: &Stream) -> bool {
-    let are_groups_equal = |source: &ConsumerGroup, target: &ConsumerGroup| {
-        source.position.last_delivered_id == target.position.last_delivered_id
-            && are_all_equal(&source.pending_entries, &target.pending_entries, |left, right| {
+fn are_streams_equal(peer: &Stream, tercet: &Stream) -> bool {
+    let are_groups_equal = |peer: &ConsumerGroup, tercet: &ConsumerGroup| {
+        peer.position.last_delivered_id == tercet.position.last_delivered_id
+            && are_all_equal(&peer.pending_entries, &tercet.pending_entries, |left, right| {
                 left.0 == right.0
                     && left.1.consumer_name == right.1.consumer_name
                     && are_deliveries_equal(left.1.delivery, right.1.delivery)
             })
     };
-    source.get_metadata().last_id == target.get_metadata().last_id
+    peer.get_metadata().last_id == tercet.get_metadata().last_id
         && are_all_equal(
-            source.iter_from(StreamId::MIN),
-            target.iter_from(StreamId::MIN),
+            peer.iter_from(StreamId::MIN),
+            tercet.iter_from(StreamId::MIN),
             |left, right| left.id == right.id && left.iter_fields().eq(right.iter_fields()),
         )
-        && are_all_equal(source.get_groups(), target.get_groups(), |left, right| {
+        && are_all_equal(peer.get_groups(), tercet.get_groups(), |left, right| {
             left.0 == right.0 && are_groups_equal(left.1, right.1)
         })
 }

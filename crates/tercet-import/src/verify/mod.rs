@@ -227,6 +227,7 @@ impl Verification {
             }
             let replies = client.execute_pipelines(&pipelines).await?;
             let comparison = Comparison {
+                direction: self.direction,
                 expiry_time_ms: read_wall_clock_ms() + CLOCK_TOLERANCE_MS,
                 ttl_tolerance_ms: self.ttl_tolerance_ms,
             };
@@ -234,8 +235,7 @@ impl Verification {
             for ((key, peer_version), replies) in batch.into_iter().zip(replies) {
                 let version = parse_version(&replies)
                     .with_context(|| format!("cannot read key {}", quote_bytes(&key)))?;
-                let (source, target) = self.direction.order_sides(peer_version, version);
-                if let Some(description) = comparison.find_difference(source, target) {
+                if let Some(description) = comparison.find_difference(peer_version, version) {
                     self.report_difference("Key", &key, description);
                 }
             }

@@ -36,6 +36,7 @@ fn deliveries_during_an_import_keep_their_times_and_verify_compares_them() {
     call_all(&mut source, &["XREADGROUP GROUP group worker COUNT 1 STREAMS jobs 0"]);
     let verify = ["import", "--verify", "--source", &server.address()];
     cluster.run_command(&verify);
+    cluster.run_command(&["export", "--verify", "--target", &server.address()]);
     call_all(&mut client, &["XCLAIM jobs group worker 0 2-1 IDLE 600000 JUSTID"]);
     assert_fails_with(cluster.build_command(&verify), "the target differs from the source");
 }
