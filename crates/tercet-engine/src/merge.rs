@@ -104,9 +104,9 @@ impl<F: FileSystem> Merger<'_, F> {
                 .is_some_and(|head| head.opcode.class() == EffectClass::Replacement)
         };
         let sources = &self.sources[self.sources.iter().rposition(is_replacement).unwrap_or(0)..];
-        let large_keys =
-            sources.iter().filter_map(|&index| cursors[index].find_large_key(key_hash, key));
-        if !output.start_key(key, large_keys.map(|large_key| large_key.byte_count).sum()) {
+        let large_sizes =
+            sources.iter().map(|&index| cursors[index].get_large_key_bytes(key_hash, key));
+        if !output.start_key(key, large_sizes.sum()) {
             return output.drain();
         }
 
@@ -115,7 +115,7 @@ impl<F: FileSystem> Merger<'_, F> {
             && cursors[sources[0]].head().is_some_and(|head| head.opcode != Opcode::Delete);
         let is_reduced = sources.len() == 1
             && (starts_with_value || cursors[sources[0]].is_complete || !self.is_complete);
-        let mut sink = EffectSink { output: &mut *output, result: Ok(ControlFlow::Continue(())) };
+        let mut sink = EffectSink::new(output);
         while let Some(index) = find_next_effect(cursors, sources, key_hash, key) {
             let cursor = &mut cursors[index];
             let head = cursor.head().expect("the cursor has an effect of the key");
@@ -150,14 +150,18 @@ impl<F: FileSystem> Merger<'_, F> {
 }
 
 /// Drains `output` after each effect, because the reducer emits a whole value in one call.
-struct EffectSink<'a, O> {
+pub struct EffectSink<'a, O> {
     output: &'a mut O,
-    result: Result<ControlFlow<()>>,
+    pub result: Result<ControlFlow<()>>,
 }
 
-impl<O: MergeOutput> EffectSink<'_, O> {
+impl<'a, O: MergeOutput> EffectSink<'a, O> {
+    pub fn new(output: &'a mut O) -> Self {
+        Self { output, result: Ok(ControlFlow::Continue(())) }
+    }
+
     #[inline]
-    fn add_effect(&mut self, effect: Effect<'_>) {
+    pub fn add_effect(&mut self, effect: Effect<'_>) {
         if !self.is_stopped() {
             self.output.add_effect(effect);
             match self.output.drain() {

@@ -154,6 +154,42 @@ impl<'a> SortedEffects<'a> {
         self.entries.iter().map(SortEntry::decode)
     }
 
+    /// Removes the keys whose effects exceed `max_key_bytes`, with each member counted once, but for
+    /// their first live effect. Returns their hashes and sizes, in ascending order.
+    pub fn remove_large_keys(&mut self, max_key_bytes: u64) -> Vec<(u64, u64)> {
+        let sum_bytes = |entries: &mut dyn Iterator<Item = &SortEntry<'_>>| {
+            entries.map(|entry| entry.encoded.len() as u64).sum::<u64>()
+        };
+        let (mut large_keys, mut retained_sequences) = (Vec::new(), Vec::new());
+        for group in self.entries.chunk_by(|a, b| a.index_key.key_hash == b.index_key.key_hash) {
+            if sum_bytes(&mut group.iter()) <= max_key_bytes {
+                continue;
+            }
+            let Some(min_sequence) = find_min_live_sequence(group) else { continue };
+            let is_same_member = |a: &SortEntry, b: &SortEntry| {
+                a.index_key == b.index_key && a.index_key.member_hash != 0
+            };
+            let mut live_entries = (group.chunk_by(is_same_member)).filter_map(|updates| {
+                updates.last().filter(|entry| entry.sequence >= min_sequence)
+            });
+            let key_bytes = sum_bytes(&mut live_entries.clone());
+            if let Some(first) = live_entries.next()
+                && key_bytes > max_key_bytes
+                && first.decode().opcode != Opcode::Delete
+            {
+                large_keys.push((first.index_key.key_hash, key_bytes));
+                retained_sequences.push(first.sequence);
+            }
+        }
+        if !large_keys.is_empty() {
+            self.entries.retain(|entry| {
+                (large_keys.binary_search_by_key(&entry.index_key.key_hash, |&(hash, _)| hash).ok())
+                    .is_none_or(|index| entry.sequence == retained_sequences[index])
+            });
+        }
+        large_keys
+    }
+
     /// Emits the reduced effects. Deletes are dropped if `is_complete` is set.
     pub fn reduce(self, emit: &mut impl FnMut(Effect<'_>)) -> Result<(), EffectError> {
         self.reduce_while(emit, &mut || true)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use tercet_data::effect::{Effect, EffectClass};
+use tercet_data::effect::{EffectClass, Opcode};
 use tercet_log::HashRange;
 use tercet_log::message::ReadItem;
 
@@ -12,7 +12,6 @@ use super::scan::WholeSnapshot;
 use super::{ScanRequest, Scanner};
 use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
-use crate::merge::MergeOutput;
 use crate::run::{FilterEntry, KeyContent};
 use crate::selection::Selection;
 
@@ -64,7 +63,17 @@ impl<F: FileSystem> Scanner<F> {
                 Some(key) => output.emit_large_key(key, byte_count),
                 None => {
                     let selection = Selection::Range(HashRange { first: key_hash, last: key_hash });
-                    self.read_snapshot(&snapshot, selection, &mut NameOutput(&mut output))?;
+                    let mut add_item = |item| {
+                        if let ReadItem::LargeKey { key, estimated_bytes, .. } = item {
+                            output.emit_large_key(&key, estimated_bytes);
+                        }
+                        ControlFlow::Continue(())
+                    };
+                    self.read_snapshot(
+                        &snapshot,
+                        selection,
+                        &mut ItemOutput::new(&request, &mut add_item),
+                    )?;
                 }
             }
         }
@@ -150,7 +159,7 @@ fn estimate_unflushed_bytes<F: FileSystem>(
         .map_err(|error| EngineError::invalid_effects(snapshot.slot, error))?;
     let (mut key_level_bytes, mut member_bytes, mut member_count) = (0, 0, 0);
     let mut previous_member = None;
-    for effect in sorted.iterate_effects() {
+    for effect in sorted.iterate_effects().filter(|effect| effect.opcode != Opcode::Delete) {
         if effect.member.is_none() {
             key_level_bytes += effect.encoded.len() as u64;
         } else if std::mem::replace(&mut previous_member, effect.member) != effect.member {
@@ -160,22 +169,4 @@ fn estimate_unflushed_bytes<F: FileSystem>(
     }
     member_bytes *= u64::from(member_count >= MIN_SAMPLED_MEMBER_COUNT);
     Ok((key_level_bytes + member_bytes, sorted.is_complete))
-}
-
-/// Reports large keys, and reads no key's effects.
-struct NameOutput<'a, 'b>(&'a mut ItemOutput<'b>);
-
-impl MergeOutput for NameOutput<'_, '_> {
-    fn start_key(&mut self, key: &[u8], estimated_bytes: u64) -> bool {
-        if self.0.exceeds_limit(estimated_bytes) {
-            self.0.emit_large_key(key, estimated_bytes);
-        }
-        false
-    }
-
-    fn add_effect(&mut self, _effect: Effect<'_>) {}
-
-    fn drain(&mut self) -> Result<ControlFlow<()>> {
-        Ok(ControlFlow::Continue(()))
-    }
 }

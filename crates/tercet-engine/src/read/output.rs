@@ -13,7 +13,7 @@ use crate::merge::MergeOutput;
 
 pub struct ItemOutput<'a> {
     slot: Slot,
-    max_key_bytes: Option<u64>,
+    pub max_key_bytes: Option<u64>,
     /// The selected share of a key's members.
     member_fraction: f64,
     effects: Vec<u8>,
@@ -43,6 +43,11 @@ impl<'a> ItemOutput<'a> {
     pub fn finish(mut self, lsn: Lsn, history: EpochHistory) {
         self.emit_effects();
         self.emit_item(ReadItem::SnapshotEnd { slot: self.slot, lsn, history });
+    }
+
+    /// The size above which a key is reported, if whole keys are selected.
+    pub fn get_whole_key_limit(&self) -> Option<u64> {
+        self.max_key_bytes.filter(|_| self.member_fraction == 1.0)
     }
 
     /// Whether the selected part of a key of `key_bytes` exceeds `max_key_bytes`.

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use tercet_data::effect::EffectClass;
+use tercet_data::effect::{Effect, EffectClass, EffectEncoder};
 use tercet_log::message::ReadItem;
 use tercet_log::{EpochHistory, Lsn, Slot};
 
@@ -11,7 +11,7 @@ use crate::engine::Engine;
 use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
 use crate::memtable::MemtableSnapshot;
-use crate::merge::{MergeOutput, merge_cursors};
+use crate::merge::{EffectSink, merge_cursors};
 use crate::pacer::Pacer;
 use crate::run::{Cursor, CursorPool, Section};
 use crate::selection::Selection;
@@ -102,24 +102,19 @@ impl<F: FileSystem> Scanner<F> {
         &mut self,
         snapshot: &WholeSnapshot<F>,
         selection: Selection<'_>,
-        output: &mut impl MergeOutput,
+        output: &mut ItemOutput<'_>,
     ) -> Result<()> {
-        let result = self.open_cursors(snapshot, selection).and_then(|mut cursors| {
-            let result = merge_cursors(snapshot.slot, &mut cursors, selection, true, output);
-            cursors.into_iter().for_each(|cursor| self.pool.release(cursor));
-            result
-        });
-        result.map(drop).inspect_err(|error| {
+        self.merge_snapshot(snapshot, selection, output).map(drop).inspect_err(|error| {
             self.engine.shared.record_slot_error(snapshot.slot, snapshot.generation, error);
         })
     }
 
-    /// Returns cursors, oldest first, on the sources that are not wholly superseded.
-    fn open_cursors(
+    fn merge_snapshot(
         &mut self,
         snapshot: &WholeSnapshot<F>,
         selection: Selection<'_>,
-    ) -> Result<Vec<Cursor<F>>> {
+        output: &mut ItemOutput<'_>,
+    ) -> Result<ControlFlow<()>> {
         let convert_error = |error| EngineError::invalid_effects(snapshot.slot, error);
         let mut progress = Ok(());
         let mut should_continue = || {
@@ -132,17 +127,32 @@ impl<F: FileSystem> Scanner<F> {
             .sort_effects_while(snapshot.lsn, selection, &mut should_continue)
             .map_err(convert_error)?;
         sorted.is_complete |= snapshot.sections.is_empty();
-        let is_complete = sorted.is_complete;
+        let (is_complete, max_key_bytes) = (sorted.is_complete, output.get_whole_key_limit());
+        if is_complete && output.max_key_bytes.is_none() {
+            // Nothing remains to merge or to measure, so the effects need no second copy.
+            let mut sink = EffectSink::new(output);
+            let result =
+                sorted.reduce_while(&mut |effect| sink.add_effect(effect), &mut should_continue);
+            return result.map_err(convert_error).and(progress).and(sink.result);
+        }
+
+        let omitted_keys =
+            max_key_bytes.map(|bytes| sorted.remove_large_keys(bytes)).unwrap_or_default();
         let mut effects = Vec::new();
-        sorted
-            .reduce_while(
-                &mut |effect| effects.extend_from_slice(effect.encoded),
-                &mut should_continue,
-            )
-            .map_err(convert_error)?;
+        let mut add_effect = |effect: Effect<'_>| {
+            let is_omitted =
+                omitted_keys.binary_search_by_key(&effect.key_hash, |key| key.0).is_ok();
+            if is_omitted && effect.class() == EffectClass::Replacement {
+                EffectEncoder::new(&mut effects, effect.key_hash, effect.key).delete_key();
+            } else {
+                effects.extend_from_slice(effect.encoded);
+            }
+        };
+        sorted.reduce_while(&mut add_effect, &mut should_continue).map_err(convert_error)?;
         progress?;
 
         let mut cursors = vec![Cursor::from_effects(effects, is_complete)?];
+        cursors[0].omitted_keys = omitted_keys;
         for section in snapshot.sections.iter().rev().filter(|_| !is_complete) {
             let cursor = self.pool.open(section.clone(), selection)?;
             let is_replaced = matches!(selection, Selection::Key { .. })
@@ -155,6 +165,8 @@ impl<F: FileSystem> Scanner<F> {
             }
         }
         cursors.reverse();
-        Ok(cursors)
+        let result = merge_cursors(snapshot.slot, &mut cursors, selection, true, output);
+        cursors.into_iter().for_each(|cursor| self.pool.release(cursor));
+        result
     }
 }

@@ -69,6 +69,7 @@ impl CursorPool {
             section: Some(section),
             buffers,
             head: None,
+            omitted_keys: Vec::new(),
         };
         cursor.seek_start(selection)?;
         Ok(cursor)
@@ -111,6 +112,8 @@ pub struct Cursor<F: FileSystem> {
     end_offset: u64,
     buffers: Buffers,
     head: Option<Head>,
+    /// For effects in memory: the hash and size of each key that only a placeholder stands for.
+    pub omitted_keys: Vec<(u64, u64)>,
 }
 
 impl<F: FileSystem> Cursor<F> {
@@ -124,6 +127,7 @@ impl<F: FileSystem> Cursor<F> {
             end_offset: 0,
             buffers,
             head: None,
+            omitted_keys: Vec::new(),
         };
         cursor.decode_head(0)?;
         Ok(cursor)
@@ -159,7 +163,15 @@ impl<F: FileSystem> Cursor<F> {
     }
 
     #[inline]
-    pub fn find_large_key(&self, key_hash: u64, key: &[u8]) -> Option<&LargeKey> {
+    pub fn get_large_key_bytes(&self, key_hash: u64, key: &[u8]) -> u64 {
+        match self.omitted_keys.binary_search_by_key(&key_hash, |&(hash, _)| hash) {
+            Ok(index) => self.omitted_keys[index].1,
+            Err(_) => self.find_large_key(key_hash, key).map_or(0, |key| key.byte_count),
+        }
+    }
+
+    #[inline]
+    fn find_large_key(&self, key_hash: u64, key: &[u8]) -> Option<&LargeKey> {
         self.section.as_ref()?.contents().find_large_key(key_hash, key)
     }
 

@@ -65,7 +65,7 @@ impl Fences<'_> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LargeKey {
     pub hash: u64,
-    /// The uncompressed size of the key's effects in the section.
+    /// The uncompressed size of the key's effects in the section, or 0 for a delete.
     pub byte_count: u64,
     /// `None` if it is long, or the run has format 1.
     pub name: Option<Box<[u8]>>,

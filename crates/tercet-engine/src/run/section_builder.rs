@@ -1,6 +1,6 @@
 //! Builds the index and the directory entry of the section that is being written.
 
-use tercet_data::effect::{Effect, EffectClass, ElementCounts};
+use tercet_data::effect::{Effect, EffectClass, ElementCounts, Opcode};
 
 use super::filter::{FilterEntry, KeyContent, encode_filter};
 use super::index::{FENCE_LENGTH, LargeKey, encode_fence, get_member_prefix};
@@ -17,6 +17,7 @@ struct CurrentKey {
     /// 0 before a section's first key.
     byte_count: u64,
     has_replacement: bool,
+    is_deleted: bool,
     element_counts: ElementCounts,
     key_effect_bytes: usize,
     /// Whole if `key_effect_bytes` is at most `MAX_COPIED_BYTES`.
@@ -93,6 +94,7 @@ impl SectionBuilder {
         key.hash = effect.key_hash;
         effect.key.clone_into(&mut key.name);
         key.has_replacement = effect.class() == EffectClass::Replacement;
+        key.is_deleted = effect.opcode == Opcode::Delete;
         key.element_counts = ElementCounts::default();
         key.key_effect_bytes = 0;
         key.key_effects.clear();
@@ -121,7 +123,7 @@ impl SectionBuilder {
         }
         let mut large_key = LargeKey {
             hash: key.hash,
-            byte_count,
+            byte_count: if key.is_deleted { 0 } else { byte_count },
             has_replacement: key.has_replacement,
             element_counts: key.element_counts,
             ..LargeKey::default()

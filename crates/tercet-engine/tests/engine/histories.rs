@@ -261,6 +261,13 @@ fn large_unflushed_key_is_reported_without_a_replay_and_a_replay_can_be_cancelle
     assert!(matches!(output.unwrap().large_keys[..], [(_, 4_000_000..5_000_000)]));
     assert_eq!(call_count.load(Ordering::Relaxed), 0);
 
+    // A replay would call the pacer ten times, and so be cancelled.
+    let scan = ScanRequest { max_key_bytes: Some(1 << 20), ..create_request(1, Selection::ALL) };
+    let output = collect_scan(&mut scanner, scan).unwrap();
+    assert!(
+        matches!(output.large_keys[..], [(_, 4_000_000..5_000_000)]) && output.effects.is_empty()
+    );
+
     assert!(matches!(collect_scan(&mut scanner, request), Err(EngineError::Cancelled)));
     assert_eq!(call_count.load(Ordering::Relaxed), 4);
 }

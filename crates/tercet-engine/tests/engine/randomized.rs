@@ -164,7 +164,7 @@ impl Simulation {
             }
         };
         let commit_lsn = random.random_range(model.state.commit_lsn..=model.state.last_lsn);
-        let max_key_bytes = random.random_bool(0.3).then_some(1000);
+        let max_key_bytes = random.random_bool(0.3).then(|| [0, 1000][random.random_range(0..2)]);
         let request =
             ScanRequest { commit_lsn, max_key_bytes, ..create_request(model.slot, selection) };
         let fetched = random.random::<bool>().then(|| collect_fetch(&self.node.engine, request));
@@ -174,6 +174,7 @@ impl Simulation {
 
         let mut actual = build_keyspace(&output.effects);
         let mut expected = build_keyspace(&model.get_effects(commit_lsn));
+        assert!(output.large_keys.iter().all(|(key, _)| expected.contains_key(key)), "{request:?}");
         expected.retain(|other_key, _| match selection {
             _ if output.large_keys.iter().any(|(large_key, _)| large_key == other_key) => false,
             Selection::Range(_) => range.contains(model.hash_key(other_key)),
