@@ -2,7 +2,8 @@
 //!
 //! The front end is `server` (sockets), `session` (the protocol state of a connection), `commands`
 //! (those that use the connection or the node) and `execution` (from commands to a record). The
-//! back end is [`replication`] and [`ownership`]. They meet in [`slots`].
+//! back end is [`replication`], [`ownership`] and [`residency`]. It reaches the front end only through
+//! [`slot_store`].
 
 mod acl;
 mod address_space;
@@ -28,6 +29,7 @@ mod server;
 mod session;
 mod settings;
 mod slot_history;
+pub mod slot_store;
 pub mod slots;
 mod statistics;
 mod tracking;

@@ -18,6 +18,7 @@ use super::{Origin, ServerContext};
 use crate::execution::{Execution, make_unserved_error};
 use crate::replication::SlotStatus;
 use crate::session::SessionState;
+use crate::slot_store::SlotStore;
 use crate::slots::Access;
 use crate::worker::TimeSlice;
 

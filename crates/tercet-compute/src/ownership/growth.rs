@@ -7,7 +7,7 @@ use tercet_log::writer::OutgoingNotice;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
 use crate::residency::LARGE_KEY_BYTES;
-use crate::slots::Slots;
+use crate::slot_store::SlotStore;
 
 /// A key is smaller in memory than in storage, which decides whether it is large.
 const MIN_GROWTH_BYTES: u64 = LARGE_KEY_BYTES / 2;
@@ -23,12 +23,12 @@ impl GrowthTracker {
     pub fn collect_notices(
         &mut self,
         owned_slots: impl Iterator<Item = Slot>,
-        slots: &Slots,
+        slots: &(dyn SlotStore + 'static),
         topology: &Topology,
     ) -> Vec<OutgoingNotice> {
         let has_grown = |&slot: &Slot| {
             let (size, min_size) =
-                (slots.get_statistics(slot).memory_bytes.get(), &mut self.0[usize::from(slot)]);
+                (slots.get_usage(slot).memory_bytes, &mut self.0[usize::from(slot)]);
             let has_grown = size >= *min_size + MIN_GROWTH_BYTES;
             *min_size = if has_grown { size } else { size.min(*min_size) };
             has_grown

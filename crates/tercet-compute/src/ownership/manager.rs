@@ -22,7 +22,7 @@ use super::operations::OperationQueue;
 use super::routing::ServedEpochs;
 use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog, read_time};
 use crate::residency::{KeyDemand, ResidencyManager};
-use crate::slots::Slots;
+use crate::slot_store::SlotStore;
 
 /// Writes that have not committed by then get an unknown outcome.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,7 +47,7 @@ pub(super) struct Manager {
     replicator: Arc<Replicator>,
     residency: Arc<ResidencyManager>,
     served_epochs: Arc<ServedEpochs>,
-    slots: Arc<Slots>,
+    slots: Arc<dyn SlotStore>,
     /// The log of each slot's last claim.
     logs: BTreeMap<Slot, Arc<SlotLog>>,
     operations: OperationQueue<OperationResult>,
@@ -57,7 +57,11 @@ pub(super) struct Manager {
 }
 
 impl Manager {
-    pub fn new(shared: &Ownership, controller: ControllerClient, slots: Arc<Slots>) -> Self {
+    pub fn new(
+        shared: &Ownership,
+        controller: ControllerClient,
+        slots: Arc<dyn SlotStore>,
+    ) -> Self {
         let config = shared.residency.scheduler_config.clone();
         Self {
             lifecycle: Lifecycle::new(shared.node_id, shared.incarnation, config),
@@ -131,7 +135,7 @@ impl Manager {
     fn publish_status(&mut self) {
         self.residency.publish_status(self.lifecycle.get_status());
         let (claimed_slots, topology) = (self.logs.keys().copied(), self.controller.get_topology());
-        for notice in self.growth.collect_notices(claimed_slots, &self.slots, &topology) {
+        for notice in self.growth.collect_notices(claimed_slots, &*self.slots, &topology) {
             self.replicator.send_notice(&notice);
         }
     }
@@ -215,7 +219,7 @@ impl Manager {
             self.residency.spawn_load(load, &mut self.loads);
         }
         if !actions.garbage.is_empty() {
-            self.slots.drop_in_background(actions.garbage);
+            self.slots.drop_garbage(Box::new(actions.garbage));
         }
     }
 
@@ -227,13 +231,13 @@ impl Manager {
                 TableOperation::Install(table) => {
                     assert!(log.commit_lsn() > 0, "slot {slot} would be loaded with min_lsn 0");
                     residency.set_log(slot, Some(log.clone()));
-                    slots.install(slot, table.map(|table| *table), log).await;
+                    slots.install_table(table, log).await;
                 }
-                TableOperation::Serve => slots.serve(&log).await,
+                TableOperation::Serve => slots.serve_slot(log).await,
                 TableOperation::Remove => {
-                    let table = slots.remove(slot).await;
+                    let table = slots.remove_slot(slot).await;
                     residency.set_log(slot, None);
-                    return OperationResult::Removed(table.map(Box::new));
+                    return OperationResult::Removed(table);
                 }
             }
             OperationResult::Done
@@ -246,7 +250,7 @@ impl Manager {
         for slot in range.iter() {
             let (slots, (sender, receiver)) = (self.slots.clone(), oneshot::channel::<()>());
             let hold = async move {
-                slots.hold(slot).await;
+                slots.hold_slot(slot).await;
                 drop(sender);
                 OperationResult::Held
             };

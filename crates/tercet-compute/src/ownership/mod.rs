@@ -29,7 +29,7 @@ use crate::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::replication::{ReadMode, Replicator};
 use crate::residency::ResidencyManager;
-use crate::slots::Slots;
+use crate::slot_store::SlotStore;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Short enough for a takeover within 10 s (P5).
@@ -65,7 +65,7 @@ pub struct Dependencies {
     pub network: Network,
     pub controller: ControllerClient,
     pub bus_address: String,
-    pub slots: Arc<Slots>,
+    pub slots: Arc<dyn SlotStore>,
     pub event_loops: Arc<EventLoops>,
 }
 

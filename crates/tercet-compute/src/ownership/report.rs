@@ -17,7 +17,7 @@ use tercet_log::{NodeId, SLOT_COUNT};
 
 use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
-use crate::slots::Slots;
+use crate::slot_store::SlotStore;
 
 const SAMPLES_PER_REPORT: u128 =
     COMPUTE_REPORT_INTERVAL.as_millis() / ROUND_TRIP_SAMPLE_INTERVAL.as_millis();
@@ -27,7 +27,7 @@ pub(super) struct Reporter {
     pub thread_count: u32,
     pub is_saturated: Arc<AtomicBool>,
     pub controller: ControllerClient,
-    pub slots: Arc<Slots>,
+    pub slots: Arc<dyn SlotStore>,
     pub replicator: Arc<Replicator>,
     pub residency: Arc<ResidencyManager>,
 }
@@ -53,17 +53,13 @@ impl Reporter {
             let ranges = self.controller.get_topology().get_advertised_ranges();
             for (range, _) in ranges.iter().filter(|(_, node)| *node == self.node_id) {
                 slots.extend(range.iter().map(|slot| {
-                    let statistics = self.slots.get_statistics(slot);
-                    let count = statistics.operation_count.get();
+                    let statistics = self.slots.get_usage(slot);
+                    let count = statistics.operation_count;
                     let old_count =
                         std::mem::replace(&mut operation_counts[usize::from(slot)], count);
                     let operations_per_second =
                         (count.saturating_sub(old_count) as f64 / elapsed_seconds) as u32;
-                    SlotLoad {
-                        slot,
-                        operations_per_second,
-                        memory_bytes: statistics.memory_bytes.get(),
-                    }
+                    SlotLoad { slot, operations_per_second, memory_bytes: statistics.memory_bytes }
                 }));
             }
             served_slots.set(slots.len() as i64);
@@ -71,7 +67,7 @@ impl Reporter {
 
             latencies.iter().for_each(|latency| commit_duration.observe(latency.as_secs_f64()));
             let load_status = self.residency.get_status();
-            let [hot_keys, large_keys] = self.slots.key_statistics.get_rankings();
+            let [hot_keys, large_keys] = self.slots.get_key_rankings();
             self.controller.send_compute_report(ComputeReport {
                 hot_keys,
                 large_keys,

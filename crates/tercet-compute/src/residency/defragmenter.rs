@@ -8,7 +8,7 @@ use std::time::Duration;
 use tercet_data::{SlotTable, get_fragmented_bytes};
 use tercet_log::{SLOT_COUNT, Slot};
 
-use crate::slots::Slots;
+use crate::slot_store::SlotStore;
 
 /// A pass starts when data and free blocks together exceed this share of the limit.
 const MIN_USAGE_PERCENT: u64 = 80;
@@ -31,7 +31,12 @@ pub(super) struct Defragmenter {
 
 impl Defragmenter {
     /// Returns whether a pass is running.
-    pub fn run_step(&mut self, slots: &Slots, used_bytes: u64, limit_bytes: u64) -> bool {
+    pub fn run_step(
+        &mut self,
+        slots: &(dyn SlotStore + 'static),
+        used_bytes: u64,
+        limit_bytes: u64,
+    ) -> bool {
         let fragmented_bytes = get_fragmented_bytes() as u64;
         self.residual_bytes = self.residual_bytes.min(fragmented_bytes);
         let min_growth_bytes = MIN_GROWTH_BYTES.max(limit_bytes / 100 * MIN_GROWTH_PERCENT);
@@ -54,11 +59,11 @@ impl Defragmenter {
 }
 
 /// Returns the next position, unless the pass is complete.
-fn visit_slot(slots: &Slots, slot: Slot, cursor: u64) -> Option<(Slot, u64)> {
+fn visit_slot(slots: &(dyn SlotStore + 'static), slot: Slot, cursor: u64) -> Option<(Slot, u64)> {
     let defragment = |table: &mut SlotTable| table.defragment_entries(cursor, KEYS_PER_VISIT);
     match slots.blocking_with_table(slot, defragment) {
         None | Some(0) => (slot + 1..SLOT_COUNT as Slot)
-            .find(|&slot| slots.get_statistics(slot).key_count.get() > 0)
+            .find(|&slot| slots.get_usage(slot).key_count > 0)
             .map(|slot| (slot, 0)),
         Some(cursor) => Some((slot, cursor)),
     }

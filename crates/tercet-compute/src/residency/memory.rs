@@ -12,7 +12,7 @@ use tercet_residency::MemoryStatus;
 use super::ResidencyManager;
 use super::defragmenter::Defragmenter;
 use crate::replication::read_clocks;
-use crate::slots::Slots;
+use crate::slot_store::SlotStore;
 
 /// The rest is for fragmentation, for large keys while they are built, and for socket buffers.
 const DEFAULT_LIMIT_PERCENT: u64 = 70;
@@ -60,7 +60,7 @@ impl MemoryBudget {
 
     /// Applies the `maxmemory` parameter, which can only lower the node's own limit. Returns
     /// whether that has exhausted the budget.
-    pub fn set_cluster_limit(&self, limit_bytes: u64, slots: &Slots) -> bool {
+    pub fn set_cluster_limit(&self, limit_bytes: u64, slots: &(dyn SlotStore + 'static)) -> bool {
         let limit_bytes = limit_bytes.min(self.max_limit_bytes);
         if self.limit_bytes.swap(limit_bytes, Relaxed) <= limit_bytes {
             return false;
@@ -91,8 +91,8 @@ impl MemoryBudget {
     }
 
     /// The allocator's figures would not do: eviction frees blocks for reuse, but rarely a page.
-    fn sample_usage(&self, slots: &Slots) -> u64 {
-        let [_, _, table_bytes] = slots.sum_table_sizes();
+    fn sample_usage(&self, slots: &(dyn SlotStore + 'static)) -> u64 {
+        let table_bytes = slots.sum_table_bytes();
         self.table_bytes.store(table_bytes, Relaxed);
         self.used_bytes()
     }
@@ -123,7 +123,7 @@ impl ResidencyManager {
         // Rounds in a row that have left the budget exhausted, and that have freed nothing.
         let (mut exhausted_round_count, mut empty_round_count) = (0, 0);
         loop {
-            let used_bytes = self.memory.sample_usage(&self.slots);
+            let used_bytes = self.memory.sample_usage(&*self.slots);
             let is_exhausted = self.memory.is_exhausted();
             exhausted_round_count = if is_exhausted { exhausted_round_count + 1 } else { 0 };
             // Writes wait meanwhile, so what a whole forced pass leaves cannot be evicted.
@@ -139,7 +139,7 @@ impl ResidencyManager {
                     && empty_round_count <= 2 * ROUNDS_PER_PASS
                     && exhausted_round_count <= ROUNDS_PER_PASS;
             }
-            if defragmenter.run_step(&self.slots, used_bytes, self.memory.limit_bytes()) {
+            if defragmenter.run_step(&*self.slots, used_bytes, self.memory.limit_bytes()) {
                 continue;
             }
             let headroom_ms =
@@ -156,7 +156,7 @@ impl ResidencyManager {
         for _ in 0..SLOT_COUNT {
             let slot = *next_slot;
             *next_slot = (slot + 1) % SLOT_COUNT as Slot;
-            if self.slots.get_statistics(slot).memory_bytes.get() == 0 {
+            if self.slots.get_usage(slot).memory_bytes == 0 {
                 continue;
             }
             let mut remaining_count = None;

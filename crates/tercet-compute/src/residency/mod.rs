@@ -38,7 +38,7 @@ use self::reader::{ReadStream, StorageReader};
 use crate::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::replication::{SlotLog, read_time};
-use crate::slots::Slots;
+use crate::slot_store::SlotStore;
 
 /// A larger key is not fetched whole, but loaded in the background.
 pub(crate) const LARGE_KEY_BYTES: u64 = 1 << 20;
@@ -57,7 +57,7 @@ pub(crate) struct KeyDemand {
 }
 
 pub struct ResidencyManager {
-    slots: Arc<Slots>,
+    slots: Arc<dyn SlotStore>,
     reader: Arc<StorageReader>,
     /// By slot, the log of the front end's table, which is readable without the slot's lock.
     logs: Box<[RwLock<Option<Arc<SlotLog>>>]>,
@@ -77,7 +77,7 @@ impl ResidencyManager {
     pub(crate) fn start(
         config: &ComputeConfig,
         (network, controller): (Network, ControllerClient),
-        slots: Arc<Slots>,
+        slots: Arc<dyn SlotStore>,
         event_loops: &EventLoops,
         registry: &mut Registry,
     ) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<KeyDemand>)> {

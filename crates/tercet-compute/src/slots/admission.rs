@@ -162,10 +162,6 @@ impl Slots {
         LockedSlot { state, slot }.check_status(access, waker)
     }
 
-    pub(crate) fn is_change_pending(&self, slot: Slot) -> bool {
-        self.get_cell(slot).is_change_pending.load(Relaxed)
-    }
-
     /// Drops a table that holds changes which will not be logged. The ownership module then loads
     /// the slot again, in the same epoch.
     pub(crate) fn abandon(&self, mut locked: LockedSlot) {

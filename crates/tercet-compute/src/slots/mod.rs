@@ -5,25 +5,25 @@ mod empty;
 mod lock;
 mod observers;
 mod prefetch;
+mod store;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use tercet_data::SlotTable;
-use tercet_log::{LogPosition, SLOT_COUNT, Slot, Time};
+use tercet_log::{SLOT_COUNT, Slot, Time};
 
 pub(crate) use self::admission::{Access, AdmissionError, LockedSlot};
 use self::empty::EmptySlots;
 pub(crate) use self::lock::TaskLock;
-use self::lock::TaskLockGuard;
 pub(crate) use self::observers::{Observers, WatchFlag};
 pub(crate) use self::prefetch::Prefetcher;
 use crate::key_statistics::KeyStatistics;
 use crate::pubsub::Subscriptions;
-use crate::replication::{SlotLog, read_clocks, read_time};
+use crate::replication::{SlotLog, read_time};
+use crate::slot_store::SlotStore;
 use crate::statistics::{SlotStatistics, TableTotals};
 use crate::tracking::Tracking;
 
@@ -77,8 +77,6 @@ fn allocate_cells() -> Box<[SlotCell]> {
     cells.into()
 }
 
-/// The interface between the front end, which executes commands, and the ownership module, which
-/// decides what is served. Calls wait for the slot's lock, which a long script may hold.
 pub struct Slots {
     cells: Box<[SlotCell]>,
     /// Dense, so that the expiry task finds due slots without taking locks.
@@ -110,75 +108,6 @@ impl Slots {
         })
     }
 
-    /// Stops executing the slot's commands and keeps its table. Commands park briefly, and then get
-    /// TRYAGAIN, or MOVED once another node is advertised.
-    pub async fn hold(&self, slot: Slot) {
-        let mut state = self.lock_for_change(slot).await;
-        self.interrupt_service(slot, &mut state);
-    }
-
-    /// Sets the table and log of a slot that is not served. `None` keeps the held table.
-    pub async fn install(&self, slot: Slot, table: Option<SlotTable>, log: Arc<SlotLog>) {
-        let mut state = self.lock_for_change(slot).await;
-        match (table, &mut state.owned) {
-            (Some(mut table), _) => {
-                table.enable_versions();
-                table.set_load_time(read_clocks().wall_clock_ms);
-                if let Some(replaced) = self.remove_table(slot, &mut state) {
-                    self.drop_in_background(replaced);
-                }
-                state.owned = Some(OwnedSlot {
-                    _discriminant: Discriminant::Present,
-                    table,
-                    log,
-                    observers: None,
-                });
-            }
-            (None, Some(owned)) => owned.log = log,
-            (None, None) => {}
-        }
-    }
-
-    /// Executes the slot's commands from now on. If its table was abandoned, it stays unserved.
-    pub async fn serve(&self, log: &SlotLog) {
-        let slot = log.slot();
-        let mut state = self.lock_for_change(slot).await;
-        let Some(owned) = state.owned.as_mut() else { return log.abandon() };
-        self.finish_table_update(slot, &mut owned.table);
-        self.get_cell(slot).is_served.store(true, Relaxed);
-    }
-
-    /// Removes the slot. Its blocked clients are redirected, its watches fail, its cached keys are
-    /// invalidated and its shard channels are unsubscribed. Returns its table, if that can be reverted
-    /// to the last committed record, and that record's position.
-    pub async fn remove(&self, slot: Slot) -> Option<(SlotTable, LogPosition)> {
-        let mut state = self.lock_for_change(slot).await;
-        self.subscriptions.remove_slot(slot);
-        let log = state.owned.as_ref().map(|owned| &owned.log);
-        let position = log.map(|log| LogPosition { epoch: log.epoch(), lsn: log.commit_lsn() });
-        let (mut table, position) = self.remove_table(slot, &mut state).zip(position)?;
-        table.advance_commit(position.lsn);
-        if !table.roll_back_uncommitted() {
-            self.drop_in_background(table);
-            return None;
-        }
-        Some((table, position))
-    }
-
-    /// Calls `action` under the slot's lock, if the slot has a table.
-    pub async fn with_table<R>(
-        &self,
-        slot: Slot,
-        action: impl FnOnce(&mut SlotTable) -> R,
-    ) -> Option<R> {
-        let mut state = self.get_cell(slot).state.lock().await;
-        let OwnedSlot { table, log, .. } = state.owned.as_mut()?;
-        table.advance_commit(log.commit_lsn());
-        let result = action(table);
-        self.finish_table_update(slot, table);
-        Some(result)
-    }
-
     /// Calls `inspect` if the slot is served and not locked.
     pub(crate) fn try_inspect_table(&self, slot: Slot, inspect: impl FnOnce(&SlotTable)) {
         let state = self.get_cell(slot).state.try_lock().filter(|_| self.is_served(slot));
@@ -188,26 +117,9 @@ impl Slots {
             .inspect(|owned| inspect(&owned.table));
     }
 
-    /// [`Self::with_table`] for threads that run no asynchronous tasks. It gives up after a few
-    /// milliseconds, so that a script does not stop the eviction of other slots.
-    pub fn blocking_with_table<R>(
-        &self,
-        slot: Slot,
-        mut action: impl FnMut(&mut SlotTable) -> R,
-    ) -> Option<R> {
-        const MAX_ATTEMPT_COUNT: usize = 20;
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            if let Some(result) = self.with_table(slot, &mut action).now_or_never() {
-                return result;
-            }
-            std::thread::sleep(Duration::from_micros(100));
-        }
-        None
-    }
-
     /// Drops `value` on the deallocation thread (I12).
     pub fn drop_in_background(&self, value: impl Send + 'static) {
-        self.garbage_sender.send(Box::new(value)).expect("the deallocation thread is running");
+        self.drop_garbage(Box::new(value));
     }
 
     pub(crate) fn get_statistics(&self, slot: Slot) -> &SlotStatistics {
@@ -294,13 +206,6 @@ impl Slots {
     #[inline]
     fn get_cell(&self, slot: Slot) -> &SlotCell {
         &self.cells[usize::from(slot)]
-    }
-
-    async fn lock_for_change(&self, slot: Slot) -> TaskLockGuard<'_, SlotState> {
-        let cell = self.get_cell(slot);
-        cell.is_change_pending.store(true, Relaxed);
-        scopeguard::defer!(cell.is_change_pending.store(false, Relaxed));
-        cell.state.lock().await
     }
 
     fn interrupt_service(&self, slot: Slot, state: &mut SlotState) {
