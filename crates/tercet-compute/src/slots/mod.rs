@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use futures_util::FutureExt;
 use tercet_data::SlotTable;
 use tercet_log::{SLOT_COUNT, Slot, Time};
 
