@@ -99,6 +99,8 @@ pub struct ComputeReport {
     pub is_saturated: bool,
     /// The mean time from append to commit since the last report, if there were writes.
     pub commit_latency: Option<Duration>,
+    /// The 99th percentile of the same sample.
+    pub commit_latency_p99: Option<Duration>,
     /// The wall clock is over a second away from that of a storage quorum, which expiry then uses.
     pub is_clock_skewed: bool,
 }

@@ -1,8 +1,11 @@
 //! Filters a compute node's round trips to storage, so that only a lasting slowdown evacuates it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tercet_log::QUORUM_SIZE;
+use tercet_log::{NodeId, QUORUM_SIZE};
+
+use crate::Topology;
 
 pub const ROUND_TRIP_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const WINDOW_SAMPLE_COUNT: usize = 8;
@@ -41,6 +44,30 @@ impl RoundTripWindow {
     pub fn get_cross_zone_delay(&self) -> Duration {
         self.0.iter().map(|sample| sample.cross_zone_delay).min().unwrap_or_default()
     }
+}
+
+impl Topology {
+    /// The median of `round_trips`, which are to storage nodes, for each zone.
+    pub fn compute_zone_round_trips(
+        &self,
+        round_trips: impl IntoIterator<Item = (NodeId, Duration)>,
+    ) -> Vec<(String, Duration)> {
+        let mut by_zone = BTreeMap::<&str, Vec<Duration>>::new();
+        for (node, round_trip) in round_trips {
+            if let Some(node) = self.storage_nodes.get(&node) {
+                by_zone.entry(&node.zone).or_default().push(round_trip);
+            }
+        }
+        let medians =
+            by_zone.into_iter().map(|(zone, values)| Some((zone.to_owned(), find_median(values)?)));
+        medians.flatten().collect()
+    }
+}
+
+pub(crate) fn find_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
 }
 
 /// The round trip to the second nearest zone, which is a lower bound of the commit latency.

@@ -109,6 +109,7 @@ pub struct ComputeStatus {
     pub is_out_of_memory: bool,
     pub quorum_round_trip_ms: Option<f64>,
     pub commit_latency_ms: Option<f64>,
+    pub commit_latency_p99_ms: Option<f64>,
     pub is_clock_skewed: bool,
     /// The nodes that get the slots whose preferred node this is.
     #[serde(default)]

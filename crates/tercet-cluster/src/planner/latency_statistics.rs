@@ -7,7 +7,7 @@ use tercet_log::NodeId;
 
 use super::Round;
 use super::liveness::Liveness;
-use crate::{ComputeNode, ComputeReport, Topology};
+use crate::{ComputeNode, ComputeReport, Topology, find_median};
 
 /// A node is slow at this multiple of the fastest zone's quorum round trip.
 const SLOWDOWN_FACTOR: u32 = 4;
@@ -182,10 +182,4 @@ fn are_overloaded<'a>(
         .filter(|sample| sample.report.is_saturated || sample.is_slower_than(max_round_trip))
         .count();
     overloaded_count > 0 && 3 * overloaded_count >= samples.count()
-}
-
-fn find_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values = Vec::from_iter(values);
-    let index = values.len().checked_sub(1)? / 2;
-    Some(*values.select_nth_unstable(index).1)
 }

@@ -165,6 +165,7 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             is_out_of_memory: report.is_out_of_memory,
             quorum_round_trip_ms: report.get_quorum_round_trip().map(to_milliseconds),
             commit_latency_ms: report.commit_latency.map(to_milliseconds),
+            commit_latency_p99_ms: report.commit_latency_p99.map(to_milliseconds),
             is_clock_skewed: report.is_clock_skewed,
             successors: node.successors.clone(),
         });

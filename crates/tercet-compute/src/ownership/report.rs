@@ -1,6 +1,5 @@
 //! Reports load, memory and latency to the controller and to Prometheus.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -86,12 +85,13 @@ impl Reporter {
                     .iter()
                     .sum::<Duration>()
                     .checked_div(latencies.len() as u32),
+                commit_latency_p99: latencies.get(latencies.len() * 99 / 100).copied(),
                 is_clock_skewed: self.replicator.is_clock_skewed(),
             });
         }
     }
 
-    /// Returns commit latencies when the next report is due. Meanwhile it adapts the load rate to
+    /// Returns sorted commit latencies when the next report is due. Meanwhile it adapts the load rate to
     /// their 90th percentile.
     async fn sample_latencies(&self, round_trips: &mut RoundTripWindow) -> Vec<Duration> {
         let mut latencies = Vec::new();
@@ -106,21 +106,12 @@ impl Reporter {
                 break;
             }
         }
+        latencies.sort_unstable();
         latencies
     }
 
     fn collect_zone_round_trips(&self) -> Vec<(String, Duration)> {
         let topology = self.controller.get_topology();
-        let mut by_zone = BTreeMap::<String, Vec<Duration>>::new();
-        for (node, round_trip) in self.replicator.collect_round_trips() {
-            if let Some(node) = topology.storage_nodes.get(&node) {
-                by_zone.entry(node.zone.clone()).or_default().push(round_trip);
-            }
-        }
-        let find_median = |(zone, mut round_trips): (String, Vec<Duration>)| {
-            round_trips.sort_unstable();
-            (zone, round_trips[(round_trips.len() - 1) / 2])
-        };
-        by_zone.into_iter().map(find_median).collect()
+        topology.compute_zone_round_trips(self.replicator.collect_round_trips())
     }
 }

@@ -30,6 +30,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
             format_usage(node.used_memory_bytes, node.max_memory_bytes),
             format_milliseconds(node.quorum_round_trip_ms),
             format_milliseconds(node.commit_latency_ms),
+            format_milliseconds(node.commit_latency_p99_ms),
         ]
     });
     let storage_nodes = status.storage_nodes.iter().map(|node| {
@@ -78,6 +79,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
                 "MEMORY",
                 "ROUND TRIP",
                 "COMMIT",
+                "COMMIT P99",
             ],
             compute_nodes,
         ),

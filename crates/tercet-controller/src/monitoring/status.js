@@ -88,6 +88,7 @@ function createZoneCard(status, zone, color) {
     createElement("h3", "", `Zone ${zone}`),
     createElement("p", "", `Up: ${formatUpCount(computeNodes)} compute, ${formatUpCount(storageNodes)} storage`),
     createElement("p", "", `Commit latency: ${formatMilliseconds(findMaximum("commit_latency_ms"))}`),
+    createElement("p", "", `Commit latency p99: ${formatMilliseconds(findMaximum("commit_latency_p99_ms"))}`),
     createElement("p", "", `Quorum round trip: ${formatMilliseconds(roundTrip)}`),
     ...createChart(history),
   );
@@ -152,6 +153,7 @@ function renderStatus(status) {
     Memory: (node) => formatUsage(node.used_memory_bytes, node.max_memory_bytes),
     "Round trip": (node) => formatMilliseconds(node.quorum_round_trip_ms),
     Commit: (node) => formatMilliseconds(node.commit_latency_ms),
+    "Commit p99": (node) => formatMilliseconds(node.commit_latency_p99_ms),
   });
   renderTable("storage-nodes", status.storage_nodes, {
     ...slotColumns,

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until};
 
-use crate::support::{find_controllers, wait_for_status, wait_until_healthy};
+use crate::support::{CounterWorkload, find_controllers, wait_for_status, wait_until_healthy};
 
 fn fetch_path(cluster: &Cluster, node: NodeIndex, path: &str) -> String {
     let mut stream =
@@ -60,6 +60,20 @@ fn describes_zone_loss() {
         status.problems[0],
         "16384 slots are unavailable, with fewer than two reachable replicas."
     );
+}
+
+#[test]
+fn reports_commit_latency_under_load() {
+    let cluster = Cluster::start();
+    let workload = CounterWorkload::start(&cluster);
+    wait_for_status(&cluster, "every node reports a mean and a higher p99", |status| {
+        let mut nodes = status.compute_nodes.iter();
+        nodes.all(|node| {
+            node.commit_latency_ms.is_some() && node.commit_latency_p99_ms > node.commit_latency_ms
+        })
+    });
+    assert_contains(&cluster.run_command(&["status"]), &["COMMIT P99"]);
+    workload.finish(&cluster);
 }
 
 #[test]
