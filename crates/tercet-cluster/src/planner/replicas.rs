@@ -192,8 +192,11 @@ fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner) {
             quota = quota.saturating_sub(range.slot_count());
         }
     }
-    let can_vote =
-        |node| liveness.get_storage_report(node).is_some_and(|report| report.stale_slot_count == 0);
+    // The switching epoch needs both retained replicas, and would wait for one that is copying.
+    let can_vote = |node| {
+        let report = liveness.get_storage_report(node);
+        report.is_some_and(|report| report.stale_slot_count == 0 && report.lagging_slot_count == 0)
+    };
     for &learner in topology.storage_nodes.keys() {
         let Some(report) = liveness.get_storage_report(learner) else { continue };
         for (range, placement) in

@@ -32,6 +32,7 @@ pub struct MockNode {
     pub is_abstaining: bool,
     pub has_rejoined: bool,
     pub is_disk_stalled: bool,
+    pub lagging_slot_count: u32,
     /// Storage zones that a compute node cannot reach.
     pub unreachable_zones: Vec<&'static str>,
     /// To storage in other zones.
@@ -389,6 +390,7 @@ impl MockCluster {
                         is_abstaining,
                         has_rejoined,
                         is_disk_stalled,
+                        lagging_slot_count: self.nodes[&id].lagging_slot_count,
                         ..report
                     }),
                 );

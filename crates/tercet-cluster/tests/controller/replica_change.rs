@@ -124,3 +124,17 @@ fn takeover_during_replica_change_is_not_planned() {
     let placement = cluster.get_placement(slot);
     assert!(placement.replica_change.is_some() && !placement.is_change_planned());
 }
+
+#[test]
+fn switch_waits_until_retained_replicas_have_caught_up() {
+    let mut cluster = MockCluster::start(3, 3);
+    let retained = cluster.get_placement(0).replicas[1];
+    cluster.get_node_mut(retained).lagging_slot_count = 1;
+    let learner = cluster.add_storage_node("a");
+    cluster.run_until(|cluster| cluster.get_status().slot_counts.in_replica_change > 0);
+    cluster.assert_no_slot_moves(10 * SECOND);
+
+    cluster.get_node_mut(retained).lagging_slot_count = 0;
+    cluster.run_until_stable();
+    assert!(cluster.count_slots(learner) > 0);
+}
