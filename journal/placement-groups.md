@@ -57,12 +57,51 @@ at most.
 That delay would leave a cold start on its first two nodes. An owner above 1.9 shares therefore gives slots back after
 0.5 s, also while moves are frozen.
 
+## Evacuating in steps
+
+The guess was that a cheap cold slot needs no pacing at all. But a handoff from a slow node holds its requests for several
+of that node's round trips, plus the time to drain and claim the whole range. So the controller now gives each target 256
+slots every 100 ms, without waiting for the previous step. Moving whole groups is last in the parent of "Evacuate a slow
+node in overlapping steps".
+
+Reference cluster, three alternating runs each, threads not pinned:
+
+```sh
+tercet-bench compare --systems tercet --rate 200000 --zone-round-trip 1ms --threads 8 --connections 6000 \
+  --wait-for-successors --duration 10s --fault delay:zone-a@3s+8s   # or lossy-delay, with a --phase for each second
+```
+
+| 40 ms slower | Whole groups | Steps |
+|---|---|---|
+| Longest pause of a slot | 0.71\*, 0.21, 0.20 s | 0.15, 0.11, 0.17 s |
+| Failures | 4,141\*, 0, 0 | 0, 0, 0 |
+| Healthy write p99 | 28\*, 5.5, 18 ms | 3.4, 5.3, 3.5 ms |
+| Write p99, 1 to 2 s after the onset | 268\*, 131, 140 ms | 89, 83, 97 ms |
+| The same, other zones' slots | 146\*, 30, 23 ms | 23, 9.8, 53 ms |
+| Write p99, 2 to 3 s after the onset | 100\*, 6.5, 29 ms | 16, 6.9, 140 ms |
+| Write p99, from 4 s | 8.6\*, 6.0, 4.2 ms | 4.7, 4.2, 9.0 ms |
+
+| With 1% loss too | Whole groups | Steps |
+|---|---|---|
+| Failures, none on other zones' slots | 0, 56, 1,065 | 0, 156, 574 |
+| Time with over 1% late requests | 1.10, 1.05, 1.10 s | 1.90, 1.45, 1.95 s |
+| Write p99, 2 to 3 s after the onset | 15, 7.0, 7.1 ms | 46, 6.3, 55 ms |
+
+\* 17% steal. The other runs had 0.2% or less.
+
+Steps were kept: whole groups pause for nearly the 250 ms after which the clients time out, and slower machines would
+exceed that. They cost 0.4 to 0.9 s under loss, presumably because each step can meet a retransmission.
+
+Neither shows a write p99 under twice the healthy one within 2.5 s, nor other zones' slots within 1.25 times. Single
+seconds without a fault varied more than that here, so pinned threads are needed to judge. The 140 ms hit all slots alike,
+and was not explained. With loss, one retransmission of 200 ms nearly equals the timeout, and requests fail before detection.
+
 ## Rules that are gone
 
 | Rule | Why it existed |
 |---|---|
 | Preloading at the first suspicion of a slow zone | To start loading 0.8 s sooner. Each false suspicion cost the owner an epoch |
-| Three preload modes, and pacing on the target | One timeout replaces them |
+| Three preload modes, and pacing on the target | To manage the hurry. One timeout and the steps above replace them |
 | Returns in four steps, with a quota for stragglers, and 2 s apart after an evacuation | To bound the loading, and the cost of a recurrence |
 | No evacuation, and no balancing, while any node loads | Loading slowed commits, which looked like a slow node |
 | Up to eight recipients, chosen by their connections | To load faster |

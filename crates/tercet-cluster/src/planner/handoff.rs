@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tercet_log::{Epoch, Incarnation, NodeId, SlotRange, Time};
+use tercet_log::{Epoch, Incarnation, NodeId, Slot, SlotRange, Time};
 
 use super::Round;
 use super::balancing::BalancePlanner;
@@ -18,6 +18,10 @@ use crate::{ComputeReport, Handoff, HandoffPhase, LeaderCommand, Placement};
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The target waits only for the keys that it cannot serve cold.
 const URGENT_PRELOAD_TIMEOUT: Duration = Duration::from_millis(1);
+/// A handoff from a slow node holds requests for several of its round trips, and they then reach
+/// the target together. Overlapping steps of this many slots for each target spread that burst.
+const EVACUATION_STEP_SLOT_COUNT: usize = 256;
+const EVACUATION_STEP_INTERVAL: Duration = Duration::from_millis(90);
 const MAX_PRELOAD_DURATION: Duration = Duration::from_secs(600);
 /// How long a preload continues without a reason, or without its target's session. A new leader
 /// needs this time to receive the reports that show both.
@@ -37,6 +41,7 @@ pub struct HandoffPlanner {
     available_processes: ConditionTimers<Process>,
     /// Since when other nodes own slots of each preferred node, and its incarnation at that time.
     absences: BTreeMap<NodeId, (Time, Incarnation)>,
+    next_evacuation_time: Time,
 }
 
 impl HandoffPlanner {
@@ -50,7 +55,7 @@ impl HandoffPlanner {
         self.record_absences(round);
         let targets = self.find_return_targets(round);
         if !balancing.plan_commands(round) {
-            evacuate_nodes(round, degradation);
+            self.evacuate_nodes(round, degradation);
             return_slots(round, &targets, balancing, degradation);
         }
     }
@@ -83,6 +88,44 @@ impl HandoffPlanner {
         }
         self.phases.finish_round(now);
         self.obsolete_preloads.finish_round(now);
+    }
+
+    /// Hands off all slots of draining nodes, and the next step of those of slow nodes.
+    fn evacuate_nodes(&mut self, round: &mut Round, degradation: &DegradationDetector) {
+        let nodes = &round.topology.compute_nodes;
+        if !nodes.keys().any(|&id| is_leaving(round, degradation, id)) {
+            return;
+        }
+        let mut ranges = round.topology.slots.project(|placement| {
+            let owner = placement.assigned_owner.node;
+            (placement.is_claimed()
+                && placement.handoff.is_none()
+                && is_leaving(round, degradation, owner))
+            .then_some(owner)
+        });
+        let mut assignments = select_recipients(round, &ranges, Fallback::None);
+        if assignments.is_empty() {
+            ranges.retain(|(_, owner)| nodes[owner].is_draining);
+            assignments = select_recipients(round, &ranges, Fallback::Degraded);
+        }
+        let is_step_due = round.now >= self.next_evacuation_time;
+        let mut quotas = BTreeMap::new();
+        for (range, target) in assignments {
+            for (range, placement) in round.topology.slots.iter_range(range) {
+                if !degradation.is_evacuating(placement.assigned_owner.node) {
+                    start_handoff(round, range, target, false);
+                    continue;
+                }
+                let quota = quotas.entry(target).or_insert(EVACUATION_STEP_SLOT_COUNT);
+                let slot_count = range.slot_count().min(*quota);
+                if is_step_due && slot_count > 0 {
+                    *quota -= slot_count;
+                    self.next_evacuation_time = round.now + EVACUATION_STEP_INTERVAL;
+                    let range = SlotRange::new(range.first, range.first + slot_count as Slot - 1);
+                    start_handoff(round, range, target, true);
+                }
+            }
+        }
     }
 
     fn record_absences(&mut self, round: &Round) {
@@ -147,7 +190,7 @@ fn return_slots(
             .then(|| (target, is_required || balancing.is_joining(target)))
     });
     for (range, (target, is_urgent)) in returns {
-        start_handoff(round, range, target, |_| is_urgent);
+        start_handoff(round, range, target, is_urgent);
     }
 }
 
@@ -183,40 +226,11 @@ fn is_handoff_suitable(
     accepts_slots && !is_too_slow && !round.liveness.is_target_blocked(handoff.target, placement)
 }
 
-/// Hands off all slots of draining and slow nodes at once.
-fn evacuate_nodes(round: &mut Round, degradation: &DegradationDetector) {
-    let nodes = &round.topology.compute_nodes;
-    if !nodes.keys().any(|&id| is_leaving(round, degradation, id)) {
-        return;
-    }
-    let mut ranges = round.topology.slots.project(|placement| {
-        let owner = placement.assigned_owner.node;
-        (placement.is_claimed()
-            && placement.handoff.is_none()
-            && is_leaving(round, degradation, owner))
-        .then_some(owner)
-    });
-    let mut assignments = select_recipients(round, &ranges, Fallback::None);
-    if assignments.is_empty() {
-        ranges.retain(|(_, owner)| nodes[owner].is_draining);
-        assignments = select_recipients(round, &ranges, Fallback::Degraded);
-    }
-    for (range, target) in assignments {
-        start_handoff(round, range, target, |owner| degradation.is_evacuating(owner));
-    }
-}
-
-/// `is_urgent` is called with the owner.
-fn start_handoff(
-    round: &mut Round,
-    range: SlotRange,
-    target: NodeId,
-    is_urgent: impl Fn(NodeId) -> bool,
-) {
+fn start_handoff(round: &mut Round, range: SlotRange, target: NodeId, is_urgent: bool) {
     for (range, placement) in round.topology.slots.iter_range(range) {
         let owner = placement.assigned_owner;
         let report = round.liveness.get_compute_health(owner.node).report;
-        let preload_timeout = select_preload_timeout(report, range, is_urgent(owner.node));
+        let preload_timeout = select_preload_timeout(report, range, is_urgent);
         let epoch = owner.epoch;
         round.push_command(LeaderCommand::StartHandoff { range, epoch, target, preload_timeout });
     }

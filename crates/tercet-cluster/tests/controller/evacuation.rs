@@ -32,6 +32,18 @@ fn evacuates_slow_zone_without_loading_and_returns_its_slots() {
 }
 
 #[test]
+fn evacuation_holds_few_slots_at_once() {
+    let mut cluster = MockCluster::start(6, 6);
+    set_round_trip(&mut cluster, "a", 40);
+    let mut slot_count = cluster.count_zone_slots("a");
+    cluster.run_until(|cluster| {
+        let previous_count = std::mem::replace(&mut slot_count, cluster.count_zone_slots("a"));
+        assert!(previous_count - slot_count <= 4 * 256, "from {previous_count} to {slot_count}");
+        slot_count == 0
+    });
+}
+
+#[test]
 fn does_not_oscillate_when_zone_flaps() {
     let mut cluster = MockCluster::start(6, 6);
     set_round_trip(&mut cluster, "b", 40);
