@@ -70,9 +70,9 @@ impl ControllerHost {
                     self.run_planner(context);
                 }
             }
-            Packet::ComputeHeartbeat(node, incarnation) => {
+            Packet::ComputeReport(node, incarnation, report) => {
                 self.sessions.insert(socket, Some((node, incarnation)));
-                planner.handle_compute_report(now, node, incarnation, None);
+                planner.handle_compute_report(now, node, incarnation, Some(report));
             }
             Packet::Closed => {
                 if let Some(Some((node, incarnation))) = self.sessions.remove(&socket) {
@@ -96,6 +96,10 @@ impl ControllerHost {
                 _ => true,
             });
         }
+        let is_evacuation = |command: &&Command| {
+            matches!(command, Command::Leader(LeaderCommand::SetDegraded { is_degraded: true, .. }))
+        };
+        context.statistics.evacuations += commands.iter().filter(is_evacuation).count() as u64;
         if !commands.is_empty() {
             self.apply_commands(context, commands);
         }
@@ -107,11 +111,12 @@ impl ControllerHost {
         commands: Vec<Command>,
     ) -> Vec<CommandResult> {
         tracing::info!(time = ?context.now, ?commands);
-        let version = self.topology().version;
+        let previous = self.topology().clone();
         let results = self.state.apply_commands(commands);
-        if self.topology().version != version {
+        if self.topology().version != previous.version {
+            let delta = Arc::new(self.topology().compute_delta(&previous));
             for &socket in self.sessions.keys() {
-                context.send(socket, Packet::Topology(self.topology().clone()));
+                context.send(socket, Packet::TopologyDelta(delta.clone()));
             }
         }
         results
@@ -154,6 +159,10 @@ impl Session {
     pub fn handle_packet(&mut self, packet: Packet) -> Option<CommandResult> {
         match packet {
             Packet::Topology(topology) => self.topology = topology,
+            Packet::TopologyDelta(delta) => {
+                let topology = Topology::clone(&self.topology).apply_delta(&delta);
+                self.topology = Arc::new(topology.expect("a session gets every delta"));
+            }
             Packet::CommandResult(id, result) => {
                 return self.pending_commands.remove(&id).map(|_| result);
             }

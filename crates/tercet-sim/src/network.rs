@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use tercet_cluster::{ClientCommand, CommandResult, StorageReport, Topology};
+use tercet_cluster::{
+    ClientCommand, CommandResult, ComputeReport, StorageReport, Topology, TopologyDelta,
+};
 use tercet_log::message::{
     LeaseGrant, LeaseRequest, ReadRequest, ReadResponse, ReplicaMessage, WriterMessage,
 };
@@ -33,8 +35,9 @@ pub enum Packet {
     CommandResult(u64, CommandResult),
     Subscribe,
     Topology(Arc<Topology>),
+    TopologyDelta(Arc<TopologyDelta>),
     StorageReport(NodeId, Arc<StorageReport>),
-    ComputeHeartbeat(NodeId, Incarnation),
+    ComputeReport(NodeId, Incarnation, Arc<ComputeReport>),
     Closed,
 }
 

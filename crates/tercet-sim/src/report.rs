@@ -41,6 +41,7 @@ define_statistics!(
     compared_digests,
     claims,
     handoff_releases,
+    evacuations,
     replica_changes,
     commit_timeouts,
     storage_starts,

@@ -1,5 +1,7 @@
 //! A compute process's append and lease connections.
 
+use std::time::Duration;
+
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest, WriterMessage};
 use tercet_log::{Epoch, LogPosition, NodeId, SlotRange};
 
@@ -11,6 +13,8 @@ use crate::network::{Packet, Socket};
 pub struct Link {
     append: Option<Socket>,
     lease: Option<Socket>,
+    /// Of the last renewal on the current connection.
+    pub round_trip: Option<Duration>,
 }
 
 impl ComputeProcess {
@@ -99,14 +103,18 @@ impl ComputeProcess {
             Packet::Replica(message) => {
                 self.writer.handle_message(node, message, context.read_clock(self.host))
             }
-            Packet::LeaseGrant(grant) => self.handle_grant(node, &grant),
-            _ if link.lease == Some(socket) => link.lease = None,
+            Packet::LeaseGrant(grant) => self.handle_grant(context, node, &grant),
+            _ if link.lease == Some(socket) => (link.lease, link.round_trip) = (None, None),
             _ => self.close_append_connection(context, node),
         }
     }
 
-    fn handle_grant(&mut self, node: NodeId, grant: &LeaseGrant) {
+    fn handle_grant(&mut self, context: &Context, node: NodeId, grant: &LeaseGrant) {
         let outcome = self.lease_holder.handle_grant(node, grant);
+        if let Some(send_time) = outcome.send_time {
+            let round_trip = context.read_clock(self.host).duration_since(send_time.monotonic);
+            self.links.entry(node).or_default().round_trip = Some(round_trip);
+        }
         let lifecycle = self.lifecycle.as_mut().expect("only a registered node has links");
         for (range, epoch) in outcome.fenced_slots {
             for (&slot, owned) in self.slots.range_mut(range.iter()) {

@@ -4,6 +4,7 @@
 mod host;
 mod links;
 mod reads;
+mod report;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,9 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use rand::RngExt;
-use tercet_cluster::{ClientCommand, CommandOutput, ComputeRegistration, HandoffPhase};
+use tercet_cluster::{
+    ClientCommand, CommandOutput, ComputeRegistration, HandoffPhase, RoundTripWindow,
+};
 use tercet_log::lease_holder::{ClockReading, LeaseHolder, LeaseId};
 use tercet_log::writer::{Claim, Event, SlotStatus, Writer};
 use tercet_log::{
@@ -31,7 +34,6 @@ use crate::controller::Session;
 use crate::network::{Packet, Socket};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-const TICKS_PER_HEARTBEAT: u64 = 10;
 
 struct OwnedSlot {
     claim: Claim,
@@ -76,7 +78,8 @@ pub struct ComputeProcess {
     reads: BTreeMap<Socket, PendingRead>,
     /// The reports last submitted by [`Self::report_unsampled_slots`].
     unsampled_reports: Vec<(Epoch, ClientCommand)>,
-    tick_count: u64,
+    round_trips: RoundTripWindow,
+    tick_count: u128,
 }
 
 impl ComputeProcess {
@@ -116,6 +119,7 @@ impl ComputeProcess {
             slots: BTreeMap::new(),
             reads: BTreeMap::new(),
             unsampled_reports: Vec::new(),
+            round_trips: RoundTripWindow::default(),
             tick_count: 0,
         }
     }
@@ -141,9 +145,8 @@ impl ComputeProcess {
                 self.session.reconnect(context, self.host);
                 self.tick_count += 1;
                 if self.lifecycle.is_some() {
-                    if was_disconnected || self.tick_count.is_multiple_of(TICKS_PER_HEARTBEAT) {
-                        self.session
-                            .send(context, Packet::ComputeHeartbeat(self.node, self.incarnation));
+                    if self.sample_round_trips() || was_disconnected {
+                        self.send_report(context);
                     }
                     self.connect_links(context);
                     self.renew_leases(context);
@@ -176,7 +179,7 @@ impl ComputeProcess {
                 self.session.handle_packet(packet)
             {
                 self.start_lifecycle(context, node);
-                self.session.send(context, Packet::ComputeHeartbeat(node, self.incarnation));
+                self.send_report(context);
             }
             if let Some(lifecycle) = &mut self.lifecycle {
                 let topology = &self.session.topology;
