@@ -63,3 +63,25 @@ finished increment, because a snapshot of 2 TB takes longer than any useful time
 
 One `umask` at the start covers files that libraries create (`object_store`, redb), which have no mode option. `RLIMIT_CORE` is ignored
 when `core_pattern` is a pipe, so the process is marked not dumpable instead. The cost is that `/proc/PID/io` and profilers need privileges.
+
+## Backups that stop unnoticed
+
+**Problem.** A backup that had stopped showed only in `tercet list-backups`.
+
+| Where to report its age | Verdict |
+|---|---|
+| A metrics port of the command | Vanishes with the process, which is the main case, and misses single snapshots and `tercet status` |
+| **A metadata key at the controllers** | Survives the command and a change of leader. Every node receives each change, so only every fifth upload is reported |
+
+An old backup does not make the cluster `degraded`: nothing could clear that for an operator who has stopped
+backing up on purpose. The alert's expression was checked with `promtool test rules`.
+
+Retention deletes a backup only after a newer one of the same cluster is complete, and its manifests first. An
+incomplete backup names no cluster, so it is kept for at least a day after its last write.
+
+## Slow links
+
+The S3 client allowed 30 s for a whole object. Its read timeout is no substitute, since an upload reads nothing
+until it ends, and without any timeout a dead connection costs the whole `--progress-timeout` and a new snapshot.
+A transfer that times out is now repeated with twice the time, which later transfers keep. Against a mock that
+answers each data upload after 35 s, a backup failed after 181 s before, and now completes in 66 s.

@@ -125,3 +125,17 @@ groups:
         annotations:
           summary: "Keys do not expire, which is correct only during tercet import"
           runbook: docs/runbook.md#keys-do-not-expire
+      - alert: TercetBackupStale
+        # 10 minutes for a continuous backup, and 26 hours for daily snapshots.
+        expr: time() - (tercet_controller_backup_restorable_timestamp_seconds > 0) > 600 + 93000 * (1 - tercet_controller_backup_is_continuous)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The last restorable moment is {{ $value | humanizeDuration }} old"
+          runbook: docs/runbook.md#the-backup-is-stale
+      - alert: TercetBackupGap
+        expr: delta(tercet_controller_backup_gaps[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Log records expired before they were archived"
+          runbook: docs/runbook.md#the-backup-is-stale

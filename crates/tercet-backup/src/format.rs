@@ -20,7 +20,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 /// The index of 64 consecutive slots, the smallest unit that a restore reads.
 pub type SlotGroup = u8;
 pub const GROUP_COUNT: usize = 256;
-pub const SLOTS_PER_GROUP: usize = SLOT_COUNT / GROUP_COUNT;
+const SLOTS_PER_GROUP: usize = SLOT_COUNT / GROUP_COUNT;
 
 pub fn get_slot_group(slot: Slot) -> SlotGroup {
     (usize::from(slot) / SLOTS_PER_GROUP) as SlotGroup

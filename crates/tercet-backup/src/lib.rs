@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod backup;
+mod catalog;
 mod format;
 mod location;
 mod reader;

@@ -2,14 +2,20 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+
+const FIRST_TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_TRANSFER_TIMEOUT: Duration = Duration::from_mins(32);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LocationArgs {
@@ -25,6 +31,8 @@ pub struct LocationArgs {
 pub struct Location {
     store: Arc<dyn ObjectStore>,
     pub name: String,
+    /// Doubles whenever a transfer exceeds it, so that a slow link is not taken for a dead one.
+    transfer_timeout: Arc<Mutex<Duration>>,
 }
 
 impl Location {
@@ -34,7 +42,10 @@ impl Location {
             if let Some(path) = name.strip_prefix("s3://") {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                 ensure!(!bucket.is_empty(), "the bucket name is empty");
-                let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+                let builder = AmazonS3Builder::from_env()
+                    .with_bucket_name(bucket)
+                    // The default of 30 s covers a whole object, and `transfer` has its own.
+                    .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h");
                 check_credentials(&builder, args.s3_role_credentials)?;
                 return Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)));
             }
@@ -43,11 +54,36 @@ impl Location {
                 std::fs::create_dir_all(name)?;
             }
             Ok(Arc::new(
-                LocalFileSystem::new_with_prefix(std::fs::canonicalize(name)?)?.with_fsync(true),
+                LocalFileSystem::new_with_prefix(std::fs::canonicalize(name)?)?
+                    .with_fsync(true)
+                    .with_automatic_cleanup(true),
             ))
         };
         let store = open_store().with_context(|| format!("cannot open backup location {name}"))?;
-        Ok(Self { store, name: name.trim_end_matches('/').to_owned() })
+        Ok(Self::new(store, name.trim_end_matches('/').to_owned()))
+    }
+
+    fn new(store: Arc<dyn ObjectStore>, name: String) -> Self {
+        Self { store, name, transfer_timeout: Arc::new(Mutex::new(FIRST_TRANSFER_TIMEOUT)) }
+    }
+
+    /// Repeats `attempt`, which must be idempotent, with longer timeouts.
+    async fn transfer<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        loop {
+            let timeout = *self.transfer_timeout.lock();
+            if let Ok(result) = tokio::time::timeout(timeout, attempt()).await {
+                return Ok(result?);
+            }
+            ensure!(timeout < MAX_TRANSFER_TIMEOUT, "the transfer took more than {timeout:?}");
+            tracing::warn!(
+                "a transfer took more than {timeout:?}; repeating it with twice the time"
+            );
+            let shared_timeout = &mut *self.transfer_timeout.lock();
+            *shared_timeout = (2 * timeout).max(*shared_timeout);
+        }
     }
 
     fn describe_failure(&self, operation: &str, path: &str) -> String {
@@ -55,17 +91,19 @@ impl Location {
     }
 
     pub async fn write_object(&self, path: &str, contents: Vec<u8>) -> Result<()> {
-        let result = self.store.put(&path.into(), contents.into()).await;
+        let (object, contents) = (path.into(), Bytes::from(contents));
+        let result = self.transfer(|| self.store.put(&object, contents.clone().into())).await;
         result.map(drop).with_context(|| self.describe_failure("write", path))
     }
 
     pub async fn read_object(&self, path: &str) -> Result<Bytes> {
-        let read = async { self.store.get(&path.into()).await?.bytes().await };
-        read.await.with_context(|| self.describe_failure("read", path))
+        let read = || async { self.store.get(&path.into()).await?.bytes().await };
+        self.transfer(read).await.with_context(|| self.describe_failure("read", path))
     }
 
     pub async fn read_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
-        let result = self.store.get_range(&path.into(), range.clone()).await;
+        let object = path.into();
+        let result = self.transfer(|| self.store.get_range(&object, range.clone())).await;
         let contents = result.with_context(|| self.describe_failure("read", path))?;
         ensure!(
             contents.len() as u64 == range.end - range.start,
@@ -75,9 +113,26 @@ impl Location {
         Ok(contents)
     }
 
+    /// Returns the Unix time of the latest object below `path`, or 0 if there is none.
+    pub async fn find_last_write_ms(&self, path: &str) -> Result<u64> {
+        let times = self
+            .store
+            .list(Some(&path.into()))
+            .map_ok(|object| object.last_modified.timestamp_millis());
+        let result = times.try_fold(0, async |last_ms, time_ms| Ok(time_ms.max(last_ms))).await;
+        Ok(result.with_context(|| self.describe_failure("list", path))? as u64)
+    }
+
+    pub async fn delete_directory(&self, path: &str) -> Result<()> {
+        let objects = self.store.list(Some(&path.into())).map_ok(|object| object.location);
+        let result = self.store.delete_stream(objects.boxed()).try_for_each(async |_| Ok(())).await;
+        result.with_context(|| self.describe_failure("delete", path))
+    }
+
     /// Returns the names of the objects and directories in `path`, in ascending order.
     pub async fn list_names(&self, path: &str) -> Result<Vec<String>> {
-        let result = self.store.list_with_delimiter(Some(&path.into())).await;
+        let prefix = path.into();
+        let result = self.transfer(|| self.store.list_with_delimiter(Some(&prefix))).await;
         let listing = result.with_context(|| self.describe_failure("list", path))?;
         let paths =
             listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
@@ -99,6 +154,26 @@ fn check_credentials(builder: &AmazonS3Builder, allows_role: bool) -> Result<()>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_upload_completes_and_a_stalled_one_fails() {
+        use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+        let open_location = |wait_put_per_call| {
+            let config = ThrottleConfig { wait_put_per_call, ..ThrottleConfig::default() };
+            let store = ThrottledStore::new(object_store::memory::InMemory::new(), config);
+            Location::new(Arc::new(store), "slow".to_owned())
+        };
+        let location = open_location(Duration::from_secs(100));
+        location.write_object("first", vec![1]).await.unwrap();
+        let start = tokio::time::Instant::now();
+        location.write_object("second", vec![2]).await.unwrap();
+        assert_eq!(start.elapsed().as_secs(), 100);
+        assert_eq!(location.read_object("first").await.unwrap(), [1][..]);
+        assert!(
+            open_location(Duration::from_hours(9)).write_object("first", vec![1]).await.is_err()
+        );
+    }
 
     #[test]
     fn role_credentials_need_the_flag() {

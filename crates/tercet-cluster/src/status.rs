@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, NodeId, Slot};
 
-use crate::{KeyLoad, ReplicaSet, SlotLoad};
+use crate::{KeyLoad, ReplicaSet, SlotLoad, Topology};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -40,6 +40,31 @@ pub struct ClusterStatus {
     /// In descending order of memory.
     #[serde(default)]
     pub large_keys: Vec<KeyLoad>,
+    #[serde(default)]
+    pub backup: Option<BackupStatus>,
+}
+
+/// The last report of `tercet backup`. It is stored, so add fields only at the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// The backup has every write that was acknowledged before this Unix time.
+    pub restorable_time_ms: u64,
+    pub is_continuous: bool,
+    pub stored_bytes: u64,
+    /// How often, since the command started, log records expired before they were archived.
+    pub gap_count: u64,
+}
+
+impl BackupStatus {
+    pub const METADATA_KEY: &str = "backup/status";
+
+    pub fn read(topology: &Topology) -> Option<Self> {
+        postcard::from_bytes(&topology.metadata.get(Self::METADATA_KEY)?.value).ok()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("encoding to a vector is infallible")
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

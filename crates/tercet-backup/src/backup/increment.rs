@@ -9,6 +9,7 @@ use tercet_net::clock::read_wall_clock_ms;
 use tokio::time::timeout;
 
 use super::object_writer::{Destination, ObjectWriter};
+use super::progress::Progress;
 use crate::format::{Manifest, format_backup_name, format_manifest_path};
 use crate::location::Location;
 use crate::reader::{Positions, Source};
@@ -19,6 +20,8 @@ pub struct BackupWriter {
     /// The longest time without progress, whatever the cause.
     progress_timeout: Duration,
     destination: Destination,
+    progress: Progress,
+    stored_bytes: u64,
     /// As of the last complete increment.
     archived_lsns: Positions,
     /// A failed write may still take effect, so it is repeated with the same contents.
@@ -26,7 +29,12 @@ pub struct BackupWriter {
 }
 
 impl BackupWriter {
-    pub fn new(source: Source, location: Location, progress_timeout: Duration) -> Self {
+    pub fn new(
+        source: Source,
+        location: Location,
+        progress: Progress,
+        progress_timeout: Duration,
+    ) -> Self {
         let name = format_backup_name(read_wall_clock_ms());
         Self {
             destination: Destination {
@@ -38,6 +46,8 @@ impl BackupWriter {
             },
             name,
             progress_timeout,
+            progress,
+            stored_bytes: 0,
             source,
             pending_manifest: None,
             archived_lsns: SlotRange::ALL.iter().map(|slot| (slot, None)).collect(),
@@ -66,7 +76,8 @@ impl BackupWriter {
         let create_writer = || ObjectWriter::new(self.destination.clone());
         let round = self.source.read_slots(&self.archived_lsns, create_writer).await?;
         (manifest.frames, manifest.has_snapshots) = (round.outputs.concat(), round.has_snapshots);
-        if manifest.has_snapshots && self.destination.increment > 0 {
+        let has_gap = manifest.has_snapshots && self.destination.increment > 0;
+        if has_gap {
             tracing::warn!("log records expired before they were archived; the backup has a gap");
         }
 
@@ -79,7 +90,9 @@ impl BackupWriter {
         manifest.end_ms = read_wall_clock_ms();
         self.pending_manifest = Some(manifest.encode()?);
         self.archived_lsns = round.positions;
+        self.stored_bytes += manifest.count_stored_bytes();
         self.write_pending_manifest().await?;
+        self.progress.record_increment(&manifest, has_gap, self.stored_bytes);
         Ok(manifest)
     }
 

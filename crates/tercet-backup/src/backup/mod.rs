@@ -2,6 +2,8 @@
 
 mod increment;
 mod object_writer;
+mod progress;
+mod retention;
 
 use std::cell::Cell;
 use std::io::Write;
@@ -10,13 +12,17 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use increment::BackupWriter;
-use tercet_loader::connect_to_cluster;
+use progress::Progress;
+use retention::delete_old_backups;
+use tercet_loader::{CONTROLLER_TIMEOUT, connect_to_cluster};
 use tercet_net::NetworkConfig;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use crate::location::{Location, LocationArgs};
 use crate::reader::Source;
+
+const INCREMENTS_PER_REPORT: u32 = 5;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct BackupArgs {
@@ -34,6 +40,10 @@ pub struct BackupArgs {
     /// Time after which continuous archiving starts a new backup, with a new snapshot
     #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = parse_interval)]
     snapshot_interval: Duration,
+
+    /// After each snapshot, delete this cluster's backups whose last write is older [default: none]
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
+    retention: Option<Duration>,
 
     /// How long to retry a slot that no replica serves
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_interval)]
@@ -63,9 +73,19 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             log_read_interval: args.continuous.then_some(args.archive_interval),
             ..Source::new(network, controller)
         };
-        let backup = create_backup(&args, &source, &location).await?;
+        let progress = Progress::new(source.controller.clone(), args.continuous);
+        let backup = create_backup(&args, &source, &location, &progress).await?;
         if args.continuous {
-            archive_continuously(&args, &source, &location, backup).await?;
+            let interval = args.archive_interval.saturating_mul(INCREMENTS_PER_REPORT);
+            let reporter = tokio::spawn(progress.clone().publish_changes(interval));
+            archive_continuously(&args, &source, &location, &progress, backup).await?;
+            reporter.abort();
+            // An aborted report can still commit, and would make the last one fail.
+            _ = tokio::time::timeout(CONTROLLER_TIMEOUT, source.controller.read_topology()).await;
+            progress.publish().await;
+        } else {
+            progress.publish().await;
+            apply_retention(&args, &source, &location, &backup.name).await?;
         }
         Ok(())
     });
@@ -78,17 +98,35 @@ async fn create_backup(
     args: &BackupArgs,
     source: &Source,
     location: &Location,
+    progress: &Progress,
 ) -> Result<BackupWriter> {
-    let mut backup = BackupWriter::new(source.clone(), location.clone(), args.progress_timeout);
+    let mut backup = BackupWriter::new(
+        source.clone(),
+        location.clone(),
+        progress.clone(),
+        args.progress_timeout,
+    );
     let size = ByteSize(backup.write_increment().await?.count_stored_bytes());
     writeln!(std::io::stdout(), "Created backup {} ({size}) in {}.", backup.name, location.name)?;
     Ok(backup)
+}
+
+async fn apply_retention(
+    args: &BackupArgs,
+    source: &Source,
+    location: &Location,
+    current_name: &str,
+) -> Result<()> {
+    let Some(retention) = args.retention else { return Ok(()) };
+    let result = delete_old_backups(location, source.cluster_id, current_name, retention).await;
+    result.context("cannot delete the old backups")
 }
 
 async fn archive_continuously(
     args: &BackupArgs,
     source: &Source,
     location: &Location,
+    progress: &Progress,
     mut backup: BackupWriter,
 ) -> Result<()> {
     let (mut interrupt, mut terminate) =
@@ -96,11 +134,23 @@ async fn archive_continuously(
     let archive = async {
         loop {
             let start = Instant::now();
-            archive_until(args, &mut backup, || start.elapsed() >= args.snapshot_interval).await?;
+            let name = backup.name.clone();
+            // A deletion can take longer than the storage nodes retain their logs.
+            let delete_meanwhile = async {
+                if let Err(error) = apply_retention(args, source, location, &name).await {
+                    tracing::error!("{error:#}");
+                }
+                std::future::pending().await
+            };
+            let is_due = || start.elapsed() >= args.snapshot_interval;
+            tokio::select! {
+                result = archive_until(args, &mut backup, is_due) => result?,
+                () = delete_meanwhile => {}
+            }
             // The old backup continues past the end of the new snapshot, which leaves no gap.
             let is_created = Cell::new(false);
             let create_next = async {
-                let result = create_backup(args, source, location).await;
+                let result = create_backup(args, source, location, progress).await;
                 is_created.set(true);
                 Ok(result)
             };

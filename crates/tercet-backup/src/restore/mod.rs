@@ -1,32 +1,35 @@
 //! `tercet restore` and `tercet list-backups`.
 
-mod catalog;
+mod key_filter;
 mod replay;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result};
-use catalog::{Backup, Selection, list_backup_names};
+use anyhow::{Context, Result, ensure};
+use key_filter::KeyFilter;
 use rand::seq::SliceRandom;
 use replay::{plan_batches, replay_batch};
 use tercet_cluster::ClusterId;
 use tercet_controller_client::ControllerClient;
-use tercet_data::KeyHasher;
+use tercet_data::{KeyHasher, SlotTable};
 use tercet_loader::{
     CONTROLLER_TIMEOUT, ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, WriteQueue,
     connect_to_cluster,
 };
+use tercet_log::Slot;
 use tercet_net::NetworkConfig;
-use tercet_resp::SLOT_COUNT;
+use tercet_rdb::RdbValue;
 use tokio::runtime::Runtime;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use crate::format::{Manifest, SlotGroup, format_time};
+use crate::catalog::{Backup, Selection, list_backup_names};
+use crate::format::{Manifest, SlotGroup, format_time, get_slot_group};
 use crate::location::{Location, LocationArgs};
 use crate::table::visit_keys;
 
@@ -52,6 +55,9 @@ pub struct RestoreArgs {
     /// Restore the state at this UTC time, such as 2027-01-08T12:30:00.250Z [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     time: Option<u64>,
+
+    #[command(flatten)]
+    filter: KeyFilter,
 
     /// Allow a cluster that has keys. Keys in the backup replace those of the same name
     #[arg(long)]
@@ -136,8 +142,9 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     let (network, controller) = runtime.block_on(connect_to_cluster(&args.network))?;
     let connector = Connector::new(&args.client, &network)?;
     let client = ClusterClient::new(controller.clone(), connector);
+    let slots = args.filter.list_slots();
     let config = LoaderConfig {
-        slots: (0..SLOT_COUNT).collect(),
+        slots: slots.iter().copied().collect(),
         writer_count: WRITER_COUNT,
         queue_bytes: QUEUE_BYTES,
         overwrites: args.overwrite,
@@ -145,13 +152,20 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     };
     let mut loader = runtime.block_on(Loader::start(client, config))?;
 
-    let mut batches = plan_batches(&backup, args.jobs.into());
+    let mut batches = if args.filter.selects_all() {
+        plan_batches(&backup, args.jobs.into())
+    } else {
+        let groups: BTreeSet<_> = slots.iter().copied().map(get_slot_group).collect();
+        groups.into_iter().map(|group| group..=group).collect()
+    };
     // Neighboring slots have the same owner, so this spreads the jobs over the compute nodes.
     batches.shuffle(&mut rand::rng());
     let restore = Arc::new(Restore {
         location,
         backup,
         time_ms: args.time.unwrap_or(u64::MAX),
+        filter: args.filter.clone(),
+        slots,
         batches: Mutex::new(batches),
         queue: loader.get_queue(),
         key_count: AtomicU64::new(0),
@@ -165,8 +179,14 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         Ok(())
     }));
     // This can delete the loader's user, so it comes last.
-    let result = result
-        .and_then(|()| runtime.block_on(restore_metadata(&controller, &restore.backup, &args)));
+    let result = result.and_then(|()| {
+        if args.filter.selects_all() {
+            return runtime.block_on(restore_metadata(&controller, &restore.backup, &args));
+        }
+        let (name, key_count) = (&restore.backup.name, restore.key_count.load(Ordering::Relaxed));
+        ensure!(key_count > 0, "backup {name} has none of the selected keys, or they have expired");
+        Ok(())
+    });
     // After a failure, threads can be blocked on the queue.
     runtime.shutdown_background();
     result.context("the restore is incomplete")?;
@@ -185,6 +205,8 @@ struct Restore {
     location: Location,
     backup: Backup,
     time_ms: u64,
+    filter: KeyFilter,
+    slots: BTreeSet<Slot>,
     batches: Mutex<Vec<RangeInclusive<SlotGroup>>>,
     queue: Arc<WriteQueue>,
     key_count: AtomicU64,
@@ -195,21 +217,34 @@ impl Restore {
         self.batches.lock().expect("a panic aborts the process").pop()
     }
 
+    /// Blocks the thread while the queue is full.
+    fn queue_table(&self, table: SlotTable) -> Result<()> {
+        let queue_key = |key: &[u8], value: &RdbValue, deadline_ms| {
+            if self.filter.selects_key(key) {
+                self.queue.push_replacement(key, value, deadline_ms);
+                self.key_count.fetch_add(1, Ordering::Relaxed);
+            }
+        };
+        visit_keys(table, queue_key).map(drop)
+    }
+
     async fn run_job(self: Arc<Self>) -> Result<()> {
         let hasher = KeyHasher::new(rand::random());
         while let Some(groups) = self.take_batch() {
-            let tables =
-                replay_batch(&self.location, &self.backup, groups, self.time_ms, hasher).await?;
-            let queue = self.queue.clone();
-            let queue_tables = move || -> Result<u64> {
-                let queue_table = |table| {
-                    visit_keys(table, |key, value, deadline_ms| {
-                        queue.push_replacement(key, value, deadline_ms)
-                    })
-                };
-                tables.into_iter().map(queue_table).sum()
-            };
-            self.key_count.fetch_add(spawn_blocking(queue_tables).await??, Ordering::Relaxed);
+            let tables = replay_batch(
+                &self.location,
+                &self.backup,
+                groups,
+                &self.slots,
+                self.time_ms,
+                hasher,
+            )
+            .await?;
+            let restore = self.clone();
+            spawn_blocking(move || {
+                tables.into_iter().try_for_each(|table| restore.queue_table(table))
+            })
+            .await??;
             tracing::info!(key_count = self.key_count.load(Ordering::Relaxed), "restoring");
         }
         Ok(())

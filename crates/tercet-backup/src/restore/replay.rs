@@ -1,6 +1,6 @@
 //! Rebuilds slots in memory from their snapshots and records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
@@ -8,8 +8,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_log::{Lsn, Slot};
 
-use super::catalog::Backup;
-use crate::format::{Frame, GROUP_COUNT, Item, SLOTS_PER_GROUP, SlotGroup, format_data_path};
+use crate::catalog::Backup;
+use crate::format::{Frame, GROUP_COUNT, Item, SlotGroup, format_data_path, get_slot_group};
 use crate::location::Location;
 use crate::table::apply_effects;
 
@@ -36,11 +36,12 @@ pub fn plan_batches(backup: &Backup, job_count: u64) -> Vec<RangeInclusive<SlotG
     batches
 }
 
-/// Returns the state of each slot of `groups` at `time_ms`.
+/// Returns the state of each of `slots` that is in `groups`, at `time_ms`.
 pub async fn replay_batch(
     location: &Location,
     backup: &Backup,
     groups: RangeInclusive<SlotGroup>,
+    slots: &BTreeSet<Slot>,
     time_ms: u64,
     hasher: KeyHasher,
 ) -> Result<Vec<SlotTable>> {
@@ -68,11 +69,19 @@ pub async fn replay_batch(
         for frame in frames {
             frame
                 .decode(&contents.split_to(contents.len().min(frame.length as usize)))
-                .and_then(|items| items.into_iter().try_for_each(|item| replay.apply_item(item)))
+                .and_then(|items| {
+                    items
+                        .into_iter()
+                        .filter(|item| slots.contains(&item.slot()))
+                        .try_for_each(|item| replay.apply_item(item))
+                })
                 .with_context(|| format!("{}/{path} is damaged", location.name))?;
         }
     }
-    let (actual_count, expected_count) = (replay.slots.len(), groups.len() * SLOTS_PER_GROUP);
+    let (actual_count, expected_count) = (
+        replay.slots.len(),
+        slots.iter().filter(|&&slot| groups.contains(&get_slot_group(slot))).count(),
+    );
     ensure!(
         actual_count == expected_count,
         "slot groups {groups:?} have {actual_count} snapshots instead of {expected_count}"

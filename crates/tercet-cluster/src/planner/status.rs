@@ -28,6 +28,7 @@ impl Planner {
             cluster_id: topology.cluster_id.to_string(),
             topology_version: topology.version,
             are_moves_frozen: topology.are_moves_frozen,
+            backup: crate::status::BackupStatus::read(topology),
             leader_address,
             controllers,
             ..Default::default()

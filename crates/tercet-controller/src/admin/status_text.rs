@@ -64,6 +64,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     };
     let sections = [
         Some(summary),
+        Some(status.backup.map_or("No backup has been made.".to_owned(), describe_backup)),
         status.are_moves_frozen.then(|| super::FROZEN_NOTICE.to_owned()),
         format_list("Problems:", &status.problems),
         format_list("In progress:", &status.activities),
@@ -92,6 +93,13 @@ pub fn format_status(status: &ClusterStatus) -> String {
         format_keys("LARGE KEY", &status.large_keys),
     ];
     Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
+}
+
+fn describe_backup(backup: tercet_cluster::status::BackupStatus) -> String {
+    let age_ms = tercet_net::clock::read_wall_clock_ms().saturating_sub(backup.restorable_time_ms);
+    let age = humantime::format_duration(std::time::Duration::from_secs(age_ms / 1000));
+    let kind = if backup.is_continuous { "continuous" } else { "last" };
+    format!("The {kind} backup has all writes until {age} ago.")
 }
 
 fn format_usage(used_bytes: u64, total_bytes: u64) -> String {

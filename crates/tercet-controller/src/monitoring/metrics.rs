@@ -57,7 +57,24 @@ impl Collector for ControllerCollector {
 }
 
 fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let backup = status.backup.unwrap_or_default();
     for (name, help, value) in [
+        (
+            "backup_restorable_timestamp_seconds",
+            "Time until which the backup has all writes; 0 without one",
+            backup.restorable_time_ms / 1000,
+        ),
+        (
+            "backup_is_continuous",
+            "1 if the last report came from backup --continuous",
+            backup.is_continuous.into(),
+        ),
+        ("backup_stored_bytes", "Size of the current backup", backup.stored_bytes),
+        (
+            "backup_gaps",
+            "Gaps in the archived log since the backup command started",
+            backup.gap_count,
+        ),
         ("moves_frozen", "1 after tercet freeze-moves", status.are_moves_frozen.into()),
         (
             "cold_large_keys",

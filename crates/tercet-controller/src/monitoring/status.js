@@ -50,6 +50,13 @@ function formatMilliseconds(milliseconds) {
   return milliseconds ? `${milliseconds.toFixed(2)} ms` : "–";
 }
 
+function describeBackup(backup) {
+  if (!backup) return " No backup has been made.";
+  const ageSeconds = Math.max(0, Math.round((Date.now() - backup.restorable_time_ms) / 1000));
+  const age = ageSeconds < 120 ? `${ageSeconds} s` : `${formatCount(Math.round(ageSeconds / 60))} min`;
+  return ` The ${backup.is_continuous ? "continuous" : "last"} backup has all writes until ${age} ago.`;
+}
+
 function fillSection(id, children) {
   const element = document.getElementById(id);
   element.replaceChildren(...children);
@@ -130,7 +137,8 @@ function renderStatus(status) {
   const operationRate = status.compute_nodes.reduce((sum, node) => sum + node.operations_per_second, 0);
   document.getElementById("summary").textContent =
     `Cluster ${status.cluster_id} serves ${formatCount(status.slot_counts.serving)} of 16,384 slots at ${formatCount(operationRate)} ops/s.` +
-    (status.are_moves_frozen ? " Moves are frozen." : "");
+    (status.are_moves_frozen ? " Moves are frozen." : "") +
+    describeBackup(status.backup);
   renderCondition(status.condition);
   for (const id of ["problems", "activities"]) {
     fillSection(id, status[id].map((text) => createElement("li", "", text)));

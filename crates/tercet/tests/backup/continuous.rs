@@ -11,13 +11,13 @@ use crate::support::*;
 
 const COUNTER_COUNT: usize = 50;
 
-struct Archiver {
+pub struct Archiver {
     pid: u32,
-    location: String,
+    pub location: String,
 }
 
 impl Archiver {
-    fn start(cluster: &mut Cluster, snapshot_interval: &str) -> Self {
+    pub fn start(cluster: &mut Cluster, snapshot_interval: &str) -> Self {
         Self::start_with_flags(cluster, &["--snapshot-interval", snapshot_interval])
     }
 
@@ -43,7 +43,7 @@ impl Archiver {
         kill_process(Pid::from_raw(self.pid as i32).unwrap(), signal).unwrap();
     }
 
-    fn stop(&self, cluster: &mut Cluster) {
+    pub fn stop(&self, cluster: &mut Cluster) {
         self.send_signal(Signal::TERM);
         let status = self.wait_for_exit(cluster);
         assert!(status.success(), "{}", cluster.processes_mut().read_log("backup"));

@@ -56,6 +56,12 @@ async fn read_manifest(location: &Location, name: &str, increment: usize) -> Res
     Manifest::decode(&contents).with_context(|| format!("cannot decode {}/{path}", location.name))
 }
 
+/// Returns `None` if the snapshot was never completed.
+pub async fn read_last_manifest(location: &Location, name: &str) -> Result<Option<Manifest>> {
+    let Some(increment) = find_last_increment(location, name).await? else { return Ok(None) };
+    read_manifest(location, name, increment).await.map(Some)
+}
+
 /// Returns the names of the complete backups that may match, by cluster, with the most recent
 /// writes first. A backup that started earlier can have the more recent writes, if it is continuous.
 async fn list_candidates(
@@ -68,11 +74,10 @@ async fn list_candidates(
             && selection.time_ms.is_none_or(|time_ms| *name <= format_backup_name(time_ms))
     });
     let read_summary = async |name: String| {
-        let Some(increment) = find_last_increment(location, &name).await? else { return Ok(None) };
-        let manifest = read_manifest(location, &name, increment)
+        let manifest = read_last_manifest(location, &name)
             .await
             .context("cannot compare the backups; select one with --backup-name")?;
-        anyhow::Ok(Some((manifest.start_ms, name, manifest.cluster_id)))
+        anyhow::Ok(manifest.map(|manifest| (manifest.start_ms, name, manifest.cluster_id)))
     };
     let reads = stream::iter(names).map(read_summary).buffered(MAX_CONCURRENT_READS);
     let mut summaries: Vec<_> = reads.try_collect().await?;
