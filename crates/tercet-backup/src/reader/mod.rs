@@ -261,6 +261,7 @@ impl Copier {
                 let node = self.node;
                 let progress = self.get_progress(slot)?;
                 if progress.too_old_node.replace(node).is_some() {
+                    tracing::debug!(slot, "the log has expired; taking another snapshot");
                     (progress.read_lsn, progress.too_old_node) = (None, None);
                 }
             }

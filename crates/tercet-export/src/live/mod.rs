@@ -174,11 +174,11 @@ impl Export<'_> {
     }
 
     fn format_progress(&self) -> String {
-        let Writer { snapshot_count, key_count, record_count, .. } = &*self.writer;
+        let Writer { key_count, record_count, .. } = &*self.writer;
         match self.complete_time.get() {
             None => format!(
                 "Copying: {} of {SLOT_COUNT} slots, {} keys.",
-                snapshot_count.load(Relaxed),
+                self.writer.get_positions().values().flatten().count(),
                 key_count.load(Relaxed)
             ),
             Some(time) => format!(

@@ -53,7 +53,6 @@ pub struct Writer {
     pub target: Target,
     pub format: MarkerFormat,
     slots: Vec<Mutex<SlotState>>,
-    pub snapshot_count: AtomicU64,
     pub key_count: AtomicU64,
     pub record_count: AtomicU64,
     /// Snapshots, and records that expiry cannot have caused.
@@ -62,13 +61,12 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(source: Source, target: Target) -> Self {
-        let [snapshot_count, key_count, record_count, client_write_count] = Default::default();
+        let [key_count, record_count, client_write_count] = Default::default();
         Self {
             format: MarkerFormat { cluster_id: source.cluster_id.to_string() },
             source,
             target,
             slots: (0..SLOT_COUNT).map(|_| Mutex::default()).collect(),
-            snapshot_count,
             key_count,
             record_count,
             client_write_count,
@@ -244,7 +242,6 @@ impl TargetSink {
         let snapshot_count = self.snapshot_calls.len() as u64;
         self.buffered_bytes = 0;
         self.writer.execute_calls(std::mem::take(&mut self.snapshot_calls)).await?;
-        self.writer.snapshot_count.fetch_add(snapshot_count, Relaxed);
         self.writer.client_write_count.fetch_add(snapshot_count, Relaxed);
         self.writer.write_records(std::mem::take(&mut self.slots_with_records)).await
     }
