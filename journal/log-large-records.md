@@ -27,6 +27,9 @@ That costs one round trip per large record of one slot.
 None of the rejected options was built. A file is retained like its WAL segment, or log archiving would have a gap at each such record.
 A restart removes the files that recovery does not need.
 
+At first a record counted towards the flush threshold when it was appended. The flush then often ran before the commit, and copied 100 MB
+into the state file with one write. It now counts from its commit.
+
 ## A cheap RENAME
 
 Not built. Effects are sorted and reduced by key hash, and a member's hash is seeded by its key's hash. So a `Rename` effect needs one of:

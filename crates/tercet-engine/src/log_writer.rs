@@ -7,7 +7,7 @@ use tercet_log::{EpochHistory, Slot};
 use crate::engine::Shared;
 use crate::error::Result;
 use crate::fs::FileSystem;
-use crate::record_file::RecordFile;
+use crate::record_file::{RecordFile, RecordReference};
 use crate::run::Section;
 use crate::snapshot::StagedSnapshot;
 use crate::wal::{Reset, WalWriter, encode_reference, encode_reset, encode_write};
@@ -30,6 +30,8 @@ pub struct LogWriter<F: FileSystem> {
     batch: Vec<u8>,
     batch_entry_count: u64,
     record_files: Vec<RecordFile<F>>,
+    /// These count towards a flush only once committed, or it would copy them to the state file.
+    uncommitted_files: Vec<RecordReference>,
     witness_log: WitnessLog<F>,
 }
 
@@ -37,8 +39,16 @@ impl<F: FileSystem> LogWriter<F> {
     pub(crate) fn open(shared: Arc<Shared<F>>) -> Result<Self> {
         let witness_log = WitnessLog::open(shared.clone())?;
         let wal_writer = WalWriter::new(&shared.wal);
-        let (batch, batch_entry_count, record_files) = Default::default();
-        Ok(Self { shared, wal_writer, batch, batch_entry_count, record_files, witness_log })
+        let (batch, batch_entry_count, record_files, uncommitted_files) = Default::default();
+        Ok(Self {
+            shared,
+            wal_writer,
+            batch,
+            batch_entry_count,
+            record_files,
+            uncommitted_files,
+            witness_log,
+        })
     }
 
     pub fn get_witness_log(&mut self) -> &mut WitnessLog<F> {
@@ -64,16 +74,30 @@ impl<F: FileSystem> LogWriter<F> {
     pub fn write(&mut self, writes: &[LogWrite]) -> Result<()> {
         let needs_sync =
             self.batch.len() >= MAX_DEFERRED_BYTES || !writes.iter().all(is_deferrable);
+        let old_uncounted_bytes = self.count_uncommitted_file_bytes();
         let first_sequence = match self.record_files.is_empty() {
             true => self.log_entries(writes, encode_write, needs_sync)?,
             false => self.log_with_references(writes, needs_sync)?,
         };
         let appended_bytes = self.shared.slots.enqueue_writes(writes, first_sequence);
-        self.shared.counters.appended_bytes.add(appended_bytes as u64);
+        self.uncommitted_files.retain(|file| {
+            !writes.iter().any(|write| match *write {
+                LogWrite::Commit { slot, lsn } => slot == file.slot && lsn >= file.lsn,
+                LogWrite::Truncate { slot, last_lsn } => slot == file.slot && last_lsn < file.lsn,
+                _ => false,
+            })
+        });
+        let counted_bytes =
+            appended_bytes as u64 + old_uncounted_bytes - self.count_uncommitted_file_bytes();
+        self.shared.counters.appended_bytes.add(counted_bytes);
         let fences = writes.iter().filter(|write| matches!(write, LogWrite::Fence { .. }));
         self.shared.fenced_slots.lock().extend(fences.map(LogWrite::slot));
         self.shared.applied_position.set(self.wal_position());
         Ok(())
+    }
+
+    fn count_uncommitted_file_bytes(&self) -> u64 {
+        self.uncommitted_files.iter().map(|file| u64::from(file.length)).sum()
     }
 
     fn log_with_references(&mut self, writes: &[LogWrite], needs_sync: bool) -> Result<u64> {
@@ -101,6 +125,7 @@ impl<F: FileSystem> LogWriter<F> {
             // After a fatal error, recovery may find the references.
             _ => used_files.into_iter().for_each(|file| {
                 self.shared.record_files.add_file(position, file.reference);
+                self.uncommitted_files.push(file.reference);
                 file.keep();
             }),
         }
@@ -140,6 +165,7 @@ impl<F: FileSystem> LogWriter<F> {
             !resets.is_empty(),
         )?;
         for (sequence, (reset, section)) in (first_sequence..).zip(resets) {
+            self.uncommitted_files.retain(|file| file.slot != reset.slot);
             let mut data = self.shared.slots.lock(reset.slot);
             data.apply_reset(reset, sequence);
             if let Some(section) = section {

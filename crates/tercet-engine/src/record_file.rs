@@ -25,7 +25,7 @@ pub struct RecordReference {
     pub slot: Slot,
     pub lsn: Lsn,
     pub file_id: u64,
-    length: u32,
+    pub length: u32,
 }
 
 impl RecordReference {

@@ -152,7 +152,7 @@ impl Appender {
     /// Writes to the sockets from the calling thread, which saves waking the threads of the links.
     fn send_staged_records(&self) {
         let mut ready_links = SmallVec::<[_; 8]>::new();
-        self.update(|state, _| {
+        self.update_state(|state, _| {
             state.append_staged_records(&self.staging);
             while let Some(node) = state.writer.poll_ready_node() {
                 if let Some(link) = state.links.get(&node) {
@@ -173,7 +173,7 @@ impl Appender {
 
     /// Passes the staged records to the writer.
     pub fn flush_staging(&self) {
-        self.update(|state, _| state.append_staged_records(&self.staging));
+        self.update_state(|state, _| state.append_staged_records(&self.staging));
     }
 
     pub async fn forward_records(self: Arc<Self>) {
@@ -184,7 +184,7 @@ impl Appender {
     }
 
     pub fn claim(&self, claim: &Claim, logs: &[Arc<SlotLog>]) {
-        self.update(|state, _| {
+        self.update_state(|state, _| {
             for log in logs {
                 let replaced = state.logs[usize::from(log.slot())].replace(log.clone());
                 assert!(replaced.is_none(), "slot {} is claimed twice", log.slot());
@@ -196,7 +196,7 @@ impl Appender {
     /// Ends these epochs on this node.
     pub fn fence(&self, slots: &[(SlotRange, Epoch)]) {
         for &(range, epoch) in slots {
-            self.update(|state, wakers| {
+            self.update_state(|state, wakers| {
                 for slot in range.iter() {
                     state.publish_status(slot, epoch, SlotStatus::Fenced, wakers);
                 }
@@ -205,11 +205,11 @@ impl Appender {
     }
 
     pub fn promote_learner(&self, slots: SlotRange, epoch: Epoch) {
-        self.update(|state, _| state.writer.promote_learner(slots, epoch, read_time()));
+        self.update_state(|state, _| state.writer.promote_learner(slots, epoch, read_time()));
     }
 
     pub fn send_notice(&self, notice: &OutgoingNotice) {
-        self.update(|state, _| state.writer.send_notice(notice));
+        self.update_state(|state, _| state.writer.send_notice(notice));
     }
 
     pub fn send_event(&self, event: ClaimEvent) {
@@ -226,7 +226,7 @@ impl Appender {
 
     pub async fn run_timer(self: Arc<Self>) {
         loop {
-            let deadline = self.update(|state, _| {
+            let deadline = self.update_state(|state, _| {
                 state.writer.handle_timeout(read_time());
                 state.scheduled_timeout = state.writer.next_timeout();
                 state.scheduled_timeout
@@ -255,7 +255,7 @@ impl Appender {
         let task = task.await.map_err(io::Error::other)?;
         let link = LinkTask { sender: sender.clone(), task, disconnect: Arc::default() };
         let disconnect = link.disconnect.clone();
-        self.update(|state, _| {
+        self.update_state(|state, _| {
             state.links.insert(node, link);
             state.writer.handle_connected(node);
         });
@@ -263,7 +263,7 @@ impl Appender {
         scopeguard::defer! {
             // No thread may take the next connection's messages for this one.
             *sender.lock() = None;
-            self.update(|state, _| state.writer.handle_disconnected(node));
+            self.update_state(|state, _| state.writer.handle_disconnected(node));
         }
         tokio::select! {
             biased;
@@ -315,12 +315,12 @@ impl Appender {
         loop {
             let message = receiver.receive().await?;
             let now = read_time();
-            self.update(|state, _| state.writer.handle_message(node, message, now));
+            self.update_state(|state, _| state.writer.handle_message(node, message, now));
         }
     }
 
     /// Runs `operation`, publishes its consequences, and wakes tasks after releasing the lock.
-    fn update<T>(&self, operation: impl FnOnce(&mut State, &mut Wakers) -> T) -> T {
+    fn update_state<T>(&self, operation: impl FnOnce(&mut State, &mut Wakers) -> T) -> T {
         let mut wakers = Wakers::new();
         let mut state = self.state.lock();
         let result = operation(&mut state, &mut wakers);

@@ -23,7 +23,7 @@ const BUSY_TIME_PER_INTERVAL: u32 = 16;
 
 /// A batch is large enough once it has this fraction of the node's uncommitted records.
 const BATCHES_IN_FLIGHT: usize = 4;
-/// That rule does not count this many uncommitted records.
+/// With this few uncommitted records the node is lightly loaded, and no batch waits to grow.
 const IGNORED_UNCOMMITTED_COUNT: usize = 16;
 /// Ends the wait for a larger batch, because the uncommitted records may have lost their quorum.
 const SMALL_BATCH_TIMEOUT: Duration = Duration::from_millis(1);

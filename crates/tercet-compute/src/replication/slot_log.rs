@@ -18,7 +18,7 @@ use super::appender::Appender;
 use super::capacity_gate::{CapacityGate, NoQuorum};
 use super::leases::SharedLease;
 
-/// A slot's writes wait while the one before the last of its chunks of this size is uncommitted.
+/// A slot's log is counted in chunks of this size. Writes wait while two full ones are uncommitted.
 const CHUNK_BYTES: usize = MAX_SLOT_CHARGE_BYTES / 2;
 
 /// Why a record's commit cannot be confirmed. In both cases it may still commit (I7).

@@ -65,3 +65,16 @@ fn record_file_serves_recovery_and_log_reads_until_it_expires() {
     node.writer.remove_unused_record_files();
     assert_eq!(count_record_files(&disk), 1);
 }
+
+#[test]
+fn record_file_counts_towards_a_flush_only_once_it_is_committed() {
+    let mut node = open_node(&SimulatedDisk::new(0));
+    node.commit(1, []).unwrap();
+    let old_bytes = node.engine.get_statistics().memtable_bytes;
+    let record = add_record_file(&mut node, 2);
+    let length = record.as_bytes().len() as u64;
+    node.writer.write(&[LogWrite::Append(record)]).unwrap();
+    assert_eq!(node.engine.get_statistics().memtable_bytes, old_bytes);
+    node.writer.write(&[LogWrite::Commit { slot: 1, lsn: 2 }]).unwrap();
+    assert_eq!(node.engine.get_statistics().memtable_bytes, old_bytes + length);
+}

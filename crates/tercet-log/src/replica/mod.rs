@@ -7,6 +7,7 @@
 mod append;
 mod boot;
 mod catch_up;
+mod copy_choice;
 mod failure_detector;
 mod held_records;
 mod hosting;

@@ -2,7 +2,7 @@
 
 use std::mem::offset_of;
 
-use super::catch_up::SlotCatchUp;
+use super::copy_choice::SlotCatchUp;
 use super::held_records::HeldRecords;
 use super::lease::SlotLeases;
 use super::witness::WitnessSession;

@@ -11,6 +11,7 @@ mod outbox;
 mod progress;
 mod replica_set;
 mod slot;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod witness;
@@ -23,18 +24,17 @@ use std::time::Duration;
 use tercet_prefetch::Lookahead;
 
 use self::links::{Links, Recipients};
+use self::outbox::Entry;
 pub use self::outbox::FRAGMENT_LENGTH;
-use self::outbox::{Entry, Outbox};
 use self::progress::IsolatedSlot;
 use self::replica_set::ReplicaSets;
 pub use self::replica_set::{
     Capacity, MAX_SLOT_CHARGE_BYTES, ReplicaSetKey, build_replica_set_key,
 };
 use self::slot::{Phase, SlotWriter};
+use self::streams::BACKGROUND_RETRY_DELAY;
 use self::witness::WitnessSchedule;
-use crate::message::{
-    HandoffNotice, Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, WriterMessage,
-};
+use crate::message::{HandoffNotice, Promise, ReplicaMessage, SlotProgress, WriterMessage};
 use crate::{
     DiskMark, Epoch, Incarnation, LogPosition, NodeId, REPLICA_COUNT, Record, RecordBatch,
     RecordKind, Slot, SlotRange, Time,
@@ -44,9 +44,6 @@ use crate::{
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many bytes of committed records may wait for one slow replica.
 pub const MAX_REPLICA_LAG_BYTES: usize = 32 << 20;
-/// The delay before repeating a rejected request that the slot's service depends on.
-const URGENT_RETRY_DELAY: Duration = Duration::from_millis(20);
-const BACKGROUND_RETRY_DELAY: Duration = Duration::from_millis(250);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Slots that the controller has assigned to this node.
@@ -245,26 +242,6 @@ impl Writer {
         self.update_replica_sets(now);
     }
 
-    pub fn handle_connected(&mut self, node: NodeId) {
-        self.handle_disconnected(node);
-        let link = self.links.get_mut(node);
-        link.outbox = Some(Outbox::default());
-        let slots = Vec::from_iter(link.slots.iter().copied());
-        self.open_streams(node, slots);
-    }
-
-    pub fn handle_disconnected(&mut self, node: NodeId) {
-        let link = self.links.get_mut(node);
-        if link.outbox.take().is_none() {
-            return;
-        }
-        (link.is_disk_full, link.is_scheduled) = (false, false);
-        for slot in link.slots.clone() {
-            self.detach(node, slot);
-        }
-        self.retries.retain(|&(_, retry_node, _)| retry_node != node);
-    }
-
     /// Handles a message of the current connection to `node`.
     pub fn handle_message(&mut self, node: NodeId, message: ReplicaMessage, now: Time) {
         let link = self.links.get_mut(node);
@@ -412,67 +389,6 @@ impl Writer {
         self.protocol_error_count += 1;
         self.handle_disconnected(node);
         self.events.push_back(Event::Disconnect(node));
-    }
-
-    fn handle_rejection(&mut self, node: NodeId, rejection: Rejection, now: Time) {
-        let Rejection { slot, epoch, reason } = rejection;
-        if self.slots.find(slot, epoch).is_none() {
-            return;
-        }
-        match reason {
-            RejectionReason::StaleEpoch { .. } => {
-                self.remove(slot);
-                let status = SlotStatus::Fenced;
-                self.events.push_back(Event::StatusChanged { slot, epoch, status });
-            }
-            RejectionReason::Unavailable => {
-                self.detach(node, slot);
-                let is_available = self.status(slot) == Some(SlotStatus::Available);
-                let delay = if is_available { BACKGROUND_RETRY_DELAY } else { URGENT_RETRY_DELAY };
-                self.retries.insert((now + delay, node, slot));
-            }
-        }
-    }
-
-    fn open_streams_by_node(&mut self, streams: Vec<(NodeId, Slot)>) {
-        let mut slots_by_node = BTreeMap::<NodeId, Vec<Slot>>::new();
-        for (node, slot) in streams {
-            slots_by_node.entry(node).or_default().push(slot);
-        }
-        for (node, slots) in slots_by_node {
-            self.open_streams(node, slots);
-        }
-    }
-
-    /// All attachments precede all records, so that each kind forms one message.
-    fn open_streams(&mut self, node: NodeId, mut slots: Vec<Slot>) {
-        slots.retain(|&slot| {
-            self.slots.get_mut(slot).is_some_and(|writer| writer.open_stream(node, &mut self.links))
-        });
-        for slot in slots {
-            let writer = self.slots.get(slot).expect("the slot was just attached");
-            for record in &writer.tail {
-                self.links.enqueue(node, Entry::Records(RecordBatch(record.clone())));
-            }
-            if writer.commit_lsn > 0 {
-                let progress = SlotProgress { slot, epoch: writer.epoch, lsn: writer.commit_lsn };
-                self.links.enqueue(node, Entry::Commit(progress));
-            }
-            self.report_status(slot);
-        }
-    }
-
-    fn detach(&mut self, node: NodeId, slot: Slot) {
-        let Some(writer) = self.slots.get_mut(slot) else { return };
-        writer.witnesses.retain(|witnessed| witnessed.node != node);
-        if let Some(replica) = writer.find_replica(node) {
-            // The replica may return with a rolled-back disk, and then catches up only to the
-            // commit LSN, so its earlier acknowledgements must not commit anything more.
-            (replica.is_attached, replica.durable_lsn) = (false, 0);
-            replica.was_detached = true;
-            self.links.cancel_fragments(node, slot);
-            self.report_status(slot);
-        }
     }
 
     /// Applies `update`, and reports any commit that it causes.

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::message::{Attachment, Fragment, FragmentReceipt, Trust};
+use crate::message::{Attachment, Fragment, FragmentReceipt, Rejection, RejectionReason, Trust};
 use crate::{EpochHistory, Lsn, RecordHeader};
 
 const A: NodeId = NodeId(1);
