@@ -81,8 +81,12 @@ fn key_names_need_not_fit_in_memory() {
     let replies = [(); 3].map(|()| format!("{:?}", connection.receive().unwrap()));
     assert_eq!(replies[2], "[20000]");
 
-    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    // Loading would take 8 s, and listing the keys must not depend on it.
+    let index = cluster.find_nodes(Role::Compute)[0];
+    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    cluster.restart(index);
     assert_eq!(cluster.connect().call_until_success(["GET", &format_key(0)]).as_integer(), Some(2));
+    assert!(NodeScan::open(&cluster.node(index).address).read_rest() == expected);
     wait_until("every slot is served", DEFAULT_TIMEOUT, || {
         connect(&cluster).call(["DBSIZE"]).as_error().is_none()
     });
