@@ -229,33 +229,38 @@ impl Monitors {
     }
 }
 
+fn read_resource_usage() -> libc::rusage {
+    // SAFETY: `rusage` consists of integers, for which zero is valid, and the call writes only to it.
+    unsafe {
+        let mut usage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        usage
+    }
+}
+
+/// The user and the system CPU time of this process.
+pub(crate) fn read_cpu_seconds() -> [f64; 2] {
+    let usage = read_resource_usage();
+    [usage.ru_utime, usage.ru_stime].map(|time| time.tv_sec as f64 + time.tv_usec as f64 / 1e6)
+}
+
 /// Figures that the operating system does not provide are 0.
 pub(crate) struct ProcessUsage {
     pub allocated_bytes: u64,
     pub resident_bytes: u64,
     pub peak_resident_bytes: u64,
-    pub user_cpu_seconds: f64,
-    pub system_cpu_seconds: f64,
 }
 
 impl ProcessUsage {
     pub fn read() -> Self {
         use tikv_jemalloc_ctl::{epoch, stats};
-        let process = procfs::process::Process::myself().ok();
-        let status = process.as_ref().and_then(|process| process.status().ok());
-        let (resident_kib, peak_kib) =
-            status.and_then(|status| status.vmrss.zip(status.vmhwm)).unwrap_or_default();
-        let stat = process.and_then(|process| process.stat().ok());
-        let [user_cpu_seconds, system_cpu_seconds] = stat
-            .map_or([0; 2], |stat| [stat.utime, stat.stime])
-            .map(|ticks| ticks as f64 / procfs::ticks_per_second() as f64);
+        let memory = procfs::process::Process::myself().and_then(|process| process.statm());
+        let resident_bytes = memory.map_or(0, |memory| memory.resident * procfs::page_size());
         Self {
             allocated_bytes: (epoch::advance().and_then(|_| stats::allocated::read()).unwrap_or(0)
                 + tercet_data::get_slab_bytes()) as u64,
-            resident_bytes: resident_kib << 10,
-            peak_resident_bytes: peak_kib << 10,
-            user_cpu_seconds,
-            system_cpu_seconds,
+            resident_bytes,
+            peak_resident_bytes: resident_bytes.max((read_resource_usage().ru_maxrss as u64) << 10),
         }
     }
 

@@ -12,7 +12,7 @@ use prometheus_client::registry::Registry;
 use tercet_log::SLOT_COUNT;
 
 use crate::clients::BlockState;
-use crate::diagnostics::ProcessUsage;
+use crate::diagnostics::{ProcessUsage, read_cpu_seconds};
 use crate::node::Node;
 use crate::statistics::{HISTOGRAM_BUCKET_COUNT, Total};
 
@@ -63,7 +63,7 @@ fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
     let dropped = ConstCounter::new(node.bus.dropped_message_count.load(Relaxed));
     encode_metric(encoder, "pubsub_dropped_messages", "Messages not sent to a peer", dropped)?;
     let usage = ProcessUsage::read();
-    let cpu_seconds = ConstCounter::new(usage.user_cpu_seconds + usage.system_cpu_seconds);
+    let cpu_seconds = ConstCounter::new(read_cpu_seconds().iter().sum::<f64>());
     encode_metric(encoder, "cpu_seconds", "User and system CPU time", cpu_seconds)?;
 
     let [key_count, expiring_key_count, dataset_bytes] = node.slots.sum_table_sizes();

@@ -4,7 +4,7 @@ use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::{ServerContext, parse_keyword};
-use crate::diagnostics::{ProcessUsage, read_unix_time};
+use crate::diagnostics::{ProcessUsage, read_cpu_seconds, read_unix_time};
 use crate::node::{Node, split_address};
 use crate::pubsub::ChannelKind;
 use crate::replication::read_time;
@@ -147,9 +147,9 @@ fn write_replication(node: &Node, report: &mut Report) {
 }
 
 fn write_cpu(_: &Node, report: &mut Report) {
-    let usage = ProcessUsage::read();
-    report.add_field("used_cpu_sys", format_args!("{:.6}", usage.system_cpu_seconds));
-    report.add_field("used_cpu_user", format_args!("{:.6}", usage.user_cpu_seconds));
+    let [user_seconds, system_seconds] = read_cpu_seconds();
+    report.add_field("used_cpu_sys", format_args!("{system_seconds:.6}"));
+    report.add_field("used_cpu_user", format_args!("{user_seconds:.6}"));
 }
 
 fn write_command_stats(node: &Node, report: &mut Report) {
