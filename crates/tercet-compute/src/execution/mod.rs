@@ -137,7 +137,7 @@ impl Execution {
             now_ms: 0,
             max_clock_ms: settings.max_clock_ms,
             dump_dialect: settings.dump_dialect,
-            effects: worker.take_buffer(),
+            effects: Vec::new(),
             flags: CommandFlags::empty(),
             events: has_events.then(|| EventSink { setting: event_classes, events: Vec::new() }),
             messages: Vec::new(),
@@ -231,6 +231,9 @@ impl Execution {
             && spec.get_keys(arguments).all(|key| table.can_read_committed(key, self.now_ms));
         let (uses_committed_view, is_retry) = (self.uses_committed_view, self.is_serving_waiters);
         self.flags |= spec.flags;
+        if spec.is_write() && self.effects.capacity() == 0 {
+            self.effects = self.worker.take_buffer();
+        }
         let (max_reply_bytes, is_no_touch) = (self.max_reply_bytes, self.is_no_touch);
         let key_statistics = &self.worker.node.slots.key_statistics;
         let mut lookup_counts = (0, 0);
@@ -434,7 +437,9 @@ impl Execution {
 
     #[inline]
     pub fn flush_statistics(&mut self) {
-        for (total, count) in KEY_TOTALS.into_iter().zip(std::mem::take(&mut self.key_counts)) {
+        for (total, count) in
+            KEY_TOTALS.into_iter().zip(std::mem::replace(&mut self.key_counts, [0; 3]))
+        {
             if count > 0 {
                 self.worker.statistics.add(total, count);
             }
@@ -453,7 +458,9 @@ impl Drop for Execution {
     #[inline]
     fn drop(&mut self) {
         assert!(self.effects.is_empty() || std::thread::panicking(), "changes were not logged");
-        self.worker.recycle_buffer(std::mem::take(&mut self.effects));
+        if self.effects.capacity() > 0 {
+            self.worker.recycle_buffer(std::mem::take(&mut self.effects));
+        }
         self.flush_statistics();
         if self.invalidates_all_caches {
             self.worker.node.slots.tracking.invalidate_all_caches();

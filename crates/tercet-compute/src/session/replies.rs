@@ -369,9 +369,10 @@ impl ReplyQueue {
 
     #[inline]
     pub fn is_buffer_full(&self) -> bool {
-        let (length, unsent_length) = (self.get_held_length(), self.get_unsent_length());
+        let unsent_length = self.buffer.len() - self.sent_length;
         // The sent part of a long buffer is held too, until the rest is short enough to move.
-        let length = if unsent_length > MAX_COPIED_BYTES { length } else { unsent_length };
+        let length =
+            if unsent_length > MAX_COPIED_BYTES { self.buffer.len() } else { unsent_length };
         length as u64 > self.worker.node.config.max_reply_buffer.as_u64()
             || self.deferred.is_some()
             || (length > UNCHARGED_BYTES && self.is_memory_constrained())
