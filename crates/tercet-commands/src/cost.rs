@@ -141,7 +141,14 @@ impl<'a> Estimate<'a> {
         let arguments = self.arguments;
         match self.spec.extent {
             Extent::AllKeys | Extent::SetOptions => self.charge_each_key(|_| ALL),
-            Extent::Nothing => self.charge_each_key(|_| 0),
+            Extent::Nothing => {
+                let count_fields = |key| self.table.count_expired_fields(key, self.now_ms);
+                let field_count = match self.spec.has_single_key {
+                    true => count_fields(arguments[1]),
+                    false => self.spec.get_keys(arguments).map(count_fields).sum(),
+                };
+                field_count * WRITE_ELEMENT_COST
+            }
             Extent::ElementPerArgument => self.charge_each_key(|_| arguments.len()),
             Extent::Count => match arguments.get(2).and_then(|count| parse_integer(count)) {
                 Some(count @ ..0) => (self.measure_key(arguments[1]))
@@ -206,7 +213,6 @@ impl<'a> Estimate<'a> {
     }
 
     fn charge_elements(&self, size: KeySize, count: usize) -> usize {
-        // A stream's memory includes its groups, which all of it must cover even if it is empty.
         let bytes = count.saturating_mul(size.element_bytes).min(size.memory_bytes);
         bytes
             + count.min(size.element_count) * self.element_cost

@@ -126,6 +126,16 @@ impl KeyHistory {
         is_last
     }
 
+    /// The entry of the committed version, if an uncommitted change has replaced it.
+    pub fn find_pre_image(&self) -> Option<&Entry> {
+        let undo_log = &self.undo_log[self.committed_count..];
+        let mut replacements = undo_log.iter().filter_map(|undo| match undo {
+            Undo::PreImage(entry) => Some(entry.as_ref()),
+            _ => None,
+        });
+        (self.key_level_count > 0).then(|| replacements.next()?)?
+    }
+
     /// The committed version (`Some(None)` if absent), or `None` if a read needs the latest view.
     pub fn get_committed<'a>(
         &'a self,

@@ -3,6 +3,7 @@
 use super::{LargeValue, MAX_PACKED_BYTES, ValueView};
 use crate::SlotTable;
 use crate::entry::Entry;
+use crate::table::versions::KeyHistory;
 
 /// The size of the largest pair, chunk or leaf that a collection has ever had.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,14 +68,22 @@ impl SlotTable {
         self.entries.scan(cursor, count, |entry, _| visit(entry.key(), entry.memory_bytes()))
     }
 
+    /// [`KeySize::expired_field_count`] alone, which is cheaper.
+    #[inline]
+    pub fn count_expired_fields(&self, key: &[u8], now_ms: u64) -> usize {
+        match self.get_entry(self.hasher().hash_key(key), key).and_then(Entry::as_large) {
+            Some(LargeValue::Map(map)) => map.count_expired_fields(now_ms),
+            _ => 0,
+        }
+    }
+
     /// Measures the larger of the latest and the committed version of `key`, since a read may use
     /// either. Returns `None` if neither is in memory.
     pub fn measure_key(&self, key: &[u8], now_ms: u64) -> Option<KeySize<'_>> {
         let key_hash = self.hasher().hash_key(key);
         let latest = self.get_entry(key_hash, key);
-        let history = self.versions.find(key_hash, key);
-        let committed = history.and_then(|history| history.get_committed(|| latest, now_ms)?);
-        let entries = latest.into_iter().chain(committed.map(|version| version.entry));
+        let pre_image = self.versions.find(key_hash, key).and_then(KeyHistory::find_pre_image);
+        let entries = latest.into_iter().chain(pre_image);
         entries
             .filter(|entry| entry.is_resident() || entry.is_partial())
             .max_by_key(|entry| entry.memory_bytes())
