@@ -38,3 +38,60 @@ loop, dev profile, a loaded machine, three alternating runs:
 |---|---|---|
 | `ZRANGE z 0 -1 WITHSCORES`, 1M members | 96.6, 105.9, 101.8 ms | 1.7, 1.7, 2.0 ms |
 | A script of 50M loop iterations (suspends in both) | 0.4, 0.5, 0.4 ms | 0.4, 0.6, 4.1 ms |
+
+## Expensive unless known to be cheap
+
+The first estimate listed the expensive commands, and counted only the keys flagged `ACCESS`. ZREMRANGEBYSCORE of 14M members
+therefore ran on the event loop for 13 s, and LREM, LPOS, GEOSEARCH, a large COUNT and others did the same.
+
+The list is now inverted: a command is charged for all of its keys unless it has a known bound. Four things that a count of
+elements does not show needed their own answer.
+
+| Case | Answer | Rejected |
+|---|---|---|
+| A read of one very large element | The reply writer has a limit. Above it, it only counts, and the read is repeated on another thread | Looking up each key twice, which GET would pay |
+| A write that returns one, such as LPOP | Each large collection remembers its largest block | The mean, which one outlier among a million elements does not move |
+| A hash whose fields expire together | The estimate counts them, without changing the table | The old estimate's own lookup, which expired them |
+| A read of the committed version of a key that was just deleted | The larger version is measured | |
+
+A command of the wrong type, such as GET, on a hash with expired fields still deletes them on the event loop. Parsing is still
+linear in a request's argument count, and a script still copies a large string into Lua there.
+
+One offload thread for each loop was not enough: a second expensive command waited behind the first with its own slot locked.
+Each loop now starts up to eight. A large request is shared with that thread instead of being copied twice, and a large reply
+waits until the buffer before it has been sent instead of being appended to it. Removing most of a sorted set now replaces the key
+with the members that remain, so it logs those and frees the rest in the background. A stopped script with up to 64 KiB of changes
+is undone in memory, without a reload of its slot.
+
+CPU time of the event loop for one command on 10M members, summed over all its turns, with the reply suppressed. Dev profile,
+one run of `cargo test -p tercet --test client_sessions ten_million -- --ignored --nocapture`:
+
+| Command | ms |
+|---|---|
+| ZRANGE, ZRANGEBYLEX, ZSCAN and GEOSEARCH of everything | 0.9, 0.3, 1.9, 0.8 |
+| SETRANGE at 200 MB, and MGET of that key three times | 0.7, 0.6 |
+| ZREMRANGEBYSCORE of 9M members | 0.5 |
+| ZREMRANGEBYSCORE of 1M members, including the sending of its record | 45 |
+| A script that takes the DUMP, and copies it into Lua | 134 |
+
+The walk of the command table first failed at 10M elements with 204 ms for `XREVRANGE COUNT 10`. The test used glibc's allocator.
+With jemalloc, which the server uses, it passes; the likely cause is glibc's deferred coalescing of an earlier deallocation.
+
+### Cost for cheap commands
+
+Instructions of the event loop per operation, without the kernel, by Callgrind: release build, one loop, `valkey-benchmark -n 48000
+-r 5000 -c 4 -d 100`. "After" includes the client memory budget and key sampling at one command in 256. Medians of three runs,
+which differ by up to 2% because batches do. Valgrind needed a build without `memory-holder` and with rustix's `use-libc-auxv`.
+
+| Case | Before | After |
+|---|---|---|
+| GET, depth 16 | 4,399 | 4,314 |
+| GET, depth 1 | 6,490 | 6,604 |
+| SET, depth 16 | 14,636 | 14,961 |
+| HSET on one large hash, depth 16 | 12,523 | 12,941 |
+
+The first version took 4,608 for GET at depth 16, sampling about one command in ten. Taking the effects buffer only for writes, and the
+lower sampling rate, removed that. It took 14,100 for HSET, because finding the committed version read the key's whole undo log.
+
+A command still has two paths, inline and as an operation. They now share the estimate, the execution and the logging, and differ
+in admission. One path would allocate a future and copy the arguments for every GET, and was not built.

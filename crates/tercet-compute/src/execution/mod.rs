@@ -437,9 +437,7 @@ impl Execution {
 
     #[inline]
     pub fn flush_statistics(&mut self) {
-        for (total, count) in
-            KEY_TOTALS.into_iter().zip(std::mem::replace(&mut self.key_counts, [0; 3]))
-        {
+        for (total, count) in KEY_TOTALS.into_iter().zip(std::mem::take(&mut self.key_counts)) {
             if count > 0 {
                 self.worker.statistics.add(total, count);
             }

@@ -1,0 +1,45 @@
+# One budget for the buffers of all connections
+
+## Problem
+
+Every limit was per connection. 300 clients that did not read took 7 GB, and one MGET that repeated a key took 4.5 GB.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Close the largest connections above a limit, as `maxmemory-clients` does | Not enough. The reply has been built by then, and well-behaved bulk clients would be closed instead of slowed. |
+| Stop reading and executing above a limit | Deadlocks: partial requests fill the budget and none can finish. A 512 MiB value would not fit either. |
+| Stream a large reply as the client reads | Not built. The slot would stay locked, or the value pinned, at the client's pace. |
+| **Wait at half the limit, exempt one connection at a time, and close those that make no progress** | Chosen. |
+
+A read that finds its reply too long learns the exact length without copying, unlocks the slot, waits for that much, and starts again.
+A write cannot start again, so its estimated cost is reserved first. Transactions and push messages cannot wait at all, and use the
+upper half. A connection below 32 KiB touches no shared counter.
+
+## Measurements
+
+Growth of the peak RSS in MiB, with a limit of 64 MiB, 200 connections and a value of 2 MiB. Dev profile, single runs of
+`cargo test -p tercet --test client_sessions client_memory -- --show-output`:
+
+| Clients | b3146ed | Now |
+|---|---|---|
+| Do not read the replies of GET, of transactions, of scripts | not measured | 55, 90, 95 |
+| Do not finish a 3 MiB request; then also leave it in an open MULTI | 745 for the first | 117; 179 |
+| Subscribe and do not read | not measured | 190 |
+| MGET, HMGET and HGETEX that repeat the value 1,000 times | a reply of 2 GB | 129 |
+
+## What failed
+
+- The transactions case first grew by 581 MiB while the counted usage stayed within the limit. Each offload thread's jemalloc arena kept
+  its freed pages; one arena for all of them gave 410. The rest was the capacity of partly sent buffers, of which only the length was
+  counted. Reallocating those gave 90.
+- Connections that waited for the exemption were never closed, since they were not at fault. With 200 unfinished requests, each
+  got its turn and stalled for 2 s. They are now closed too, but only when the holder itself has stalled.
+- The first test demanded that a well-behaved 2 MiB GET succeed at once behind 200 stalled clients. Until a client has been sent something,
+  nothing distinguishes it from them, so it can get `OOM` after 10 s. Small requests are not affected.
+- The test's first bound counted the limit once, plus the exemption. A buffer that grows by doubling leaves as much again in freed
+  pages, which the subscribers' case showed, so the documented bound counts the limit twice.
+
+Replies of commands that use no single slot (KEYS, a script's result) are charged after they are built. If one of over 1 MiB does not
+fit then, its connection is closed.
