@@ -26,7 +26,9 @@ Groups are halves by slot count. Halves by load would balance a failure better, 
 move reloads large keys.
 
 A second failure within one triple would leave three shares on its last node. So a successor is skipped if it would
-exceed 1.9 shares and another node has a quarter of a share less. That group is then served cold.
+exceed 1.9 shares and another node has a quarter of a share less. That group is then served cold. A first version
+applied this to every group, and so sent a hot group, such as a leaderboard's, away from its warm successor in a single
+failure. It now applies only from a node's second such group.
 
 ## Absent nodes keep their share
 

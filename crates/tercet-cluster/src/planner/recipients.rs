@@ -12,8 +12,8 @@ use super::liveness::ZoneSet;
 use crate::groups::Group;
 use crate::{ComputeNode, push_range};
 
-/// In shares. One failure adds half a share to a node that may be 20% above its own; a second
-/// failure must not add another half.
+/// In shares. It applies only from a node's second group of other nodes: even a hot group is better
+/// off where its large keys are resident.
 const MAX_LOAD: f64 = 1.9;
 /// In shares. A smaller difference in load does not justify a recipient without the large keys.
 const MIN_LOAD_DIFFERENCE: f64 = 0.25;
@@ -30,20 +30,30 @@ pub enum Fallback {
 /// The weight of each node's slots once the pending handoffs have completed.
 pub struct Loads {
     weights: BTreeMap<NodeId, f64>,
+    /// The groups that each node has in place of their preferred nodes.
+    temporary_groups: BTreeMap<NodeId, BTreeSet<Group>>,
     /// The mean weight of a preferred node's own slots.
     share: f64,
 }
 
 impl Loads {
     pub fn new(round: &Round) -> Self {
-        let (mut weights, mut preferred_nodes) = (BTreeMap::new(), BTreeSet::new());
-        for (range, placement) in round.topology.slots.ranges() {
-            *weights.entry(placement.get_next_owner()).or_default() +=
-                round.weights.get_weight(*range);
-            preferred_nodes.insert(placement.preferred_node);
-        }
+        let ranges = round.topology.list_group_ranges();
+        let preferred_nodes: BTreeSet<_> =
+            ranges.iter().map(|(.., group)| group.preferred_node).collect();
         let share = round.weights.get_weight(SlotRange::ALL) / preferred_nodes.len() as f64;
-        Self { weights, share }
+        let mut loads = Self { weights: BTreeMap::new(), temporary_groups: BTreeMap::new(), share };
+        for (range, placement, group) in ranges {
+            loads.add_weight(placement.get_next_owner(), group, round.weights.get_weight(range));
+        }
+        loads
+    }
+
+    fn add_weight(&mut self, node: NodeId, group: Group, weight: f64) {
+        *self.weights.entry(node).or_default() += weight;
+        if node != group.preferred_node {
+            self.temporary_groups.entry(node).or_default().insert(group);
+        }
     }
 
     /// In shares.
@@ -52,7 +62,14 @@ impl Loads {
     }
 
     pub fn is_overloaded(&self, node: NodeId) -> bool {
-        self.get_load(node) > MAX_LOAD
+        self.temporary_groups.get(&node).is_some_and(|groups| groups.len() > 1)
+            && self.get_load(node) > MAX_LOAD
+    }
+
+    /// Whether `node` has too much load once it has `weight` more of `group`.
+    fn would_overload(&self, node: NodeId, group: Group, weight: f64) -> bool {
+        let mut groups = self.temporary_groups.get(&node).into_iter().flatten();
+        groups.any(|&other| other != group) && self.get_load(node) + weight / self.share > MAX_LOAD
     }
 }
 
@@ -83,7 +100,7 @@ pub fn select_recipients(
                 || select_recipient(round, &loads, &nodes, (group, transfer.weight), |_| true),
             );
         let Some(recipient) = recipient else { return Vec::new() };
-        *loads.weights.entry(recipient).or_default() += transfer.weight;
+        loads.add_weight(recipient, group, transfer.weight);
         assignments.extend(transfer.ranges.into_iter().map(|range| (range, recipient)));
     }
     // Consecutive assignments to one node share an epoch, so that adjacent ranges merge.
@@ -155,7 +172,7 @@ fn select_recipient(
     let has_capacity = |node| {
         let load = loads.get_load(node);
         node == group.preferred_node
-            || load + weight / loads.share <= MAX_LOAD
+            || !loads.would_overload(node, group, weight)
             || least_loaded_node
                 .is_some_and(|other| load < loads.get_load(other) + MIN_LOAD_DIFFERENCE)
     };

@@ -3,6 +3,7 @@ use std::collections::BTreeMap;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tercet_cluster::{ClientCommand, SlotLoad};
 use tercet_log::{NodeId, SLOT_COUNT, Slot};
 
 use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
@@ -75,6 +76,28 @@ fn spreads_groups_when_successor_has_already_taken_one() {
     cluster.run_for(5 * SECOND);
     assert!(cluster.get_status().is_serving);
     assert!(get_max_slot_count(&cluster) <= SLOT_COUNT / 8 + 2);
+}
+
+#[test]
+fn hot_group_goes_to_its_successor_and_stays_while_frozen() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.run_for(SECOND);
+    let (node, successor) = (cluster.get_owner(0), collect_successors(&cluster)[&0]);
+    cluster.execute_command(ClientCommand::SetMovesFrozen(true)).unwrap();
+    cluster
+        .slot_loads
+        .insert(0, SlotLoad { slot: 0, operations_per_second: 60_000, memory_bytes: 1 });
+    cluster
+        .slot_loads
+        .insert(3000, SlotLoad { slot: 3000, operations_per_second: 30_000, memory_bytes: 1 });
+    assert_eq!(cluster.get_owner(3000), successor);
+    cluster.run_for(40 * SECOND);
+    cluster.get_node_mut(node).state = ProcessState::Killed;
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_owner(0), successor);
+
+    cluster.restart_compute_node(node);
+    cluster.assert_no_slot_moves(10 * SECOND);
 }
 
 #[test]
