@@ -19,6 +19,8 @@ pub struct EngineConfig {
     pub checkpoint_min_tail_bytes: u64,
     /// Checkpoints run while run files exceed the checkpointed data by this percentage.
     pub max_space_overhead_percent: u64,
+    /// Checkpoints also run while the filters in memory exceed both this and 1% of the run files.
+    pub filter_budget_bytes: u64,
     /// The number of runs of one level that are merged into a run of the next level.
     pub merge_fan_in: usize,
     /// The uncompressed size of a data block.
@@ -44,6 +46,7 @@ impl Default for EngineConfig {
             min_record_file_bytes: 2 << 20,
             checkpoint_min_tail_bytes: 0,
             max_space_overhead_percent: 45,
+            filter_budget_bytes: 128 * MIB,
             merge_fan_in: 8,
             block_bytes: 4 << 10,
             scan_read_bytes: 128 << 10,

@@ -80,12 +80,14 @@ impl SpaceUsage {
     ) -> Self {
         let mut runs = BTreeMap::new();
         let (mut section_bytes, mut garbage_bytes, mut tail_bytes) = (0, 0, [0; 256]);
+        let mut filter_bytes = 0;
         for sections in slots {
             runs.extend(sections.iter().map(|section| (section.run.id, &section.run)));
             section_bytes += sum_disk_bytes(sections);
             if can_checkpoint(sections, config) {
                 garbage_bytes += estimate_garbage_bytes(sections);
                 for section in get_tail(sections) {
+                    filter_bytes += section.contents().filter.len() as u64;
                     tail_bytes[usize::from(section.level)] += section.contents().get_disk_bytes();
                 }
             }
@@ -98,7 +100,9 @@ impl SpaceUsage {
             dead_bytes,
             budget_bytes,
             is_over_budget: policy == SpacePolicy::ReclaimAll
-                || dead_bytes + garbage_bytes > budget_bytes,
+                || dead_bytes + garbage_bytes > budget_bytes
+                // A checkpoint has no filter.
+                || filter_bytes > config.filter_budget_bytes.max(section_bytes / 100),
             small_file_count: runs.values().filter(|run| is_small(run, config)).count(),
             tail_bytes,
         }

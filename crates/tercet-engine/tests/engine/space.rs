@@ -232,3 +232,25 @@ fn lowering_the_memtable_factor_starts_a_flush_without_pausing_appends() {
     fill_memtables(4);
     assert!(engine.is_flush_lagging());
 }
+
+#[test]
+fn filters_stay_within_their_memory_budget() {
+    let measure_peak_bytes = |filter_budget_bytes| {
+        let config = EngineConfig {
+            filter_budget_bytes,
+            max_space_overhead_percent: 100_000,
+            ..EngineConfig::default()
+        };
+        let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+        let measure_round = |round: u64| {
+            let keys = (0..5000).map(|index| format!("{round}:{index}"));
+            node.commit(1, [keys.flat_map(|key| encode_set(&key, b"value")).collect()]).unwrap();
+            node.flush();
+            node.engine.get_statistics().index_bytes
+        };
+        (0..7).map(measure_round).max().unwrap()
+    };
+    // Each flush adds 12,500 bytes of filter, and the fences reach 2,000.
+    assert!(measure_peak_bytes(u64::MAX) > 75_000);
+    assert!(measure_peak_bytes(30_000) < 30_000);
+}
