@@ -46,9 +46,10 @@ pub enum Flow {
 }
 
 impl Flow {
-    const COUNT: usize = 8;
+    pub const COUNT: usize = 8;
 
-    fn get_index_and_class(self) -> (usize, ReadClass) {
+    /// The index is less than [`Self::COUNT`].
+    pub fn get_index_and_class(self) -> (usize, ReadClass) {
         match self {
             Self::Read(class) => (class as usize, class),
             Self::CatchUp => (4, ReadClass::Planned),
