@@ -5,7 +5,7 @@ writes, low-priority threads and a detector of their starvation each approximate
 low-priority threads held locks that appends and fetches need, and the one scan read in flight limited a volume with 1 ms of latency
 to 128 MB/s. Fetches were limited only by eight threads, and nothing refused them.
 
-The scheduler for bulk transfers has about 330 lines and replaces about 370. The queue for fetches adds 100.
+The scheduler for bulk transfers has about 350 lines and replaces about 370. The queue for fetches adds 100.
 
 ## Bulk transfers
 
@@ -24,10 +24,12 @@ In the model of `scheduler/tests.rs`, 16 scans beside a stream of WAL writes:
 
 | Disk | Scans, MB/s | Mean WAL write, ms | Without scans |
 |---|---|---|---|
-| 100,000 operations/s, 2 GB/s | 1,794 | 0.26 | 0.21 |
-| 3,000 operations/s, 250 MB/s | 193 | 1.32 | 1.03 |
+| 100,000 operations/s, 2 GB/s | 1,795 | 0.26 | 0.21 |
+| 3,000 operations/s, 250 MB/s | 195 | 1.30 | 1.03 |
+| 3,000 operations/s from a token bucket that is refilled every 100 ms | 309 | 0.80 | 0.70 |
 
-The model serves requests in order, and has no token bucket. The scheduler was not run on a real volume with a rate limit.
+The model serves requests in order. The scheduler was not run on a real volume with a rate limit. Fetches are limited in number and
+not in rate, so enough of them can still empty a token bucket, and WAL writes then wait for its refill.
 
 Flushes and compaction keep their old limit, and do not use more of the spare rate: spreading them out is what keeps the healthy write
 p99 low (`latency-healthy.md`). The floor for recovery began at 64 MB/s. It was halved when a profile on separate machines showed

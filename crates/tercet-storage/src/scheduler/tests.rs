@@ -16,28 +16,48 @@ struct DiskModel {
     operations_per_second: f64,
     bytes_per_second: f64,
     latency: Duration,
+    /// A volume that grants its operations in advance, for each such period, and then blocks.
+    refill_period: Option<Duration>,
     free_time: Time,
+    refill_time: Time,
+    token_count: f64,
 }
 
 const FAST_DISK: DiskModel = DiskModel {
     operations_per_second: 100e3,
     bytes_per_second: 2e9,
     latency: Duration::from_micros(200),
+    refill_period: None,
     free_time: Time(0),
+    refill_time: Time(0),
+    token_count: 0.0,
 };
 const SLOW_DISK: DiskModel = DiskModel {
     operations_per_second: 3000.0,
     bytes_per_second: 250e6,
     latency: Duration::from_micros(700),
+    refill_period: None,
     free_time: Time(0),
+    refill_time: Time(0),
+    token_count: 0.0,
 };
 
 impl DiskModel {
     /// Returns the completion time.
     fn submit_request(&mut self, byte_count: usize, now: Time) -> Time {
-        let seconds =
-            (byte_count as f64 / self.bytes_per_second).max(1.0 / self.operations_per_second);
-        self.free_time = self.free_time.max(now) + Duration::from_secs_f64(seconds);
+        let mut seconds = byte_count as f64 / self.bytes_per_second;
+        self.free_time = self.free_time.max(now);
+        if let Some(period) = self.refill_period {
+            if self.token_count < 1.0 || self.free_time >= self.refill_time {
+                self.free_time = self.free_time.max(self.refill_time);
+                self.refill_time = self.free_time + period;
+                self.token_count = self.operations_per_second * period.as_secs_f64();
+            }
+            self.token_count -= 1.0;
+        } else {
+            seconds = seconds.max(1.0 / self.operations_per_second);
+        }
+        self.free_time = self.free_time + Duration::from_secs_f64(seconds);
         self.free_time + self.latency
     }
 }
@@ -92,6 +112,17 @@ fn scans_use_an_idle_disk_fully_and_leave_writes_near_normal() {
         assert!(rate > 0.25 * capacity, "{rate} of {capacity} MB/s");
         assert!(latency < 1.25 * normal_latency + 0.1, "{latency} against {normal_latency} ms");
     }
+}
+
+#[test]
+fn scans_rarely_exhaust_a_token_bucket() {
+    let refill_period = Some(Duration::from_millis(100));
+    let disk = DiskModel { bytes_per_second: 2e9, refill_period, ..SLOW_DISK };
+    let normal_latency = run_flows(disk, true, &[]).1;
+    let (rates, latency) = run_flows(disk, true, &[Flow::Read(ReadClass::Recovery); 16]);
+    let rate: f64 = rates.iter().sum();
+    println!("{rate:.0} MB/s; {latency:.2} ms, normally {normal_latency:.2}");
+    assert!(rate > 200.0 && latency < 1.25 * normal_latency, "{rate} MB/s, {latency} ms");
 }
 
 #[test]
