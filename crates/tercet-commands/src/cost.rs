@@ -105,6 +105,30 @@ impl Extent {
 }
 
 impl CommandSpec {
+    /// Whether this is a write that is known to return no stored data, however much it costs.
+    pub fn has_short_reply(&self, arguments: &[&[u8]]) -> bool {
+        match self.extent {
+            _ if !self.is_write() => false,
+            Extent::SetOptions => !arguments[3..].iter().any(|option| is_keyword(option, "get")),
+            Extent::AllKeys => {
+                self.name.ends_with("store")
+                    || matches!(
+                        self.name,
+                        "rename" | "renamenx" | "copy" | "bitop" | "lrem" | "linsert"
+                    )
+            }
+            Extent::Nothing
+            | Extent::StreamTrim
+            | Extent::ListRange { .. }
+            | Extent::SortedSetRange(_)
+            | Extent::Intersection
+            | Extent::Difference
+            | Extent::StringGrowth
+            | Extent::Payload => true,
+            _ => false,
+        }
+    }
+
     /// Returns an upper bound of the cost, except that of copying the reply of a pure read.
     #[inline]
     pub fn estimate_cost(&self, table: &SlotTable, now_ms: u64, arguments: &[&[u8]]) -> usize {

@@ -133,6 +133,7 @@ impl TestSlot {
         _ = spec.execute(&mut Context::new(&mut transaction, reply), &arguments);
         let duration = read_cpu_time() - start;
         assert!(output.len() <= MAX_INLINE_COST, "{command} replied with {} bytes", output.len());
+        assert!(output.len() < 100 || !spec.has_short_reply(&arguments), "{command} returns data");
         Some(duration)
     }
 }

@@ -33,7 +33,10 @@ impl ServerContext<'_> {
         loop {
             let cost =
                 self.execution.estimate_cost(spec, arguments).max(measured_bytes.unwrap_or(0));
-            self.execution.max_reply_bytes = self.reserve_reply(spec, cost, measured_bytes)?;
+            self.execution.max_reply_bytes = match spec.has_short_reply(arguments) {
+                true => usize::MAX,
+                false => self.reserve_reply(spec, cost, measured_bytes)?,
+            };
             let outcome = if cost > MAX_INLINE_COST {
                 Box::pin(self.execution.offload_command(spec, arguments, &mut self.reply)).await
             } else {
