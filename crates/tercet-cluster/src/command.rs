@@ -73,6 +73,12 @@ pub enum ClientCommand {
         value: Option<Bytes>,
     },
     SetMovesFrozen(bool),
+    /// Has no effect on another run of the compute node.
+    SetReplicaPort {
+        node: NodeId,
+        incarnation: Incarnation,
+        port: Option<u16>,
+    },
 }
 
 /// A change that the controller leader decides.

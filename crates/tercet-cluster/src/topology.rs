@@ -37,6 +37,8 @@ pub struct ComputeNode {
     /// One node of each other zone, for the slots whose preferred node this is. A node that has been
     /// removed can remain for a moment. See [`Topology::iter_successors`].
     pub successors: Vec<NodeId>,
+    /// A second port on the host of `address`, which clients see as a replica.
+    pub replica_port: Option<u16>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use tercet_resp::{Protocol, ReplyWriter};
 
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::node::Node;
+use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
 use crate::statistics::Counter;
 
@@ -27,6 +28,7 @@ pub(crate) struct Endpoints {
     pub remote: SocketAddr,
     pub local: SocketAddr,
     pub file_descriptor: i32,
+    pub role: EndpointRole,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub(crate) struct ClientDetails {
     pub library_name: String,
     pub library_version: String,
     pub flags: BTreeSet<char>,
+    /// The setting of CLIENT MAINT_NOTIFICATIONS.
+    pub accepts_maintenance_pushes: bool,
     /// 0 for tracking without redirection.
     pub tracking_redirect: Option<ClientId>,
 }
@@ -96,6 +100,8 @@ pub(crate) struct Client {
     pub subscriptions: Mutex<[BTreeSet<Vec<u8>>; 3]>,
     /// 0 exactly if there is no subscription.
     pub subscription_bytes: AtomicUsize,
+    /// Until then, one read may be redirected to this node itself. `Time(0)` if none may.
+    pub redirect_deadline: AtomicCell<Time>,
     mailbox: Mutex<Mailbox>,
     max_mailbox_bytes: usize,
     memory: &'static ClientMemory,
@@ -236,6 +242,7 @@ impl Clients {
             block_state: AtomicCell::default(),
             subscriptions: Mutex::default(),
             subscription_bytes: AtomicUsize::new(0),
+            redirect_deadline: AtomicCell::new(Time(0)),
             mailbox: Mutex::default(),
             max_mailbox_bytes: node.config.max_push_buffer.as_u64() as usize,
             memory: &node.client_memory,

@@ -25,6 +25,11 @@ pub struct ComputeConfig {
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub bus_listen: Option<String>,
 
+    /// Second client address, listed as this node's replica for clients that demand one
+    /// [default: none]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    pub replica_listen: Option<String>,
+
     /// Maximum number of client connections
     #[arg(long, value_name = "COUNT", default_value_t = 65_000)]
     pub max_clients: usize,

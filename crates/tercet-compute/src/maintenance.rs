@@ -13,8 +13,10 @@ use tokio::time::sleep;
 use crate::clients::BlockState;
 use crate::event_loops::EventLoops;
 use crate::expiry::expire_keys;
+use crate::map_reload::announce_takeovers;
 use crate::node::Node;
 use crate::pubsub::Bus;
+use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
 use crate::server::ClientListener;
 use crate::slots::{Access, AdmissionError};
@@ -43,6 +45,8 @@ pub(crate) fn spawn_tasks(
 ) {
     let worker = Worker::get_current(node, event_loops.handles().len());
     spawn_local(follow_topology(node));
+    spawn_local(announce_takeovers(node));
+    spawn_local(advertise_port(node, client_listener.replica_port));
     spawn_local(Bus::run_receiver(node, bus_listener));
     spawn_local(client_listener.run(worker, event_loops, isolation_sender.subscribe()));
     spawn_local(detect_isolation(node, isolation_sender));

@@ -19,6 +19,7 @@ use crate::clients::Clients;
 use crate::commands::{KeyCounts, RunningScripts, TopologyReplies};
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
 use crate::execution::Outbox;
+use crate::map_reload::SelfRedirects;
 use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
 use crate::pubsub::Bus;
@@ -67,6 +68,7 @@ pub(crate) struct Node {
     pub script_store: ScriptStore,
     pub running_scripts: RunningScripts,
     pub topology_replies: TopologyReplies,
+    pub self_redirects: SelfRedirects,
     pub slow_log: SlowLog,
     pub latency_monitor: LatencyMonitor,
     pub acl_log: AclLog,
@@ -104,6 +106,7 @@ impl Node {
             script_store: ScriptStore::default(),
             running_scripts: RunningScripts::default(),
             topology_replies: TopologyReplies::default(),
+            self_redirects: SelfRedirects::default(),
             slow_log: SlowLog::default(),
             latency_monitor: LatencyMonitor::default(),
             acl_log: AclLog::default(),

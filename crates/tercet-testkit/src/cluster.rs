@@ -143,7 +143,8 @@ impl ClusterBuilder {
         let permit = ClusterPermit::acquire(&binary.with_file_name("cluster-permits"));
         // The port layout of `tercet dev`, as given in docs/configuration.md.
         let node_count = 3 + self.storage_node_count + self.compute_node_count;
-        let port_count = self.compute_node_count.next_multiple_of(20) + 2 * node_count;
+        let port_count =
+            self.compute_node_count.next_multiple_of(20) + 2 * node_count + self.compute_node_count;
         let mut ports = PortBlock::reserve(port_count + SPARE_PORT_COUNT);
         let mut cluster = Cluster {
             settings: self,

@@ -83,6 +83,7 @@ impl From<Format1ComputeNode> for ComputeNode {
             is_draining: node.is_draining,
             is_degraded: node.is_degraded,
             successors: Vec::new(),
+            replica_port: None,
         }
     }
 }

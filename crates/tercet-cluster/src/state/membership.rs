@@ -49,8 +49,8 @@ impl Batch<'_> {
         let old_incarnation = nodes.get(&node).map(|node| node.incarnation);
         if old_incarnation != Some(incarnation) {
             // A restart does not repair a slow network, so the node stays degraded.
-            let (is_degraded, successors) = (nodes.get(&node))
-                .map(|node| (node.is_degraded, node.successors.clone()))
+            let (is_degraded, successors, replica_port) = (nodes.get(&node))
+                .map(|node| (node.is_degraded, node.successors.clone(), node.replica_port))
                 .unwrap_or_default();
             let (is_down, is_draining) = (false, false);
             let entry = ComputeNode {
@@ -62,6 +62,7 @@ impl Batch<'_> {
                 is_draining,
                 is_degraded,
                 successors,
+                replica_port,
             };
             nodes.insert(node, Arc::new(entry));
         }

@@ -133,6 +133,12 @@ impl Batch<'_> {
                 self.swap_metadata(key, expected_revision, revision, value)?;
             }
             ClientCommand::SetMovesFrozen(is_frozen) => self.topology.are_moves_frozen = is_frozen,
+            ClientCommand::SetReplicaPort { node, incarnation, port } => {
+                let entry = self.topology.compute_nodes.get_mut(&node);
+                if let Some(entry) = entry.filter(|entry| entry.incarnation == incarnation) {
+                    Arc::make_mut(entry).replica_port = port;
+                }
+            }
         }
         Ok(CommandOutput::Applied)
     }

@@ -7,7 +7,9 @@ use tercet_commands::{CommandError, CommandResult, get_all_commands};
 use tercet_log::Time;
 use tercet_resp::Protocol;
 
-use super::{ServerContext, parse_integer, parse_keyword, parse_timeout_ms, quote_argument};
+use super::{
+    ServerContext, parse_integer, parse_keyword, parse_switch, parse_timeout_ms, quote_argument,
+};
 use crate::clients::{BlockState, Client};
 use crate::replication::read_time;
 use crate::session::ReplyMode;
@@ -118,6 +120,17 @@ impl ServerContext<'_> {
             _ => return Err(format!("Unrecognized option '{name}'").into()),
         };
         *field = parse_printable(value, &name)?;
+        self.reply.write_ok();
+        Ok(())
+    }
+
+    /// Ignores the options, which apply only to notifications that are never sent.
+    pub(super) fn execute_client_maint_notifications(&mut self, switch: &[u8]) -> CommandResult {
+        let is_enabled = parse_switch(switch)?;
+        if is_enabled && !self.reply.is_resp3() {
+            return Err("CLIENT MAINT_NOTIFICATIONS requires RESP3".into());
+        }
+        self.session.client.details.lock().accepts_maintenance_pushes = is_enabled;
         self.reply.write_ok();
         Ok(())
     }

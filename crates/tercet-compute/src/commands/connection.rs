@@ -89,7 +89,8 @@ impl ServerContext<'_> {
         reply.write_integer(if reply.is_resp3() { 3 } else { 2 });
         reply.write_bulk("id");
         reply.write_integer(self.session.client.id as i64);
-        for text in ["mode", "cluster", "role", "master", "modules"] {
+        let role = self.session.client.endpoints.role.get_name();
+        for text in ["mode", "cluster", "role", role, "modules"] {
             reply.write_bulk(text);
         }
         reply.write_array_header(0);

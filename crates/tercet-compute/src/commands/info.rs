@@ -7,6 +7,7 @@ use super::{ServerContext, parse_keyword};
 use crate::diagnostics::{ProcessUsage, read_cpu_seconds, read_unix_time};
 use crate::node::{Node, split_address};
 use crate::pubsub::ChannelKind;
+use crate::replica_endpoint::{EndpointRole, REPLICATION_OFFSET};
 use crate::replication::read_time;
 use crate::statistics::Total;
 
@@ -32,11 +33,15 @@ const SECTIONS: [Section; 13] = [
     ("Keyspace", true, write_keyspace),
 ];
 
-struct Report(String);
+struct Report {
+    text: String,
+    /// The endpoint that answers.
+    role: EndpointRole,
+}
 
 impl Report {
     fn add_field(&mut self, name: impl Display, value: impl Display) {
-        _ = write!(self.0, "{name}:{value}\r\n");
+        _ = write!(self.text, "{name}:{value}\r\n");
     }
 
     fn add_size(&mut self, name: &str, bytes: u64) {
@@ -140,10 +145,19 @@ fn write_stats(node: &Node, report: &mut Report) {
 }
 
 fn write_replication(node: &Node, report: &mut Report) {
-    report.add_field("role", "master");
+    if report.role == EndpointRole::Primary {
+        report.add_field("role", "master");
+    } else {
+        let (host, port) = split_address(node.config.node.advertised_address());
+        report.add_field("role", "slave");
+        report.add_field("master_host", host);
+        report.add_field("master_port", port);
+        report.add_field("master_link_status", "up");
+        report.add_field("slave_repl_offset", REPLICATION_OFFSET);
+    }
     report.add_field("connected_slaves", 0);
     report.add_field("master_replid", format_run_id(node));
-    report.add_field("master_repl_offset", 0);
+    report.add_field("master_repl_offset", REPLICATION_OFFSET);
 }
 
 fn write_cpu(_: &Node, report: &mut Report) {
@@ -205,7 +219,7 @@ fn write_keyspace(node: &Node, report: &mut Report) {
 
 impl ServerContext<'_> {
     pub(super) fn execute_info(&mut self, names: &[&[u8]]) {
-        let mut report = Report(String::new());
+        let mut report = Report { text: String::new(), role: self.session.client.endpoints.role };
         for (title, is_default, write_section) in SECTIONS {
             let is_selected_by = |name: &&[u8]| match &*parse_keyword(name) {
                 "all" | "everything" => true,
@@ -213,11 +227,11 @@ impl ServerContext<'_> {
                 name => name.eq_ignore_ascii_case(title),
             };
             if (names.is_empty() && is_default) || names.iter().any(is_selected_by) {
-                let separator = if report.0.is_empty() { "" } else { "\r\n" };
-                _ = write!(report.0, "{separator}# {title}\r\n");
+                let separator = if report.text.is_empty() { "" } else { "\r\n" };
+                _ = write!(report.text, "{separator}# {title}\r\n");
                 write_section(self.node, &mut report);
             }
         }
-        self.write_text(report.0);
+        self.write_text(report.text);
     }
 }

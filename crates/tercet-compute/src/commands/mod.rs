@@ -17,6 +17,7 @@ mod pause;
 mod pubsub;
 mod script_host;
 mod scripting;
+mod shards;
 mod side_effects;
 mod transaction;
 
@@ -27,16 +28,17 @@ use tercet_resp::hash_slot;
 use tercet_scripting::Invocation;
 
 pub(crate) use self::client::describe_client;
-pub(crate) use self::cluster::TopologyReplies;
 pub(crate) use self::context::{Origin, ServerContext};
 pub(crate) use self::cross_slot::Aggregation;
 pub(crate) use self::fence::Fence;
 pub(crate) use self::keyspace::KeyCounts;
 pub(crate) use self::scripting::RunningScripts;
+pub(crate) use self::shards::TopologyReplies;
 pub(crate) use self::side_effects::SideEffects;
 pub(crate) use self::transaction::{QueuedTransaction, Watches, make_abort_error, queue_command};
 use crate::execution::{OwnedCommand, PublishScope};
 use crate::pubsub::ChannelKind;
+use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_clocks;
 
 impl ServerContext<'_> {
@@ -73,6 +75,7 @@ impl ServerContext<'_> {
             ClientInfo => self.write_text(describe_client(&self.session.client) + "\n"),
             ClientList => self.execute_client_list(operands).await?,
             ClientKill => self.execute_client_kill(operands)?,
+            ClientMaintNotifications => self.execute_client_maint_notifications(operands[0])?,
             ClientNoEvict => self.set_client_flag('e', parse_switch(operands[0])?),
             ClientNoTouch => {
                 self.session.is_no_touch = parse_switch(operands[0])?;
@@ -115,7 +118,7 @@ impl ServerContext<'_> {
             MemoryStats => self.execute_memory_stats(),
             ModuleList => self.reply.write_array_header(0),
             Monitor => self.execute_monitor()?,
-            Role => self.reply.write_raw(b"*3\r\n$6\r\nmaster\r\n:0\r\n*0\r\n"),
+            Role => self.execute_role(),
             SlowlogGet => self.execute_slowlog_get(arguments)?,
             SlowlogLen => self.reply.write_count(self.node.slow_log.get_length()),
             SlowlogReset => self.execute_slowlog_reset(),
@@ -123,11 +126,14 @@ impl ServerContext<'_> {
 
             ClusterInfo => self.execute_cluster_info(),
             ClusterSlots | ClusterShards | ClusterNodes => self.write_topology_reply(command),
-            ClusterMyId | ClusterMyShardId => self.execute_cluster_myid(),
+            ClusterMyId => self.execute_cluster_myid(self.session.client.endpoints.role),
+            ClusterMyShardId => self.execute_cluster_myid(EndpointRole::Primary),
             ClusterKeySlot => self.reply.write_count(hash_slot(operands[0]).into()),
             ClusterLinks => self.reply.write_array_header(0),
-            ClusterReplicas | ClusterSlaves => self.write_for_known_node(operands[0], b"*0\r\n")?,
-            ClusterCountFailureReports => self.write_for_known_node(operands[0], b":0\r\n")?,
+            ClusterReplicas | ClusterSlaves => self.execute_cluster_replicas(operands[0])?,
+            ClusterCountFailureReports => {
+                self.execute_cluster_count_failure_reports(operands[0])?
+            }
             ClusterCountKeysInSlot => self.execute_countkeysinslot(operands[0]).await?,
             ClusterGetKeysInSlot => self.execute_getkeysinslot(operands[0], operands[1]).await?,
             ClusterSlotStats => self.execute_cluster_slot_stats(arguments)?,

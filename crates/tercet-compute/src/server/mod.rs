@@ -8,6 +8,7 @@ mod wake_queue;
 use std::io::{self, Write};
 use std::net::Shutdown;
 use std::os::fd::AsRawFd;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -31,6 +32,7 @@ use crate::client_memory::close_stalled_connections;
 use crate::clients::Endpoints;
 use crate::event_loops::EventLoops;
 use crate::node::Node;
+use crate::replica_endpoint::EndpointRole;
 use crate::statistics::{ThreadStatistics, Total};
 use crate::worker::Worker;
 
@@ -44,8 +46,17 @@ const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
 
 pub(crate) struct ClientListener {
-    socket: std::net::TcpListener,
+    sockets: Vec<(std::net::TcpListener, EndpointRole)>,
+    pub replica_port: Option<u16>,
     tls_acceptor: Option<TlsAcceptor>,
+}
+
+/// Accepts the connections of one socket.
+struct Acceptor {
+    role: EndpointRole,
+    tls_acceptor: Option<TlsAcceptor>,
+    worker: &'static Worker,
+    reactors: Rc<[ReactorHandle]>,
 }
 
 struct ReactorHandle {
@@ -86,49 +97,72 @@ pub(crate) fn apply_file_limit(config: &mut ComputeConfig) {
     }
 }
 
+fn bind_socket(address: &str) -> anyhow::Result<std::net::TcpListener> {
+    let socket = std::net::TcpListener::bind(address)
+        .with_context(|| format!("cannot listen on {address}"))?;
+    socket.set_nonblocking(true)?;
+    let options = SockRef::from(&socket);
+    options.listen(LISTEN_BACKLOG)?;
+    // Accepted sockets inherit these options.
+    options.set_tcp_nodelay(true)?;
+    options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
+    Ok(socket)
+}
+
 impl ClientListener {
     pub fn bind(config: &ComputeConfig) -> anyhow::Result<Self> {
-        let address = &config.node.listen;
-        let socket = std::net::TcpListener::bind(address)
-            .with_context(|| format!("cannot listen on {address}"))?;
-        socket.set_nonblocking(true)?;
-        let options = SockRef::from(&socket);
-        options.listen(LISTEN_BACKLOG)?;
-        // Accepted sockets inherit these options.
-        options.set_tcp_nodelay(true)?;
-        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
+        let mut sockets = vec![(bind_socket(&config.node.listen)?, EndpointRole::Primary)];
+        let mut replica_port = None;
+        match config.replica_listen.as_deref().map(bind_socket) {
+            Some(Ok(socket)) => {
+                replica_port = Some(socket.local_addr()?.port());
+                sockets.push((socket, EndpointRole::Replica));
+            }
+            // A copy of another node's command line may have only its other ports changed.
+            Some(Err(error)) => tracing::error!("serving without --replica-listen: {error:#}"),
+            None => {}
+        }
         let tls_files = config.tls_certificate.as_deref().zip(config.tls_key.as_deref());
         let tls_acceptor = tls_files.map(|(certificate, key)| {
             tercet_net::load_tls_acceptor(certificate, key, config.tls_client_authority.as_deref())
         });
-        Ok(Self { socket, tls_acceptor: tls_acceptor.transpose()? })
+        Ok(Self { sockets, replica_port, tls_acceptor: tls_acceptor.transpose()? })
     }
 
     /// Accepts connections, except that the kernel refuses them while `is_isolated` is true.
     pub async fn run(
-        mut self,
+        self,
         worker: &'static Worker,
         event_loops: Arc<EventLoops>,
-        mut is_isolated: watch::Receiver<bool>,
+        is_isolated: watch::Receiver<bool>,
     ) {
-        let reactors: Vec<_> = (0..event_loops.handles().len())
+        let reactors: Rc<[_]> = (0..event_loops.handles().len())
             .map(|index| spawn_reactor(worker.node, index, &event_loops))
             .collect::<io::Result<_>>()
             .expect("the kernel creates an epoll instance for each event loop");
-        tokio::task::spawn_local(close_stalled_connections(worker.node));
+        for (socket, role) in self.sockets {
+            let (tls_acceptor, reactors) = (self.tls_acceptor.clone(), reactors.clone());
+            let acceptor = Acceptor { role, tls_acceptor, worker, reactors };
+            tokio::task::spawn_local(acceptor.run(socket, is_isolated.clone()));
+        }
+        close_stalled_connections(worker.node).await;
+    }
+}
+
+impl Acceptor {
+    async fn run(self, mut socket: std::net::TcpListener, mut is_isolated: watch::Receiver<bool>) {
         loop {
             // A new registration, because the runtime never clears the readiness of a shutdown.
-            let listener =
-                TcpListener::from_std(self.socket).expect("the runtime accepts a listener");
+            let listener = TcpListener::from_std(socket).expect("the runtime accepts a listener");
             tokio::select! {
-                () = Self::accept_connections(&listener, &self.tls_acceptor, worker, &reactors) => {}
+                () = self.accept_connections(&listener) => {}
                 _ = is_isolated.wait_for(|&is_isolated| is_isolated) => {}
             }
-            self.socket = listener.into_std().expect("the runtime releases a listener");
+            socket = listener.into_std().expect("the runtime releases a listener");
             // On Linux this stops listening, and the socket stays bound.
-            SockRef::from(&self.socket).shutdown(Shutdown::Read).expect("the socket is listening");
+            SockRef::from(&socket).shutdown(Shutdown::Read).expect("the socket is listening");
             _ = is_isolated.wait_for(|&is_isolated| !is_isolated).await;
-            while let Err(error) = SockRef::from(&self.socket).listen(LISTEN_BACKLOG) {
+            while let Err(error) = SockRef::from(&socket).listen(LISTEN_BACKLOG) {
                 tracing::error!(%error, "cannot listen for clients again");
                 tokio::time::sleep(LISTEN_RETRY_DELAY).await;
             }
@@ -136,12 +170,8 @@ impl ClientListener {
     }
 
     /// Gives each connection to the event loop that has the fewest.
-    async fn accept_connections(
-        listener: &TcpListener,
-        tls_acceptor: &Option<TlsAcceptor>,
-        worker: &'static Worker,
-        reactors: &[ReactorHandle],
-    ) {
+    async fn accept_connections(&self, listener: &TcpListener) {
+        let &Self { role, ref tls_acceptor, worker, ref reactors } = self;
         let node = worker.node;
         loop {
             let accepted = listener.accept().await;
@@ -166,7 +196,7 @@ impl ClientListener {
             let count_guard = ConnectionCountGuard::new(reactor.statistics);
             let (tls_acceptor, sender) = (tls_acceptor.clone(), reactor.sender.clone());
             reactor.event_loop.spawn(async move {
-                match open_transport(stream, tls_acceptor).await {
+                match open_transport(stream, role, tls_acceptor).await {
                     Ok((transport, endpoints)) => {
                         _ = sender.send(AcceptedClient { transport, endpoints, count_guard });
                     }
@@ -203,12 +233,14 @@ fn spawn_reactor(
 
 async fn open_transport(
     stream: std::net::TcpStream,
+    role: EndpointRole,
     tls_acceptor: Option<TlsAcceptor>,
 ) -> io::Result<(Transport, Endpoints)> {
     let endpoints = Endpoints {
         remote: stream.peer_addr()?,
         local: stream.local_addr()?,
         file_descriptor: stream.as_raw_fd(),
+        role,
     };
     let Some(acceptor) = tls_acceptor else { return Ok((Transport::new(stream, None), endpoints)) };
     let handshake = Box::pin(acceptor.accept(TcpStream::from_std(stream)?));

@@ -284,7 +284,7 @@ fn check_subscriber_command(spec: &CommandSpec) -> CommandResult {
 }
 
 #[cold]
-fn reject_request(
+pub(super) fn reject_request(
     state: &mut SessionState,
     replies: &mut ReplyQueue,
     spec: Option<&CommandSpec>,

@@ -13,6 +13,7 @@ mod operation;
 mod parking;
 mod refusals;
 mod replies;
+mod self_redirect;
 mod state;
 
 use std::rc::Rc;
@@ -21,6 +22,7 @@ use std::task::{Context, Poll, Waker};
 
 use quanta::Instant;
 use tercet_commands::{Handler, MAX_INLINE_COST};
+use tercet_log::Time;
 use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Limits, Protocol, ReplyWriter, RequestParser};
 
@@ -48,6 +50,8 @@ enum BatchEnd {
     CommitsPending,
     /// The time slice, the reply queue or an operation interrupted the batch.
     Interrupted,
+    /// The next command waits until this time to be redirected: see [`self_redirect`].
+    ReadHeld(Time),
 }
 
 /// A driver calls [`Self::advance`] after each read and each wake-up, then sends
@@ -204,6 +208,11 @@ impl Session {
     ) -> usize {
         if input.is_empty() {
             return 0;
+        }
+        if self.client.redirect_deadline.load() != Time(0)
+            && let Some(consumed_length) = self.try_redirect_to_self(input)
+        {
+            return consumed_length;
         }
         let start = Instant::now();
         let now = now.unwrap_or_else(read_clocks);
@@ -383,8 +392,8 @@ impl Session {
             _ if self.replies.is_buffer_full() => {
                 self.worker.node.config.max_request_buffer.as_u64() as usize
             }
-            Some(_) => 0,
-            None => READ_AHEAD_BYTES,
+            Some(_) if !matches!(self.batch_end, BatchEnd::ReadHeld(_)) => 0,
+            _ => READ_AHEAD_BYTES,
         };
         self.get_input_length() < input_limit
     }
@@ -396,7 +405,7 @@ impl Session {
             return true;
         }
         let has_command = match self.batch_end {
-            BatchEnd::InputExhausted => false,
+            BatchEnd::InputExhausted | BatchEnd::ReadHeld(_) => false,
             BatchEnd::CommitsPending => !self.replies.has_pending_commits(),
             BatchEnd::Interrupted => true,
         };

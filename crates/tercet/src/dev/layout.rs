@@ -2,7 +2,7 @@
 //!
 //! Client ports come first, padded to a multiple of 20 so that adding a few compute nodes moves no
 //! other port. Then each controller, storage node and compute node has two ports, in that order:
-//! one for internal traffic and one for metrics.
+//! one for internal traffic and one for metrics. The compute nodes' replica ports come last.
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
@@ -16,6 +16,8 @@ const ZONES: [&str; 3] = ["a", "b", "c"];
 const CONTROLLER_COUNT: u16 = 3;
 const CLIENT_PORT_ALIGNMENT: u16 = 20;
 const PORTS_PER_NODE: u16 = 2;
+/// A cluster that would need more ports has no replica ports.
+const MAX_PORT_COUNT: u16 = 1000;
 
 pub struct Node {
     /// Names the log file and data directory, such as `storage-1`.
@@ -39,8 +41,9 @@ impl Layout {
     pub fn new(config: &DevConfig, mut shared_flags: Vec<String>) -> anyhow::Result<Self> {
         let &DevConfig { port, compute_nodes, storage_nodes, .. } = config;
         let client_port_count = compute_nodes.next_multiple_of(CLIENT_PORT_ALIGNMENT);
-        let port_count =
+        let replica_port_offset =
             client_port_count + PORTS_PER_NODE * (CONTROLLER_COUNT + storage_nodes + compute_nodes);
+        let port_count = replica_port_offset + compute_nodes;
         ensure!(
             port.checked_add(port_count).is_some(),
             "--port {port} is too high: the cluster needs {port_count} ports from it"
@@ -112,6 +115,11 @@ impl Layout {
                     Some(directory) => ["--data-dir", directory],
                     None => ["--bus-listen", &internal_address],
                 });
+                let replica_address;
+                if role == "compute" && port_count <= MAX_PORT_COUNT {
+                    replica_address = format_address(port + replica_port_offset + index);
+                    arguments.extend(["--replica-listen", &replica_address]);
+                }
                 if is_volatile && data_directory.is_some() {
                     arguments.push("--allow-volatile-data-dir");
                 }

@@ -88,7 +88,7 @@ fn every_node_reports_the_same_complete_topology_and_redirects_by_it() {
             (client.call_for_text("CLUSTER MYID"), client.call_for_text("CLUSTER NODES"));
         let own_lines: Vec<_> =
             nodes.lines().filter(|line| line.contains("myself,master")).collect();
-        assert_eq!((id.len(), nodes.lines().count(), own_lines.len()), (40, 3, 1));
+        assert_eq!((id.len(), nodes.lines().count(), own_lines.len()), (40, 6, 1));
         assert!(own_lines[0].starts_with(&format!("{id} {address}@")), "{nodes}");
 
         assert_eq!(client.call("HELLO 3").get_field("proto"), Some(&Value::Integer(3)));

@@ -31,7 +31,7 @@ fn applies_sources_in_order_of_precedence() {
 fn accepts_keys_of_other_subcommands_in_either_spelling() {
     let file =
         "controllers = ['a:1', 'b:2']\ncompute_nodes = 21\n[storage]\naccept-data-loss = false";
-    check_settings(file, &[], &[], &["needs 94 ports"]);
+    check_settings(file, &[], &[], &["needs 115 ports"]);
 }
 
 #[test]

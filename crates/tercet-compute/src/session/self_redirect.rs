@@ -1,0 +1,100 @@
+//! Answers one read with a MOVED that names this node, which makes the client reload its slot map.
+//! [`crate::map_reload`] selects the connections.
+//!
+//! Some clients hand a MOVED in a pipeline to the application, so the read must arrive alone. It is
+//! then held briefly: its retry must not follow a write that the client had already sent after it.
+
+use std::time::Duration;
+
+use tercet_commands::{CommandError, Handler, resolve_command};
+use tercet_log::{Slot, Time};
+use tercet_resp::RequestParser;
+
+use super::dispatch::reject_request;
+use super::{BatchEnd, ReplyMode, Session};
+use crate::node::split_address;
+use crate::replication::read_time;
+
+const HOLD_DURATION: Duration = Duration::from_millis(2);
+
+impl Session {
+    /// Returns the consumed length of `input`, or `None` if it must be executed as usual.
+    #[cold]
+    pub(super) fn try_redirect_to_self(&mut self, input: &[u8]) -> Option<usize> {
+        let now = read_time();
+        let hold_end = match std::mem::replace(&mut self.batch_end, BatchEnd::Interrupted) {
+            BatchEnd::ReadHeld(hold_end) => Some(hold_end),
+            _ => None,
+        };
+        if now > self.client.redirect_deadline.load() {
+            self.client.redirect_deadline.store(Time(0));
+            return None;
+        }
+        // ioredis replaces the connection, which would drop these.
+        let state = self.state.as_mut().filter(|state| {
+            state.transaction.is_none()
+                && state.watches.is_none()
+                && state.tracking.is_none()
+                && state.reply_mode == ReplyMode::On
+                && !state.client.is_subscribed()
+                && !state.client.is_input_closed()
+        })?;
+        let request = self.parser.parse(input).ok()??;
+        let (arguments, length) = (&request.arguments[..], request.length);
+        let spec = arguments.first().and_then(|_| resolve_command(arguments).ok())?;
+        let slot = spec.get_slot(arguments).ok()??;
+        let node = state.node;
+        let Some(hold_end) = hold_end else {
+            let is_redirectable = length == input.len()
+                && self.replies.is_empty()
+                && state.is_authenticated
+                && spec.is_pure_read()
+                && matches!(spec.handler, Handler::Data(_))
+                && node.slots.is_served(slot);
+            return is_redirectable.then(|| {
+                self.batch_end = BatchEnd::ReadHeld(now + HOLD_DURATION);
+                let waker = self.client.waker.clone();
+                tokio::spawn(async move {
+                    tokio::time::sleep(HOLD_DURATION).await;
+                    waker.wake();
+                });
+                0
+            });
+        };
+        if !has_only_other_slots(&input[length..], slot) {
+            return None;
+        }
+        if now < hold_end {
+            self.batch_end = BatchEnd::ReadHeld(hold_end);
+            return Some(0);
+        }
+        if !node.self_redirects.try_record(self.client.endpoints.remote.ip(), &input[..length], now)
+        {
+            return None;
+        }
+        let (host, port) = split_address(node.config.node.advertised_address());
+        let error = CommandError::Moved { slot, host: host.into(), port };
+        reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
+        self.client.redirect_deadline.store(Time(0));
+        (self.scanned_length, self.fetched_length) = (0, 0);
+        if length == input.len() {
+            self.batch_end = BatchEnd::InputExhausted;
+        }
+        Some(length)
+    }
+}
+
+/// Whether `input` consists of complete requests, each with keys in a slot other than `slot`.
+fn has_only_other_slots(mut input: &[u8], slot: Slot) -> bool {
+    let mut parser = RequestParser::default();
+    while let Ok(Some(request)) = parser.parse(input)
+        && !request.arguments.is_empty()
+        && let Ok(spec) = resolve_command(&request.arguments)
+        && spec
+            .get_slot(&request.arguments)
+            .is_ok_and(|other| other.is_some_and(|other| other != slot))
+    {
+        input = &input[request.length..];
+    }
+    input.is_empty()
+}

@@ -1,0 +1,75 @@
+//! What the healthy nodes tell clients about a node that has failed.
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+
+use crate::support::Client;
+
+/// Keys whose slots belong to different nodes of a three-node cluster.
+const HEALTHY_KEY: &str = "a";
+const FAILED_KEY: &str = "b";
+
+fn connect_as(cluster: &Cluster, library: &str) -> Client {
+    let mut client = Client::connect_to_owner(cluster, HEALTHY_KEY);
+    client.assert_replies(&format!("CLIENT SETINFO LIB-NAME {library}"), "+OK");
+    client
+}
+
+/// Returns the push of the takeover. Connections opened before the call are notified by then.
+fn pause_owner(cluster: &Cluster) -> String {
+    assert_ne!(cluster.find_owner(HEALTHY_KEY), cluster.find_owner(FAILED_KEY));
+    let mut client = Client::connect_to_owner(cluster, HEALTHY_KEY);
+    client
+        .assert_replies("CLIENT MAINT_NOTIFICATIONS ON", "-ERR CLIENT MAINT_NOTIFICATIONS req...");
+    client.call("HELLO 3");
+    client.assert_replies("CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type none", "+OK");
+    cluster.pause(cluster.find_owner(FAILED_KEY));
+    format!("{:?}", client.receive())
+}
+
+#[test]
+fn takeover_is_pushed_only_to_clients_that_ask() {
+    let cluster = Cluster::start();
+    let failed_address = &cluster.node(cluster.find_owner(FAILED_KEY)).address;
+    let mut other_client = connect_as(&cluster, "unknown");
+    other_client.call("HELLO 3");
+    let push = pause_owner(&cluster);
+    assert!(push.contains("SMIGRATED"), "{push}");
+    assert!(push.contains(&format!("[\"{failed_address}\", \"127.0.0.1:")), "{push}");
+    other_client.assert_replies("EXISTS a", "0");
+}
+
+#[test]
+fn tested_library_is_redirected_once_on_a_lone_read() {
+    let cluster = Cluster::start();
+    let address = &cluster.node(cluster.find_owner(HEALTHY_KEY)).address;
+    let [mut client, mut pooled_client] = [(); 2].map(|()| connect_as(&cluster, "ioredis(app)"));
+    pause_owner(&cluster);
+    client.assert_replies("SET a 1", "+OK");
+    client.assert_replies("GET a\nGET a", "'1' | '1'");
+    for (command, reply) in [("MULTI", "+OK"), ("GET a", "+QUEUED"), ("EXEC", "['1']")] {
+        client.assert_replies(command, reply);
+    }
+    client.assert_replies("GET a", &format!("-MOVED 15495 {address}"));
+    client.assert_replies("STRLEN a", "1");
+    pooled_client.assert_replies("STRLEN a", &format!("-MOVED 15495 {address}"));
+    pooled_client.assert_replies("STRLEN a", "1");
+}
+
+#[test]
+fn failed_node_stays_listed_without_slots() {
+    let cluster = Cluster::start();
+    let failed_node = cluster.find_owner(FAILED_KEY);
+    let address = &cluster.node(failed_node).address;
+    let mut client = Client::connect_to_owner(&cluster, HEALTHY_KEY);
+    cluster.kill(failed_node);
+    wait_until("the node is listed as failed", DEFAULT_TIMEOUT, || {
+        client.call_for_text("CLUSTER NODES").lines().any(|line| {
+            line.contains(&format!(" {address}@"))
+                && line.contains(" master,fail - ")
+                && line.ends_with(" disconnected")
+        })
+    });
+    let shards = format!("{:?}", client.call("CLUSTER SHARDS"));
+    assert_eq!(shards.matches("\"health\", \"fail\"").count(), 2, "{shards}");
+    assert!(client.call_for_text("CLUSTER INFO").contains("cluster_state:ok"));
+}
