@@ -1,7 +1,8 @@
 //! Sends each fetch to the replica that is expected to answer first.
 //!
 //! A slow or silent replica is left as soon as its oldest request is late. Hedges cover the requests
-//! that were already sent, and have a budget, so that overload does not multiply the work.
+//! that were already sent, and have a budget, so that overload does not multiply the work. A replica
+//! that reports overload gets a window, so that most refusals need no round trip.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -26,6 +27,8 @@ const SILENCE_THRESHOLD: Duration = Duration::from_millis(50);
 const LATENCY_HALF_LIFE: Duration = Duration::from_millis(100);
 /// Traffic between zones is billed, so another zone must be faster by this much.
 const OTHER_ZONE_PENALTY: Duration = Duration::from_micros(300);
+const WINDOW_SHRINK_FACTOR: f32 = 0.7;
+const WINDOW_DOUBLING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Fetched {
@@ -69,6 +72,8 @@ struct Link {
     distance: ReplicaDistance,
     mean_latency: Duration,
     response_time: Time,
+    /// The limit on `requests` after the replica last reported overload, and when that was.
+    window: Option<(f32, Time)>,
     /// By request ID, which increases with the send time.
     requests: BTreeMap<u64, Request>,
 }
@@ -82,6 +87,24 @@ impl Link {
     fn get_recent_latency(&self, now: Time) -> Duration {
         let idle_time = now.duration_since(self.response_time);
         self.mean_latency / (1 << (idle_time.div_duration_f32(LATENCY_HALF_LIFE) as u32).min(31))
+    }
+
+    fn get_window(&self, now: Time) -> f32 {
+        self.window.map_or(f32::INFINITY, |(size, time)| {
+            size * now.duration_since(time).div_duration_f32(WINDOW_DOUBLING_TIME).exp2()
+        })
+    }
+
+    fn is_full(&self, now: Time) -> bool {
+        self.requests.len() as f32 >= self.get_window(now)
+    }
+
+    /// The requests that were sent before the last reduction do not cause another.
+    fn shrink_window(&mut self, now: Time, send_time: Time) {
+        if self.window.is_none_or(|(_, time)| time <= send_time) {
+            let size = self.get_window(now).min(self.requests.len() as f32 + 1.0);
+            self.window = Some(((size * WINDOW_SHRINK_FACTOR).max(1.0), now));
+        }
     }
 
     fn estimate_latency(&self, now: Time) -> Duration {
@@ -153,7 +176,14 @@ impl<T> Fetcher<T> {
         let (fetch_id, attempts) = (self.last_id, [Attempt::NotSent; REPLICA_COUNT]);
         let fetch = Fetch { token, operation, replicas, attempts, start_time: now };
         self.fetches.insert(fetch_id, fetch);
-        let latency = self.send_request(now, fetch_id, FETCH_TIMEOUT).unwrap_or_default();
+        let has_full_link = self.has_full_link(now, replicas);
+        let max_age = if has_full_link { SILENCE_THRESHOLD } else { FETCH_TIMEOUT };
+        let latency = match self.send_request(now, fetch_id, max_age) {
+            None if has_full_link => {
+                return self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
+            }
+            latency => latency.unwrap_or_default(),
+        };
         let delay = MIN_HEDGE_DELAY.max(latency * HEDGE_LATENCY_FACTOR).min(SILENCE_THRESHOLD);
         self.timers.push(Reverse((now + delay, fetch_id)));
     }
@@ -175,6 +205,7 @@ impl<T> Fetcher<T> {
                     ..
                 } => return self.complete_fetch(fetch_id, Err(FetchError::Fenced)),
                 ReadItem::Failed { error: ReadError::Overloaded, .. } => {
+                    link.shrink_window(now, request.send_time);
                     return self.handle_refusal(now, node, fetch_id, Attempt::Overloaded);
                 }
                 _ => return self.handle_refusal(now, node, fetch_id, Attempt::Refused),
@@ -217,6 +248,10 @@ impl<T> Fetcher<T> {
         self.outputs.pop_front()
     }
 
+    fn has_full_link(&self, now: Time, replicas: ReplicaSet) -> bool {
+        replicas.iter().any(|node| self.links.get(node).is_some_and(|link| link.is_full(now)))
+    }
+
     fn retry_fetch(&mut self, now: Time, fetch_id: u64) {
         let fetch = self.fetches.get_mut(&fetch_id).expect("stale timers are removed");
         let age = now.duration_since(fetch.start_time);
@@ -226,9 +261,14 @@ impl<T> Fetcher<T> {
         for attempt in fetch.attempts.iter_mut().filter(|attempt| **attempt == Attempt::Refused) {
             *attempt = Attempt::NotSent;
         }
-        if age >= SILENCE_THRESHOLD && fetch.attempts.contains(&Attempt::Overloaded) {
-            return self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
-        } else if age >= SILENCE_THRESHOLD || !fetch.attempts.contains(&Attempt::Pending) {
+        let (replicas, attempts) = (fetch.replicas, fetch.attempts);
+        let is_overloaded =
+            attempts.contains(&Attempt::Overloaded) || self.has_full_link(now, replicas);
+        if age >= SILENCE_THRESHOLD && is_overloaded {
+            if self.send_request(now, fetch_id, SILENCE_THRESHOLD).is_none() {
+                return self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
+            }
+        } else if age >= SILENCE_THRESHOLD || !attempts.contains(&Attempt::Pending) {
             self.send_request(now, fetch_id, FETCH_TIMEOUT);
         } else if self.hedge_budget >= 1.0
             && self.send_request(now, fetch_id, SILENCE_THRESHOLD).is_some()
@@ -239,12 +279,12 @@ impl<T> Fetcher<T> {
         self.timers.push(Reverse((now + delay, fetch_id)));
     }
 
-    /// Sends the fetch to the best replica that was not asked and whose oldest request is younger
+    /// Sends the fetch to the best replica that was not asked, has room, and whose oldest request is younger
     /// than `max_age`. Returns its expected latency.
     fn send_request(&mut self, now: Time, fetch_id: u64, max_age: Duration) -> Option<Duration> {
         let fetch = self.fetches.get_mut(&fetch_id)?;
         let rate_replica = |index: usize| {
-            let link = self.links.get(&fetch.replicas[index])?;
+            let link = self.links.get(&fetch.replicas[index]).filter(|link| !link.is_full(now))?;
             (fetch.attempts[index] == Attempt::NotSent && link.get_oldest_age(now) < max_age)
                 .then(|| (link.estimate_latency(now), index))
         };
@@ -400,6 +440,19 @@ mod tests {
         });
         assert!(refusals.count() >= 9500);
         assert!(find_max_latency(&record) <= 2 * SILENCE_THRESHOLD);
+    }
+
+    #[test]
+    fn overloaded_replicas_get_few_requests_until_they_recover() {
+        let recovery_time = Time(0) + Duration::from_secs(1);
+        let record = run_fetches(Duration::from_secs(10), |_, now| match now.0 / 100_000 % 10 {
+            _ if now > recovery_time => Behavior::Answer(STEP * 10),
+            0 => Behavior::Fail(ReadError::Overloaded),
+            _ => Behavior::Answer(STEP * 250),
+        });
+        let is_local_refusal = |(latency, _): &&(Duration, _)| latency.is_zero();
+        assert!(record.results[..10_000].iter().filter(is_local_refusal).count() > 8000);
+        assert!(record.results[50_000..].iter().all(|(_, result)| result.is_ok()));
     }
 
     #[test]

@@ -15,10 +15,14 @@ const GROWTH_FACTOR: f64 = 1.5;
 const SHRINK_FACTOR: f64 = 0.7;
 /// Twice the resolution of a timer.
 const MIN_LEAD: Duration = Duration::from_millis(2);
+/// The rate settles where half of the samples are this much above their base.
+const MAX_LATENCY_RATIO: f64 = 1.15;
 /// For the latencies of [`LatencySample`], in order. A round trip is a single measurement, so it
 /// needs more room for noise.
 const ALLOWANCES: [Duration; 3] =
-    [Duration::from_micros(500), Duration::from_micros(500), Duration::from_millis(5)];
+    [Duration::from_micros(250), Duration::from_micros(250), Duration::from_millis(5)];
+/// Samples at the minimum rate after which the queues that loading has built are gone.
+const DRAIN_SAMPLE_COUNT: u32 = 3;
 
 /// Loads start, and get the rate, in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +78,7 @@ pub struct Pacer {
     background: Bucket,
     /// Each latency's recent value while loading was idle or at its minimum.
     base_latencies: [Option<Duration>; 3],
+    min_rate_sample_count: u32,
     sample_time: Time,
     received_bytes: usize,
 }
@@ -84,6 +89,7 @@ impl Pacer {
             limit: Bucket { rate: max_bytes_per_second as f64, due_time: now },
             background: Bucket { rate: MIN_RATE, due_time: now },
             base_latencies: [None; 3],
+            min_rate_sample_count: 0,
             sample_time: now,
             received_bytes: 0,
         }
@@ -126,7 +132,9 @@ impl Pacer {
         let elapsed = now.duration_since(std::mem::replace(&mut self.sample_time, now));
         let achieved_rate =
             std::mem::take(&mut self.received_bytes) as f64 / elapsed.max(MIN_LEAD).as_secs_f64();
-        let is_base = self.background.rate <= MIN_RATE;
+        let is_minimum = self.background.rate <= MIN_RATE;
+        self.min_rate_sample_count = if is_minimum { self.min_rate_sample_count + 1 } else { 0 };
+        let is_base = self.min_rate_sample_count > DRAIN_SAMPLE_COUNT;
         let latencies = [sample.commit, sample.fetch, sample.lease_renewal];
         let mut is_congested = false;
         for ((base, latency), allowance) in
@@ -134,10 +142,11 @@ impl Pacer {
         {
             let Some(latency) = latency else { continue };
             let base = base.get_or_insert(latency);
-            let threshold = *base * 3 / 2 + allowance;
+            let threshold = base.mul_f64(MAX_LATENCY_RATIO) + allowance;
             is_congested |= latency > threshold;
-            if is_base || latency < *base {
-                *base = (*base * 7 + latency.min(threshold)) / 8;
+            // The first condition also follows a lasting rise that has another cause.
+            if is_base || latency < *base / 2 {
+                *base = (*base * 7 + latency.min(threshold * 2)) / 8;
             }
         }
         let old_rate = self.background.rate;

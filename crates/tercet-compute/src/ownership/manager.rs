@@ -93,6 +93,7 @@ impl Manager {
                     self.handle_topology(&topology);
                 }
                 _ = claim_events.recv_many(&mut events, usize::MAX) => {
+                    tracing::debug!(first = ?events[0], count = events.len(), "received claim events");
                     if events.iter().any(|event| matches!(event, ClaimEvent::Ready { .. })) {
                         self.replicator.renew_leases();
                     }
@@ -122,7 +123,7 @@ impl Manager {
                         OperationResult::Held => {}
                     }
                 }
-                let memory = self.residency.memory.get_status();
+                let memory = self.residency.memory.get_status(&*self.slots);
                 let actions = self.lifecycle.take_actions(read_time(), memory);
                 self.execute_actions(actions);
                 if self.operations.results.is_empty() {

@@ -81,10 +81,7 @@ impl Reporter {
                 min_quorum_round_trip: round_trips.get_minimum(),
                 cross_zone_delay: round_trips.get_cross_zone_delay(),
                 is_saturated: self.is_saturated.load(Relaxed),
-                commit_latency: latencies
-                    .iter()
-                    .sum::<Duration>()
-                    .checked_div(latencies.len() as u32),
+                commit_latency: compute_mean(&latencies),
                 commit_latency_p99: latencies.get(latencies.len() * 99 / 100).copied(),
                 is_clock_skewed: self.replicator.is_clock_skewed(),
             });
@@ -92,14 +89,13 @@ impl Reporter {
     }
 
     /// Returns sorted commit latencies when the next report is due. Meanwhile it adapts the load rate to
-    /// their 90th percentile.
+    /// their mean.
     async fn sample_latencies(&self, round_trips: &mut RoundTripWindow) -> Vec<Duration> {
         let mut latencies = Vec::new();
         for _ in 0..SAMPLES_PER_REPORT {
             tokio::time::sleep(ROUND_TRIP_SAMPLE_INTERVAL).await;
             let mut sample = self.replicator.take_commit_latencies();
-            sample.sort_unstable();
-            let latency = sample.get(sample.len() * 9 / 10).copied();
+            let latency = compute_mean(&sample);
             self.residency.adapt_to_latency(latency, self.replicator.collect_round_trips());
             latencies.append(&mut sample);
             if round_trips.add_sample(&self.collect_zone_round_trips()) {
@@ -114,4 +110,8 @@ impl Reporter {
         let topology = self.controller.get_topology();
         topology.compute_zone_round_trips(self.replicator.collect_round_trips())
     }
+}
+
+fn compute_mean(latencies: &[Duration]) -> Option<Duration> {
+    latencies.iter().sum::<Duration>().checked_div(latencies.len() as u32)
 }

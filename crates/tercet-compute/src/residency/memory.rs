@@ -97,11 +97,13 @@ impl MemoryBudget {
         self.used_bytes()
     }
 
-    pub fn get_status(&self) -> MemoryStatus {
+    /// A table that has just become a followed one must not count twice, so this takes a new sample.
+    pub fn get_status(&self, slots: &(dyn SlotStore + 'static)) -> MemoryStatus {
+        let used_bytes = self.sample_usage(slots);
         MemoryStatus {
             limit_bytes: self.limit_bytes(),
             followed_bytes: self.followed_bytes.load(Relaxed),
-            excess_bytes: self.used_bytes().saturating_sub(self.get_share(LOADING_LIMIT_PERCENT)),
+            excess_bytes: used_bytes.saturating_sub(self.get_share(LOADING_LIMIT_PERCENT)),
         }
     }
 }

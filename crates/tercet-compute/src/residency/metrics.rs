@@ -62,6 +62,7 @@ impl Metrics {
         self.fetch_duration.observe(latency.as_secs_f64());
         if error == Some(&FetchError::Overloaded) {
             self.overloaded_fetches.inc();
+            return;
         }
         let (sum, count) = &mut *self.recent_fetches.lock();
         (*sum, *count) = (*sum + latency, *count + 1);

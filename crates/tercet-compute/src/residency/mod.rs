@@ -166,7 +166,7 @@ impl ResidencyManager {
             tracing::info!("finished loading slots");
         }
         self.metrics.cold_large_keys.set(status.cold_large_key_count.into());
-        self.metrics.followed_bytes.set(self.memory.get_status().followed_bytes as i64);
+        self.metrics.followed_bytes.set(self.get_memory_status().followed_bytes as i64);
     }
 
     pub(crate) fn get_status(&self) -> LoadStatus {
@@ -203,7 +203,7 @@ impl Host for ResidencyManager {
     }
 
     fn get_memory_status(&self) -> MemoryStatus {
-        self.memory.get_status()
+        self.memory.get_status(&*self.slots)
     }
 
     fn get_large_key_bytes(&self) -> u64 {

@@ -57,6 +57,14 @@ impl<H: Host> Run<'_, H> {
         self.take_tables(&mut followed, &positions);
         self.read_logs(&mut followed, make_urgent).await;
         self.take_tables(&mut followed, &positions);
+        let is_lost = |(_, report): &&(_, Report)| matches!(report, Report::Lost);
+        tracing::info!(
+            slot_count = positions.len(),
+            lost_count = self.reports.iter().filter(is_lost).count(),
+            behind_count = followed.len(),
+            attempt = self.load.attempt,
+            "read the last records of followed slots"
+        );
         let positions = followed.keys().map(|slot| positions[slot]).collect();
         self.retry_work(Work::CatchUp(positions), followed.into_values());
     }
