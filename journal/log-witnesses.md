@@ -45,3 +45,5 @@ number of witness acknowledgements, even its smallest configuration did not fini
 A copy had 5 s for each response. A peer now reports progress twice a second, and the receiver counts any byte, so one record of 400 MB on a slow link does not time
 out. A snapshot request is ended after 2 s without data, and the slot at which it stood continues alone. Ending it after 2 s on one slot was rejected: at 120 MB per slot every
 slot would restart once.
+
+A list with 12,000 `LREM` and `RPUSH` pairs did not reproduce the endless rebuild on the released program in a short test, so the test uses a value that takes 7 s on a slow link.

@@ -1,30 +1,31 @@
-//! Overload, large records and replica sets without a quorum, in a real cluster.
+//! Overload, large records, slow copies and replica sets without a quorum, in a real cluster.
 
 mod slow_link;
 
 use std::thread;
 use std::time::{Duration, Instant};
 
-use slow_link::{BYTES_PER_SECOND, start_slow_cluster};
-use tercet_controller_client::ControllerClient;
+use serde_json::Value;
+use slow_link::{BYTES_PER_SECOND, slow_down_links, start_slow_cluster};
 use tercet_log::writer::COMMIT_TIMEOUT;
-use tercet_net::Network;
+use tercet_resp::hash_slot;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
 
 /// The limit of promise P5.
 const MAX_OUTAGE: Duration = Duration::from_secs(10);
 
-fn find_replicas(cluster: &Cluster, key: &str) -> [NodeIndex; 3] {
-    let slot =
-        cluster.connect().call_until_success(["CLUSTER", "KEYSLOT", key]).as_integer().unwrap();
-    let topology = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let addresses = cluster.get_addresses(Role::Controller);
-        ControllerClient::spawn(Network::default(), addresses).read_topology().await
-    });
-    topology.slots.get(slot as u16).unwrap().replicas.map(|node| {
-        let address = &topology.storage_nodes[&node].address;
-        cluster.nodes().iter().position(|node| node.address == *address).unwrap()
-    })
+fn find_replicas(cluster: &Cluster, key: &str) -> Vec<NodeIndex> {
+    let status: Value = serde_json::from_str(&cluster.run_command(&["status", "--json"])).unwrap();
+    let list_items = |name: &str| status[name].as_array().unwrap().iter();
+    let slot = u64::from(hash_slot(key.as_bytes()));
+    let range =
+        list_items("ranges").find(|range| range["last_slot"].as_u64() >= Some(slot)).unwrap();
+    let find_index = |id: &Value| {
+        let address =
+            &list_items("storage_nodes").find(|node| node["id"] == *id).unwrap()["address"];
+        cluster.nodes().iter().position(|node| *address == node.address).unwrap()
+    };
+    range["replicas"].as_array().unwrap().iter().map(find_index).collect()
 }
 
 #[test]
@@ -100,18 +101,17 @@ fn large_record_commits_however_long_it_takes_while_other_slots_are_served() {
     assert!(cluster.connect().call_until_success(["GET", "large"]).as_bytes() == Some(&value));
 }
 
-/// Copies pass through the proxies too, so the gap takes longer than the commit timeout to close,
-/// and its one record longer than a copy may be silent.
+/// The gap takes longer than the commit timeout to copy.
 #[test]
 fn writes_continue_when_a_replica_dies_while_another_copies_a_large_gap() {
-    let mut cluster = start_slow_cluster();
-    let [lagging_node, failed_node, complete_node] =
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let [failed_node, complete_node, lagging_node] =
         cluster.find_nodes(Role::Storage).try_into().unwrap();
     let mut client = cluster.connect();
     cluster.kill(lagging_node);
-    let value = vec![7; 6 * BYTES_PER_SECOND];
+    let value = vec![7; 10 * BYTES_PER_SECOND];
     client.call_until_success([&b"SET"[..], b"{slot}:large", &value]);
-    cluster.restart(lagging_node);
+    slow_down_links(&mut cluster);
     wait_until("the gap", DEFAULT_TIMEOUT, || {
         cluster.run_command(&["status"]).contains("catching up")
     });
@@ -131,4 +131,24 @@ fn writes_continue_when_a_replica_dies_while_another_copies_a_large_gap() {
     cluster.kill_nodes(&[complete_node, compute_node]);
     [failed_node, compute_node].into_iter().for_each(|node| cluster.restart(node));
     assert_eq!(client.call_until_success(["GET", "{slot}:counter"]).as_str(), Some("1"));
+}
+
+/// One response takes longer than a peer may be silent.
+#[test]
+fn emptied_node_is_rebuilt_from_a_slow_peer() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    cluster.connect().call_until_success([&b"SET"[..], b"large", &vec![7; 7 * BYTES_PER_SECOND]]);
+    slow_down_links(&mut cluster);
+
+    let node = cluster.find_nodes(Role::Storage)[0];
+    cluster.kill(node);
+    std::fs::remove_dir_all(cluster.node(node).data_dir.as_ref().unwrap()).unwrap();
+    cluster.restart(node);
+    wait_until("the rebuild", DEFAULT_TIMEOUT, || {
+        let status: Value =
+            serde_json::from_str(&cluster.run_command(&["status", "--json"])).unwrap();
+        let is_new = |node: &Value| node["id"].as_u64() > Some(4) && node["slot_count"] == 16_384;
+        status["storage_nodes"].as_array().unwrap().iter().any(is_new)
+            && status["condition"] == "healthy"
+    });
 }

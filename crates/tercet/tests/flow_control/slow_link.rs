@@ -9,9 +9,8 @@ use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 pub const BYTES_PER_SECOND: usize = 4 << 20;
 
-/// Returns a cluster with one compute node, which reaches each storage node through a proxy.
-pub fn start_slow_cluster() -> Cluster {
-    let mut cluster = Cluster::builder().compute_nodes(1).start();
+/// Restarts each storage node behind a proxy, in order.
+pub fn slow_down_links(cluster: &mut Cluster) {
     for index in cluster.find_nodes(Role::Storage) {
         let proxy_address = spawn_proxy(cluster.node(index).address.clone());
         cluster.node_mut(index).set_flag("--advertise", &proxy_address);
@@ -20,10 +19,15 @@ pub fn start_slow_cluster() -> Cluster {
             cluster.run_command(&["status", "--json"]).contains(&proxy_address)
         });
     }
+    cluster.connect().call_until_success(["SET", "key", "value"]);
+}
+
+pub fn start_slow_cluster() -> Cluster {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    slow_down_links(&mut cluster);
     wait_until("a healthy cluster", DEFAULT_TIMEOUT, || {
         cluster.run_command(&["status", "--json"]).contains("\"healthy\"")
     });
-    cluster.connect().call_until_success(["SET", "key", "value"]);
     cluster
 }
 
