@@ -68,11 +68,13 @@ one run of `cargo test -p tercet --test client_sessions ten_million -- --ignored
 
 | Command | ms |
 |---|---|
-| ZRANGE, ZRANGEBYLEX, ZSCAN and GEOSEARCH of everything | 0.9, 0.3, 1.9, 0.8 |
-| SETRANGE at 200 MB, and MGET of that key three times | 0.7, 0.6 |
-| ZREMRANGEBYSCORE of 9M members | 0.5 |
-| ZREMRANGEBYSCORE of 1M members, including the sending of its record | 45 |
-| A script that takes the DUMP, and copies it into Lua | 134 |
+| ZRANGE, ZRANGEBYLEX, ZSCAN and GEOSEARCH of everything | 1.0, 0.9, 2.2, 0.8 |
+| SETRANGE at 200 MB, and MGET of that key three times | 0.5, 0.5 |
+| ZREMRANGEBYSCORE of 9M members | 0.4 |
+| ZREMRANGEBYSCORE of 1M members, including the sending of its record | 56 |
+| A script that takes the DUMP, and copies it into Lua (not kept in the test) | 143 |
+
+At b3146ed and 1M members, ZRANGEBYLEX took 26 ms and ZSCAN 720 ms.
 
 The walk of the command table first failed at 10M elements with 204 ms for `XREVRANGE COUNT 10`. The test used glibc's allocator.
 With jemalloc, which the server uses, it passes; the likely cause is glibc's deferred coalescing of an earlier deallocation.

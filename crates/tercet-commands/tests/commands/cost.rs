@@ -57,7 +57,7 @@ const OTHER_COMMANDS: &str = "\
     smembers t|spop t 99999999|srandmember small -9999999|sscan t 0 count 99999999|sunion t small|\
     sunionstore d t|sinter t t|sinterstore d t t|sintercard 2 t t|sintercard 2 t t limit 99999999|\
     sdiff t small|sdiffstore d t small|zrange z 0 -1|zrange z 1 -2 rev|zrevrange z 0 -1|\
-    zrangebyscore z 1 99999999 limit 0 -1|zrevrangebyscore z +inf 0|zrangebylex z [0 [a|\
+    zrangebyscore z 1 99999999 limit 0 -1|zrevrangebyscore z +inf 0|zrangebylex z - [a|\
     zrevrangebylex z + -|zrangestore d z 0 -1|zremrangebyrank z 0 -9|zremrangebyscore z 9 +inf|\
     zremrangebylex z - +|zpopmin z 99999999|zmpop 1 z min count 99999999|zrandmember z 99999999|\
     zscan z 0 count 99999999|zunion 1 z|zunionstore d 1 z|zinter 2 z t|zinterstore d 2 z t|\

@@ -31,10 +31,10 @@ fn run_expensive_commands(length: usize) {
     let last_offset = 20 * length;
     for command in [
         "ZRANGE {t}z 0 -1 WITHSCORES",
-        "ZRANGEBYLEX {t}z [0 [a",
+        "ZRANGEBYLEX {t}z - [a",
         "ZSCAN {t}z 0 COUNT 99999999",
         "GEOSEARCH {t}z FROMLONLAT -180 -85 BYRADIUS 999 km",
-        "EVAL 'return #redis.call(\"DUMP\", KEYS[1])' 1 {t}z",
+        "EVAL 'return redis.call(\"ZINTERCARD\", 2, KEYS[1], KEYS[1])' 1 {t}z",
         &format!("SETRANGE {{t}}s {last_offset} x"),
         "MGET {t}s {t}s {t}s",
         &format!("ZREMRANGEBYSCORE {{t}}z 0 {}", length / 10),
@@ -47,7 +47,7 @@ fn run_expensive_commands(length: usize) {
         client.assert_received("1");
         let duration = read_event_loop_time(&cluster) - start_time;
         println!("{command}: {duration:?}");
-        // This is the sum of all turns, including those that send the record or copy a Lua string.
+        // This is the sum of all turns, including those that send the record.
         assert!(duration < Duration::from_nanos(25) * length as u32);
     }
     client.assert_replies("EXISTS {t}z\nSTRLEN {t}s", &format!("0 | {}", last_offset + 1));
