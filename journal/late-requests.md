@@ -15,6 +15,7 @@ the sets were gone.
 | Import | `CONFIG SET import-clock-ms` | Stops expiry for good |
 | Import | `FUNCTION LOAD REPLACE` | Replaces a newer library |
 | Restore | Users, settings and functions | None: it is a compare-and-swap at the controller |
+| `tercet drain` and the other admin commands | A request to the controller leader | Undoes a later `--cancel`. The leader now ends a session whose request follows another session's, and a client that still waits repeats it |
 | Backup | An upload | None: an object's name determines its contents |
 
 ## Options for keys

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -62,6 +63,8 @@ pub struct Leader {
     pub planner: Mutex<Planner>,
     /// Requests a round of the planner before the next periodic one.
     pub plan_request: Notify,
+    /// The changes that operators have requested in this term.
+    pub operator_request_count: AtomicU64,
     proposals: mpsc::Sender<Proposal>,
     node: Arc<RaftNode>,
     raft: Raft,
@@ -121,6 +124,7 @@ async fn lead_cluster(
         },
         planner: Mutex::new(Planner::new(controller.config.to_planner_config(), read_time())),
         plan_request: Notify::new(),
+        operator_request_count: AtomicU64::new(0),
         proposals,
         node: controller.node.clone(),
         raft: raft.clone(),

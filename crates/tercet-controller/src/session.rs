@@ -4,13 +4,16 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tercet_cluster::ClusterId;
-use tercet_cluster::message::{ClientMessage, Hello, MAX_HEARTBEAT_INTERVAL, ServerMessage};
+use tercet_cluster::message::{
+    ClientMessage, Hello, MAX_HEARTBEAT_INTERVAL, Request, ServerMessage,
+};
+use tercet_cluster::{ClientCommand, ClusterId};
 use tercet_log::{Incarnation, NodeId};
 use tercet_net::{Connection, Sender};
 use tokio::sync::watch;
@@ -89,6 +92,26 @@ async fn send_heartbeats(sender: &mut Sender) -> io::Result<Infallible> {
     }
 }
 
+/// Ends a session whose operator request another session's has overtaken: it can be a late copy from
+/// a client that has reconnected. A client that still waits repeats the request in a new session.
+fn check_not_superseded(
+    leader: &Leader,
+    request: &Request,
+    known_count: &mut u64,
+) -> anyhow::Result<()> {
+    use ClientCommand::{SetDraining, SetMovesFrozen};
+    if let Request::Execute(SetDraining { incarnation: None, .. } | SetMovesFrozen(_))
+    | Request::Rebalance
+    | Request::ReplaceController { .. } = request
+    {
+        let count = &leader.operator_request_count;
+        let result = count.compare_exchange(*known_count, *known_count + 1, SeqCst, SeqCst);
+        ensure!(result.is_ok(), "a request of another session has superseded this one");
+        *known_count += 1;
+    }
+    Ok(())
+}
+
 struct Session {
     connection: Connection,
     leader: Arc<Leader>,
@@ -102,6 +125,7 @@ struct Session {
 impl Session {
     async fn run(&mut self) -> anyhow::Result<()> {
         let leader = self.leader.clone();
+        let mut operator_request_count = leader.operator_request_count.load(SeqCst);
         let welcome = ServerMessage::Welcome { term: leader.term, is_relayed: false };
         self.connection.send(&welcome).await?;
         let (cluster_id, topology_version) = loop {
@@ -139,6 +163,7 @@ impl Session {
                     receive_time = Instant::now();
                     match message? {
                         ClientMessage::Request { request_id, request } => {
+                            check_not_superseded(&leader, &request, &mut operator_request_count)?;
                             let response = leader.handle_request(request);
                             requests.push(async move { (request_id, response.await) });
                             continue;

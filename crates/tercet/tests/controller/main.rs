@@ -2,6 +2,7 @@
 
 mod capacity;
 mod cold_moves;
+mod late_requests;
 mod misconfiguration;
 mod recovery;
 mod scale;
