@@ -48,6 +48,11 @@ LSNs at 2,000 operations per second, promotes a replica that lacks the last writ
 copied no key again. In one run of a debug build, on a machine with a load average of 50, 18 slots had lost
 writes, and the cut-over took 380 ms, of which 200 ms is the quiet period.
 
+A release build exported 613,000 keys, with boards of 500,000 members, to one Valkey under `game` at 30,000
+operations per second. In four runs on a machine with a load average of 33 to 180, the cut-over took 294 to 306 ms;
+the two runs that were verified had no difference. In one of them a preload rewrote all data during the copy, and
+about 900 slots were copied twice. The effect on clients' latency could not be told from that machine's noise.
+
 ## Files
 
 A file gets version 11, which every server since 7.2 loads, unless a hash has field deadlines. That is known only at

@@ -55,5 +55,8 @@ each of the 40 sets of 20,000, and they were counted 62 s later. One run each:
 | Restore, after | 312 | 0 | 40 |
 | Import of a file, after | 959 | 0 | 40 |
 
+The transactions cost the restore's own process 4.9 CPU-seconds in place of 3.2 for 613,000 keys. An import of the
+same keys, which now also reads its file twice, took 2.6 in place of 1.7. That is one run each, on a busy machine.
+
 A mistake that a test found: the first version restored the users before it deleted its markers, and so
 deleted the user that it needed for that.
