@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
 # Measures what large records, overload and a lagging replica cost other writes.
-# Usage: benchmark.sh CASE...   Needs tercet, tercet-bench and jq on PATH. Data is written to
+# Usage: benchmark.sh CASE...
+# The cases are healthy, rename, large-set, overload, catch-up and second-failure.
+# Needs tercet, tercet-bench and jq on PATH. Data is written to
 # $TMPDIR, and ports start at $PORT.
 set -euo pipefail
 port=${PORT:-7000}
@@ -50,13 +52,20 @@ measure_overload() {
   run_load "${load[@]}" --connections 48 --duration 8s | tee maximum.txt
   run_load "${load[@]}" --duration 8s --rate "$(awk -F'|' 'END { print int(3000 * $3) }' maximum.txt)"
 }
-# One replica misses $GAP_MB, and another one dies when it returns.
-measure_second_failure() {
+# Makes one replica miss $GAP_MB.
+create_gap() {
   signal_storage_node STOP 0
   tercet-bench preload --addresses "127.0.0.1:$port" --keys "$((${GAP_MB:-250} * 1000))" --value-size 1000 \
     --setup 'SET key:<key> <random>' --command 'GET key:<key>' >/dev/null
   sleep 5
   signal_storage_node CONT 0
+}
+measure_catch_up() {
+  create_gap
+  run_small_load --duration 10s
+}
+measure_second_failure() {
+  create_gap
   signal_storage_node KILL 1
   run_small_load --duration "${DURATION:-25s}"
 }
