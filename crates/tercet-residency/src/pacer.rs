@@ -22,18 +22,22 @@ const MAX_LATENCY_RATIO: f64 = 1.15;
 const ALLOWANCES: [Duration; 3] =
     [Duration::from_micros(250), Duration::from_micros(250), Duration::from_millis(5)];
 /// Samples at the minimum rate after which the queues that loading has built are gone.
-const DRAIN_SAMPLE_COUNT: u32 = 3;
+const DRAIN_SAMPLE_COUNT: u32 = 1;
+/// Loading pauses this often, because a base from a time of overload would allow too much.
+const PROBE_INTERVAL: Duration = Duration::from_secs(3);
+const PROBE_SAMPLE_COUNT: u32 = 3;
 
-/// Loads start, and get the rate, in this order.
+/// Loads start, and get the rate, in this order. Large keys precede all scans, because only they
+/// cannot be served cold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// A command has asked for this large key.
     DemandedKey,
     OwnedKey,
-    OwnedScan,
     HandoffKey,
-    HandoffScan,
     SuccessorKey,
+    OwnedScan,
+    HandoffScan,
 }
 
 /// Latencies since the previous sample, where there were such operations.
@@ -59,7 +63,7 @@ impl Bucket {
     /// Each priority may run further ahead of the rate than the next one. A busy load therefore
     /// excludes all lower ones, and a stalled load excludes none.
     fn compute_delay(&self, now: Time, priority: Priority) -> Duration {
-        let level = Priority::SuccessorKey as u32 - priority as u32 + 1;
+        let level = Priority::HandoffScan as u32 - priority as u32 + 1;
         let lead = self.convert_to_duration(READ_RESPONSE_BYTES).max(MIN_LEAD) * level;
         self.due_time.duration_since(now + lead)
     }
@@ -79,6 +83,9 @@ pub struct Pacer {
     /// Each latency's recent value while loading was idle or at its minimum.
     base_latencies: [Option<Duration>; 3],
     min_rate_sample_count: u32,
+    base_time: Time,
+    /// The rate to return to after the current probe.
+    suspended_rate: Option<f64>,
     sample_time: Time,
     received_bytes: usize,
 }
@@ -90,6 +97,8 @@ impl Pacer {
             background: Bucket { rate: MIN_RATE, due_time: now },
             base_latencies: [None; 3],
             min_rate_sample_count: 0,
+            base_time: now,
+            suspended_rate: None,
             sample_time: now,
             received_bytes: 0,
         }
@@ -144,9 +153,8 @@ impl Pacer {
             let base = base.get_or_insert(latency);
             let threshold = base.mul_f64(MAX_LATENCY_RATIO) + allowance;
             is_congested |= latency > threshold;
-            // The first condition also follows a lasting rise that has another cause.
-            if is_base || latency < *base / 2 {
-                *base = (*base * 7 + latency.min(threshold * 2)) / 8;
+            if is_base {
+                *base = (*base * 3 + latency.min(threshold * 2)) / 4;
             }
         }
         let old_rate = self.background.rate;
@@ -156,7 +164,17 @@ impl Pacer {
             false => (achieved_rate * GROWTH_FACTOR)
                 .clamp(old_rate * SHRINK_FACTOR, old_rate * GROWTH_FACTOR),
         };
-        self.background.rate = rate.max(MIN_RATE);
+        if is_base || sample.commit.or(sample.fetch).is_none() {
+            self.base_time = now;
+        }
+        self.background.rate = match self.suspended_rate {
+            None if now > self.base_time + PROBE_INTERVAL => {
+                self.suspended_rate = Some(rate);
+                MIN_RATE
+            }
+            Some(_) if self.min_rate_sample_count < PROBE_SAMPLE_COUNT => MIN_RATE,
+            _ => self.suspended_rate.take().unwrap_or(rate).max(MIN_RATE),
+        };
         if achieved_rate > 0.0 {
             tracing::debug!(?sample, achieved_rate, rate, is_congested, "adapted the load rate");
         }
@@ -186,7 +204,7 @@ mod tests {
     fn highest_busy_priority_gets_the_whole_rate() {
         let [low, high] = share_rate(1_000_000, [Priority::HandoffScan, Priority::HandoffKey]);
         assert!(low < 1e4 && (0.99e6..1.02e6).contains(&(low + high)), "{low} and {high}");
-        let [only] = share_rate(1_000_000, [Priority::SuccessorKey]);
+        let [only] = share_rate(1_000_000, [Priority::HandoffScan]);
         assert!((0.99e6..1.02e6).contains(&only), "{only}");
     }
 

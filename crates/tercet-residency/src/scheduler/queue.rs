@@ -51,7 +51,7 @@ impl LoadQueue {
 
     /// Call it after a key has become demanded.
     pub fn update_priorities(&mut self) {
-        let keys = (Priority::OwnedKey, 0)..(Priority::OwnedScan, 0);
+        let keys = (Priority::OwnedKey, 0)..(Priority::HandoffKey, 0);
         let promoted = self.waiting.extract_if(keys, |key, load| load.get_priority() != key.0);
         for ((_, sequence_number), load) in Vec::from_iter(promoted) {
             self.enqueue(sequence_number, load);
