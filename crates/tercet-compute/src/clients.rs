@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::task::Waker;
+use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
@@ -53,8 +54,16 @@ pub(crate) struct ClientDetails {
     pub flags: BTreeSet<char>,
     /// The setting of CLIENT MAINT_NOTIFICATIONS.
     pub accepts_maintenance_pushes: bool,
+    pub has_used_shard_channels: bool,
     /// 0 for tracking without redirection.
     pub tracking_redirect: Option<ClientId>,
+}
+
+impl ClientDetails {
+    /// The library's name without the suffix that a wrapper adds, as in `ioredis(bullmq)`.
+    pub fn get_library(&self) -> &str {
+        self.library_name.split('(').next().unwrap_or_default()
+    }
 }
 
 /// What CLIENT LIST shows and each batch changes. Only the connection's task writes it.
@@ -182,6 +191,15 @@ impl Client {
 
     pub fn is_blocked(&self) -> bool {
         matches!(self.block_state.load(), BlockState::Blocked | BlockState::Paused)
+    }
+
+    /// Wakes the connection's task after `delay`.
+    pub fn wake_after(&self, delay: Duration) {
+        let waker = self.waker.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            waker.wake();
+        });
     }
 
     pub fn mark_input_closed(&self) {

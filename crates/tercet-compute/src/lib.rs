@@ -44,12 +44,14 @@ use tercet_controller_client::ControllerClient;
 use tercet_net::threads::spawn_runtime;
 use tercet_net::{Listener, Network, monitoring};
 use tokio::runtime::Handle;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 pub use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::node::Node;
 use crate::ownership::Dependencies;
+use crate::ownership::shutdown::drain_on_signal;
 use crate::server::ClientListener;
 use crate::slots::Slots;
 
@@ -87,6 +89,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     let ownership = ownership::start(&config, dependencies, &mut registry).await?;
 
     let node = Node::create(config, network, controller, ownership, slots)?;
+    tokio::spawn(drain_on_signal(signal(SignalKind::terminate())?, node));
     metrics::register_collector(node, &mut registry);
     let (isolation_sender, is_isolated) = watch::channel(false);
     let check_readiness = move || metrics::check_readiness(node, *is_isolated.borrow());

@@ -1,6 +1,7 @@
 //! The front end's background tasks, which share one thread.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tokio::time::sleep;
 use crate::clients::BlockState;
 use crate::event_loops::EventLoops;
 use crate::expiry::expire_keys;
-use crate::map_reload::announce_takeovers;
+use crate::map_reload::announce_moves;
 use crate::node::Node;
 use crate::pubsub::Bus;
 use crate::replica_endpoint::advertise_port;
@@ -45,7 +46,7 @@ pub(crate) fn spawn_tasks(
 ) {
     let worker = Worker::get_current(node, event_loops.handles().len());
     spawn_local(follow_topology(node));
-    spawn_local(announce_takeovers(node));
+    spawn_local(announce_moves(node));
     spawn_local(advertise_port(node, client_listener.replica_port));
     spawn_local(Bus::run_receiver(node, bus_listener));
     spawn_local(client_listener.run(worker, event_loops, isolation_sender.subscribe()));
@@ -136,8 +137,9 @@ async fn detect_isolation(node: &'static Node, isolation_sender: watch::Sender<b
         failed_check_count =
             if message_count == previous_count { failed_check_count.saturating_add(1) } else { 0 };
         let is_isolated = failed_check_count >= MAX_FAILED_CONTACT_CHECKS;
-        match (isolation_sender.send_replace(is_isolated), is_isolated) {
-            (false, true) => {
+        let refuses_clients = is_isolated || node.is_exiting.load(Relaxed);
+        match (isolation_sender.send_replace(refuses_clients), refuses_clients) {
+            (false, true) if is_isolated => {
                 tracing::warn!("refusing clients, because no storage node or controller answers");
             }
             // Repeated for connections that were in their TLS handshake.
@@ -145,7 +147,7 @@ async fn detect_isolation(node: &'static Node, isolation_sender: watch::Sender<b
                 node.clients.collect_all().iter().for_each(|client| client.request_close())
             }
             (true, false) => tracing::info!("accepting clients again"),
-            (false, false) => {}
+            (false, _) => {}
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Makes clients reload their slot map after a takeover.
+//! Makes clients reload their slot map when no redirect would.
 //!
 //! A silent node neither redirects its clients nor closes their connections, so they keep sending to
 //! it. They also talk to this node. `journal/clients-silent-nodes.md` has the measurements.
@@ -9,18 +9,20 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tercet_cluster::Topology;
+use tercet_cluster::{Owner, Topology};
 use tercet_log::{NodeId, SlotRange, Time};
 use tercet_resp::{Protocol, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
+use crate::clients::Client;
 use crate::node::{Node, split_address};
 use crate::replication::read_time;
 
 /// Libraries that are tested to follow a MOVED that names the node itself, and then reload the map.
-const REDIRECTED_LIBRARIES: [&str; 3] = ["ioredis", "go-redis", "redis-rs"];
-/// Clients reload once, so the notification waits this long for the rest of a takeover.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// redis-rs does too, but stops all its requests if it asks the silent node for the map.
+const REDIRECTED_LIBRARIES: [&str; 2] = ["ioredis", "go-redis"];
+/// Clients reload once, so the notification waits this long for the other slots that are moving.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 /// A client may ask any node for the map, so the others need time to receive the topology.
 const PROPAGATION_DELAY: Duration = Duration::from_millis(20);
 /// How long a connection waits for a read that can be redirected.
@@ -29,7 +31,7 @@ const REDIRECT_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DURATION: Duration = Duration::from_millis(200);
 
 /// By source and destination.
-type Takeovers = BTreeMap<(NodeId, NodeId), Vec<SlotRange>>;
+type Moves = BTreeMap<(NodeId, NodeId), Vec<SlotRange>>;
 
 /// When a read was last redirected to this node itself, by client host and request hash.
 #[derive(Default)]
@@ -48,71 +50,101 @@ impl SelfRedirects {
     }
 }
 
-pub(crate) async fn announce_takeovers(node: &'static Node) {
+pub(crate) async fn announce_moves(node: &'static Node) {
     let mut topologies = node.controller.watch_topology();
     let mut previous = topologies.borrow_and_update().clone();
+    let is_own = |owner: Owner| owner.node == node.ownership.node_id;
     while topologies.changed().await.is_ok() {
         let mut current = topologies.borrow_and_update().clone();
-        if !find_takeovers(&previous, &current).is_empty() {
-            _ = timeout(TAKEOVER_TIMEOUT, topologies.wait_for(|new| new.is_fully_claimed())).await;
+        let is_reported = |owner| is_own(owner) || !current.is_owner_up(owner);
+        if !find_moves(&previous, &current, is_reported).is_empty() {
+            _ = timeout(CLAIM_TIMEOUT, topologies.wait_for(|new| new.is_fully_claimed())).await;
             sleep(PROPAGATION_DELAY).await;
             current = topologies.borrow_and_update().clone();
-            notify_clients(node, &previous, &current);
+            let takeovers = find_moves(&previous, &current, |owner| !current.is_owner_up(owner));
+            if let Some(push) = encode_push(&takeovers, &previous, &current) {
+                notify_all_clients(node, &push);
+            } else if let Some(push) =
+                encode_push(&find_moves(&previous, &current, is_own), &previous, &current)
+            {
+                notify_subscribers(node, &push);
+            }
         }
         previous = current;
     }
 }
 
-/// The slots whose advertised owner has failed and been replaced by another node.
-fn find_takeovers(previous: &Topology, current: &Topology) -> Takeovers {
-    let mut takeovers = Takeovers::new();
+/// The slots that are now advertised on another node, if `is_selected` accepts the previous owner.
+fn find_moves(
+    previous: &Topology,
+    current: &Topology,
+    is_selected: impl Fn(Owner) -> bool,
+) -> Moves {
+    let mut moves = Moves::new();
     for (range, placement) in previous.slots.ranges() {
-        let failed_owner = placement.advertised_owner.filter(|&owner| !current.is_owner_up(owner));
-        let Some(source) = failed_owner.map(|owner| owner.node) else { continue };
+        let Some(source) = placement.advertised_owner.filter(|&owner| is_selected(owner)) else {
+            continue;
+        };
         let owners =
             range.iter().filter_map(|slot| Some((slot, current.get_advertised_node(slot)?.0)));
-        for (range, destination) in SlotRange::coalesce(owners.filter(|entry| entry.1 != source)) {
-            takeovers.entry((source, destination)).or_default().push(range);
+        for (range, destination) in
+            SlotRange::coalesce(owners.filter(|entry| entry.1 != source.node))
+        {
+            moves.entry((source.node, destination)).or_default().push(range);
         }
     }
-    takeovers
+    moves
 }
 
-fn notify_clients(node: &Node, previous: &Topology, current: &Topology) {
-    let takeovers = find_takeovers(previous, current);
-    if takeovers.is_empty() {
-        return;
-    }
-    let push = encode_push(&takeovers, previous, current);
+fn notify_all_clients(node: &Node, push: &[u8]) {
     let redirect_deadline = read_time() + REDIRECT_TIMEOUT;
     node.self_redirects.0.lock().clear();
     for client in node.clients.collect_all() {
         let details = client.details.lock();
-        // A wrapper adds its own name, as in `ioredis(bullmq)`.
-        let library = details.library_name.split('(').next().unwrap_or_default();
-        if details.accepts_maintenance_pushes {
-            client.push_message(|writer| {
-                if writer.is_resp3() {
-                    writer.write_raw(&push);
-                }
-            });
-        }
-        if REDIRECTED_LIBRARIES.contains(&library) {
+        // go-redis asks for the push, but by default does not act on it.
+        if REDIRECTED_LIBRARIES.contains(&details.get_library()) {
             client.redirect_deadline.store(redirect_deadline);
+        }
+        if details.accepts_maintenance_pushes {
+            send_push(&client, push);
         }
     }
 }
 
+/// redis-py ignores `sunsubscribe`, and moves its shard channels only when it reloads the map.
+fn notify_subscribers(node: &Node, push: &[u8]) {
+    for client in node.clients.collect_all() {
+        let details = client.details.lock();
+        if details.has_used_shard_channels
+            && details.accepts_maintenance_pushes
+            && details.get_library() == "redis-py"
+        {
+            send_push(&client, push);
+        }
+    }
+}
+
+fn send_push(client: &Client, push: &[u8]) {
+    client.push_message(|writer| {
+        if writer.is_resp3() {
+            writer.write_raw(push);
+        }
+    });
+}
+
 /// `SMIGRATED sequence [[source destination slots] ...]`. Clients handle each sequence number once,
 /// whichever node sends it.
-fn encode_push(takeovers: &Takeovers, previous: &Topology, current: &Topology) -> Vec<u8> {
+fn encode_push(moves: &Moves, previous: &Topology, current: &Topology) -> Option<Vec<u8>> {
+    if moves.is_empty() {
+        return None;
+    }
     let mut encoded = Vec::new();
     let mut writer = ReplyWriter::new(&mut encoded, Protocol::Resp3);
     writer.write_push_header(3);
     writer.write_bulk("SMIGRATED");
     writer.write_integer(current.version as i64);
-    writer.write_array_header(takeovers.len());
-    for ((source, destination), ranges) in takeovers {
+    writer.write_array_header(moves.len());
+    for ((source, destination), ranges) in moves {
         writer.write_array_header(3);
         for id in [source, destination] {
             let node = current.compute_nodes.get(id).unwrap_or_else(|| &previous.compute_nodes[id]);
@@ -121,5 +153,5 @@ fn encode_push(takeovers: &Takeovers, previous: &Topology, current: &Topology) -
         }
         writer.write_bulk(Vec::from_iter(ranges.iter().map(SlotRange::to_string)).join(","));
     }
-    encoded
+    Some(encoded)
 }

@@ -1,8 +1,8 @@
 //! The state that all connections of a compute node share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
@@ -61,6 +61,8 @@ pub(crate) struct Node {
     /// When memory was first found exhausted, on the monotonic clock, or 0.
     memory_exhaustion_ns: CachePadded<AtomicU64>,
     pub clients: Clients,
+    /// Set before the process exits, to refuse and close client connections.
+    pub is_exiting: AtomicBool,
     pub client_memory: ClientMemory,
     pub bus: Bus,
     pub outbox: Outbox,
@@ -100,6 +102,7 @@ impl Node {
             monitors: Default::default(),
             memory_exhaustion_ns: Default::default(),
             clients: Clients::default(),
+            is_exiting: AtomicBool::new(false),
             bus: Bus::default(),
             outbox: Outbox::default(),
             script_cache: ScriptCache::default(),

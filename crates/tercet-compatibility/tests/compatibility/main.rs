@@ -2,6 +2,7 @@
 //! installs that software and builds the `tercet` binary.
 
 mod conformance;
+mod default_settings;
 mod examples;
 mod failover;
 mod game;

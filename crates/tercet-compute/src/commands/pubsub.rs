@@ -16,6 +16,7 @@ impl ServerContext<'_> {
             return Err("SSUBSCRIBE isn't allowed for a DENY BLOCKING client".into());
         }
         let client = &self.session.client;
+        client.details.lock().has_used_shard_channels |= kind == ChannelKind::Shard;
         for channel in channels {
             self.node.slots.subscriptions.subscribe(kind, channel, client);
             let count = kind.count_subscriptions(client);

@@ -5,7 +5,7 @@ mod manager;
 mod operations;
 mod report;
 mod routing;
-mod shutdown;
+pub(crate) mod shutdown;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -19,7 +19,6 @@ use tercet_cluster::ComputeRegistration;
 use tercet_controller_client::ControllerClient;
 use tercet_log::{Incarnation, NodeId};
 use tercet_net::Network;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
 use self::manager::Manager;
@@ -121,11 +120,6 @@ pub async fn start(
     };
     let manager = Manager::new(&ownership, controller.clone(), slots.clone());
     tokio::spawn(manager.run(claim_events, demands));
-    tokio::spawn(shutdown::drain_on_signal(
-        signal(SignalKind::terminate())?,
-        controller.clone(),
-        identity,
-    ));
     let thread_count = config.thread_count() as u32;
     Reporter {
         node_id,

@@ -1,5 +1,6 @@
 //! Hands the node's slots off before it exits.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_cluster::{ClientCommand, Topology};
@@ -8,30 +9,59 @@ use tercet_log::{Incarnation, NodeId};
 use tokio::signal::unix::Signal;
 use tokio::time::{sleep, timeout};
 
+use crate::node::Node;
+
 /// Covers a leader election.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The node keeps answering MOVED, so that clients refresh their slot map without an error.
-const REDIRECT_DURATION: Duration = Duration::from_secs(1);
+/// The node keeps answering MOVED until it has sent none for this long, so that clients reload
+/// their slot map without an error.
+const REDIRECT_IDLE_DURATION: Duration = Duration::from_secs(1);
+/// Some clients follow MOVED and never reload. StackExchange.Redis reloads at most every 5 s.
+const MAX_REDIRECT_DURATION: Duration = Duration::from_secs(7);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Exits the process after the first SIGTERM and a drain, or at the second SIGTERM.
-pub(super) async fn drain_on_signal(
-    mut signal: Signal,
-    controller: ControllerClient,
-    identity: (NodeId, Incarnation),
-) {
+pub(crate) async fn drain_on_signal(mut signal: Signal, node: &Node) {
     signal.recv().await;
     tracing::info!("handing slots off before exiting; a second SIGTERM exits at once");
     tokio::select! {
         _ = signal.recv() => {}
-        result = drain_node(&controller, identity) => match result {
-            Ok(()) => tracing::info!("all slots are handed off"),
-            Err(reason) => tracing::warn!(reason, "exiting without a handoff"),
-        },
+        () = shut_down(node) => {}
     }
     // The log is written by another thread.
     sleep(Duration::from_millis(10)).await;
     std::process::exit(0);
+}
+
+async fn shut_down(node: &Node) {
+    let identity = (node.ownership.node_id, node.ownership.incarnation);
+    if let Err(reason) = drain_node(&node.controller, identity).await {
+        return tracing::warn!(reason, "exiting without a handoff");
+    }
+    tracing::info!("all slots are handed off");
+    _ = timeout(MAX_REDIRECT_DURATION, wait_for_last_redirect(node)).await;
+    _ = timeout(CLOSE_TIMEOUT, close_connections(node)).await;
+}
+
+async fn wait_for_last_redirect(node: &Node) {
+    let count_redirects = || node.statistics.collect_errors().get("MOVED").copied();
+    loop {
+        let previous_count = count_redirects();
+        sleep(REDIRECT_IDLE_DURATION).await;
+        if count_redirects() == previous_count {
+            return;
+        }
+    }
+}
+
+/// An exit resets the connections that have unread input, which fails their commands. After an
+/// orderly close, clients send those again.
+async fn close_connections(node: &Node) {
+    node.is_exiting.store(true, Relaxed);
+    while node.statistics.get_connection_count() > 0 {
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn drain_node(
@@ -47,7 +77,6 @@ async fn drain_node(
         let topology =
             timeout(CONTROLLER_TIMEOUT, controller.read_topology()).await.or(Err(UNREACHABLE))?;
         if !has_slots(&topology, node) {
-            sleep(REDIRECT_DURATION).await;
             return Ok(());
         }
         if topology.compute_nodes.values().all(|other| other.is_down || other.is_draining) {

@@ -123,10 +123,7 @@ impl Subscriptions {
         for (_, channel) in registry.shard_channels.extract_if(range, |_| true) {
             for client in registry.channels[kind as usize].remove(&channel).iter().flatten() {
                 remove_from_client(client, kind, &channel);
-                let count = kind.count_subscriptions(client);
-                client.push_message(|push| {
-                    kind.write_confirmation(push, "unsubscribe", Some(&channel), count);
-                });
+                report_moved_channel(client, &channel);
             }
         }
     }
@@ -170,6 +167,19 @@ impl Subscriptions {
         let is_match = |channel: &&Name| pattern.is_none_or(|glob| matches_glob(glob, channel));
         self.registry.read().channels[kind as usize].keys().filter(is_match).cloned().collect()
     }
+}
+
+fn report_moved_channel(client: &Client, channel: &[u8]) {
+    let details = client.details.lock();
+    // ioredis 5 ignores `sunsubscribe`, or takes it for a reply and throws an uncaught exception.
+    // It subscribes again when the connection closes, and uses that for nothing else.
+    if details.get_library() == "ioredis" && details.library_version.starts_with("5.") {
+        return client.request_close();
+    }
+    drop(details);
+    let kind = ChannelKind::Shard;
+    let count = kind.count_subscriptions(client);
+    client.push_message(|push| kind.write_confirmation(push, "unsubscribe", Some(channel), count));
 }
 
 /// The index that `client` has or would have.

@@ -22,6 +22,8 @@ pub(super) enum Dispatch {
     Completed,
     /// Dispatch the request again once the connection has no uncommitted write.
     CommitsPending,
+    /// Dispatch the request again shortly, when its slot may have a new owner.
+    HandoffPending,
     Operation(OwnedCommand),
 }
 
@@ -89,6 +91,12 @@ impl Batch {
                 return Ok(Dispatch::Completed);
             }
             (Handler::Server(Exec | Discard | Multi | Watch | Quit | Reset), _) => {}
+            // Clients follow a MOVED for a queued command, but many fail on one for EXEC.
+            (_, Some(slot))
+                if state.transaction.is_some() && state.must_await_handoff(slot, self.arrival) =>
+            {
+                return Ok(Dispatch::HandoffPending);
+            }
             _ if state.transaction.is_some() => {
                 queue_command(
                     state,

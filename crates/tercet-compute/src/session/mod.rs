@@ -50,6 +50,8 @@ enum BatchEnd {
     CommitsPending,
     /// The time slice, the reply queue or an operation interrupted the batch.
     Interrupted,
+    /// The next command joins a transaction once its slot's handoff ends.
+    HandoffPending,
     /// The next command waits until this time to be redirected: see [`self_redirect`].
     ReadHeld(Time),
 }
@@ -263,6 +265,10 @@ impl Session {
             match dispatch {
                 Dispatch::Completed => {}
                 Dispatch::CommitsPending => break BatchEnd::CommitsPending,
+                Dispatch::HandoffPending => {
+                    self.client.wake_after(parking::RETRY_INTERVAL);
+                    break BatchEnd::HandoffPending;
+                }
                 Dispatch::Operation(command) => {
                     batch.retained_slot = None;
                     let mut state = self.state.take().expect("no operation is running");
@@ -405,7 +411,7 @@ impl Session {
             return true;
         }
         let has_command = match self.batch_end {
-            BatchEnd::InputExhausted | BatchEnd::ReadHeld(_) => false,
+            BatchEnd::InputExhausted | BatchEnd::HandoffPending | BatchEnd::ReadHeld(_) => false,
             BatchEnd::CommitsPending => !self.replies.has_pending_commits(),
             BatchEnd::Interrupted => true,
         };

@@ -16,7 +16,7 @@ use super::SessionState;
 use crate::execution::{MissingKeys, make_unserved_error};
 use crate::node::MemoryState;
 use crate::node::Node;
-use crate::replication::read_time;
+use crate::replication::{ClockReading, read_time};
 use crate::slots::{Access, AdmissionError, LockedSlot};
 
 /// Below the shortest default timeout of a client (250 ms).
@@ -25,7 +25,7 @@ const PARK_TIMEOUT: Duration = Duration::from_millis(150);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A slot that has been unserved for this long is not in a handoff, so its commands do not park.
 const LONG_INTERRUPTION: Duration = Duration::from_secs(1);
-const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// For waits that a wake-up ends, this only bounds how late a timeout is noticed.
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -108,6 +108,16 @@ impl SessionState {
                 _ => self.check_connected()?,
             }
         }
+    }
+
+    /// Whether a request that arrived at `arrival` should wait to learn which node serves `slot`.
+    #[inline]
+    pub(super) fn must_await_handoff(&self, slot: Slot, arrival: ClockReading) -> bool {
+        !self.node.slots.is_served(slot)
+            && is_change_planned(self.node, slot)
+            && self.node.find_redirect(slot).is_none()
+            && !self.refusals.has_timed_out
+            && read_time() < arrival.monotonic + LONG_INTERRUPTION
     }
 
     pub async fn fetch_keys(&mut self, slot: Slot, keys: MissingKeys) -> CommandResult {

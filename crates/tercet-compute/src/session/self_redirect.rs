@@ -53,11 +53,7 @@ impl Session {
                 && node.slots.is_served(slot);
             return is_redirectable.then(|| {
                 self.batch_end = BatchEnd::ReadHeld(now + HOLD_DURATION);
-                let waker = self.client.waker.clone();
-                tokio::spawn(async move {
-                    tokio::time::sleep(HOLD_DURATION).await;
-                    waker.wake();
-                });
+                self.client.wake_after(HOLD_DURATION);
                 0
             });
         };

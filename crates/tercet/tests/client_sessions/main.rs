@@ -17,6 +17,7 @@ mod retry_order;
 mod script_store;
 mod scripts;
 mod security;
+mod shutdown;
 mod side_effects;
 mod support;
 mod tracking;

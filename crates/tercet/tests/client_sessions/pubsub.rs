@@ -43,6 +43,18 @@ fn shard_subscription_ends_when_its_slot_moves() {
 }
 
 #[test]
+fn ioredis_5_subscriber_is_closed_without_a_message_when_its_slot_moves() {
+    let cluster = Cluster::start();
+    let mut subscriber = Client::connect_to_owner(&cluster, "c");
+    subscriber.assert_replies(
+        "CLIENT SETINFO LIB-NAME ioredis\nCLIENT SETINFO LIB-VER 5.11.1\nSSUBSCRIBE c",
+        "+OK | +OK | ['ssubscribe', 'c', 1]",
+    );
+    drain_owner(&cluster, "c");
+    subscriber.assert_closed();
+}
+
+#[test]
 fn keyspace_events_are_configured_cluster_wide_and_follow_log_order() {
     let cluster = Cluster::start();
     Client::connect_to_first(&cluster)
