@@ -10,10 +10,11 @@ use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, Residency, SlotTable, hash
 use tercet_log::message::ReadOperation;
 use tercet_log::{HashRange, Slot};
 use tercet_residency::{FetchError, Fetched, Host, acquire_ticket, read_whole_key};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::task::{JoinSet, spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::progress::{Progress, SharedProgress};
 use super::{KeyDemand, LARGE_KEY_BYTES, ResidencyManager};
 use crate::replication::read_clocks;
 
@@ -29,15 +30,7 @@ const MAX_INLINE_BUILD_BYTES: usize = 64 << 10;
 const SCRIPT_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const SCRIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-#[derive(Clone)]
-pub(super) enum Progress {
-    Started,
-    Large { ticket: FetchTicket, estimated_bytes: u64 },
-    Finished(Result<(), FetchError>),
-}
-
-pub(super) type PendingFetches =
-    HashMap<(Slot, Bytes), watch::Receiver<Progress>, ahash::RandomState>;
+pub(super) type PendingFetches = HashMap<(Slot, Bytes), Arc<SharedProgress>, ahash::RandomState>;
 
 enum FetchedKey {
     Small(LoadedKey),
@@ -45,27 +38,29 @@ enum FetchedKey {
 }
 
 impl ResidencyManager {
-    /// Makes `key` resident, or only `members` of it if it is large. After `Ok` the caller checks
-    /// again, because the key may have been evicted or the slot lost.
-    pub async fn fetch_key(
+    /// Starts to make `key` resident, or only `members` of it if it is large. After the result is
+    /// `Ok` the caller checks again, because the key may have been evicted or the slot lost.
+    pub fn fetch_key(
         self: &Arc<Self>,
         slot: Slot,
         key: Bytes,
         members: Option<Vec<Bytes>>,
-    ) -> Result<(), FetchError> {
-        let mut receiver = self.join_fetch(slot, key);
-        let result = receiver.wait_for(|progress| !matches!(progress, Progress::Started)).await;
-        let result = match result.map(|progress| progress.clone()).expect("a panic aborts") {
-            Progress::Large { ticket, estimated_bytes } => {
-                let wait =
-                    self.wait_for_large_key(slot, ticket, estimated_bytes, members, receiver);
-                Box::pin(wait).await
-            }
-            Progress::Finished(result) => result,
-            Progress::Started => unreachable!("the fetch has advanced"),
-        };
-        // The slot's next admission then redirects or holds the command.
-        if result == Err(FetchError::Fenced) { Ok(()) } else { result }
+    ) -> impl Future<Output = Result<(), FetchError>> {
+        let progress = self.join_fetch(slot, key);
+        async move {
+            let result = match progress.wait_until(|next| !matches!(next, Progress::Started)).await
+            {
+                Progress::Large { ticket, estimated_bytes } => {
+                    let wait =
+                        self.wait_for_large_key(slot, ticket, estimated_bytes, members, &progress);
+                    Box::pin(wait).await
+                }
+                Progress::Finished(result) => result,
+                Progress::Started => unreachable!("the fetch has advanced"),
+            };
+            // The slot's next admission then redirects or holds the command.
+            if result == Err(FetchError::Fenced) { Ok(()) } else { result }
+        }
     }
 
     async fn wait_for_large_key(
@@ -74,7 +69,7 @@ impl ResidencyManager {
         ticket: FetchTicket,
         estimated_bytes: u64,
         members: Option<Vec<Bytes>>,
-        mut receiver: watch::Receiver<Progress>,
+        progress: &SharedProgress,
     ) -> Result<(), FetchError> {
         if let Some(fragments) = self.fetch_members(slot, &ticket, members.as_deref()).await? {
             let install = |table: &mut SlotTable| {
@@ -88,7 +83,7 @@ impl ResidencyManager {
         if estimated_bytes as f64 / rate > MAX_EXPECTED_LOAD_TIME.as_secs_f64() {
             return Err(FetchError::Overloaded);
         }
-        let end = receiver.wait_for(|progress| matches!(progress, Progress::Finished(_)));
+        let end = progress.wait_until(|next| matches!(next, Progress::Finished(_)));
         timeout(LOAD_TIMEOUT, end).await.map(drop).or(Err(FetchError::Unavailable))
     }
 
@@ -174,16 +169,16 @@ impl ResidencyManager {
         self.join_fetch(slot, Bytes::copy_from_slice(key));
     }
 
-    fn join_fetch(self: &Arc<Self>, slot: Slot, key: Bytes) -> watch::Receiver<Progress> {
+    fn join_fetch(self: &Arc<Self>, slot: Slot, key: Bytes) -> Arc<SharedProgress> {
         let start_fetch = || {
-            let (progress, receiver) = watch::channel(Progress::Started);
-            let (manager, key) = (self.clone(), key.clone());
+            let shared = Arc::<SharedProgress>::default();
+            let (manager, key, progress) = (self.clone(), key.clone(), shared.clone());
             spawn_local(async move {
                 let result = manager.run_fetch(slot, &key, &progress).await;
                 manager.pending_fetches.lock().remove(&(slot, key));
-                progress.send_replace(Progress::Finished(result));
+                progress.publish(Progress::Finished(result));
             });
-            receiver
+            shared
         };
         self.pending_fetches.lock().entry((slot, key.clone())).or_insert_with(start_fetch).clone()
     }
@@ -192,7 +187,7 @@ impl ResidencyManager {
         &self,
         slot: Slot,
         key: &Bytes,
-        progress: &watch::Sender<Progress>,
+        progress: &SharedProgress,
     ) -> Result<(), FetchError> {
         let begin_fetch = |table: &mut SlotTable| {
             let is_shared = table.get_fetch_ticket(key).is_some();
@@ -206,7 +201,7 @@ impl ResidencyManager {
                 self.slots.with_table(slot, |table| table.install_key(&ticket, loaded)).await;
             }
             Ok(FetchedKey::Large { estimated_bytes }) => {
-                progress.send_replace(Progress::Large { ticket, estimated_bytes });
+                progress.publish(Progress::Large { ticket, estimated_bytes });
                 let (waiter, end) = oneshot::channel();
                 _ = self.demands.send(KeyDemand {
                     slot,

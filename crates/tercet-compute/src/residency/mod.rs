@@ -5,6 +5,7 @@ mod fetch_client;
 mod keys;
 mod memory;
 mod metrics;
+mod progress;
 mod range_reader;
 mod reader;
 
