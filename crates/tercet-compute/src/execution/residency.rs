@@ -1,8 +1,9 @@
 //! Fetches the keys that a command needs and that are not in memory.
 
-use ahash::AHashMap;
+use std::collections::HashMap;
+
 use bytes::Bytes;
-use smallvec::SmallVec;
+use futures_util::{StreamExt, stream};
 use tercet_commands::{
     CommandError, CommandResult, CommandSpec, Handler, Requirement, resolve_command,
 };
@@ -78,7 +79,7 @@ pub(crate) fn prefetch_requests(node: &Node, slot: Slot, input: &[u8]) -> usize 
 
 /// For each key, the members that would suffice if it is large, or `None` for all of it.
 #[derive(Default)]
-pub(crate) struct MissingKeys(AHashMap<Vec<u8>, Option<Vec<Bytes>>>);
+pub(crate) struct MissingKeys(HashMap<Vec<u8>, Option<Vec<Bytes>>>);
 
 impl MissingKeys {
     pub fn is_empty(&self) -> bool {
@@ -106,14 +107,11 @@ impl MissingKeys {
     /// The caller must not hold the lock of `slot`.
     pub async fn fetch_all(self, node: &Node, slot: Slot) -> Result<(), FetchError> {
         let residency = &node.ownership.residency;
-        let mut fetches =
-            self.0.into_iter().map(|(key, members)| residency.fetch_key(slot, key.into(), members));
-        while fetches.len() > 0 {
-            for fetch in
-                SmallVec::<[_; 1]>::from_iter(fetches.by_ref().take(MAX_CONCURRENT_FETCHES))
-            {
-                fetch.await?;
-            }
+        let mut fetches = stream::iter(self.0)
+            .map(|(key, members)| residency.fetch_key(slot, key.into(), members))
+            .buffer_unordered(MAX_CONCURRENT_FETCHES);
+        while let Some(result) = fetches.next().await {
+            result?;
         }
         Ok(())
     }

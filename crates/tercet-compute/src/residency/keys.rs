@@ -10,11 +10,10 @@ use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, Residency, SlotTable, hash
 use tercet_log::message::ReadOperation;
 use tercet_log::{HashRange, Slot};
 use tercet_residency::{FetchError, Fetched, Host, acquire_ticket, read_whole_key};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::progress::{Progress, SharedProgress};
 use super::{KeyDemand, LARGE_KEY_BYTES, ResidencyManager};
 use crate::replication::read_clocks;
 
@@ -30,7 +29,15 @@ const MAX_INLINE_BUILD_BYTES: usize = 64 << 10;
 const SCRIPT_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const SCRIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(super) type PendingFetches = HashMap<(Slot, Bytes), Arc<SharedProgress>, ahash::RandomState>;
+#[derive(Clone)]
+pub(super) enum Progress {
+    Started,
+    Large { ticket: FetchTicket, estimated_bytes: u64 },
+    Finished(Result<(), FetchError>),
+}
+
+pub(super) type PendingFetches =
+    HashMap<(Slot, Bytes), watch::Receiver<Progress>, ahash::RandomState>;
 
 enum FetchedKey {
     Small(LoadedKey),
@@ -38,29 +45,27 @@ enum FetchedKey {
 }
 
 impl ResidencyManager {
-    /// Starts to make `key` resident, or only `members` of it if it is large. After the result is
-    /// `Ok` the caller checks again, because the key may have been evicted or the slot lost.
-    pub fn fetch_key(
+    /// Makes `key` resident, or only `members` of it if it is large. After `Ok` the caller checks
+    /// again, because the key may have been evicted or the slot lost.
+    pub async fn fetch_key(
         self: &Arc<Self>,
         slot: Slot,
         key: Bytes,
         members: Option<Vec<Bytes>>,
-    ) -> impl Future<Output = Result<(), FetchError>> {
-        let progress = self.join_fetch(slot, key);
-        async move {
-            let result = match progress.wait_until(|next| !matches!(next, Progress::Started)).await
-            {
-                Progress::Large { ticket, estimated_bytes } => {
-                    let wait =
-                        self.wait_for_large_key(slot, ticket, estimated_bytes, members, &progress);
-                    Box::pin(wait).await
-                }
-                Progress::Finished(result) => result,
-                Progress::Started => unreachable!("the fetch has advanced"),
-            };
-            // The slot's next admission then redirects or holds the command.
-            if result == Err(FetchError::Fenced) { Ok(()) } else { result }
-        }
+    ) -> Result<(), FetchError> {
+        let mut receiver = self.join_fetch(slot, key);
+        let result = receiver.wait_for(|progress| !matches!(progress, Progress::Started)).await;
+        let result = match result.map(|progress| progress.clone()).expect("a panic aborts") {
+            Progress::Large { ticket, estimated_bytes } => {
+                let wait =
+                    self.wait_for_large_key(slot, ticket, estimated_bytes, members, receiver);
+                Box::pin(wait).await
+            }
+            Progress::Finished(result) => result,
+            Progress::Started => unreachable!("the fetch has advanced"),
+        };
+        // The slot's next admission then redirects or holds the command.
+        if result == Err(FetchError::Fenced) { Ok(()) } else { result }
     }
 
     async fn wait_for_large_key(
@@ -69,7 +74,7 @@ impl ResidencyManager {
         ticket: FetchTicket,
         estimated_bytes: u64,
         members: Option<Vec<Bytes>>,
-        progress: &SharedProgress,
+        mut receiver: watch::Receiver<Progress>,
     ) -> Result<(), FetchError> {
         if let Some(fragments) = self.fetch_members(slot, &ticket, members.as_deref()).await? {
             let install = |table: &mut SlotTable| {
@@ -83,7 +88,7 @@ impl ResidencyManager {
         if estimated_bytes as f64 / rate > MAX_EXPECTED_LOAD_TIME.as_secs_f64() {
             return Err(FetchError::Overloaded);
         }
-        let end = progress.wait_until(|next| matches!(next, Progress::Finished(_)));
+        let end = receiver.wait_for(|progress| matches!(progress, Progress::Finished(_)));
         timeout(LOAD_TIMEOUT, end).await.map(drop).or(Err(FetchError::Unavailable))
     }
 
@@ -169,16 +174,16 @@ impl ResidencyManager {
         self.join_fetch(slot, Bytes::copy_from_slice(key));
     }
 
-    fn join_fetch(self: &Arc<Self>, slot: Slot, key: Bytes) -> Arc<SharedProgress> {
+    fn join_fetch(self: &Arc<Self>, slot: Slot, key: Bytes) -> watch::Receiver<Progress> {
         let start_fetch = || {
-            let shared = Arc::<SharedProgress>::default();
-            let (manager, key, progress) = (self.clone(), key.clone(), shared.clone());
+            let (progress, receiver) = watch::channel(Progress::Started);
+            let (manager, key) = (self.clone(), key.clone());
             spawn_local(async move {
                 let result = manager.run_fetch(slot, &key, &progress).await;
                 manager.pending_fetches.lock().remove(&(slot, key));
-                progress.publish(Progress::Finished(result));
+                progress.send_replace(Progress::Finished(result));
             });
-            shared
+            receiver
         };
         self.pending_fetches.lock().entry((slot, key.clone())).or_insert_with(start_fetch).clone()
     }
@@ -187,7 +192,7 @@ impl ResidencyManager {
         &self,
         slot: Slot,
         key: &Bytes,
-        progress: &SharedProgress,
+        progress: &watch::Sender<Progress>,
     ) -> Result<(), FetchError> {
         let begin_fetch = |table: &mut SlotTable| {
             let is_shared = table.get_fetch_ticket(key).is_some();
@@ -201,7 +206,7 @@ impl ResidencyManager {
                 self.slots.with_table(slot, |table| table.install_key(&ticket, loaded)).await;
             }
             Ok(FetchedKey::Large { estimated_bytes }) => {
-                progress.publish(Progress::Large { ticket, estimated_bytes });
+                progress.send_replace(Progress::Large { ticket, estimated_bytes });
                 let (waiter, end) = oneshot::channel();
                 _ = self.demands.send(KeyDemand {
                     slot,

@@ -5,7 +5,6 @@ mod fetch_client;
 mod keys;
 mod memory;
 mod metrics;
-mod progress;
 mod range_reader;
 mod reader;
 
