@@ -1,0 +1,82 @@
+# The lease's expiry as the failure detector
+
+**Problem.** A silent machine cost 2.35 s and the leader's zone 1.7 s on the reference cluster, nearly all of it timers: 0.5 s
+until a replica stopped listing the owner, 1 s of suspicion, and for a zone an election after 0.8 to 1 s. They were long
+because a false takeover meant reloading the slots. It no longer does.
+
+## Two quantities
+
+The lease is 250 ms, renewed every 50 ms. It cannot adapt: a restarted replica assumes one outstanding lease, and the
+model has a counterexample in 11 steps if a longer one was granted (`FixLeaseDuration`). What adapts is the silence timeout.
+
+| Option | Verdict |
+|---|---|
+| A fixed 250 ms | A machine that stalls for 300 ms now and then loses its slots each time |
+| Mean plus a multiple of the deviation, as in TCP or phi accrual | Not built. At 20 samples a second, one 200 ms stall is forgotten within a second, and the stalls are what matters |
+| A peak that decays exponentially | Not built. With a half-life short enough to recover soon, a stall every 30 s still causes a takeover each time |
+| **Three times the longest delay in a window of 15 to 30 s** | Delays up to 66 ms cost nothing. A 100 ms pause gives 350 ms, and the limit is the old 1.5 s |
+
+The first outlier above 250 ms on a quiet link does cause a takeover. No detector with this target can avoid that.
+
+Storage nodes measure the silence, not the leader. A new leader therefore needs no history, and the 0.6 s "election credit"
+is gone. A replica that wakes late discounts its own stall, which replaced a 500 ms pause threshold that a 250 ms timeout
+would have made useless. Only two explicit expiries start a takeover at once. One expiry and a missing report still wait
+1 s, or the loss of a zone would make every hiccup of a surviving link a takeover.
+
+## Packet loss
+
+TCP repeats a lone lost packet after 200 ms, and 50 + 200 ms is the whole lease. A stream that keeps sending recovers with its
+next packet, so renewals and heartbeats never wait for an answer. At 1% loss with 100 ms pauses, single links still
+expired 4 times in 70 s. A renewal whose grant is late is now followed by another after 10 ms and two round trips:
+LOSS_RESULT
+
+`TCP_RTO_MIN_US` would remove the cause, but needs Linux 6.15 and `unsafe`.
+
+## Elections
+
+Shortening openraft's timers was rejected after reading its source:
+
+- Its heartbeats wait for the previous answer, so a lost packet interrupts them for 200 ms.
+- It restarts an election after the same timeout, so slow disks would never complete one.
+- Its leader refuses writes once `election_timeout_max` has passed without an answer, which used to end the leadership.
+
+So a one-way heartbeat stream feeds the same silence timer, and the follower triggers the campaign. A refused write waits
+for the next answer.
+
+The first version doubled the time allowed for an election, from 250 ms. With every controller's syncs delayed, that
+wasted elections, so the allowance now includes four of the last measured sync. From the leader's pause to the new leader's
+first commit, one run each:
+
+| Sync | Doubling only | With the measured sync |
+|---|---|---|
+| 100 ms | 0.84 s, 1 term | 0.88 s, 1 term |
+| 500 ms | 6.6 s, 3 terms | 3.3 s, 1 term |
+| 1.5 s | 21 s, 5 terms | 10.8 s, 1 term |
+
+No election started while the leader was alive.
+
+**Reports to all three controllers** were planned, so that a new leader could act at once. They were not built. Every node
+already has an idle connection to each follower, and answers its `Welcome` with its current report. From the election to the
+`Assign` takes 3 to 5 ms, which does not justify three times the report traffic. The leader waits for the nodes of two
+zones, since it would otherwise choose among the first to connect.
+
+## Partitions
+
+Silence that spans zones waits 5 s. After an outage, silent owners keep their slots while links keep returning. A fixed 12 s
+would have been simpler, but a node that died during the outage would then miss P5.
+
+The simulator and the mock cluster found three wrong guesses:
+
+- **"A partition makes all leases expire together."** They expire up to a renewal apart. The first looked like one silent machine,
+  and its slots went to a node that expired 30 ms later. Reports now also list the processes that are overdue.
+- **"After an outage every silent owner deserves the wait."** One that was killed during the outage made an existing test miss
+  P5. A connection that closes before its expiry is evidence of an exit. One that closes later is not, which also
+  corrects an older rule: keepalive closes connections in a long partition.
+- **"An outage means that no node renews."** With links returning at random, one node has a quorum within a second. It is now
+  a majority of the slots, with owners in more than one zone.
+
+With real processes, all 63 links between zones were cut for 8 s and restored at random times over 10 s. No slot moved.
+
+## Results
+
+RESULTS
