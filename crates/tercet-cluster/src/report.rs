@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tercet_log::{DiskMark, Incarnation, NodeId, Slot, SlotRange};
+use tercet_log::{DiskMark, Incarnation, LEASE_DURATION, NodeId, Slot, SlotRange};
 
 use crate::round_trips::find_quorum_round_trip;
 
 /// A storage node also reports at once when one of its lists changes.
-pub const STORAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+pub const STORAGE_REPORT_INTERVAL: Duration = LEASE_DURATION;
 pub const COMPUTE_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use tercet_log::{Incarnation, NodeId, QUORUM_SIZE, Time};
 
-use crate::{ComputeReport, Placement, ReplicaSet, StorageReport, Topology};
+use crate::{
+    COMPUTE_REPORT_INTERVAL, ComputeReport, Placement, ReplicaSet, STORAGE_REPORT_INTERVAL,
+    StorageReport, Topology,
+};
 
-/// Three report intervals each.
-const STORAGE_REPORT_TIMEOUT: Duration = Duration::from_millis(750);
-const COMPUTE_REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
+const STORAGE_REPORT_TIMEOUT: Duration = STORAGE_REPORT_INTERVAL.saturating_mul(3);
+const COMPUTE_REPORT_TIMEOUT: Duration = COMPUTE_REPORT_INTERVAL.saturating_mul(3);
 
 pub type Process = (NodeId, Incarnation);
 

@@ -34,6 +34,9 @@ struct ComputeProcess {
     /// The ID and send time of each grant that is not echoed yet.
     grants: VecDeque<(u64, Time)>,
     timer: SilenceTimer,
+    /// It has not renewed since it reconnected after its deadline. It may not have needed this
+    /// replica meanwhile, so that time is neither an expiry nor jitter.
+    is_reconnecting: bool,
     is_reported_overdue: bool,
     is_reported_expired: bool,
 }
@@ -62,11 +65,15 @@ impl FailureDetector {
             connections: BTreeSet::new(),
             grants: VecDeque::new(),
             timer: SilenceTimer::new(now),
+            is_reconnecting: false,
             is_reported_overdue: false,
             is_reported_expired: false,
         };
         let entry = self.processes.entry((hello.compute_node, hello.incarnation));
-        entry.or_insert(process).connections.insert(connection);
+        let process = entry.or_insert(process);
+        process.is_reconnecting |=
+            process.connections.is_empty() && now >= process.timer.get_deadline();
+        process.connections.insert(connection);
     }
 
     /// Records a renewal that is answered at `now`. It counts only if it echoes a new and recent
@@ -83,6 +90,9 @@ impl FailureDetector {
         let echoed_count = process.grants.partition_point(|&(id, _)| id <= last_grant_id);
         let echoed_grant = process.grants.drain(..echoed_count).next_back();
         if echoed_grant.is_some_and(|(_, send_time)| now < send_time + MAX_SILENCE_TIMEOUT) {
+            if std::mem::take(&mut process.is_reconnecting) {
+                process.timer.restart(now);
+            }
             process.timer.record_signal(now);
             self.has_unreported_return |= process.is_reported_overdue;
         }
@@ -134,7 +144,7 @@ impl FailureDetector {
                 view.healthy.push(identity);
                 view.overdue.extend(process.is_reported_overdue.then_some(identity));
                 next_poll_time = next_poll_time.min(poll_time);
-            } else if !is_abstaining {
+            } else if !is_abstaining && !process.is_reconnecting {
                 view.expired.push(identity);
             }
         }

@@ -80,6 +80,24 @@ fn connection_that_closes_after_expiry_is_no_evidence_of_exit() {
 }
 
 #[test]
+fn process_that_reopens_unused_connection_is_not_expired() {
+    let (mut detector, mut now) = run_renewals(true);
+    detector.handle_disconnect(&HELLO, ConnectionId(1));
+    for _ in 0..8 {
+        now = now + LEASE_DURATION;
+        detector.poll_view(now);
+    }
+    detector.handle_connect(&HELLO, ConnectionId(2), now);
+    assert_eq!(detector.poll_view(now), HealthView::default());
+
+    for request_id in [RENEWAL_COUNT + 1, RENEWAL_COUNT + 2] {
+        detector.handle_renewal(&HELLO, request_id, request_id - 1, now);
+    }
+    assert_eq!(detector.poll_view(now).healthy, [PROCESS]);
+    assert_eq!(poll_until_expiry(&mut detector), now + LEASE_DURATION);
+}
+
+#[test]
 fn paused_reporter_lists_no_expiry() {
     for (pause_ms, is_abstaining) in [(300, false), (1000, false), (15_000, true)] {
         let (mut detector, now) = run_renewals(true);
