@@ -27,8 +27,11 @@ would have made useless. Only two explicit expiries start a takeover at once. On
 
 TCP repeats a lone lost packet after 200 ms, and 50 + 200 ms is the whole lease. A stream that keeps sending recovers with its
 next packet, so renewals and heartbeats never wait for an answer. At 1% loss with 100 ms pauses, single links still
-expired 4 times in 70 s. A renewal whose grant is late is now followed by another after 10 ms and two round trips:
-LOSS_RESULT
+expired 4 times in 70 s. A renewal whose grant is late is now followed by another after 10 ms and two round trips: 18 expiries in 30
+minutes, never at two replicas at once, so no takeover and no election in 1,623 pauses. That run had 10,000 ops/s, on a
+machine whose load average was 45 to 70 on 32 cores. Offered 300,000 ops/s on an otherwise idle machine, 90 s had 2 such expiries,
+no takeover, and no read that waited for a lease among 22.6M commands. Client connections lost packets too, which limited
+that run to 180,000 ops/s.
 
 `TCP_RTO_MIN_US` would remove the cause, but needs Linux 6.15 and `unsafe`.
 
@@ -65,7 +68,7 @@ zones, since it would otherwise choose among the first to connect.
 Silence that spans zones waits 5 s. After an outage, silent owners keep their slots while links keep returning. A fixed 12 s
 would have been simpler, but a node that died during the outage would then miss P5.
 
-The simulator and the mock cluster found three wrong guesses:
+The simulator and the mock cluster found three wrong guesses, and the test with 5,000 mock nodes a fourth:
 
 - **"A partition makes all leases expire together."** They expire up to a renewal apart. The first looked like one silent machine,
   and its slots went to a node that expired 30 ms later. Reports now also list the processes that are overdue.
@@ -74,9 +77,35 @@ The simulator and the mock cluster found three wrong guesses:
   corrects an older rule: keepalive closes connections in a long partition.
 - **"An outage means that no node renews."** With links returning at random, one node has a quorum within a second. It is now
   a majority of the slots, with owners in more than one zone.
+- **"Absent reports show an outage."** One zone loss of three took 7.7 s on a starved machine. The likely cause, reproduced in the
+  mock cluster, is a new leader that needs over a second to collect the reports and takes their arrival for a heal. Absent
+  reports now count only if a storage node says that it had lost the leader.
 
 With real processes, all 63 links between zones were cut for 8 s and restored at random times over 10 s. No slot moved.
 
 ## Results
 
-RESULTS
+Reference cluster, `tercet-bench suite recovery --systems tercet --cases CASE -- --duration 9s --rounds 5`. Milliseconds after
+the fault, from the nodes' logs, as median (worst):
+
+| Step | Crash | Silent machine | Leader's zone |
+|---|---|---|---|
+| The first lease expires | | 231 (244) | 246 (247) |
+| The new leader has committed its first entry | | | 252 (262) |
+| `Assign` is proposed | 9 (11) | 232 (248) | 258 (299) |
+| The claim starts | 23 (28) | 242 (258) | 267 (306) |
+| The last slot is served | 221 (254) | 278 (285) | 303 (337) |
+| Every node redirects to it | 231 (263) | 282 (296) | 318 (340) |
+| Recovery time in s | 2.45 (4.0) | 0.45 (1.1) | 0.55 (0.7) |
+| Collateral in s | 2.15 (3.7) | 0.1 (0.8) | 0.2 (0.3) |
+| Steal | 30% | 9% | 3% |
+
+The takeover is within the targets of 0.3, 0.4 and 0.5 s, and the recovery time of this run is not. Nothing was refused. The rest
+comes after the takeover, while the successors serve half as much again as their own load from cold slots, beginning with
+the queued requests. That part was not profiled. The crash's figure is dominated by steal: one round was late even before its fault.
+
+With the cluster and eight busy loops on four cores, and more load than it could serve, no lease expired in 65 s except that of
+the one node that was then paused. Its `Assign` came after 237 ms.
+
+Idle, in a development build, a compute node uses 1.8% of a core, of which 0.4% is the lease thread. A storage node uses
+0.7%, the leader 1.3% and a follower 0.5%.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tercet_log::{LEASE_DURATION, QUORUM_SIZE, SLOT_COUNT, Time};
+use tercet_log::{LEASE_DURATION, QUORUM_SIZE, SLOT_COUNT, SlotRange, Time};
 
 use super::Round;
 use super::takeover::SUSPICION_TIMEOUT;
@@ -12,6 +12,20 @@ use super::takeover::SUSPICION_TIMEOUT;
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Links that return over 10 s, and the last connection attempt.
 const MAX_HEAL_DURATION: Duration = Duration::from_secs(12);
+
+/// Some slots, and the zones of their owners.
+#[derive(Default)]
+struct Extent<'a> {
+    slot_count: usize,
+    zones: BTreeSet<&'a str>,
+}
+
+impl<'a> Extent<'a> {
+    fn add_range(&mut self, range: SlotRange, zone: &'a str) {
+        self.slot_count += range.slot_count();
+        self.zones.insert(zone);
+    }
+}
 
 /// The time after an outage. It lasts while links keep returning.
 struct Heal {
@@ -60,34 +74,36 @@ impl PartitionDetector {
     pub fn detect_partition(&mut self, round: &Round) -> bool {
         let Round { now, topology, liveness, .. } = *round;
         let episode = &mut self.episode;
-        let (mut silent_slot_count, mut silent_zones) = (0, BTreeSet::new());
-        let mut missing_zones = BTreeSet::new();
+        let (mut silent, mut missing) = (Extent::default(), Extent::default());
         for (range, placement) in topology.slots.ranges() {
             let owner = placement.assigned_owner.node;
             if liveness.get_compute_health(owner).may_have_exited() {
                 continue;
             }
             let zone = &topology.compute_nodes[&owner].zone;
-            missing_zones.extend(liveness.is_owner_missing(placement).then_some(zone));
+            if liveness.is_owner_missing(placement) {
+                missing.add_range(*range, zone);
+            }
             if liveness.is_owner_renewing(placement) {
                 continue;
             }
-            silent_slot_count += range.slot_count();
-            silent_zones.insert(zone);
+            silent.add_range(*range, zone);
             for (zone_index, &node) in placement.replicas.iter().enumerate() {
                 if liveness.get_storage_report(node).is_some_and(|report| report.has_rejoined) {
                     episode.rejoined_zones.insert(zone_index);
                 }
             }
         }
-        if silent_slot_count == 0 {
+        if silent.slot_count == 0 {
             *episode = Episode::default();
             return false;
         }
 
         let link_count = liveness.count_links();
         let has_link_returned = std::mem::replace(&mut episode.link_count, link_count) < link_count;
-        let is_outage = silent_slot_count > SLOT_COUNT / 2 && silent_zones.len() > 1;
+        // Without `has_rejoined`, absent reports may only mean that a new leader is busy.
+        let extent = if episode.rejoined_zones.is_empty() { &missing } else { &silent };
+        let is_outage = extent.slot_count > SLOT_COUNT / 2 && extent.zones.len() > 1;
         // This round's returns may have ended the outage, and it may have begun before this term.
         let is_outage_confirmed =
             (episode.outage_time.or(is_outage.then_some(now))).is_some_and(|time| {
@@ -100,7 +116,7 @@ impl PartitionDetector {
             episode.heal = Some(Heal { start_time: now, last_return_time: now });
         }
         let spread_duration =
-            measure_condition(&mut episode.spread_time, missing_zones.len() > 1, now);
+            measure_condition(&mut episode.spread_time, missing.zones.len() > 1, now);
         match &mut episode.heal {
             Some(heal) if now < heal.last_return_time + PARTITION_TIMEOUT => {
                 if has_link_returned {

@@ -96,3 +96,14 @@ fn replaces_owner_that_failed_during_partition_once_heal_has_ended() {
     let owner = cluster.get_owner(0);
     assert!(cluster.run_until(|cluster| cluster.count_slots(owner) == 0) < 6 * SECOND);
 }
+
+#[test]
+fn does_not_take_slow_connections_to_new_leader_for_heal() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
+    cluster.iter_zone_mut("b").for_each(|node| node.is_partitioned_from_leader = true);
+    cluster.replace_leader();
+    cluster.run_for(2 * SECOND);
+    cluster.iter_zone_mut("b").for_each(|node| node.is_partitioned_from_leader = false);
+    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) < SECOND);
+}
