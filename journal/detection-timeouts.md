@@ -60,7 +60,7 @@ No election started while the leader was alive.
 
 **Reports to all three controllers** were planned, so that a new leader could act at once. They were not built. Every node
 already has an idle connection to each follower, and answers its `Welcome` with its current report. From the election to the
-`Assign` takes 3 to 5 ms, which does not justify three times the report traffic. The leader waits for the nodes of two
+`Assign` takes as little as 2 ms, which does not justify three times the report traffic. The leader waits for the nodes of two
 zones, since it would otherwise choose among the first to connect.
 
 ## Partitions
