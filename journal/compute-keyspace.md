@@ -14,7 +14,9 @@ passed the slot. The move can precede the first call to the former owner. Redis 
 | **List the slots owned since 10 minutes before the first call** | Complete for any move after that. Duplicates, which SCAN permits, for 10 minutes |
 
 Any node can read any slot from storage, so the former owner needs no table. The cursor gave up 14 bits of its hash position for the minute
-of the first call. A restarted process has no history, so it assumes its preferred slots, and all slots that are away from their preferred node.
+of the first call. A restarted process at first only assumed its preferred slots, and all slots that are away from their preferred node. An independent
+check lost 9 to 17% of the keys when a node gave slots away and then restarted. Listing every slot after a restart would read the whole cluster once for
+each node of a rolling restart. So a node that has owned other slots than its preferred ones stores its history in the controller's map.
 
 The cost: for 10 minutes a tool that scans one node and then uses the keys there, such as `redis-cli --bigkeys`, can get `MOVED`.
 
@@ -30,3 +32,7 @@ break a program that asks one node after a drain.
 Both visited all 16,384 slots. INFO now reads totals that each thread adds to, and samples 64 slots for `avg_ttl`. DBSIZE must be committed and covered
 by a lease, so it cannot use those totals. It remembers each slot's count with its log and LSN, and locks only the slots that have changed or have a due key.
 A bit for each unchanged slot would be faster, but would miss a slot that was just fenced.
+
+CPU time of one call on a node with all slots and 300,000 keys, one run each on a busy machine: DBSIZE 870 µs before and 360 to 420 after; INFO 1,420 µs
+before, 880 with the totals, and 425 once the CPU section stopped refreshing the allocator's statistics. The later figures are of a debug build. Both remain far
+from Redis: DBSIZE still reads 16,384 logs, and nearly all of the rest of INFO is its memory section.

@@ -55,3 +55,9 @@ The second row is free: an entry without an access time has not been used. It al
 A second bit would save another 5% of the misses, but the entry's header has none left.
 
 Large values follow the same rule as small ones now. At 120% of the limit, eviction ignores the bit, and `OOM` needs one such pass.
+
+## Under load
+
+`game` with 300,000 players at 30,000 ops/s, on one compute node with memory for about a quarter of the data: 12% of the operations fetch a key, and 0.6% cause
+a read of names. With 15M players on six nodes, all processes together had 6.1 GB of RSS and no page cache. That run's machine had 43% steal, and it could not
+sustain 300,000 ops/s, so it says nothing about latency.

@@ -46,6 +46,8 @@ pub(crate) fn spawn_tasks(
 ) {
     let worker = Worker::get_current(node, event_loops.handles().len());
     spawn_local(follow_topology(node));
+    let (node_id, incarnation) = (node.ownership.node_id, node.ownership.incarnation);
+    spawn_local(node.slot_history.run_persistence(&node.controller, node_id, incarnation));
     spawn_local(announce_moves(node));
     spawn_local(advertise_port(node, client_listener.replica_port));
     spawn_local(Bus::run_receiver(node, bus_listener));

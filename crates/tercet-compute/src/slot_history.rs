@@ -2,15 +2,22 @@
 //!
 //! A cluster client scans the nodes of a list that it read earlier. A slot that has moved since may
 //! belong to a node that is already scanned, or is not on that list. So its former owner lists it.
+//! The controller stores the history for the next process at this address.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use tercet_cluster::Topology;
-use tercet_log::{NodeId, SLOT_COUNT, Slot};
+use tercet_cluster::{NODE_METADATA_PREFIX, Topology};
+use tercet_controller_client::ControllerClient;
+use tercet_log::{Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange};
 
 use crate::diagnostics::read_unix_time;
+use crate::metadata::{decode_value, encode_value};
 
+/// No SCAN cursor can tell an older start.
+const RETENTION_MINUTES: u32 = 23 * 24 * 60;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const NEVER_OWNED: u32 = 0;
 const STILL_OWNED: u32 = u32::MAX;
 
@@ -18,26 +25,78 @@ pub(crate) fn read_unix_minute() -> u32 {
     (read_unix_time().as_secs() / 60) as u32
 }
 
+fn format_metadata_key(node_id: NodeId) -> String {
+    format!("{NODE_METADATA_PREFIX}{}/slot-history", node_id.0)
+}
+
 /// By slot, the last Unix minute in which clients were directed to this node.
 pub(crate) struct SlotHistory(Box<[AtomicU32]>);
 
 impl SlotHistory {
-    /// An earlier process at this address may have owned its preferred slots, and those that it had
-    /// taken over from other nodes.
+    /// Beside what an earlier process at this address has stored, it may have owned its preferred
+    /// slots, and some that it had just taken over from other nodes.
     pub fn new(topology: &Topology, node_id: NodeId) -> Self {
         let history = Self((0..SLOT_COUNT).map(|_| AtomicU32::new(NEVER_OWNED)).collect());
+        if let Some(entry) = topology.metadata.get(&format_metadata_key(node_id)) {
+            let ranges = decode_value(&entry.value).unwrap_or(vec![(SlotRange::ALL, STILL_OWNED)]);
+            ranges.into_iter().for_each(|(range, minute)| history.set_range(range, minute));
+        }
         for (range, placement) in topology.slots.ranges() {
             let is_displaced = placement
                 .advertised_owner
                 .is_some_and(|owner| owner.node != placement.preferred_node);
             if is_displaced || placement.preferred_node == node_id {
-                range
-                    .iter()
-                    .for_each(|slot| history.0[usize::from(slot)].store(STILL_OWNED, Relaxed));
+                history.set_range(*range, STILL_OWNED);
             }
         }
         history.record_topology(topology, node_id);
         history
+    }
+
+    fn set_range(&self, range: SlotRange, minute: u32) {
+        range.iter().for_each(|slot| self.0[usize::from(slot)].store(minute, Relaxed));
+    }
+
+    /// `None` while the node has owned only its preferred slots, which [`Self::new`] assumes anyway.
+    fn encode(&self, topology: &Topology, node_id: NodeId) -> Option<Vec<u8>> {
+        let min_minute = read_unix_minute().saturating_sub(RETENTION_MINUTES);
+        let is_preferred = |slot| {
+            topology.slots.get(slot).is_some_and(|placement| placement.preferred_node == node_id)
+        };
+        let minutes = SlotRange::ALL.iter().zip(self.0.iter().map(|minute| minute.load(Relaxed)));
+        let minutes = Vec::from_iter(minutes.filter(|&(_, minute)| minute > min_minute));
+        (minutes.iter().any(|&(slot, _)| !is_preferred(slot)))
+            .then(|| encode_value(&SlotRange::coalesce(minutes)))
+    }
+
+    /// Keeps the controller's copy up to date.
+    pub async fn run_persistence(
+        &self,
+        controller: &ControllerClient,
+        node_id: NodeId,
+        incarnation: Incarnation,
+    ) {
+        let (key, mut topologies) = (format_metadata_key(node_id), controller.watch_topology());
+        loop {
+            let topology = topologies.borrow_and_update().clone();
+            self.record_topology(&topology, node_id);
+            let (value, stored) = (self.encode(&topology, node_id), topology.metadata.get(&key));
+            // A process that another has replaced must not overwrite that one's history.
+            let is_current = (topology.compute_nodes.get(&node_id))
+                .is_some_and(|node| node.incarnation == incarnation);
+            if is_current && value.as_deref() != stored.map(|entry| &entry.value[..]) {
+                let revision = stored.map(|entry| entry.revision);
+                let swap = controller.swap_metadata(key.clone(), revision, value.map(Into::into));
+                if let Err(error) = swap.await {
+                    tracing::debug!(%error, "cannot store the slot history");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    continue;
+                }
+            }
+            if topologies.changed().await.is_err() {
+                return;
+            }
+        }
     }
 
     pub fn record_topology(&self, topology: &Topology, node_id: NodeId) {

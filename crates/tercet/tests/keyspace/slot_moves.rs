@@ -88,6 +88,24 @@ fn sequential_scan_is_complete_if_slots_move_to_scanned_nodes() {
 }
 
 #[test]
+fn scan_is_complete_if_the_former_owner_has_restarted() {
+    let (mut cluster, expected) = start_with_keys();
+    let addresses = cluster.get_addresses(Role::Compute);
+    let mut actual = NodeScan::open(&addresses[1]).read_rest();
+    actual.extend(NodeScan::open(&addresses[2]).read_rest());
+    let index = cluster.add_node(Role::Compute, "a");
+    wait_until("the new node has its share", DEFAULT_TIMEOUT, || {
+        count_slots(&cluster, &cluster.node(index).address) > 4000
+    });
+    cluster.terminate(cluster.find_nodes(Role::Compute)[0]);
+    cluster.wait_for_exit(cluster.find_nodes(Role::Compute)[0]);
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    wait_until("the node listens", DEFAULT_TIMEOUT, || Connection::open(&addresses[0]).is_ok());
+    actual.extend(NodeScan::open(&addresses[0]).read_rest());
+    assert_complete(&actual, &expected);
+}
+
+#[test]
 fn scans_are_complete_throughout_a_scale_out() {
     let (mut cluster, expected) = start_with_keys();
     let addresses = cluster.get_addresses(Role::Compute);
