@@ -10,7 +10,9 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Once;
 
-use tercet_testkit::{Cluster, PortBlock, ProcessGroup, ReferenceServer, wait_for_value};
+use tercet_testkit::{
+    Cluster, Connection, PortBlock, ProcessGroup, ReferenceServer, wait_for_value,
+};
 
 use crate::PROGRAM_TIMEOUT;
 
@@ -79,6 +81,10 @@ fn run_suite(processes: &mut ProcessGroup, command: &mut Command) -> (bool, Stri
 fn check_redis_py(protocol: &str) {
     with_server(|port| {
         let url = &format!("redis://127.0.0.1:{port}/0");
+        // Tercet lists a replica endpoint, and the reference server has none.
+        let mut connection = Connection::open(&format!("127.0.0.1:{port}")).unwrap();
+        let endpoint_count =
+            connection.call(["CLUSTER", "NODES"]).as_str().unwrap().lines().count();
         let mut command = Command::new("python");
         command.current_dir(get_suite_directory("REDIS_PY_SOURCE"));
         command.args([
@@ -97,7 +103,7 @@ fn check_redis_py(protocol: &str) {
             url,
             "--redis-mod-url",
             url,
-            "--redis-cluster-nodes=1",
+            &format!("--redis-cluster-nodes={endpoint_count}"),
             "--protocol",
             protocol,
         ]);
