@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
+use crate::sequences::inject_owner_faults;
 use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
 use tercet_testkit::{
     Cluster, ClusterClient, Connection, DEFAULT_TIMEOUT, Role, Value, wait_for_value,
 };
@@ -283,7 +285,7 @@ fn check_client_cache(context: &Context) -> usize {
     invalidation_count
 }
 
-fn check_applications(read_mode: &str) {
+fn check_applications(read_mode: &str, inject_faults: fn(&mut Cluster, &mut ChaCha8Rng)) {
     /// Returns the number of operations that it checked.
     type Application = fn(&Context) -> usize;
     let applications: [(&str, Application); 8] = [
@@ -316,10 +318,18 @@ fn check_applications(read_mode: &str) {
 
 #[test]
 fn applications_keep_their_invariants_with_lease_reads() {
-    check_applications("lease");
+    check_applications("lease", inject_faults);
 }
 
 #[test]
 fn applications_keep_their_invariants_with_quorum_reads() {
-    check_applications("quorum");
+    check_applications("quorum", inject_faults);
+}
+
+#[test]
+fn applications_keep_their_invariants_across_warm_returns() {
+    check_applications("lease", |cluster, generator| {
+        // These keys have three different owners.
+        inject_owner_faults(cluster, generator, &["a", "b", "c"].map(str::to_owned));
+    });
 }

@@ -18,7 +18,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const LONG_PAUSE: Duration = Duration::from_millis(3500);
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub enum Fault {
     KillCompute,
     KillTwoComputeNodesInTurn,
     PauseCompute,
@@ -33,7 +33,7 @@ enum Fault {
     LoseUncommittedWrites,
 }
 
-const FAULTS: [Fault; 10] = [
+pub const FAULTS: [Fault; 10] = [
     Fault::KillCompute,
     Fault::KillTwoComputeNodesInTurn,
     Fault::PauseCompute,
@@ -46,7 +46,7 @@ const FAULTS: [Fault; 10] = [
     Fault::LoseUncommittedWrites,
 ];
 
-fn read_variable(name: &str) -> Option<u64> {
+pub fn read_variable(name: &str) -> Option<u64> {
     Some(std::env::var(name).ok()?.parse().unwrap_or_else(|_| panic!("{name} is not a number")))
 }
 
@@ -99,7 +99,7 @@ pub fn shuffle_nodes(cluster: &Cluster, generator: &mut ChaCha8Rng) -> [Vec<Node
     })
 }
 
-fn inject_fault(cluster: &mut Cluster, fault: Fault, generator: &mut ChaCha8Rng) {
+pub fn inject_fault(cluster: &mut Cluster, fault: Fault, generator: &mut ChaCha8Rng) {
     let [compute, storage] = shuffle_nodes(cluster, generator);
     let zone = cluster.find_nodes_in_zone(&cluster.node(compute[0]).zone);
     let delay = Duration::from_millis(generator.random_range(0..1500));

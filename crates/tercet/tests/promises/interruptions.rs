@@ -59,7 +59,7 @@ pub fn inject_interruptions(cluster: &mut Cluster, generator: &mut ChaCha8Rng, k
     });
 }
 
-fn assert_writes_resume(cluster: &Cluster, keys: &[String]) {
+pub fn assert_writes_resume(cluster: &Cluster, keys: &[String]) {
     let (addresses, start) = (cluster.get_addresses(Role::Compute), Instant::now());
     for key in keys {
         let mut connection = SlotConnection::new(&addresses, key, 0);

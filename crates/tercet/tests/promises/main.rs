@@ -3,6 +3,8 @@
 mod applications;
 mod faults;
 mod interruptions;
+mod listing;
 mod loading;
 mod replay;
+mod sequences;
 mod uncommitted_writes;

@@ -17,9 +17,11 @@ use tercet_testkit::{Cluster, ClusterBuilder, ReferenceServer, Role};
 use self::recorder::{History, Outcome, Read, Recorder};
 use self::workload::KeyGroup;
 use crate::faults::{
-    StopGuard, create_generator, inject_faults, restart_nodes, split_command, wait_until_ready,
+    FAULTS, StopGuard, create_generator, inject_fault, inject_faults, restart_nodes, split_command,
+    wait_until_ready,
 };
 use crate::interruptions::inject_interruptions;
+use crate::sequences::{inject_owner_faults, inject_witness_faults, run_sampled_schedule};
 
 const WRITER_COUNT: usize = 2;
 const READER_COUNT: usize = 2;
@@ -33,7 +35,7 @@ const MIN_WRITE_COUNT: usize = 200;
 /// `shapes` has the member count and the member length of each slot's collections. A slot is used in
 /// one of every `phase_count` phases, so that its keys can become cold in the others.
 fn record_and_check(builder: ClusterBuilder, shapes: &[(usize, usize)], phase_count: usize) {
-    record_with_faults(builder, shapes, phase_count, |cluster, generator, _| {
+    record_with_faults(builder, shapes, phase_count, false, |cluster, generator, _| {
         inject_faults(cluster, generator);
     });
 }
@@ -43,6 +45,7 @@ fn record_with_faults(
     builder: ClusterBuilder,
     shapes: &[(usize, usize)],
     phase_count: usize,
+    has_large_records: bool,
     inject_faults: fn(&mut Cluster, &mut ChaCha8Rng, &[String]),
 ) {
     let mut generator = create_generator();
@@ -52,6 +55,7 @@ fn record_with_faults(
         tag: format!("{{{}}}", generator.random::<u32>()),
         member_count,
         member_length,
+        has_large_records,
     };
     let groups: Vec<_> = shapes.iter().map(create_group).collect();
     let mut histories: Vec<_> = groups.iter().map(|_| History::default()).collect();
@@ -151,14 +155,38 @@ fn evicted_keys_are_linearizable_under_faults() {
 #[test]
 fn interrupted_catch_ups_and_handoffs_are_linearizable() {
     let shapes = [(12, 8), (600, 80), (20, 1500), (20, 1500)];
-    record_with_faults(Cluster::builder(), &shapes, 1, inject_interruptions);
+    record_with_faults(Cluster::builder(), &shapes, 1, false, inject_interruptions);
+}
+
+#[test]
+fn retained_and_followed_tables_are_linearizable() {
+    let shapes = [(4, 1), (12, 8), (150, 8), (600, 80), (20, 1500), (6000, 250), (6000, 250)];
+    record_with_faults(Cluster::builder(), &shapes, 1, false, inject_owner_faults);
+}
+
+#[test]
+fn witnessed_writes_are_linearizable() {
+    let shapes = [(12, 8), (600, 80), (20, 1500), (20, 1500)];
+    record_with_faults(Cluster::builder(), &shapes, 1, false, inject_witness_faults);
+}
+
+#[test]
+fn large_records_are_linearizable_under_faults() {
+    record_with_faults(Cluster::builder(), &[(12, 8); 2], 1, true, |cluster, generator, _| {
+        run_sampled_schedule(cluster, generator, FAULTS, inject_fault);
+    });
 }
 
 #[test]
 fn checker_rejects_each_kind_of_violation() {
     let cluster = Cluster::builder().compute_nodes(1).start();
     assert!(cluster.connect().call(["CONFIG", "SET", "script-time-limit", "100"]).is_ok());
-    let group = KeyGroup { tag: "{t}".to_owned(), member_count: 10, member_length: 4 };
+    let group = KeyGroup {
+        tag: "{t}".to_owned(),
+        member_count: 10,
+        member_length: 4,
+        has_large_records: false,
+    };
     let addresses = cluster.get_addresses(Role::Compute);
     let mut recorder = Recorder::new(&addresses, &group, 1, ChaCha8Rng::seed_from_u64(1));
     recorder.fill_keys();

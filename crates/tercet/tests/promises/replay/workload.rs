@@ -20,7 +20,8 @@ const WRITES: &str = "APPEND $s %n|SETRANGE $s %i %m|SETBIT $s %i 1|SET $v %m|SE
     XREADGROUP GROUP g c COUNT 1 STREAMS $x >|PEXPIREAT $* %t|PERSIST $*";
 /// These work on a large key that is still loading.
 const MEMBER_WRITES: &str = "HSET $h %m %n|HINCRBY $h %m %n|SADD $e %m|ZADD $z %i %m|\
-    ZINCRBY $z %n %m|PEXPIREAT $z %t|PERSIST $h|PEXPIREAT $h %t|SET $v %m";
+    ZINCRBY $z %n %m|PEXPIREAT $z %t|PERSIST $h|PEXPIREAT $h %t|SET $v %m|\
+    HDEL $h %m|SREM $e %m|ZREM $z %m";
 const REPLACEMENTS: &str = "DEL $*|UNLINK $*|PEXPIREAT $* 1|RENAME $z $z|RENAME $h $h|RENAME $l $l|\
     COPY $s $s REPLACE|COPY $h $h REPLACE|COPY $e $e REPLACE|COPY $z $z REPLACE|COPY $l $l REPLACE|\
     COPY $x $x REPLACE|COPY $* $v REPLACE|SUNIONSTORE $e $e $e|ZUNIONSTORE $z 2 $z $z AGGREGATE MAX|\
@@ -36,6 +37,9 @@ const MEMBER_READS: &str = "HGET $h %m|HEXISTS $h %m|HSTRLEN $h %m|SISMEMBER $e 
 const WHOLE_KEY_READS: &str =
     "GET $s|GET $v|HGETALL $h|SMEMBERS $e|ZRANGE $z 0 -1 WITHSCORES|LRANGE $l 0 -1|XRANGE $x - +";
 const COMBINING_READS: &str = "SINTER $e $e|SDIFF $e $e|ZINTER 2 $z $z WITHSCORES|ZDIFF 2 $z $z";
+/// `%l` is a value of up to 5 MB. Records from 2 MiB on are stored in files of their own.
+const LARGE_WRITES: &str = "SET $b %l|SETRANGE $b %i %l|COPY $b $b REPLACE|MSET $b %l $v %m";
+const LARGE_VALUE_READS: &str = "STRLEN $b|GETRANGE $b %r|GETRANGE $b -9 -1|BITCOUNT $b";
 const KEY_TYPES: [char; 7] = ['s', 'v', 'h', 'e', 'z', 'l', 'x'];
 /// Half of all accesses use these members, so that reads meet uncommitted writes.
 const HOT_MEMBER_COUNT: usize = 6;
@@ -46,6 +50,7 @@ pub struct KeyGroup {
     pub tag: String,
     pub member_count: usize,
     pub member_length: usize,
+    pub has_large_records: bool,
 }
 
 impl KeyGroup {
@@ -60,6 +65,8 @@ impl KeyGroup {
     pub fn generate_write(&self, generator: &mut ChaCha8Rng) -> Command {
         let templates = if generator.random_range(0..self.member_count + 20) == 0 {
             REPLACEMENTS
+        } else if self.has_large_records && generator.random_ratio(1, 200) {
+            LARGE_WRITES
         } else if self.is_large() && generator.random_bool(0.8) {
             MEMBER_WRITES
         } else {
@@ -73,6 +80,7 @@ impl KeyGroup {
             match generator.random_range(0..self.member_count * self.member_length / 50 + 9) {
                 0 => WHOLE_KEY_READS,
                 1 => COMBINING_READS,
+                2 if self.has_large_records => LARGE_VALUE_READS,
                 _ if generator.random_bool(if self.is_large() { 0.7 } else { 0.2 }) => MEMBER_READS,
                 _ => READS,
             };
@@ -99,7 +107,10 @@ impl KeyGroup {
     /// Commands that read every key completely.
     pub fn generate_audit(&self) -> Vec<Command> {
         let deadlines = KEY_TYPES.map(|key_type| format!("PEXPIRETIME ${key_type}"));
-        let templates = WHOLE_KEY_READS.split('|').chain(deadlines.iter().map(String::as_str));
+        let templates = WHOLE_KEY_READS
+            .split('|')
+            .chain(["GET $b"])
+            .chain(deadlines.iter().map(String::as_str));
         templates.flat_map(|template| self.expand_for_both_keys(template)).collect()
     }
 
@@ -126,6 +137,10 @@ impl KeyGroup {
             let (number, key_index) = (generator.random_range(1..50), generator.random_range(0..2));
             let argument = match word {
                 "%m" => self.format_member(index),
+                "%l" => {
+                    let pattern = format!("{:016x}.", generator.random::<u64>());
+                    pattern.repeat(generator.random_range(5000..300_000))
+                }
                 "%t" => {
                     generator.random_range(9_000_000_000_000_u64..9_100_000_000_000).to_string()
                 }
