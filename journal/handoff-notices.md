@@ -83,3 +83,22 @@ The outage was 1.73 s (median of five) and 2.49 s at worst. The log showed no sl
 three takeovers of a slot in quick succession, and the benchmark's rounds were about that close. A handoff
 now resets the backoff. Six rounds at 20,000 ops/s then gave 1.44 s (1.55 s) for a pause and 1.45 s (1.54 s) for
 a partition. A shorter timeout was not tried: a false takeover gives writes an unknown outcome.
+
+## Other nodes' maps lagged the redirect
+
+After `MOVED`, fred ignores the named node, asks its seed node for the slot map, and fails after three attempts, about
+40 ms in all. The two owners knew of the handoff one Raft commit before the seed did. With the controller leader in a zone
+that is 40 ms slower, that was 85 ms, and `pipelines_keep_their_order_across_handoffs_and_evacuation` failed in 3 of 7 runs: each
+time the leader was in the slow zone, and in its first 10 s, when it does not transfer leadership.
+
+| Option | Outcome |
+|---|---|
+| Send `MOVED` only after the commit | Adds the commit to every pause, which notices were built to remove |
+| Delay `CLUSTER SLOTS` while a handoff is in progress | Works at any size, but delays the commands behind it on shared connections. Not built |
+| Name the target from its assignment | A client would reach it before it knows of the slot. Not built |
+| Transfer leadership without the 10 s wait | Hides only this case. Not built |
+| Replicas pass the `Serving` notice to every compute node that is connected to them | Kept |
+
+In a large cluster, a node that shares no storage node with the slot still learns from the controller.
+
+After the change, 15 of 15 runs passed.

@@ -66,7 +66,8 @@ pub enum WriterMessage {
     /// All three replicas hold the `EpochStart` record of these epochs, which is therefore
     /// committed, and the history before it is no longer needed.
     PruneHistory(Vec<(SlotRange, Epoch)>),
-    /// Passes `notice` to the append connections of `recipient`, if it has any.
+    /// Passes `notice` to the append connections of `recipient`, if it has any. A `Serving` notice
+    /// goes to all append connections.
     Relay {
         recipient: Incarnation,
         notice: HandoffNotice,
