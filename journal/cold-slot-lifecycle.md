@@ -55,3 +55,10 @@ visited now.
 
 The rewrite was meant to delete more than it adds, and did not: outside the simulator and the test directories it added 4,369 lines
 and removed 3,173. The new crate has 2,700 lines without its unit tests, and includes successors and the warm return.
+
+## Reads that outlived an ownership
+
+The independent check found that a retained table kept its fetch and scan tickets. A follower ignores the effects on keys
+that an empty table lacks, so nothing revoked them, and a reply from before the loss could be installed after the return,
+over another owner's writes. It needs a read in flight across both, and was reproduced only in a unit test. The rollback
+at the loss now revokes every ticket.

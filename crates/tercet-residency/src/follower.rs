@@ -370,4 +370,27 @@ mod tests {
     fn record_of_another_history_is_rejected() {
         assert_eq!(create_follower().add_records([make_record(2, 1, &[])]), Err(Diverged));
     }
+
+    #[test]
+    fn retained_table_rejects_the_reads_of_its_earlier_ownership() {
+        let mut table = SlotTable::new_unloaded(KeyHasher::new(1));
+        table.enable_versions();
+        let ticket = table.begin_fetch(KEYS[0]).unwrap();
+        let scan_ticket = table.begin_scan(0..=u64::MAX);
+        assert!(table.roll_back_uncommitted());
+        let follower = Follower::new(table, make_position(0), Arc::default());
+        let (mut other, mut effects) = (SlotTable::new(KeyHasher::new(1)), Vec::new());
+        other.begin(0, &mut effects).write_list(KEYS[0]).unwrap().push(End::Back, &[1]);
+        follower.add_records([make_record(1, 1, &effects)]).unwrap();
+        let mut table = follower.take_table(make_position(1)).unwrap().unwrap();
+        // Both replies predate the record.
+        let mut segments =
+            tercet_data::SegmentBuilder::new(KeyHasher::new(1), 0..=u64::MAX).finish();
+        let is_fetch_valid = table.is_ticket_valid(&ticket);
+        let is_scan_installed = table.install_segment(&scan_ticket, segments.next().unwrap());
+        assert_eq!(
+            (is_fetch_valid, is_scan_installed, read_list(&mut table, KEYS[0])),
+            (false, false, None)
+        );
+    }
 }

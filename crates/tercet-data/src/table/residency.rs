@@ -160,6 +160,13 @@ impl SlotTable {
         }
     }
 
+    pub(super) fn cancel_all_fetches(&mut self) {
+        self.fetches.retain(|placeholder| {
+            placeholder.is_cancelled = true;
+            placeholder.members.is_some()
+        });
+    }
+
     /// Returns what was known about the members of `key`, apart from its entry.
     #[inline]
     pub(super) fn revoke_ticket(&mut self, key_hash: u64, key: &[u8]) -> Option<Box<MemberState>> {

@@ -2,6 +2,7 @@
 
 use super::SlotTable;
 use super::fingerprints::State;
+use super::scans::Scans;
 use super::versions::{RollbackScope, Undo};
 use crate::entry::Entry;
 use crate::memory::Buffer;
@@ -34,12 +35,15 @@ fn apply_undo(entry: &mut Entry, key_hash: u64, undo: Undo) {
 
 impl SlotTable {
     /// Reverts every change after the last [`Self::advance_commit`], whether it was logged or not.
-    /// A key whose change has no undo record becomes [`super::Residency::Missing`].
+    /// A key whose change has no undo record becomes [`super::Residency::Missing`]. Every ticket is
+    /// revoked, because another owner may now change the keys that are being read.
     ///
     /// Returns whether the table now equals the log at that commit LSN. If not, because it was
     /// cleared or keeps no undo records, it must be discarded.
     #[must_use]
     pub fn roll_back_uncommitted(&mut self) -> bool {
+        self.cancel_all_fetches();
+        self.scans = Scans::default();
         self.roll_back(RollbackScope::Uncommitted)
     }
 
