@@ -222,7 +222,10 @@ fn is_handoff_suitable(
     let accepts_slots = !target.is_down
         && !target.is_draining
         && (!target.is_degraded || nodes[&source].is_draining);
-    let is_too_slow = degradation.is_evacuating(source) && handoff.preload_timeout.is_none();
+    // The source's first report can arrive after the handoff has started.
+    let report = round.liveness.get_compute_health(source).report;
+    let is_too_slow = handoff.preload_timeout.is_none()
+        && (degradation.is_evacuating(source) || is_loading(report));
     accepts_slots && !is_too_slow && !round.liveness.is_target_blocked(handoff.target, placement)
 }
 
@@ -245,10 +248,13 @@ fn select_preload_timeout(
     let is_cold = owner_report.is_some_and(|report| {
         !report.slots.iter().any(|load| range.contains(load.slot) && load.memory_bytes > 0)
     });
-    let is_loading = owner_report.is_some_and(|report| report.partly_resident_slot_count > 0);
     if is_cold {
         Some(Duration::ZERO)
     } else {
-        (is_urgent || is_loading).then_some(URGENT_PRELOAD_TIMEOUT)
+        (is_urgent || is_loading(owner_report)).then_some(URGENT_PRELOAD_TIMEOUT)
     }
+}
+
+fn is_loading(report: Option<&ComputeReport>) -> bool {
+    report.is_some_and(|report| report.partly_resident_slot_count > 0)
 }

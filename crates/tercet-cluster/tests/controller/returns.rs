@@ -61,6 +61,17 @@ fn drain_preloads_only_what_is_resident() {
 }
 
 #[test]
+fn preload_ends_when_its_source_reports_that_it_is_loading() {
+    let (mut cluster, node) = start_with_data();
+    cluster.is_loading_stalled = true;
+    cluster.set_draining(node, true).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_placement(0).handoff.unwrap().preload_timeout, None);
+    cluster.get_node_mut(node).loading_slot_count = 1;
+    assert!(cluster.run_until(|cluster| cluster.count_slots(node) == 0) < SECOND);
+}
+
+#[test]
 fn first_nodes_of_cold_start_do_not_keep_all_slots() {
     for has_same_addresses in [true, false] {
         let (mut cluster, _) = start_with_data();
