@@ -39,3 +39,10 @@ the remainder itself falls to 3 KB/s after 10 s; the square still gives 0.5 MB/s
 
 `cargo test -p tercet-log flow_control`: at three times the capacity of replicas that take 1, 10 or 100 MB/s, goodput is at least 95%,
 no record takes 0.5 s, and none times out.
+
+## Results on one machine
+
+`crates/tercet-log/benchmark.sh overload`, 10 KB values, on 32 idle cores with one disk. The closed-loop maximum over 8 s was 34,100 and 25,500 writes/s in two runs. At
+three times that, no write failed, and the backlog drained at about 26,700 and 24,000 writes/s: 78% and 94%, against a target of 80%. Those rates are the offered
+writes divided by the time until the p99.9 request was answered. The cause of the lower run was not profiled; its 8 s maximum may include less compaction.
+A third run was cut off by the benchmark's time limit. The earlier design was not run beside it.

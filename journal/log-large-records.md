@@ -42,3 +42,8 @@ Not built. Effects are sorted and reduced by key hash, and a member's hash is se
 
 Only the third is clean, and it would slow every cold read of a collection to speed up a command that runs once a season. It could be limited
 to large collections, at the price of two representations. So `RENAME` stays linear, and the work above keeps its cost to its own slot.
+
+## Results
+
+`crates/tercet-log/benchmark.sh rename`, three runs on 32 idle cores: a `RENAME` of 10M members takes 2.6 to 2.9 s. Over the 15 s around it, other slots at 20,000 ops/s
+had no error, a write p99 of 3.5 to 4.0 ms, and a read p99 of 1.4 to 1.6 ms, which misses the 1 ms target. Reads share their connections with writes there. The gains of the single changes were not measured.
