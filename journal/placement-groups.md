@@ -9,6 +9,8 @@ waited for loading: a slow zone of 11.7 GB per node took 50 s to leave.
 
 The scattering placement is last in the parent of "Move slots in fixed groups to their successors".
 
+`clients-handoffs.md` compares the two placements with real clients.
+
 ## Where successors come from
 
 1. **A function of the topology, such as rendezvous hashing.** Nothing is stored, but a successor would be a random node

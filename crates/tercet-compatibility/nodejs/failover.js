@@ -1,4 +1,4 @@
-// Uses one client or library until STOP_FILE exists, with the settings in docs/clients.md.
+// Uses one client or library until STOP_FILE exists, with timeouts as in docs/clients.md.
 //
 // Usage: failover.js NAME STOP_FILE PORT...
 // Prints `ok SEQUENCE UNIX_MILLISECONDS` for each acknowledged operation.

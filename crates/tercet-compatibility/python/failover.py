@@ -1,4 +1,4 @@
-"""Writes through one client until STOP_FILE exists, with the settings in docs/clients.md.
+"""Writes through one client until STOP_FILE exists, with timeouts as in docs/clients.md.
 
 Usage: failover.py CLIENT STOP_FILE PORT...
 Prints `ok SEQUENCE UNIX_MILLISECONDS` for each acknowledged write.
