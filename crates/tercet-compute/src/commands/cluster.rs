@@ -1,16 +1,19 @@
 //! The CLUSTER subcommands and ROLE.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult, ServerCommand};
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
 
 use super::keyspace::parse_slot;
 use super::shards::{Shard, collect_shards, format_node_name};
-use super::{ServerContext, parse_integer, parse_keyword, quote_argument};
+use super::{Origin, ServerContext, parse_integer, parse_keyword, quote_argument};
 use crate::node::split_address;
 use crate::replica_endpoint::{EndpointRole, REPLICATION_OFFSET};
 
+/// Below the shortest default timeout of a client (250 ms).
+const HANDOFF_TIMEOUT: Duration = Duration::from_millis(100);
 const SLOT_METRIC_NAMES: [&str; 4] =
     ["key-count", "cpu-usec", "network-bytes-in", "network-bytes-out"];
 
@@ -45,7 +48,17 @@ fn parse_slot_range(first: &[u8], last: &[u8]) -> CommandResult<SlotRange> {
 }
 
 impl ServerContext<'_> {
-    pub(super) fn write_topology_reply(&mut self, command: ServerCommand) {
+    pub(super) async fn write_topology_reply(&mut self, command: ServerCommand) {
+        // The two nodes of a handoff redirect before the others learn its end. Some clients ignore
+        // the address in MOVED, and would use up their retries on the old map.
+        if self.origin == Origin::Client {
+            let mut topologies = self.node.controller.watch_topology();
+            let is_settled = topologies.wait_for(|topology| {
+                let mut placements = topology.slots.ranges().iter().map(|range| &range.1);
+                placements.all(|placement| placement.is_claimed() || placement.handoff.is_none())
+            });
+            _ = tokio::time::timeout(HANDOFF_TIMEOUT, is_settled).await;
+        }
         let (node, protocol) = (self.node, self.reply.protocol);
         let role = self.session.client.endpoints.role;
         self.reply.write_raw(&node.topology_replies.get_reply(node, command, protocol, role));

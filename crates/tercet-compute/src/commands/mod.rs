@@ -125,7 +125,7 @@ impl ServerContext<'_> {
             Time => self.execute_time(),
 
             ClusterInfo => self.execute_cluster_info(),
-            ClusterSlots | ClusterShards | ClusterNodes => self.write_topology_reply(command),
+            ClusterSlots | ClusterShards | ClusterNodes => self.write_topology_reply(command).await,
             ClusterMyId => self.execute_cluster_myid(self.session.client.endpoints.role),
             ClusterMyShardId => self.execute_cluster_myid(EndpointRole::Primary),
             ClusterKeySlot => self.reply.write_count(hash_slot(operands[0]).into()),
