@@ -94,11 +94,11 @@ time the leader was in the slow zone, and in its first 10 s, when it does not tr
 | Option | Outcome |
 |---|---|
 | Send `MOVED` only after the commit | Adds the commit to every pause, which notices were built to remove |
-| Delay `CLUSTER SLOTS` while a handoff is in progress | Works at any size, but delays the commands behind it on shared connections. Not built |
+| Delay `CLUSTER SLOTS` while a handoff is in progress | Works at any size, but delays the commands behind it on shared connections. [Built too](clients-handoffs.md), for at most 100 ms |
 | Name the target from its assignment | A client would reach it before it knows of the slot. Not built |
 | Transfer leadership without the 10 s wait | Hides only this case. Not built |
 | Replicas pass the `Serving` notice to every compute node that is connected to them | Kept |
 
 In a large cluster, a node that shares no storage node with the slot still learns from the controller.
 
-After the change, 15 of 15 runs passed.
+With the notice alone, 15 of 15 runs passed.
