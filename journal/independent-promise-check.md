@@ -247,3 +247,93 @@ No fault scenario, simulator check or model was weakened. Two planner tests were
 The digest repair, write backpressure and the `unsafe` code were only read. No recorded run verifies that a fault fell inside
 an evacuation or a bounded scale-out, or that a session was relayed. The models, import, backup, TLS, clock faults, large
 clusters and the profile-guided build were not run.
+
+## Repeat at 097e890
+
+This covers the changes since b3146ed. The manual now also promises the following.
+
+| Promise | Check |
+|---|---|
+| A slot that returns to a paused owner, or goes to a successor, has every write and no uncommitted one | `replay` and `applications` under `sequences` |
+| A witness's acknowledgement is durable, and writes resume beside a lagging replica | The same, with the 10 s limit |
+| Large records are atomic and durable | `replay` with values of up to 5 MB, and once up to 30 MB |
+| SCAN is complete or fails. KEYS, DBSIZE and expiry are exact for evicted keys | `listing`, which bounds each reply by every key's versions in that interval |
+| No command overtakes a refused one. A stopped script leaves nothing. Loaded scripts survive owners | `replay`, and single cases |
+| An export applies each write once, and a continuous backup has all of them | Both ran through all faults under load, and were compared with the cluster |
+
+### Whether the checks can fail
+
+Four defects were planted, one at a time.
+
+| Defect | Detected as |
+|---|---|
+| The rollback at a slot's loss skips list pushes | A wrong list length |
+| A successor skips one record in 50 | Wrong scores and fields of large keys |
+| A fingerprint's deadline is 2 s late | A DBSIZE above its bound |
+| A restarted witness forgets its obligations | **At first not at all.** Then the partner never became ready |
+
+The first witness sequence stopped a replica for 1.5 s, as did the earliest recorded runs. Once commits wait, the copy ignores `--catch-up-rate`, so such a gap probably
+closed before it mattered. The sequence now writes a gap of 64 MiB, and doubles it until the replica has a witness log. No other
+test requires a witness on real processes.
+
+To keep CI short, each new test runs one of its sequences. Together they took 51 s on two cores. `PROMISES_ROUNDS` runs all.
+
+### Findings
+
+The recorded runs found no violation. Both findings came from reading.
+
+| Finding | Evidence | State |
+|---|---|---|
+| A retained table kept its fetch and scan tickets, and a follower with no keys revoked none. A reply from before the loss could be installed after the return, over another owner's writes | A unit test. Not reproduced on a cluster | Fixed in 0514b8b |
+| SCAN omitted keys without an error if a node lost slots and restarted before the client reached it | 829 of 1,000 keys after a failed node's return, and 908 after a scale-out. All after the fix | Fixed in 67c4fcd |
+
+Wrong guesses: a SCAN of a lost slot takes its `min_lsn` from any two replicas, and a witness's log ends early. But a witness refuses that
+read. A member that is reverted in a partial key is not lost in the merge, because the entry takes precedence over the absent members.
+
+The known faults of b3146ed were repeated from their descriptions with temporary tests, and none remained: a delete behind a refused
+command, a script after restarts, a scan during a return, a killed FLUSHALL, a blocked BLMOVE with an evicted destination, delivery times
+and `min-replicas-to-write` in an import, two clusters in one backup location, file modes and core dumps, an unknown zone, tmpfs, Lua's
+collector and addresses, WAIT and `OOM` in scripts, and expiry of evicted hashes. For a restore's late requests, replaced certificates
+and a controller that answers for two, only their authors' tests were run.
+
+### Recorded runs
+
+Development builds, with data on tmpfs or on loop devices backed by it.
+
+| Run | Product | Load average | Faults | Checked | Violations |
+|---|---|---|---|---|---|
+| `promises` and temporary variants: six nodes, slow loading, keys of several member ranges, and witnesses with eviction or large records | fc3696a to 0514b8b | 14 to 105 | 534 | 7,210,781 reads, 2,987,157 writes, 330,334 application operations, 2,988 listings beside 2,053,500 commands | 0 |
+| `tercet-chaos soak --seed 70000 --runs 4`, with disk faults; longest gap 3.24 s | 309210f | About 50 | 113 | 2,286,421 operations | 0 |
+| `promises`, 23 tests, `PROMISES_ROUNDS=1`, seeds 1 and 2, on 12 cores | 097e890 | 37 to 47 | 226 | 1,982,499 reads, 811,289 writes, 860,701 application operations, 1,092 listings beside 736,640 commands | 0 |
+| The 19 temporary tests | 097e890 | 25 to 47 | 93 | 858,574 reads, 350,285 writes, 728 listings | 0 |
+| `tercet-chaos soak --seed 71000 --runs 8`, with disk faults; longest gap 2.97 s | 097e890 | 25 to 47 | 217 | 4,213,332 operations | 0 |
+| `tercet-sim --seed 7200000 --count 20000`; longest recovery 2.70 s | 097e890 | | 1,200,069 | 45,560 warm claims, 6,816 reverted tables, 27,737 witness sessions | 0 |
+
+A fault of `promises` is a whole sequence. Writes resumed within 3.05 s in every sequence that times them.
+
+### Changes to tests
+
+| Change | As strict as before? |
+|---|---|
+| The refusal of a fragment with two records lost its test when assembly moved to the storage node | **No.** Restored in `tercet-storage/tests/fragments.rs`, with six more refusals |
+| A `TRYAGAIN` for a loading key need not be delayed | By design: a command that cannot finish soon is refused at once |
+| The ownership tests moved to `tercet-residency` | Yes. Each has a counterpart with the same assertions |
+| The test that a key needs all of its member ranges was removed | By design: the key is built only once every range has arrived, and starts over if one has no members. No unit test covers that |
+| Leases of 250 ms; earlier takeovers; a tolerated pause of 200 ms, not 1.4 s; 5 s after two replicas rejoin, not under 2 s | By design. All are within P5 |
+| Survivors may have 1.5 shares, or ten slots at 5,000 nodes. Slots return at once, and loading no longer blocks an evacuation or a scale-out | By design of groups and cold slots. The test of settling uses joins, not drains, and a shorter limit |
+| The two planner tests that allowed a cancelled preload; the import's single failover request; `deposed_owner…`; `two_damaged_zones…`; the benchmark's damage test | Stricter |
+| `script_whose_fetch_fails_logs_nothing` detects the write by command statistics | Yes |
+| `tercet-chaos` gives a pipeline one call time | Yes. Its operations are sent in one write, after that time |
+| The differential test omits options that Redis 7.2 lacks, and accepts a recording for 11 later commands | Yes for all that was compared before, and SET and HSCAN are now included. The 11 get no random commands |
+| The simulator compares each resident key with its model, not each scan. It has two more faults | Yes |
+| The filter's false positives; the cursor's bits; `ReadLog` progress by its pacer; names of evicted keys | Stricter, or by design of the new formats |
+| Tests of shedding, stream windows, starvation, gap rates and `PrepareFetches`, and of the old cost table | Removed with their code |
+| `interruptions` restarts its lagging replica at the default rate once writes have resumed (dc27d91) | By design: commits no longer wait for the copy, so a rate below the write rate stays in force. The 10 s limit and the replay are unchanged. That a running witness catches up and removes its log was checked once by hand, at 20 MB/s |
+| The writer's lag test uses many records | By design: one large record no longer counts as lag |
+| `CLUSTER NODES` has six lines, and `tercet dev` needs one more port for each compute node | By design of the replica endpoint |
+
+### Not checked
+
+Record files and witness logs met process kills here, and power loss only in the soak and the simulator. No recorded run combines a
+witness with a replica change. The run format, the disk scheduler, elections, client memory and the `unsafe` code were not read. TLS, clock
+faults, client libraries, data of b3146ed and clusters of over six compute nodes were not run.
