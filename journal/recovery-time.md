@@ -102,3 +102,96 @@ Not expected:
 - The second run was still late when loading had fallen to 54 MB/s. Steal on compute machines was 0.8 cores then, against 0.2 in the first run. The cause was not isolated.
 - A healthy storage machine already does 2,300 to 2,800 disk writes a second. Under a cap of 3,000, fetches get only what commits give up: 1,400 reads beside 1,600 writes.
 - With 10,800 connections in place of 3,600, a healthy compute machine receives 33,500 packets a second in place of 21,000, and its tunnel takes 0.7 cores.
+
+## 309210f on separate machines
+
+The same layout and load, with paced loading, successors, warm returns and the short failure detection. The build had no LTO. Each run began once all slots were
+back and resident, and the successors held their large keys. The idle round trip was 2.3 to 4.7 ms on seven links and 42 ms on one. A machine received 39 MB/s
+in one plain stream, 127 in two and 272 in five, in one probe of 3 s. Healthy, read p99 was 14 to 20 ms and write p99 20 to 34 in most runs.
+Steal is in cores of 8, as the mean (worst machine) of the surviving compute machines. Every run is listed, and no answer was wrong. Only the first of each silent fault and the capped one last 60 s; the others
+last 30 s, because nothing was late after the first second of the long ones. So the figures for a slow zone cover half of b3146ed's period.
+
+### Silent machine and zone
+
+Times are seconds. No run had a TRYAGAIN reply, or a failure on other slots. The rows marked "earlier" are from a development build before this commit, on other machines.
+
+| Fault | Recovery | First answer | Collateral | Failures | Steal |
+|---|---|---|---|---|---|
+| Machine: b3146ed, median (worst) | 9.25 (10.4) | 1.92 (2.06) | 0 (0.1) | 26,427 (46,148) | |
+| Machine, earlier | 0.45 | 0.51 | 0 | 2,148 | 0.36 (0.65) |
+| Machine 1 | 0.35 | 0.45 | 0 | 615 | 0.14 (0.51) |
+| Machine 2 | 0.35 | 0.53 | 0 | 1,167 | 0.74 (1.93) |
+| Machine 3 | 0.45 | 0.54 | 0 | 2,529 | 0.40 (1.10) |
+| The leader's zone: b3146ed, median (worst) | 25.4 (58.9) | 3.01 (3.90) | 19.9 (56.4) | 239,215 (709,760) | |
+| Zone, earlier | 0.50 | 0.50 | 0 | 5,250 | 0.18 (0.53) |
+| Zone 1 | 0.55 | 0.53 | 0 | 7,471 | 0.17 (0.61) |
+| Zone 2 | 1.30 | 0.80 | 0.55 | 10,274 | 0.42 (1.55) |
+| Zone 3 | 0.65 | 0.56 | 0 | 7,589 | 0.69 (1.35) |
+
+The steps, from the logs, in seconds after the fault. Clocks agree within tens of milliseconds.
+
+| Run | Leases expire at storage nodes | Leader elected | Slots assigned | First claim begins | Last slot served |
+|---|---|---|---|---|---|
+| Machine, earlier | 0.17 to 0.21 | | 0.23 | 0.27 | 0.33 |
+| Machine 1 | 0.12 to 0.18 | | 0.15 | 0.24 | 0.27 |
+| Machine 2 | 0.09 to 0.14 | | 0.12 | 0.20 | 0.26 |
+| Machine 3 | 0.16 to 0.22 | | 0.18 | 0.24 | 0.30 |
+| Zone, earlier | 0.12 to 0.21 | 0.23 | 0.23 | 0.29 | 0.35 |
+| Zone 1 | 0.11 to 0.18 | 0.25 | 0.26 | 0.33 | 0.42 |
+| Zone 2 | 0.10 to 0.44 | 0.28 | 0.29 and 0.42 | 0.37 | 0.57 |
+| Zone 3 | 0.11 to 0.19 | 0.22 | 0.23 | 0.30 | 0.41 |
+| Zone, capped disks | 0.07 to 0.27 | 0.28 | 0.33 | 0.41 | 0.53 |
+
+The first answer comes 0.1 to 0.3 s after the last slot is served. That is presumably the generator's 250 ms timeout and slot-map refresh. Claimants then load at 36 to 91 MB/s, so residency takes
+over a minute: after 60 s, 178 of a machine's 2,731 slots were still partly resident, and about 1,750 of a zone's 5,460.
+
+Zone 2 missed both targets. One of its nodes was assigned 0.13 s after the other. One survivor lost up to 2.3 cores to steal, and the 5 s before the fault already had 0.3 s of late windows and one
+failure. Other slots' write p99 passed 100 ms in one second before the fault and two after it. Steal is the likely cause, and was not isolated.
+
+### One zone 40 ms slower
+
+Times are seconds from the onset. Write p99 is in ms per second: the median before the fault, then the median (worst) from the third second after the onset. No run had a TRYAGAIN reply.
+
+| Loss, connections | Recovery | First answer | Collateral | Failures: own, other slots | Marked slow | Last slot moved | Write p99 | Other zones' write p99 | Steal |
+|---|---|---|---|---|---|---|---|---|---|
+| None, 3,600 | 0.60 | 0.20 | 0 | 0, 0 | 1.30 | 2.06 | 27; 45 (53) | 24; 37 (43) | 0.33 (0.78) |
+| 1%, 3,600 | 1.60 | 0.20 | 0.70 | 0, 0 | 1.41 | 2.28 | 28; 50 (131) | 27; 43 (130) | 0.45 (0.94) |
+| None, 10,800 | 4.90 | 0.51 | 2.95 | 212, 323 | 1.39 | 2.20 | 27; 82 (270) | 27; 70 (261) | 0.42 (1.26) |
+| The same | 6.55 | 0.48 | 3.80 | 377, 132 | 1.38 | 2.16 | 28; 94 (238) | 23; 85 (211) | 0.37 (0.94) |
+| 1%, 10,800 | 5.25 | 0.29 | 2.70 | 0, 0 | 1.32 | 2.08 | 34; 90 (138) | 34; 78 (133) | 0.39 (0.91) |
+| The same | 6.20 | 0.45 | 2.75 | 68, 0 | 2.30 | 3.10 | 27; 93 (161) | 29; 81 (138) | 0.60 (0.97) |
+
+Detection takes 1.3 to 1.4 s (once 2.3), and the handoffs 0.8 s. With 3,600 connections write p99 then falls to just under twice healthy, but the other zones' slots stay at 1.5 to 1.6 times,
+against a target of 1.25. With 10,800 connections both stay near three times healthy. A survivor then receives 55,000 packets a second in place of 33,000, and its tunnel thread takes 0.9 cores in place of 0.83.
+Loading goes on at 39 to 93 MB/s, as it does with 3,600 connections, so the pacer does not give way to this queue. A run without loading would show how much it contributes, and was not made.
+
+The wait before the slots return doubles with each evacuation, as designed. The cluster settled 13, 20, 43, 82 and 164 s after the first five runs, and had not after 180 s of the sixth.
+That cost the time for a third run with 10,800 connections. Restarting the controllers cleared the wait.
+
+### Return after a 15 s partition
+
+A different node each time, which scanned no bytes on its return. b3146ed took 101 s. The first four times are seconds after the heal, and resident is the first status, sampled once a second, with no partly resident slot.
+
+| Run | Marked up | First claim begins | Last slot served | Resident by | Served by others after the partition began | Recovery | Collateral | Steal |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 0.20 | 2.83 | 2.93 | 4.0 | 0.39 | 0.50 | 5.85 | 1.11 (2.91) |
+| 2 | 0.20 | 2.89 | 2.98 | 3.8 | 0.44 | 5.35 | 0.75 | 0.39 (1.50) |
+| 3 | 0.20 | 2.88 | 2.93 | 3.4 | 0.38 | 0.55 | 0 | 0.73 (1.61) |
+
+Recovery and collateral cover the partition and the 10 s after it. No other slot had a failure. From the ninth second of run 1 onwards, one machine lost 3 to 4 cores to steal whenever it served, and run 1's latency rose at that time.
+It was the partitioned node of run 2, whose slots were late for 1.3 of the 5 s before the fault, and had 443 timeouts after their return.
+
+### Silent zone with disks capped at 3,000 IOPS
+
+| | Recovery, s | First answer, s | Collateral, s | Failures: own, other slots | TRYAGAIN | Steal |
+|---|---|---|---|---|---|---|
+| b3146ed | 47.1 | 5.33 | 43.3 | 391,315, 472,133 | 200,062 | |
+| 309210f | all 60 | 4.85 | 32.15 | 542,467, 94,585 | 2,498,321 | 1.01 (2.99) |
+
+This misses the target of no failure on other slots, and its recovery is worse than b3146ed's. The run began with the same machine losing 4 cores, a write p99 of 95 to 246 ms and 1.6 s of late windows in 5.
+
+**The controller evacuated that machine 0.6 s after the zone was lost**, while its claims were 0.1 s old. Its own 2,730 resident slots thus became cold on the other three nodes, beside the zone's 5,462,
+on disks that were already at their cap. It was restored after 10.7 s, and other slots' read p99 fell from 280 ms to between 35 and 247. So an evacuation during a takeover can make healthy slots cold when
+storage cannot serve them. The run of `cold-fetch-client.md` had no failure on other slots in 25 s. The lost zone's slots recover in neither: the disks gave 1,700 reads a second.
+
+The 2 GB log tail was not measured on separate machines at this commit.
