@@ -158,3 +158,10 @@ Runs after a semicolon had one generator thread, which was saturated. In the oth
 by node, so the third new node waited 330 ms for a connection. It now opens each node's first connection at once; the
 run was not repeated. Large keys remain unbounded: at 1 MB/s, all other slots had moved after 23 s, and the last
 board after 34 s.
+
+## Evacuating a survivor of a zone loss
+
+With disks capped at 3,000 IOPS on separate machines, a survivor that was losing four cores to steal was evacuated 0.6 s after a zone
+was lost. Its 2,730 resident slots became cold on saturated disks, and 94,585 requests for them failed. The rule that a busy node must
+stay slow for 10 s did not apply, presumably because its report predated the takeover. That delay now also applies while a compute node
+is down. Waiting until nothing loads was rejected: on such disks that takes minutes. The fix is tested with mock nodes; the run was not repeated.

@@ -51,3 +51,10 @@ A list with 12,000 `LREM` and `RPUSH` pairs did not reproduce the endless rebuil
 ## Results
 
 `GAP_MB=2000 DURATION=5s crates/tercet-log/benchmark.sh second-failure`, three runs on 32 idle cores: the longest outage of a slot was 0.21, 0.23 and 0.26 s, and no request failed.
+
+## A catch-up that never asked the right peer
+
+Seed 86303 of 100,000 left a slot without writes. The partner's copy was corrupt and had folded the witness's gap, so it answered
+`TooOld`. The other peer had the records, but could supply no snapshot. Every fifth failure asks for records again, from the next peer.
+That used to alternate, but a read of the witness log now takes one of the five turns, so the same peer was asked forever. The
+retry now goes to the peer that did not answer `TooOld`.

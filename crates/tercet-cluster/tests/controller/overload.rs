@@ -7,7 +7,7 @@ use tercet_cluster::SlotLoad;
 use tercet_cluster::planner::PLAN_INTERVAL;
 use tercet_log::{NodeId, Slot, SlotRange};
 
-use crate::mock_cluster::{MILLISECOND, MockCluster, SECOND};
+use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND};
 
 const COMPUTE_NODE_COUNT: usize = 60;
 /// One slot in this many has requests.
@@ -142,6 +142,17 @@ fn evacuates_few_slow_nodes_one_at_a_time_and_many_not_at_all() {
         }
         assert_eq!(find_degraded_nodes(&cluster).len(), expected);
     }
+}
+
+#[test]
+fn evacuates_survivor_of_zone_loss_only_if_it_stays_slow() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
+    cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0);
+    let id = cluster.get_owner(0);
+    cluster.get_node_mut(id).link_delay = 40 * MILLISECOND;
+    let elapsed = cluster.run_until(|cluster| !find_degraded_nodes(cluster).is_empty());
+    assert!((10 * SECOND..12 * SECOND).contains(&elapsed), "{elapsed:?}");
 }
 
 #[test]

@@ -261,6 +261,7 @@ impl Replica {
                 let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
                 if error == ReadError::TooOld && copy.kind != CopyKind::AdoptedRecords {
                     state.catch_up.too_old_lsn = Some(state.log.last_lsn);
+                    state.catch_up.too_old_peer = Some(copy.peer);
                 }
                 self.finish_slot_copy(id, slot, None, now);
             }
@@ -396,9 +397,12 @@ impl Replica {
         }
         if copy.kind.is_snapshot() {
             state.is_receiving_snapshot = false;
-            // Once every peer has failed to send a snapshot, one may still have the records.
+            // Once every peer has failed to send a snapshot, the other one may still have the records.
             if catch_up.failure_count.is_multiple_of(RETRY_ALL_FAILURE_COUNT) {
                 catch_up.too_old_lsn = None;
+                if let Some(peer) = catch_up.too_old_peer.take().filter(|_| delay.is_none()) {
+                    catch_up.last_failed_peer = Some(peer);
+                }
             }
             self.held_bytes -= state.release_held_records(&mut self.queue);
         }

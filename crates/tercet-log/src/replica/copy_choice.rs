@@ -43,6 +43,8 @@ pub(super) struct SlotCatchUp {
     pub has_slow_snapshot: bool,
     /// The `last_lsn` whose successor a peer had already folded.
     pub too_old_lsn: Option<Lsn>,
+    /// That peer.
+    pub too_old_peer: Option<NodeId>,
     /// The `last_lsn` whose successor the witness log did not yield.
     pub unwitnessed_lsn: Option<Lsn>,
     /// Whether a request other than `ShortGap` is active.

@@ -284,3 +284,22 @@ fn slow_snapshot_does_not_hold_back_the_slots_beside_it() {
     );
     assert!(!replica.handle_slow_snapshot(requests[2].request_id, None));
 }
+
+#[test]
+fn records_are_requested_from_other_peer_when_no_snapshot_arrives() {
+    for earlier_failure_count in 0..4 {
+        let (mut harness, _) = Harness::with_records(2);
+        let claimant = harness.connect(&[(1, 1), (2, 5000)]);
+        harness.attach(claimant, 5000);
+        let mut fail_request = |error| {
+            let request = harness.wait_for_request();
+            harness.end_request(&request, ReadItem::Failed { slot: SLOT, error });
+            request
+        };
+        (0..earlier_failure_count).for_each(|_| drop(fail_request(ReadError::Unreadable)));
+        let too_old_peer = fail_request(ReadError::TooOld).storage_node;
+        let retry = std::iter::repeat_with(|| fail_request(ReadError::Unreadable))
+            .find(|request| matches!(request.operation, ReadOperation::ReadLog { .. }));
+        assert_ne!(retry.unwrap().storage_node, too_old_peer, "{earlier_failure_count}");
+    }
+}
