@@ -195,3 +195,27 @@ on disks that were already at their cap. It was restored after 10.7 s, and other
 storage cannot serve them. The run of `cold-fetch-client.md` had no failure on other slots in 25 s. The lost zone's slots recover in neither: the disks gave 1,700 reads a second.
 
 The 2 GB log tail was not measured on separate machines at this commit.
+
+## One machine, after the rewrite
+
+`tercet-bench suite recovery --systems tercet --cases=CASE -- --duration 10s --rounds 5`, twice, on 32 otherwise idle cores. Seconds, as the median (worst).
+
+| Case | dc27d91, at most 0.1% steal: recovery; collateral | 467c33a: recovery; collateral | Its rounds, as steal: recovery |
+|---|---|---|---|
+| Crash | 0.25 (0.30); 0 | 1.55 (4.10); 1.25 (3.80) | 1%: 0.30, 1%: 0.25, 18%: 1.65, 27%: 1.55, 30%: 4.10 |
+| Silent machine | 0.30 (0.30); 0 | 0.50 (1.00); 0.05 (0.55) | 1%: 0.30, 13%: 0.50, 15%: 0.50, 17%: 0.30, 18%: 1.00 |
+| Silent zone | 0.35 (0.45); 0 | 0.85 (2.35); 0.50 (1.95) | 1%: 0.35, 15%: 0.45, 16%: 0.85, 18%: 1.10, 20%: 2.35 |
+
+No round had a `TRYAGAIN`. Recovery follows steal, because two successors carry 1.5 times a load that already used three quarters of their cores.
+The worst round failed 16,440 requests on other slots. b3146ed spread a crashed node over all survivors, and was not measured under such steal.
+Four groups per node would give 1.25 times, and were not built.
+
+The owner of a 5M-member board, with loading at 1 MB/s, recovered in 0.50 s with a first answer of 0.32 s and 0.25 s of collateral (one run). b3146ed
+was late for all 15 s.
+
+Resident throughput fell. Thousand `game` operations per CPU-second in three alternating runs of plain release builds:
+
+| Depth | b3146ed | dc27d91 |
+|---|---|---|
+| 1 | 46.3, 46.6, 52.7 | 40.9, 43.9, 50.6 |
+| 16 | 161, 166, 182 | 140, 154, 173 |
