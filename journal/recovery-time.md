@@ -219,3 +219,7 @@ Resident throughput fell. Thousand `game` operations per CPU-second in three alt
 |---|---|---|
 | 1 | 46.3, 46.6, 52.7 | 40.9, 43.9, 50.6 |
 | 16 | 161, 166, 182 | 140, 154, 173 |
+
+A profile of `tercet dev` at 600,000 operations per second and depth 16 found no single cause. In the one pair of runs without steal, the new build had
+3% more samples: half in the event loops, and a third in the threads that follow logs for successors. The cost estimate of each command is the largest new function.
+A first comparison showed 18%, because only the old build had LTO.
