@@ -61,3 +61,17 @@ Large values follow the same rule as small ones now. At 120% of the limit, evict
 `game` with 300,000 players at 30,000 ops/s, on one compute node with memory for about a quarter of the data: 12% of the operations fetch a key, and 0.6% cause
 a read of names. With 15M players on six nodes, all processes together had 6.1 GB of RSS and no page cache. That run's machine had 43% steal, and it could not
 sustain 300,000 ops/s, so it says nothing about latency.
+
+## A quarter of the data in memory, at full size
+
+`tercet-bench suite cold --cases quarter-memory` at 5e9b740, one run each, with at most 0.2% steal.
+
+| Run | Cluster RAM, GB | Read p50/p99, ms | Timeouts |
+|---|---|---|---|
+| Healthy | 6.50 | 0.22/2,572 | 0 |
+| One zone's disks stalled for 10 s | 6.81 | 0.28/60 | 918,194, nearly all in the warm-up |
+| Valkey with an asynchronous replica | 33.34 | 0.23/33 | 0 |
+
+The RAM target of a fifth is met, and the read p99 of 2 ms is not. The healthy run began with a backlog of 2.9 s from its warm-up, which took 10 s to clear. Its seconds
+then had a p99 of 2.6 to 110 ms, with a median of 7. The warm-up starts with the wrong keys resident, and a miss costs five times a hit on event
+loops that are already three quarters busy. That is the likely cause; the run was not profiled.
