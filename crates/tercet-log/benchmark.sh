@@ -1,85 +1,200 @@
 #!/usr/bin/env bash
-# Measures what large records, overload and a lagging replica cost other writes.
+# Measures what long commands, long histories, overload and a lagging replica cost other requests.
 # Usage: benchmark.sh CASE...
-# The cases are healthy, rename, large-set, overload, catch-up and second-failure.
-# Needs tercet, tercet-bench and jq on PATH. Data is written to
-# $TMPDIR, and ports start at $PORT.
+# The cases are long-commands, replay, overload, catch-up and second-failure. With
+# TERCET_MAX_RETAINED_WAL=1MiB, the last two copy snapshots instead of records.
+# Needs tercet, tercet-bench, curl and jq on PATH. Data is written to $TMPDIR, and ports start at $PORT.
 set -euo pipefail
 port=${PORT:-7000}
+member_count=${MEMBERS:-10000000}
 directory=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -r "$directory"' EXIT
 cd "$directory"
 
-run_load() {
-  tercet-bench run --addresses "127.0.0.1:$port" --timeout 300s "$@"
-}
-run_small_load() {
-  run_load --command '80 GET {<tag>}<key>' --command '20 SET {<tag>}<key> <value>' --tag-slots 1000 \
-    --rate 20000 --connections 300 --threads 2 --warmup 0s "$@"
-}
-# Sends an inline command to each compute node, and prints the reply that is no redirection.
-call_owner() {
-  for index in 0 1 2; do
-    exec 3<>"/dev/tcp/127.0.0.1/$((port + index))"
-    echo "$1" >&3
-    head -n 1 <&3 | grep -v '^-MOVED' || true
-  done
-}
-signal_storage_node() {
-  kill "-$1" "$(jq "[.processes[] | select(.role == \"storage\")][$2].pid" tercet-data/cluster.json)"
-}
-
-measure_healthy() {
-  run_small_load --duration 10s
-}
-measure_rename() {
-  tercet-bench preload --addresses "127.0.0.1:$port" --keys 1 --members "${MEMBERS:-10000000}" \
-    --setup 'ZADD {board}:old [ <integer> user<member> ]' --command 'ZCARD {board}:old' >/dev/null
-  sleep 10
-  (sleep 1 && TIMEFORMAT='RENAME took %R s' && time call_owner 'RENAME {board}:old {board}:new') &
-  run_small_load --duration 15s
-  wait $!
-}
-measure_large_set() {
-  (for _ in 1 2 3; do sleep 3 && call_owner 'COPY {large}:source {large}:copy REPLACE'; done) &
-  call_owner 'SETRANGE {large}:source 100000000 x'
-  run_small_load --duration 12s
-  wait $!
-}
-measure_overload() {
-  local load=(--command 'SET key:<key> <random>' --keys 20000 --value-size 10000 --pipeline 16 --threads 4
-    --warmup 1s)
-  run_load "${load[@]}" --connections 48 --duration 8s | tee maximum.txt
-  run_load "${load[@]}" --duration 8s --rate "$(awk -F'|' 'END { print int(3000 * $3) }' maximum.txt)"
-}
-# Makes one replica miss $GAP_MB.
-create_gap() {
-  signal_storage_node STOP 0
-  tercet-bench preload --addresses "127.0.0.1:$port" --keys "$((${GAP_MB:-250} * 1000))" --value-size 1000 \
-    --setup 'SET key:<key> <random>' --command 'GET key:<key>' >/dev/null
-  sleep 5
-  signal_storage_node CONT 0
-}
-measure_catch_up() {
-  create_gap
-  run_small_load --duration 10s
-}
-measure_second_failure() {
-  create_gap
-  signal_storage_node KILL 1
-  run_small_load --duration "${DURATION:-25s}"
-}
-
-for name in "$@"; do
-  echo "== $name"
+start_cluster() {
   tercet dev --port "$port" --threads 2 &>tercet.log &
   supervisor_pid=$!
   until [[ -s tercet-data/cluster.json ]]; do
     kill -0 "$supervisor_pid"
     sleep 0.1
   done
-  "measure_${name//-/_}" 2>&1 || true
+}
+stop_cluster() {
   kill "$supervisor_pid"
   wait "$supervisor_pid"
   rm -r tercet-data
+}
+# Prints the field $3 of process $2 with the role $1.
+get_process_field() {
+  jq -r "[.processes[] | select(.role == \"$1\")][$2].$3" tercet-data/cluster.json
+}
+signal_storage_node() {
+  kill "-$1" "$(get_process_field storage "$2" pid)"
+}
+get_copied_megabytes() {
+  curl -s "http://$(get_process_field storage 0 'argv | .[index("--metrics-listen") + 1]')/metrics" |
+    awk '/^tercet_storage_copied_bytes_total/ { print int($2 / 1e6) }'
+}
+
+# Sends the inline commands on standard input to compute node $1, and prints the replies.
+send_commands() {
+  exec 3<>"/dev/tcp/127.0.0.1/$((port + $1))"
+  cat <&3 &
+  cat - <(echo QUIT) >&3
+  wait $!
+}
+# Prints the index of the compute node that owns the hash tag {large}.
+find_owner() {
+  send_commands 0 <<<'EXISTS {large}' | awk -F: -v port="$port" 'NR == 1 { print /^-MOVED/ ? $2 - port : 0 }'
+}
+
+preload() {
+  tercet-bench preload --addresses "127.0.0.1:$port" --command 'GET key:<key>' "$@" >/dev/null
+}
+run_load() {
+  tercet-bench --json report.json run --addresses "127.0.0.1:$port" --timeout 300s "$@" >/dev/null
+}
+run_small_load() {
+  run_load --command '80 GET {<tag>}<key>' --command '20 SET {<tag>}<key> <value>' --tag-slots 1000 \
+    --rate 20000 --connections 300 --threads 2 --warmup 0s "$@"
+}
+# Prints one line for the summary at the jq path $2 of report.json, with the label $1.
+print_summary() {
+  jq -r --arg name "$1" ".[0] | (.steal_percent | round) as \$steal | ${2:-.summary} |
+    \"\(\$name): p99 \(.read.p99_ms)/\(.write.p99_ms) max \(.read.max_ms | round)/\(.write.max_ms | round) \" +
+    \"failed \(.failure_count) steal \(\$steal)\"" report.json
+}
+
+# Repeats the commands $2... on the owner of {large} beside the small load. $1 is the label.
+measure_beside_commands() {
+  rm -f stopped
+  until [[ -e stopped ]]; do
+    printf '%s\n' "${@:2}" | sed 's/@/{large}/g' | send_commands "$owner" | { grep -a -m 1 '^-' || true; cat >/dev/null; }
+  done &
+  run_small_load --duration "${DURATION:-4s}"
+  touch stopped
+  wait $!
+  print_summary "$1"
+}
+measure_long_commands() {
+  owner=$(find_owner)
+  preload --keys 1 --members "$member_count" --setup 'ZADD {large}z [ <index> <member> ]' \
+    --setup 'HSET {large}h [ <member> 1 ]' --setup 'SADD {large}t [ <member> ]' --setup 'RPUSH {large}l [ <member> ]'
+  send_commands "$owner" <<<"SETRANGE {large}s $((member_count * 20)) x" >/dev/null
+  sleep 10
+  run_small_load --duration 4s
+  print_summary 'idle (read/write ms)'
+  measure_beside_commands ZRANGE 'ZRANGE @z 0 -1 WITHSCORES'
+  measure_beside_commands HGETALL 'HGETALL @h'
+  measure_beside_commands SINTER 'SINTER @t @t'
+  measure_beside_commands LREM 'LREM @l 0 absent'
+  measure_beside_commands SORT 'SORT_RO @l ALPHA LIMIT 0 1'
+  measure_beside_commands DUMP 'DUMP @z'
+  measure_beside_commands GET 'GET @s'
+  measure_beside_commands BITCOUNT 'BITCOUNT @s'
+  measure_beside_commands 'Lua GET' "EVAL \"return #redis.call('GET', KEYS[1])\" 1 @s"
+  measure_beside_commands 'Lua LRANGE' "EVAL \"return #redis.call('LRANGE', KEYS[1], 0, 999999)\" 1 @l"
+  measure_beside_commands RENAME 'RENAME @z @y' 'RENAME @y @z'
+  measure_beside_commands COPY 'COPY @s @d REPLACE'
+  measure_beside_commands SUNIONSTORE 'SUNIONSTORE @d @t'
+  measure_beside_commands ZREMRANGEBYRANK "ZREMRANGEBYRANK @z 0 $((member_count / 5))"
+  measure_beside_commands SPOP "SPOP @t $((member_count / 5))"
+  measure_beside_commands 'LTRIM, DEL' 'LTRIM @l 0 9' 'DEL @h'
+}
+
+# Prints the time at which a survivor of the compute node $owner first answers the command $1.
+wait_for_answer() {
+  exec 4<>"/dev/tcp/127.0.0.1/$((port + (owner + 1) % 3))" 5<>"/dev/tcp/127.0.0.1/$((port + (owner + 2) % 3))"
+  for ((descriptor = 4; ; descriptor = 9 - descriptor)); do
+    echo "$1" >&"$descriptor"
+    read -r -u "$descriptor" reply
+    [[ $reply == -* ]] || break
+  done
+  echo "$EPOCHREALTIME"
+}
+measure_replay() {
+  owner=$(find_owner)
+  # Each key has 4 to 8 MB, and its history is several times larger or visits all of it each time.
+  awk 'BEGIN {
+    value = sprintf("%0100d", 0)
+    print "XGROUP CREATE {large}stream group 0 MKSTREAM"
+    print "SETRANGE {large}string 8000000 x"
+    for (count = 0; count < 400000; count++) {
+      member = value (count * 7919 % 40000)
+      if (count < 44000) print "RPUSH {large}list " member
+      if (count >= 40000 && count < 44000) print "LREM {large}list -1 " value (count * 31 % 40000)
+      print "HSETEX {large}hash EX 9999 FIELDS 1 " member " " count
+      print "ZINCRBY {large}zset 1 " member
+      print "SADD {large}set " value count "\nSREM {large}set " value (count - 40000)
+      print "SETRANGE {large}string " (count * 7919 % 8000000) " " value
+      print "XADD {large}stream MAXLEN 40000 " (count + 1) "-1 field " value
+      print "XREADGROUP GROUP group consumer STREAMS {large}stream >\nXACK {large}stream group " (count - 99 > 0 ? count - 99 : 1) "-1"
+    }
+  }' | send_commands "$owner" | { grep -a -m 1 '^-' || true; cat >/dev/null; }
+  kill -KILL "$(get_process_field compute "$owner" pid)"
+  # COPY and DUMP would add their own cost. These need the whole key, and return one line.
+  local commands=('SET {large}slot 1' 'LPOS {large}list absent' 'MEMORY USAGE {large}hash' 'ZCOUNT {large}zset 0 1'
+    'SINTERCARD 1 {large}set' 'BITCOUNT {large}string' 'XACK {large}stream group 1-1') pids=()
+  for index in "${!commands[@]}"; do
+    wait_for_answer "${commands[index]}" >"time-$index" &
+    pids+=($!)
+  done
+  wait "${pids[@]}"
+  printf 'seconds after the slot:'
+  for ((index = 1; index < ${#commands[@]}; index++)); do
+    cat time-0 "time-$index" | awk -v name="${commands[index]%% *}" 'NR == 2 { printf " %s %.3f", name, $1 - start } { start = $1 }'
+  done
+  echo
+}
+
+# Both loads start on an empty cluster. Goodput counts the replies while the load is offered.
+measure_overload() {
+  local load=(--command 'SET key:<key> <random>' --keys 20000 --value-size "${VALUE_SIZE:-10000}" --pipeline 16
+    --threads 4 --warmup 1s --duration 8s)
+  local goodput='[.[0].series[:7][].all.success_count] | add / 7 | round' maximum
+  run_load "${load[@]}" --connections 48
+  maximum=$(jq "$goodput" report.json)
+  stop_cluster
+  start_cluster
+  run_load "${load[@]}" --rate "$((3 * maximum))"
+  print_summary "maximum $maximum/s, goodput $(($(jq "$goodput" report.json) * 100 / maximum))%"
+}
+
+# Makes one replica miss $GAP_MB, and leaves it paused.
+create_gap() {
+  signal_storage_node STOP 0
+  preload --keys "$((${GAP_MB:-250} * 1000))" --value-size 1000 --setup 'SET key:<key> <random>'
+  sleep 5
+}
+measure_catch_up() {
+  run_small_load --duration 5s
+  print_summary 'healthy (read/write ms)'
+  create_gap
+  run_small_load --duration 20s &
+  sleep 3
+  signal_storage_node CONT 0
+  local end=3 copied_megabytes=0 previous_megabytes=-2
+  while ((end < 20 && (copied_megabytes == 0 || copied_megabytes > previous_megabytes + 1))); do
+    sleep 1
+    previous_megabytes=$copied_megabytes copied_megabytes=$(get_copied_megabytes) end=$((end + 1))
+  done
+  wait $!
+  tercet-bench --json report.json merge report.json --phase paused@0s --phase copy@3s --phase "after@$((end - 1))s" >/dev/null
+  print_summary paused '.phases[0].all'
+  print_summary "copy of $copied_megabytes MB in $((end - 4)) s" '.phases[1].all'
+  print_summary after '.phases[2].all'
+}
+measure_second_failure() {
+  create_gap
+  signal_storage_node CONT 0
+  signal_storage_node KILL 1
+  run_small_load --duration "${DURATION:-5s}"
+  print_summary "outage $(jq '.[0].max_unavailability_seconds * 1000 | round' report.json) ms, copied $(get_copied_megabytes) MB"
+}
+
+for name in "$@"; do
+  echo "== $name"
+  start_cluster
+  "measure_${name//-/_}" 2>&1 || true
+  stop_cluster
 done
