@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use crate::contention::CONTENTION_THREAD_NAME;
 use crate::resources::ProcessMonitor;
 
 pub(crate) const GENERATOR_THREAD_NAME: &str = "generator";
@@ -37,8 +38,7 @@ pub(crate) struct ThreadPinning {
 impl ThreadPinning {
     /// Covers this process and those of `monitor`.
     pub fn start(monitor: ProcessMonitor) -> std::io::Result<Self> {
-        let allowed = sched_getaffinity(None)?;
-        let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        let cores = list_allowed_cores()?;
         let (stop_sender, stop_receiver) = mpsc::channel();
         let thread = std::thread::spawn(move || {
             loop {
@@ -61,12 +61,19 @@ impl Drop for ThreadPinning {
     }
 }
 
+pub(crate) fn list_allowed_cores() -> std::io::Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
+}
+
+/// Omits the threads that set their own affinity.
 fn list_threads(monitor: &ProcessMonitor) -> impl Iterator<Item = (Pid, String)> {
     let pids = monitor.list_pids().into_iter().chain([std::process::id()]);
     let directories = pids.flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/task")));
     directories.flatten().flatten().filter_map(|entry| {
         let id = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        Some((id, std::fs::read_to_string(entry.path().join("comm")).ok()?))
+        let name = std::fs::read_to_string(entry.path().join("comm")).ok()?;
+        (!name.starts_with(CONTENTION_THREAD_NAME)).then_some((id, name))
     })
 }
 

@@ -1,6 +1,6 @@
 //! Runs one load on a fresh local cluster of Tercet or of a peer.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use bytesize::ByteSize;
@@ -9,15 +9,17 @@ use tercet_testkit::Cluster;
 
 use crate::affinity::ThreadPinning;
 use crate::background::BackgroundLoad;
+use crate::contention::CpuContention;
 use crate::generator::{LoadConfig, Run, WaitAof};
 use crate::phase::{PhaseStart, summarize_phases};
 use crate::recovery::measure_recovery;
 use crate::report::Report;
 use crate::resources::read_usage;
 use crate::takeover::{LogTail, WrittenTail, write_ballast};
+use crate::takeover_steps::measure_steps;
 use crate::testbed::{
     Fault, FaultKind, PeerCluster, PeerConfig, Replication, ScheduleResult, TercetCluster,
-    TercetConfig, Testbed, run_observed_schedule,
+    TercetConfig, Testbed, run_in_network_namespace, run_observed_schedule, start_packet_loss,
 };
 use crate::workload::WorkloadConfig;
 use crate::{cold, disk_usage, random_pauses};
@@ -134,6 +136,16 @@ pub struct Experiment {
     #[arg(conflicts_with_all = ["faults", "measure_disk", "measure_fetches"])]
     pub random_pauses: Option<Duration>,
 
+    /// After the preload, drop this share of the packets between Tercet's nodes. Requires root, ip
+    /// and nft
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..100))]
+    pub packet_loss: Option<u8>,
+
+    /// During each round, take this share of every core in bursts of about 1 ms, like a
+    /// hypervisor's steal. Requires root
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..100))]
+    pub cpu_contention: Option<u8>,
+
     /// Further data, in 1 KB strings, for the slots of Tercet's compute-0
     #[arg(long, value_name = "SIZE")]
     pub ballast: Option<ByteSize>,
@@ -181,7 +193,14 @@ impl Experiment {
                 self.measure_round(system, testbed, |_| Ok(Vec::new()))
             });
         }
-        let mut testbed = self.start_tercet()?;
+        match self.packet_loss {
+            Some(_) => run_in_network_namespace(|| self.run_tercet()),
+            None => self.run_tercet(),
+        }
+    }
+
+    fn run_tercet(&self) -> anyhow::Result<Vec<Report>> {
+        let (system, mut testbed) = (System::Tercet, self.start_tercet()?);
         self.preload(system, &testbed)?;
         if let Some(size) = self.ballast {
             write_ballast(&testbed, size)?;
@@ -191,6 +210,9 @@ impl Experiment {
         }
         let tail =
             self.log_tail.map(|kind| WrittenTail::write(self, &testbed, kind)).transpose()?;
+        if let Some(percent) = self.packet_loss {
+            start_packet_loss(testbed.get_nodes(), percent)?;
+        }
         self.run_rounds(&mut testbed, |testbed| {
             if self.cold {
                 cold::restart_compute_nodes(testbed)?;
@@ -310,6 +332,7 @@ impl Experiment {
         let endpoint = testbed.get_endpoint();
         let background_loads = self.parse_background_loads()?;
         background_loads.iter().try_for_each(|background| background.preload(&endpoint))?;
+        let _contention = self.cpu_contention.map(CpuContention::start).transpose()?;
         let _pinning =
             self.pin_threads.then(|| ThreadPinning::start(testbed.get_monitor())).transpose()?;
         let run = Run::new(&endpoint, &load, testbed.get_monitor());
@@ -331,7 +354,7 @@ impl Experiment {
                 .collect();
             let mut survivors = endpoint.clone();
             let mut target_rss_bytes = 0;
-            let mut fault_offset = None;
+            let mut first_fault = None;
             let schedule =
                 run_observed_schedule(testbed, &self.faults, start_time, |kind, nodes| {
                     if kind.needs_loop_disks() && kind != FaultKind::PowerLoss {
@@ -343,7 +366,7 @@ impl Experiment {
                     run.mark_affected(&survivors.read_slot_map()?, &addresses);
                     target_rss_bytes =
                         nodes.iter().filter_map(|node| Some(read_usage(node.pid)?.rss_bytes)).sum();
-                    fault_offset.get_or_insert(start_time.elapsed());
+                    first_fault.get_or_insert((start_time.elapsed(), SystemTime::now()));
                     Ok(())
                 })?;
             let mut report = Report { label: system.get_name(), ..join_thread(generator)? };
@@ -361,8 +384,9 @@ impl Experiment {
             let target_size =
                 self.ballast.map(|_| ("target RSS GB", ByteSize(target_rss_bytes).as_gb()));
             report.add_measurements(join_thread(observer)?.into_iter().chain(target_size));
-            if let Some(fault_offset) = fault_offset {
+            if let Some((fault_offset, fault_time)) = first_fault {
                 report.add_measurements(measure_recovery(&report, fault_offset));
+                report.add_measurements(measure_steps(&testbed.read_logs(), fault_time));
             }
             Ok((report, schedule))
         });
@@ -370,6 +394,6 @@ impl Experiment {
     }
 }
 
-fn join_thread<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
+pub(crate) fn join_thread<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
     thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
 }

@@ -8,6 +8,7 @@
 mod affinity;
 mod background;
 mod cold;
+mod contention;
 mod disk_usage;
 pub mod experiment;
 pub mod generator;
@@ -22,5 +23,6 @@ pub mod resources;
 pub mod statistics;
 pub mod suite;
 mod takeover;
+mod takeover_steps;
 pub mod testbed;
 pub mod workload;

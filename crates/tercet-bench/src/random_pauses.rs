@@ -9,11 +9,12 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 use serde::Deserialize;
+use tercet_testkit::Role;
 
 use crate::experiment::{Experiment, System};
 use crate::recovery::sum_late_seconds_before;
 use crate::report::Report;
-use crate::testbed::{ScheduleResult, TercetCluster, Testbed, signal_process_trees};
+use crate::testbed::{ScheduleResult, TercetCluster, Testbed, signal_process_trees, sum_metric};
 
 /// The time between two pauses is uniform up to this.
 const MAX_PAUSE_INTERVAL: Duration = Duration::from_secs(2);
@@ -61,6 +62,18 @@ fn count_takeovers(
     BTreeSet::from_iter(lost_slots.map(|((_, previous), _)| previous.owner)).len()
 }
 
+/// Returns the number of events of each kind since the cluster started.
+fn count_events(testbed: &TercetCluster) -> anyhow::Result<[(&'static str, f64); 3]> {
+    let logs = testbed.read_logs();
+    let count_messages = |text| logs.iter().map(|log| log.matches(text).count() as f64).sum();
+    let wait_count = sum_metric(testbed.get_nodes(), Role::Compute, "tercet_compute_lease_waits")?;
+    Ok([
+        ("elections", count_messages("elected leader")),
+        ("lease expiries at one replica", count_messages("expired=[(")),
+        ("lease waits", wait_count),
+    ])
+}
+
 /// Measures the experiment while one random node at a time stops for `pause_duration`.
 pub(crate) fn measure_round(
     experiment: &Experiment,
@@ -70,6 +83,7 @@ pub(crate) fn measure_round(
     let pids: Vec<u32> = testbed.get_nodes().iter().map(|node| node.pid).collect();
     let mut status_command = testbed.cluster.build_command(&["status", "--json"]);
     let initial = read_assignments(&mut status_command).context("tercet status failed")?;
+    let initial_counts = count_events(testbed)?;
     let mut rng = SmallRng::seed_from_u64(experiment.workload.seed);
     let (mut report, schedule) =
         experiment.measure_round(System::Tercet, testbed, |start_time| {
@@ -95,6 +109,8 @@ pub(crate) fn measure_round(
         })?;
     let late_seconds = sum_late_seconds_before(&report, experiment.load.duration);
     report.add_measurements([("late s", late_seconds)]);
+    let counts = count_events(testbed)?.into_iter().zip(initial_counts);
+    report.add_measurements(counts.map(|((name, count), (_, initial))| (name, count - initial)));
     Ok((report, schedule))
 }
 

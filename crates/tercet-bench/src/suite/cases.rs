@@ -19,7 +19,10 @@ pub(super) const RECOVERY_CASES: &[Case] = &[
     ("silent-machine", WITH_ASYNC, "--fault pause:owner-0@5s"),
     ("silent-zone", ALONE, "--fault pause:leader-zone@5s --rate 200000"),
     ("board-owner", ALONE, "--fault kill:owner-10845@5s --env TERCET_MAX_LOAD_RATE=1MB"),
-    ("random-pauses", ALONE, "--random-pauses 100ms --rate 300000 --duration 30m"),
+    ("size-1GB", ALONE, "--fault kill:compute-0@5s --ballast 1GB"),
+    ("size-8GB", ALONE, "--fault kill:compute-0@5s --ballast 8GB"),
+    ("size-33GB", ALONE, "--fault kill:compute-0@5s --ballast 33GB"),
+    ("random-pauses", ALONE, "--random-pauses 100ms --packet-loss 1 --rate 300000 --duration 30m"),
 ];
 
 macro_rules! with_string_reads {

@@ -2,6 +2,7 @@
 
 mod disk;
 mod fault;
+mod packet_loss;
 mod peer;
 mod process_tree;
 mod proxy;
@@ -14,6 +15,7 @@ use anyhow::Context;
 use tercet_testkit::{Node, NodeIndex};
 
 pub use self::fault::{Fault, FaultKind, FaultTargets};
+pub(crate) use self::packet_loss::{run_in_network_namespace, start_packet_loss};
 pub use self::peer::{PeerCluster, PeerConfig, Replication};
 pub(crate) use self::process_tree::signal_process_trees;
 pub use self::tercet::{TercetCluster, TercetConfig, sum_metric};
@@ -44,6 +46,11 @@ pub trait Testbed: Send {
             self.get_nodes().iter().position(|node| node.address == owner.address)
         });
         index.with_context(|| format!("slot {slot} has no owner"))
+    }
+
+    /// Returns the log of each Tercet node.
+    fn read_logs(&self) -> Vec<String> {
+        Vec::new()
     }
 
     /// Fails if a Tercet process has ended other than by a fault.

@@ -413,6 +413,10 @@ impl Testbed for TercetCluster {
         self.monitor.clone()
     }
 
+    fn read_logs(&self) -> Vec<String> {
+        (0..self.get_nodes().len()).map(|index| self.cluster.read_log(index)).collect()
+    }
+
     fn check_for_crashes(&self) -> anyhow::Result<()> {
         for (index, node) in self.get_nodes().iter().enumerate() {
             if !self.stopped_nodes.contains(&index) && !node.is_running() {
