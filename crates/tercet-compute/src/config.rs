@@ -2,11 +2,12 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use tercet_net::{NodeConfig, parse_address};
 
-use crate::ownership::OwnershipConfig;
+pub(crate) const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
 
 /// Serves Redis clients from memory. `--listen` is the client address.
 #[derive(Clone, Debug, clap::Args)]
@@ -68,4 +69,45 @@ impl ComputeConfig {
     pub fn thread_count(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct OwnershipConfig {
+    /// How reads are shown to be current
+    #[arg(long, value_enum, default_value_t)]
+    pub read_mode: ReadMode,
+
+    /// Size of keys and values above which cold values are evicted, to be fetched again on demand
+    /// [default: 70% of the cgroup's or machine's memory]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub max_memory: Option<ByteSize>,
+
+    /// Most bytes per second that loading reads from storage; it slows further while it delays commits or fetches
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
+    pub max_load_rate: ByteSize,
+
+    /// Number of threads that load slots [default: one per two cores, at most 4]
+    #[arg(long, value_name = "COUNT")]
+    pub loader_threads: Option<NonZeroUsize>,
+}
+
+fn parse_size(text: &str) -> Result<ByteSize, String> {
+    let size: ByteSize = text.parse()?;
+    if size < ByteSize::mb(1) { Err("expected at least 1MB".to_owned()) } else { Ok(size) }
+}
+
+/// How a reply that commits no record is shown to be current.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum ReadMode {
+    /// Answer from memory while a lease holds; assumes that clock rates differ by at most 5%
+    #[default]
+    Lease,
+    /// Confirm each batch of requests with two storage nodes; assumes nothing about clocks
+    Quorum,
+}
+
+/// Splits a validated `HOST:PORT`. Redis writes IPv6 hosts without brackets.
+pub(crate) fn split_address(address: &str) -> (&str, u16) {
+    let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
+    (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
 }

@@ -1,5 +1,6 @@
 //! The slow log, the latency monitor, MONITOR and the process's resource usage.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Write;
 use std::net::SocketAddr;
@@ -12,8 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use tercet_commands::{CommandFlags, CommandSpec, Handler, ServerCommand};
 use tercet_resp::ReplyWriter;
 
-use crate::clients::{Client, ClientId};
-use crate::commands::Origin;
+use crate::clients::{Client, ClientId, Origin};
 
 const MAX_LOGGED_ARGUMENT_COUNT: usize = 32;
 const MAX_LOGGED_ARGUMENT_BYTES: usize = 128;
@@ -21,6 +21,11 @@ const MAX_LATENCY_SAMPLE_COUNT: usize = 160;
 
 pub(crate) fn read_unix_time() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// The start of `argument`, for an error message.
+pub(crate) fn quote_argument(argument: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&argument[..argument.len().min(128)])
 }
 
 /// `arguments`, with user names and passwords replaced.

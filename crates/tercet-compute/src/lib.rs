@@ -1,35 +1,49 @@
 //! The compute role: serves Redis clients from memory, and logs every change to storage.
 //!
-//! The front end is `server` (sockets), `session` (the protocol state of a connection), `commands`
-//! (those that use the connection or the node) and `execution` (from commands to a record). The
-//! back end is [`replication`], [`ownership`] and [`residency`]. It reaches the front end only through
-//! [`slot_store`].
+//! Each layer imports only those before it, which `tests/layers.rs` checks:
+//!
+//! 1. The back end: [`replication`], [`residency`] and [`ownership`]. It reaches the slots' tables
+//!    only through [`slot_store`].
+//! 2. The state that connections share, such as [`slots`], `clients` and `pubsub`.
+//! 3. `node`, which holds one of each, and `worker`, its counterpart for one thread.
+//! 4. `execution`, from commands to a record.
+//! 5. `session`, the protocol state of a connection, with `commands`, those that use it or the node.
+//! 6. `server`, the sockets, and the tasks of `maintenance`.
 
 mod acl;
 mod address_space;
 mod client_memory;
 mod clients;
 mod commands;
+mod commit_dependency;
 mod config;
+mod deallocator;
 mod diagnostics;
 pub mod event_loops;
 mod execution;
 mod expiry;
+mod key_counts;
+mod key_rankings;
 mod key_statistics;
 mod maintenance;
 mod map_reload;
 mod metadata;
+mod metadata_encoding;
 mod metrics;
 mod node;
+mod owned_command;
 pub mod ownership;
 mod pubsub;
 mod replica_endpoint;
 pub mod replication;
 pub mod residency;
+mod running_scripts;
 mod script_store;
 mod server;
 mod session;
 mod settings;
+mod shards;
+mod shutdown;
 mod slot_history;
 pub mod slot_store;
 pub mod slots;
@@ -51,8 +65,8 @@ pub use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::node::Node;
 use crate::ownership::Dependencies;
-use crate::ownership::shutdown::drain_on_signal;
 use crate::server::ClientListener;
+use crate::shutdown::drain_on_signal;
 use crate::slots::Slots;
 
 /// Runs a compute node until the process exits.
@@ -96,9 +110,9 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     monitoring::spawn_server(&node.config.node, registry, check_readiness, Default::default())
         .await?;
     tracing::info!(address = node.config.node.listen, "serving clients");
-    maintenance_thread.spawn(node.store_scripts());
+    maintenance_thread.spawn(node.scripts.store_scripts());
     maintenance_thread.spawn(async move {
-        tokio::task::spawn_local(key_statistics::collect_key_statistics(node));
+        tokio::task::spawn_local(key_rankings::collect_key_statistics(node));
         maintenance::spawn_tasks(
             node,
             client_listener,

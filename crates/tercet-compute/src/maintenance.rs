@@ -16,7 +16,6 @@ use crate::event_loops::EventLoops;
 use crate::expiry::expire_keys;
 use crate::map_reload::announce_moves;
 use crate::node::Node;
-use crate::pubsub::Bus;
 use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
 use crate::server::ClientListener;
@@ -49,8 +48,13 @@ pub(crate) fn spawn_tasks(
     let (node_id, incarnation) = (node.ownership.node_id, node.ownership.incarnation);
     spawn_local(node.slot_history.run_persistence(&node.controller, node_id, incarnation));
     spawn_local(announce_moves(node));
-    spawn_local(advertise_port(node, client_listener.replica_port));
-    spawn_local(Bus::run_receiver(node, bus_listener));
+    spawn_local(advertise_port(
+        &node.controller,
+        node_id,
+        incarnation,
+        client_listener.replica_port,
+    ));
+    spawn_local(node.bus.run_receiver(bus_listener));
     spawn_local(client_listener.run(worker, event_loops, isolation_sender.subscribe()));
     spawn_local(detect_isolation(node, isolation_sender));
     spawn_local(expire_keys(worker));
@@ -65,7 +69,7 @@ async fn follow_topology(node: &'static Node) {
     loop {
         let topology = topologies.borrow_and_update().clone();
         node.slot_history.record_topology(&topology, node.ownership.node_id);
-        node.bus.update_peers(node, &topology);
+        node.bus.update_peers(&topology);
         if let Err(error) = node.refresh_metadata() {
             tracing::error!(%error, "keeping the previous settings, users and functions");
         }

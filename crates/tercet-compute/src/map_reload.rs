@@ -3,19 +3,17 @@
 //! A silent node neither redirects its clients nor closes their connections, so they keep sending to
 //! it. They also talk to this node. `journal/clients-silent-nodes.md` has the measurements.
 
-use std::collections::{BTreeMap, HashMap};
-use std::hash::BuildHasher;
-use std::net::IpAddr;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tercet_cluster::{Owner, Topology};
-use tercet_log::{NodeId, SlotRange, Time};
+use tercet_log::{NodeId, SlotRange};
 use tercet_resp::{Protocol, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
 use crate::clients::Client;
-use crate::node::{Node, split_address};
+use crate::config::split_address;
+use crate::node::Node;
 use crate::replication::read_time;
 
 /// Libraries that are tested to follow a MOVED that names the node itself, and then reload the map.
@@ -27,28 +25,9 @@ const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 const PROPAGATION_DELAY: Duration = Duration::from_millis(20);
 /// How long a connection waits for a read that can be redirected.
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(60);
-/// A client retries within this time, possibly on another connection of its pool.
-const RETRY_DURATION: Duration = Duration::from_millis(200);
 
 /// By source and destination.
 type Moves = BTreeMap<(NodeId, NodeId), Vec<SlotRange>>;
-
-/// When a read was last redirected to this node itself, by client host and request hash.
-#[derive(Default)]
-pub(crate) struct SelfRedirects(Mutex<HashMap<(IpAddr, u64), Time>>);
-
-impl SelfRedirects {
-    /// Returns false if `request` may be a retry, because clients follow only a few redirects.
-    pub fn try_record(&self, host: IpAddr, request: &[u8], now: Time) -> bool {
-        let mut times = self.0.lock();
-        let key = (host, times.hasher().hash_one(request));
-        let is_new = times.get(&key).is_none_or(|&time| now > time + RETRY_DURATION);
-        if is_new {
-            times.insert(key, now);
-        }
-        is_new
-    }
-}
 
 pub(crate) async fn announce_moves(node: &'static Node) {
     let mut topologies = node.controller.watch_topology();
@@ -98,7 +77,7 @@ fn find_moves(
 
 fn notify_all_clients(node: &Node, push: &[u8]) {
     let redirect_deadline = read_time() + REDIRECT_TIMEOUT;
-    node.self_redirects.0.lock().clear();
+    node.self_redirects.clear();
     for client in node.clients.collect_all() {
         let details = client.details.lock();
         // go-redis asks for the push, but by default does not act on it.

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use tercet_cluster::ClientCommand;
-
-use crate::node::Node;
+use tercet_controller_client::ControllerClient;
+use tercet_log::{Incarnation, NodeId};
 
 /// The replication offset of every endpoint. Lettuce does not read from a replica at offset 0.
 pub(crate) const REPLICATION_OFFSET: i64 = 1;
@@ -30,9 +30,13 @@ impl EndpointRole {
 }
 
 /// Keeps `port` in this node's entry of the topology, which a new registration can recreate.
-pub(crate) async fn advertise_port(node: &'static Node, port: Option<u16>) {
-    let (id, incarnation) = (node.ownership.node_id, node.ownership.incarnation);
-    let mut topologies = node.controller.watch_topology();
+pub(crate) async fn advertise_port(
+    controller: &ControllerClient,
+    id: NodeId,
+    incarnation: Incarnation,
+    port: Option<u16>,
+) {
+    let mut topologies = controller.watch_topology();
     while (topologies.wait_for(|topology| {
         let entry = topology.compute_nodes.get(&id);
         entry.is_some_and(|entry| entry.incarnation == incarnation && entry.replica_port != port)
@@ -41,7 +45,7 @@ pub(crate) async fn advertise_port(node: &'static Node, port: Option<u16>) {
     .is_ok()
     {
         let command = ClientCommand::SetReplicaPort { node: id, incarnation, port };
-        if let Err(error) = node.controller.execute_command(command).await {
+        if let Err(error) = controller.execute_command(command).await {
             tracing::warn!(%error, "cannot advertise --replica-listen");
         }
         tokio::time::sleep(RETRY_DELAY).await;

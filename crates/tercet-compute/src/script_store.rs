@@ -10,12 +10,13 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ControllerError, MetadataEntry, Topology};
 use tercet_commands::{CommandError, CommandResult};
-use tercet_scripting::{Digest, Retention};
+use tercet_controller_client::ControllerClient;
+use tercet_scripting::{Digest, Retention, ScriptCache};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::metadata::{UPDATE_TIMEOUT, decode_prefix, encode_value};
-use crate::node::Node;
+use crate::metadata::UPDATE_TIMEOUT;
+use crate::metadata_encoding::{decode_prefix, encode_value};
 use crate::replication::read_clocks;
 
 const KEY_PREFIX: &str = "compute/scripts/";
@@ -26,8 +27,9 @@ const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(600);
 /// SCRIPT LOAD stops waiting once scripts have been queued for this long without interruption.
 const MAX_STORE_WAIT: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
 pub(crate) struct ScriptStore {
+    pub cache: ScriptCache,
+    controller: ControllerClient,
     /// Since when the cache has had changes to store.
     queue_start: watch::Sender<Option<Instant>>,
     /// Keeps a script that is being stored from surviving SCRIPT FLUSH.
@@ -107,15 +109,24 @@ fn find_prefix(scripts: &[StoredScript], mut size_bytes: usize) -> Option<&[Stor
     Some(&scripts[..length])
 }
 
-impl Node {
+impl ScriptStore {
+    pub fn new(controller: ControllerClient) -> Self {
+        Self {
+            cache: ScriptCache::default(),
+            controller,
+            queue_start: Default::default(),
+            update_lock: Mutex::default(),
+        }
+    }
+
     /// Returns the source of a script that a client refers to by `digest`, and adds it to the cache
     /// if only the controllers have it.
     pub fn resolve_script(&self, digest: Digest) -> Option<Arc<[u8]>> {
-        let source = self.script_cache.get_source(&digest).or_else(|| {
+        let source = self.cache.get_source(&digest).or_else(|| {
             let topology = self.controller.get_topology();
             Some(decode_entry(topology.metadata.get(&format_key(&digest))?)?.1.into())
         })?;
-        let source = self.script_cache.insert(digest, &source, Retention::Loaded);
+        let source = self.cache.insert(digest, &source, Retention::Loaded);
         self.queue_script_changes();
         Some(source)
     }
@@ -123,8 +134,8 @@ impl Node {
     /// Wakes [`Self::store_scripts`] if the cache has changes.
     #[inline]
     pub fn queue_script_changes(&self) {
-        if self.script_cache.has_changes() {
-            self.script_store.queue_start.send_if_modified(|start| {
+        if self.cache.has_changes() {
+            self.queue_start.send_if_modified(|start| {
                 let was_idle = start.is_none();
                 start.get_or_insert_with(Instant::now);
                 was_idle
@@ -134,7 +145,7 @@ impl Node {
 
     /// Waits until the queued scripts are stored, unless the controllers are slow or unavailable.
     pub async fn wait_for_stored_scripts(&self) {
-        let mut receiver = self.script_store.queue_start.subscribe();
+        let mut receiver = self.queue_start.subscribe();
         let Some(start) = *receiver.borrow() else { return };
         let completion = receiver.wait_for(|current| *current != Some(start));
         _ = timeout_at(start + MAX_STORE_WAIT, completion).await;
@@ -142,16 +153,16 @@ impl Node {
 
     /// Copies the changes of the cache to the controllers, for as long as the node runs.
     pub async fn store_scripts(&self) {
-        let ScriptStore { queue_start, update_lock } = &self.script_store;
+        let ScriptStore { queue_start, update_lock, .. } = self;
         let (mut receiver, mut listing) = (queue_start.subscribe(), Listing::default());
         while receiver.wait_for(Option::is_some).await.is_ok() {
             let guard = update_lock.lock().await;
-            if let Some((digest, retention, source)) = self.script_cache.take_change() {
+            if let Some((digest, retention, source)) = self.cache.take_change() {
                 self.store_script(&digest, retention, &source, &mut listing).await;
             } else {
                 // A change since `take_change` has found the queue started, and did not wake it.
                 queue_start.send_modify(|start| {
-                    *start = start.filter(|_| self.script_cache.has_changes());
+                    *start = start.filter(|_| self.cache.has_changes());
                 });
             }
             drop(guard);
@@ -211,10 +222,10 @@ impl Node {
     /// Deletes the stored scripts, and then this node's.
     pub async fn flush_scripts(&self) -> CommandResult {
         let flush = async {
-            let _guard = self.script_store.update_lock.lock().await;
+            let _guard = self.update_lock.lock().await;
             let listing = Listing::new(&*self.controller.read_topology().await);
             self.delete_scripts(&listing.scripts).await;
-            self.script_cache.clear();
+            self.cache.clear();
         };
         timeout(UPDATE_TIMEOUT, flush).await.map_err(|_| {
             CommandError::UnknownOutcome("The controllers did not confirm the flush in time".into())

@@ -8,8 +8,7 @@ use tercet_commands::{Dialect, EventClasses};
 use tercet_resp::{Limits, parse_integer};
 
 use self::ParameterKind::{Choice, Constant, Events, Flag, Integer, Percentiles, Size, Text};
-use crate::node::{Node, split_address};
-use crate::server::KEEPALIVE_TIME;
+use crate::config::{ComputeConfig, KEEPALIVE_TIME, split_address};
 
 pub(crate) enum ParameterKind {
     /// The minimum.
@@ -23,7 +22,7 @@ pub(crate) enum ParameterKind {
     /// Cannot be changed, for the given reason.
     Constant(&'static str),
     /// Reports the value of a command-line flag.
-    Flag(&'static str, fn(&Node) -> String),
+    Flag(&'static str, fn(&ComputeConfig) -> String),
 }
 
 pub(crate) struct Parameter {
@@ -61,12 +60,12 @@ pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["acllog-max-len"], "128", Integer(0)),
     define(&["maxmemory"], "0", Size),
 
-    define(&["maxclients"], "", Flag("--max-clients", |node| node.config.max_clients.to_string())),
-    define(&["client-query-buffer-limit"], "", Flag("--max-request-buffer", |node| node.config.max_request_buffer.as_u64().to_string())),
-    define(&["io-threads"], "", Flag("--threads", |node| node.config.thread_count().to_string())),
-    define(&["bind"], "", Flag("--listen", |node| split_address(&node.config.node.listen).0.to_owned())),
-    define(&["port"], "", Flag("--listen", |node| split_address(&node.config.node.listen).1.to_string())),
-    define(&["availability-zone"], "", Flag("--zone", |node| node.config.node.zone.clone())),
+    define(&["maxclients"], "", Flag("--max-clients", |config| config.max_clients.to_string())),
+    define(&["client-query-buffer-limit"], "", Flag("--max-request-buffer", |config| config.max_request_buffer.as_u64().to_string())),
+    define(&["io-threads"], "", Flag("--threads", |config| config.thread_count().to_string())),
+    define(&["bind"], "", Flag("--listen", |config| split_address(&config.node.listen).0.to_owned())),
+    define(&["port"], "", Flag("--listen", |config| split_address(&config.node.listen).1.to_string())),
+    define(&["availability-zone"], "", Flag("--zone", |config| config.node.zone.clone())),
     define(&["maxmemory-policy"], "noeviction", Constant("keys are never lost to eviction: set a TTL")),
     define(&["maxmemory-clients"], "0", Constant("use --max-client-memory")),
     define(&["replicaof", "slaveof"], "", Constant("storage nodes replicate every write")),
@@ -117,11 +116,16 @@ impl Parameter {
         PARAMETERS.iter().find(|parameter| parameter.names.contains(&lowercase_name))
     }
 
-    pub fn get_value(&self, node: &Node, settings: &Settings) -> String {
+    pub fn get_value(
+        &self,
+        config: &ComputeConfig,
+        max_memory_bytes: u64,
+        settings: &Settings,
+    ) -> String {
         match self.kind {
-            Flag(_, get_value) => get_value(node),
+            Flag(_, get_value) => get_value(config),
             _ if self.names == ["maxmemory"] && !settings.overrides.contains_key("maxmemory") => {
-                node.ownership.max_memory_bytes().to_string()
+                max_memory_bytes.to_string()
             }
             _ => self.get_stored_value(&settings.overrides).to_owned(),
         }

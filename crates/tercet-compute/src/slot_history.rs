@@ -13,7 +13,7 @@ use tercet_controller_client::ControllerClient;
 use tercet_log::{Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange};
 
 use crate::diagnostics::read_unix_time;
-use crate::metadata::{decode_value, encode_value};
+use crate::metadata_encoding::{decode_value, encode_value};
 
 /// No SCAN cursor can tell an older start.
 const RETENTION_MINUTES: u32 = 23 * 24 * 60;

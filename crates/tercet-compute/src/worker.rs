@@ -119,7 +119,7 @@ impl Worker {
                 pool.size_bytes += buffer.capacity();
                 pool.buffers.push(buffer);
             }
-            MAX_POOL_BYTES.. => self.node.slots.drop_in_background(buffer),
+            MAX_POOL_BYTES.. => self.node.slots.deallocator.drop_in_background(buffer),
             _ => {}
         }
     }

@@ -7,9 +7,8 @@ use parking_lot::Mutex;
 use tercet_resp::ReplyWriter;
 
 use super::Denial;
-use crate::commands::{Origin, describe_client};
+use crate::clients::{Client, Origin, describe_client};
 use crate::diagnostics::read_unix_time;
-use crate::session::SessionState;
 
 /// Equal denials within this interval and this many entries share an entry.
 const GROUPING_INTERVAL: Duration = Duration::from_secs(60);
@@ -40,13 +39,13 @@ impl AclLog {
     #[cold]
     pub fn record_denial(
         &self,
-        session: &SessionState,
+        client: &Client,
         user_name: &str,
         denial: &Denial,
         origin: Origin,
+        max_entry_count: usize,
     ) {
-        let (now, client_description) = (read_unix_time(), describe_client(&session.client));
-        let origin = if session.transaction.is_some() { Origin::Transaction } else { origin };
+        let (now, client_description) = (read_unix_time(), describe_client(client));
         let cause = (denial.clone(), origin, user_name.to_owned());
         let log = &mut *self.0.lock();
         log.denial_counts[denial.get_components().0] += 1;
@@ -61,7 +60,7 @@ impl AclLog {
         };
         let entry = Entry { id, count, cause, client_description, creation_time, update_time: now };
         log.entries.push_front(entry);
-        log.entries.truncate(session.metadata.settings.acl_log_max_length);
+        log.entries.truncate(max_entry_count);
     }
 
     /// In the order of the variants of [`Denial`].

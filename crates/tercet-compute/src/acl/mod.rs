@@ -11,8 +11,8 @@ pub(crate) use self::log::AclLog;
 pub(crate) use self::selector::Selector;
 pub(crate) use self::user::User;
 use crate::clients::Client;
-use crate::commands::quote_argument;
-use crate::metadata::{decode_value, encode_value};
+use crate::diagnostics::quote_argument;
+use crate::metadata_encoding::{decode_value, encode_value};
 use crate::pubsub::ChannelKind;
 
 pub(crate) const DEFAULT_USER_NAME: &str = "default";

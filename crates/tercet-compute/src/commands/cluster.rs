@@ -7,10 +7,10 @@ use tercet_commands::{CommandError, CommandResult, ServerCommand};
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
 
 use super::keyspace::parse_slot;
-use super::shards::{Shard, collect_shards, format_node_name};
 use super::{Origin, ServerContext, parse_integer, parse_keyword, quote_argument};
-use crate::node::split_address;
+use crate::config::split_address;
 use crate::replica_endpoint::{EndpointRole, REPLICATION_OFFSET};
+use crate::shards::{Shard, collect_shards, format_node_name};
 
 /// Below the shortest default timeout of a client (250 ms).
 const HANDOFF_TIMEOUT: Duration = Duration::from_millis(100);
@@ -61,7 +61,16 @@ impl ServerContext<'_> {
         }
         let (node, protocol) = (self.node, self.reply.protocol);
         let role = self.session.client.endpoints.role;
-        self.reply.write_raw(&node.topology_replies.get_reply(node, command, protocol, role));
+        let uses_tls = node.config.tls_key.is_some();
+        let reply = node.topology_replies.get_reply(
+            &node.controller,
+            &node.ownership,
+            uses_tls,
+            command,
+            protocol,
+            role,
+        );
+        self.reply.write_raw(&reply);
     }
 
     pub(super) fn execute_cluster_info(&mut self) {

@@ -6,8 +6,14 @@ use tercet_commands::{CommandError, CommandResult, matches_glob};
 
 use super::{ServerContext, parse_keyword, quote_argument};
 use crate::acl::DEFAULT_USER_NAME;
-use crate::metadata::{Metadata, MetadataKey, encode_value};
-use crate::settings::{PARAMETERS, Parameter};
+use crate::metadata::{Metadata, MetadataKey};
+use crate::metadata_encoding::encode_value;
+use crate::node::Node;
+use crate::settings::{PARAMETERS, Parameter, Settings};
+
+fn get_parameter_value(node: &Node, parameter: &Parameter, settings: &Settings) -> String {
+    parameter.get_value(&node.config, node.ownership.max_memory_bytes(), settings)
+}
 
 impl ServerContext<'_> {
     pub(super) fn execute_config_get(&mut self, patterns: &[&[u8]]) {
@@ -24,7 +30,11 @@ impl ServerContext<'_> {
         self.reply.write_map_header(matches.len());
         for (name, parameter) in matches {
             self.reply.write_bulk(name);
-            self.reply.write_bulk(parameter.get_value(self.node, &self.session.metadata.settings));
+            self.reply.write_bulk(get_parameter_value(
+                self.node,
+                parameter,
+                &self.session.metadata.settings,
+            ));
         }
     }
 
@@ -55,7 +65,7 @@ impl ServerContext<'_> {
                 if pairs.iter().filter(is_alias).count() > 1 {
                     return Err(describe_failure("duplicate parameter".to_owned()).into());
                 }
-                if value != parameter.get_value(node, &metadata.settings) {
+                if value != get_parameter_value(node, parameter, &metadata.settings) {
                     let value = parameter.parse_value(&value).map_err(describe_failure)?;
                     overrides.insert(parameter.names[0].to_owned(), value);
                 }

@@ -18,7 +18,7 @@ impl ServerContext<'_> {
         let user = self.session.metadata.users.find(name);
         let Some(user) = user.filter(|user| user.accepts_password(password)).cloned() else {
             let (name, denial) = (quote_argument(name), Denial::Authentication);
-            self.node.acl_log.record_denial(self.session, &name, &denial, self.origin);
+            self.session.record_denial(&name, &denial, self.origin);
             let message = "WRONGPASS invalid username-password pair or user is disabled.";
             return Err(make_coded_error(message));
         };

@@ -9,9 +9,11 @@ use tercet_log::Slot;
 use tercet_resp::ReplyWriter;
 
 use super::cross_slot::Aggregation;
-use crate::execution::{Execution, MissingKeys, OwnedCommand, check_waiter_requirements};
+use crate::clients::Origin;
+use crate::execution::{Execution, MissingKeys, check_waiter_requirements};
 use crate::metadata::{Metadata, MetadataKey};
 use crate::node::Node;
+use crate::owned_command::OwnedCommand;
 use crate::replication::read_clocks;
 use crate::session::SessionState;
 use crate::slots::{Access, LockedSlot};
@@ -19,14 +21,6 @@ use crate::slots::{Access, LockedSlot};
 /// Rounds of fetching without the slot's lock. If eviction undoes them all, the command fetches
 /// under the lock.
 const MAX_FETCH_ROUNDS: usize = 3;
-
-/// What issued a command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Origin {
-    Client,
-    Transaction,
-    Script,
-}
 
 /// Futures of rare paths are boxed, to keep them out of the size of every operation.
 pub(crate) struct ServerContext<'a> {

@@ -11,7 +11,8 @@ use tercet_log::Slot;
 use tercet_resp::hash_slot;
 
 use super::{ServerContext, make_coded_error, parse_integer};
-use crate::execution::{CommitDependency, OwnedCommand};
+use crate::commit_dependency::CommitDependency;
+use crate::owned_command::OwnedCommand;
 use crate::session::SessionState;
 use crate::slots::Access;
 use crate::worker::TimeSlice;

@@ -154,7 +154,7 @@ impl ServerContext<'_> {
         let fields = [
             ("peak.allocated", usage.peak_resident_bytes),
             ("total.allocated", usage.allocated_bytes),
-            ("lua.caches", self.node.script_cache.get_size_bytes() as u64),
+            ("lua.caches", self.node.scripts.cache.get_size_bytes() as u64),
             ("overhead.total", usage.allocated_bytes.saturating_sub(dataset_bytes)),
             ("keys.count", key_count),
             ("keys.bytes-per-key", dataset_bytes.checked_div(key_count).unwrap_or(0)),

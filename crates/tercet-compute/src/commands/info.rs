@@ -4,8 +4,9 @@ use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::{ServerContext, parse_keyword};
+use crate::config::split_address;
 use crate::diagnostics::{ProcessUsage, read_cpu_seconds, read_unix_time};
-use crate::node::{Node, split_address};
+use crate::node::Node;
 use crate::pubsub::ChannelKind;
 use crate::replica_endpoint::{EndpointRole, REPLICATION_OFFSET};
 use crate::replication::read_time;
@@ -98,8 +99,8 @@ fn write_memory(node: &Node, report: &mut Report) {
     report.add_size("used_memory_peak", usage.peak_resident_bytes);
     report.add_field("used_memory_dataset", node.slots.sum_table_sizes()[2]);
     report.add_field("mem_clients_normal", node.client_memory.get_used_bytes());
-    report.add_field("used_memory_scripts_eval", node.script_cache.get_size_bytes());
-    report.add_field("number_of_cached_scripts", node.script_cache.get_script_count());
+    report.add_field("used_memory_scripts_eval", node.scripts.cache.get_size_bytes());
+    report.add_field("number_of_cached_scripts", node.scripts.cache.get_script_count());
     report.add_field("number_of_functions", libraries.get_function_count());
     report.add_field("number_of_libraries", libraries.get_library_count());
     report.add_size("maxmemory", node.ownership.max_memory_bytes());
@@ -107,7 +108,7 @@ fn write_memory(node: &Node, report: &mut Report) {
     let ratio = usage.get_fragmentation_ratio();
     report.add_field("mem_fragmentation_ratio", format_args!("{ratio:.2}"));
     report.add_field("mem_allocator", "jemalloc");
-    report.add_field("lazyfree_pending_objects", node.slots.get_garbage_count());
+    report.add_field("lazyfree_pending_objects", node.slots.deallocator.get_pending_count());
 }
 
 fn write_persistence(_: &Node, report: &mut Report) {

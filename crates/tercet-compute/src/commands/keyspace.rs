@@ -9,7 +9,6 @@ use tercet_commands::{CommandError, CommandResult, get_literal_prefix, matches_g
 use tercet_log::{Slot, SlotRange};
 use tercet_resp::{Protocol, ReplyWriter, get_hash_tag, hash_slot};
 
-pub(crate) use self::count::KeyCounts;
 use self::traversal::{OwnedSlots, SCAN_BATCH_SIZE, Visit};
 use super::{Origin, ServerContext, parse_integer, parse_keyword};
 use crate::execution::Execution;

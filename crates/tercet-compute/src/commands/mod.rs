@@ -17,27 +17,23 @@ mod pause;
 mod pubsub;
 mod script_host;
 mod scripting;
-mod shards;
 mod side_effects;
 mod transaction;
-
-use std::borrow::Cow;
 
 use tercet_commands::{CommandError, CommandResult, CommandSpec, ServerCommand};
 use tercet_resp::hash_slot;
 use tercet_scripting::Invocation;
 
-pub(crate) use self::client::describe_client;
-pub(crate) use self::context::{Origin, ServerContext};
+pub(crate) use self::context::ServerContext;
 pub(crate) use self::cross_slot::Aggregation;
 pub(crate) use self::fence::Fence;
-pub(crate) use self::keyspace::KeyCounts;
-pub(crate) use self::scripting::RunningScripts;
-pub(crate) use self::shards::TopologyReplies;
-pub(crate) use self::side_effects::SideEffects;
 pub(crate) use self::transaction::{QueuedTransaction, Watches, make_abort_error, queue_command};
-use crate::execution::{OwnedCommand, PublishScope};
+use crate::clients::Origin;
+use crate::clients::describe_client;
+use crate::diagnostics::quote_argument;
+use crate::owned_command::OwnedCommand;
 use crate::pubsub::ChannelKind;
+use crate::pubsub::PublishScope;
 use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_clocks;
 
@@ -218,9 +214,4 @@ fn parse_switch(argument: &[u8]) -> CommandResult<bool> {
 
 fn parse_keyword(argument: &[u8]) -> String {
     quote_argument(argument).to_ascii_lowercase()
-}
-
-/// The start of `argument`, for an error message.
-pub(crate) fn quote_argument(argument: &[u8]) -> Cow<'_, str> {
-    String::from_utf8_lossy(&argument[..argument.len().min(128)])
 }

@@ -6,7 +6,7 @@ use tercet_commands::{CommandResult, Handler, ServerCommand};
 use tercet_scripting::{Invocation, ScriptFlags};
 
 use crate::clients::BlockState;
-use crate::execution::OwnedCommand;
+use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
 use crate::session::SessionState;
 
@@ -40,7 +40,7 @@ impl SessionState {
             Handler::Data(_) => return !command.spec.is_pure_read(),
             _ => return command.spec.is_write(),
         };
-        let (cache, libraries) = (&self.node.script_cache, &self.metadata.libraries);
+        let (cache, libraries) = (&self.node.scripts.cache, &self.metadata.libraries);
         let flags = invocation.find_flags(command.get_arguments()[1], cache, libraries);
         !flags.is_some_and(|flags| flags.contains(ScriptFlags::NO_WRITES))
     }

@@ -3,8 +3,8 @@
 use tercet_commands::{CommandError, CommandResult};
 
 use super::{Origin, ServerContext};
-use crate::execution::{Message, PublishScope};
 use crate::pubsub::ChannelKind;
+use crate::pubsub::{Message, PublishScope};
 
 impl ServerContext<'_> {
     pub(super) fn execute_subscribe(
@@ -48,7 +48,7 @@ impl ServerContext<'_> {
     pub(super) fn execute_publish(&mut self, scope: PublishScope, channel: &[u8], payload: &[u8]) {
         let subscriptions = &self.node.slots.subscriptions;
         let receiver_count = if self.origin == Origin::Client {
-            scope.publish(self.node, channel, payload)
+            self.node.bus.publish(scope, channel, payload)
         } else {
             self.execution.defer_message(Message::new(scope, channel, payload));
             match scope {

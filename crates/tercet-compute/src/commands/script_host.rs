@@ -13,10 +13,10 @@ use tercet_resp::ReplyWriter;
 use tercet_scripting::{Abort, PreparedScript, ScriptFlags, ScriptHost};
 use tokio::sync::MutexGuard;
 
-use super::scripting::RunningScript;
 use super::{Origin, ServerContext};
 use crate::execution::{Execution, make_unserved_error};
 use crate::replication::SlotStatus;
+use crate::running_scripts::RunningScript;
 use crate::session::SessionState;
 use crate::slot_store::SlotStore;
 use crate::slots::Access;

@@ -7,20 +7,14 @@ use std::collections::HashSet;
 use std::future::poll_fn;
 use std::ops::DerefMut;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
-use std::time::Duration;
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
-use crossbeam_utils::atomic::AtomicCell;
-use parking_lot::Mutex;
-use quanta::Instant;
 use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand,
 };
-use tercet_log::Slot;
 use tercet_resp::ReplyWriter;
 use tercet_scripting::{
     DEFAULT_MEMORY_LIMIT_BYTES, Interpreter, Invocation, MISSING_SCRIPT_MESSAGE, PreparedScript,
@@ -29,55 +23,11 @@ use tercet_scripting::{
 
 use super::script_host::Host;
 use super::{Origin, ServerContext, make_abort_error, make_coded_error};
-use crate::execution::OwnedCommand;
 use crate::metadata::{Metadata, MetadataKey};
+use crate::owned_command::OwnedCommand;
 
 const MAX_SUSPENDED_SCRIPTS: usize = 1024;
 const MAX_IDLE_INTERPRETERS: usize = 4;
-
-/// A script that has used up at least one time slice.
-pub(super) struct RunningScript {
-    pub start: Instant,
-    /// The FCALL command, if the script is a function.
-    pub function_call: Option<Vec<Vec<u8>>>,
-    pub slot: AtomicCell<Option<Slot>>,
-    /// Does not count towards BUSY, which clients do not retry. `Duration::MAX` during a fetch.
-    pub fetch_time: AtomicCell<Duration>,
-    pub is_killed: AtomicBool,
-}
-
-impl RunningScript {
-    /// The command whose KILL subcommand stops the script.
-    pub fn get_family(&self) -> &'static str {
-        if self.function_call.is_some() { "FUNCTION" } else { "SCRIPT" }
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct RunningScripts(pub(super) Mutex<Vec<Arc<RunningScript>>>);
-
-impl RunningScripts {
-    /// Exempts the script that holds `slot` from [`Self::check_busy`] until its next time slice.
-    pub fn begin_fetch(&self, slot: Slot) {
-        for script in self.0.lock().iter().filter(|script| script.slot.load() == Some(slot)) {
-            script.fetch_time.store(Duration::MAX);
-        }
-    }
-
-    /// Fails if a script has run for longer than `threshold`: on `slot`, or else anywhere.
-    pub fn check_busy(&self, slot: Option<Slot>, threshold: Duration) -> CommandResult {
-        let is_busy = |script: &&Arc<RunningScript>| {
-            (slot.is_none() || script.slot.load() == slot)
-                && script.start.elapsed().saturating_sub(script.fetch_time.load()) > threshold
-        };
-        let scripts = self.0.lock();
-        let Some(script) = scripts.iter().find(is_busy) else { return Ok(()) };
-        let subject = slot.map_or("Redis".to_owned(), |slot| format!("Slot {slot}"));
-        let family = script.get_family();
-        let message = format!("{subject} is busy running a script. You can call {family} KILL.");
-        Err(CommandError::Busy(message.into()))
-    }
-}
 
 impl ServerContext<'_> {
     /// The guard returns the interpreter and its stack to the thread's pool.
@@ -142,7 +92,7 @@ impl ServerContext<'_> {
         arguments: &[&[u8]],
     ) -> CommandResult<PreparedScript> {
         let is_read_only_form = spec.flags.contains(CommandFlags::READONLY);
-        let cache = &self.node.script_cache;
+        let cache = &self.node.scripts.cache;
         let mut prepare = |metadata: &Metadata| {
             interpreter.prepare(
                 invocation,
@@ -168,7 +118,7 @@ impl ServerContext<'_> {
             }
             result = prepare(&self.session.metadata);
         }
-        self.node.queue_script_changes();
+        self.node.scripts.queue_script_changes();
         let script = result.map_err(make_coded_error)?;
         let exempt_flags =
             ScriptFlags::NO_SHEBANG | ScriptFlags::NO_WRITES | ScriptFlags::ALLOW_OOM;
@@ -180,7 +130,7 @@ impl ServerContext<'_> {
     }
 
     fn resolve_digest(&self, digest: &[u8]) -> Option<Arc<[u8]>> {
-        self.node.resolve_script(parse_digest(digest)?)
+        self.node.scripts.resolve_script(parse_digest(digest)?)
     }
 
     /// Returns the scripts that a transaction calls by digest, which stay cached while the result
@@ -236,17 +186,17 @@ impl ServerContext<'_> {
     ) -> CommandResult {
         let operands = &arguments[2..];
         if command == ServerCommand::ScriptFlush && is_flush_mode(operands) {
-            return self.node.flush_scripts().await.map(|()| self.reply.write_ok());
+            return self.node.scripts.flush_scripts().await.map(|()| self.reply.write_ok());
         }
         if command == ServerCommand::ScriptExists {
             operands.iter().for_each(|digest| _ = self.resolve_digest(digest));
         }
-        let cache = &self.node.script_cache;
+        let cache = &self.node.scripts.cache;
         self.take_interpreter()?.0.execute_script_command(cache, arguments, &mut self.reply);
-        self.node.queue_script_changes();
+        self.node.scripts.queue_script_changes();
         // A transaction would hold its slot's lock while it waits.
         if self.origin == Origin::Client {
-            self.node.wait_for_stored_scripts().await;
+            self.node.scripts.wait_for_stored_scripts().await;
         }
         Ok(())
     }

@@ -8,22 +8,8 @@ use tercet_commands::{CommandError, CommandResult, CommandSpec, ServerCommand};
 use tercet_log::Slot;
 
 use super::{Origin, ServerContext};
-use crate::execution::CommitDependency;
-
-#[derive(Default)]
-pub(crate) struct SideEffects {
-    /// FLUSHALL has cleared only the locked slot. The other slots read as empty meanwhile.
-    pub has_pending_flush: bool,
-    /// The first command that changed the connection, the node or the cluster.
-    irreversible_command: Option<&'static CommandSpec>,
-}
-
-impl SideEffects {
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        !self.has_pending_flush && self.irreversible_command.is_none()
-    }
-}
+use crate::commit_dependency::CommitDependency;
+use crate::execution::SideEffects;
 
 fn is_irreversible(command: ServerCommand) -> bool {
     use ServerCommand::*;

@@ -8,7 +8,7 @@ use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec};
 use tercet_log::Slot;
 
 use super::{Origin, ServerContext, make_coded_error};
-use crate::execution::OwnedCommand;
+use crate::owned_command::OwnedCommand;
 use crate::session::{SessionState, SlotScope};
 use crate::slots::{Access, Slots, WatchFlag};
 use crate::worker::TimeSlice;

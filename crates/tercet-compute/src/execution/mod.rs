@@ -1,14 +1,11 @@
 //! Turns the commands executed under one slot lock into one log record (I2).
 
 mod offload;
-mod outbox;
-mod owned_command;
 mod residency;
 mod waiter;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
 
 use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Context, EventClasses, EventSink,
@@ -16,17 +13,17 @@ use tercet_commands::{
 };
 use tercet_data::effect::{Modification, decode_modified_keys};
 use tercet_data::{Residency, Transaction};
-use tercet_log::{Lsn, Record, RecordKind, Slot};
+use tercet_log::{Record, RecordKind, Slot};
 use tercet_resp::ReplyWriter;
 
-pub(crate) use self::outbox::{Message, Outbox, PublishScope};
-pub(crate) use self::owned_command::{OwnedCommand, SharedInput};
 pub(crate) use self::residency::{MissingKeys, prefetch_requests};
-pub(crate) use self::waiter::{Waiter, WaiterState, check_waiter_requirements};
+pub(crate) use self::waiter::check_waiter_requirements;
 use crate::clients::ClientId;
-use crate::commands::SideEffects;
+use crate::commit_dependency::CommitDependency;
 use crate::node::Node;
-use crate::replication::{ClockReading, CommitError, SlotLog};
+use crate::owned_command::SharedInput;
+use crate::pubsub::Message;
+use crate::replication::{ClockReading, CommitError};
 use crate::settings::Settings;
 use crate::slots::{LockedSlot, Observers};
 use crate::statistics::Total;
@@ -36,24 +33,7 @@ use crate::worker::Worker;
 const MAX_UNDONE_BYTES: usize = 64 << 10;
 const KEY_TOTALS: [Total; 3] = [Total::KeyspaceHits, Total::KeyspaceMisses, Total::ExpiredKeys];
 
-/// The record that must commit before a reply is sent (I1).
-pub(crate) struct CommitDependency {
-    pub log: Arc<SlotLog>,
-    pub lsn: Lsn,
-    /// Whether the record holds the command's own changes.
-    pub is_write: bool,
-}
-
 impl CommitDependency {
-    #[inline]
-    pub fn poll_commit(&self, waker: &Waker) -> Poll<Result<(), CommitError>> {
-        self.log.poll_commit(self.lsn, waker)
-    }
-
-    pub async fn wait_for_commit(&self) -> Result<(), CommitError> {
-        std::future::poll_fn(|context| self.poll_commit(context.waker())).await
-    }
-
     /// The reply when the commit cannot be confirmed. A write never gets one that is retried (I7).
     pub fn describe_failure(&self, node: &Node, error: CommitError) -> CommandError {
         let slot = self.log.slot();
@@ -76,6 +56,22 @@ impl CommitDependency {
 
 pub(crate) fn make_unserved_error(slot: Slot) -> CommandError {
     CommandError::TryAgain(format!("Slot {slot} is changing owner").into())
+}
+
+/// What a script or transaction has done outside its slot.
+#[derive(Default)]
+pub(crate) struct SideEffects {
+    /// FLUSHALL has cleared only the locked slot. The other slots read as empty meanwhile.
+    pub has_pending_flush: bool,
+    /// The first command that changed the connection, the node or the cluster.
+    pub irreversible_command: Option<&'static CommandSpec>,
+}
+
+impl SideEffects {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        !self.has_pending_flush && self.irreversible_command.is_none()
+    }
 }
 
 /// One command, transaction or script in progress. It locks at most one slot.
@@ -404,7 +400,8 @@ impl Execution {
         self.flags = CommandFlags::empty();
         if !self.messages.is_empty() {
             let log = self.locked_slot.as_ref().map(|locked| &locked.log);
-            Outbox::publish_after_commit(self.worker.node, log, std::mem::take(&mut self.messages));
+            let node = self.worker.node;
+            node.outbox.publish_after_commit(&node.bus, log, std::mem::take(&mut self.messages));
         }
         self.find_dependency(is_write)
     }

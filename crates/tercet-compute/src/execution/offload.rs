@@ -5,7 +5,8 @@ use std::mem::take;
 use tercet_commands::{CommandResult, CommandSpec, MAX_INLINE_COST, Outcome};
 use tercet_resp::ReplyWriter;
 
-use super::{CommitDependency, Execution, OwnedCommand};
+use super::{CommitDependency, Execution};
+use crate::owned_command::OwnedCommand;
 use crate::slots::LockedSlot;
 use crate::worker::Worker;
 

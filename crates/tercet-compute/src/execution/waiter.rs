@@ -3,84 +3,15 @@
 //! They cannot wait for a fetch then, so the keys that they need are fetched before the write.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
-use tercet_commands::{AclCategories, CommandSpec, Outcome};
+use tercet_commands::{CommandSpec, Outcome};
 use tercet_data::Residency;
-use tercet_resp::{Protocol, ReplyWriter};
+use tercet_resp::ReplyWriter;
 
-use super::{CommitDependency, Execution, OwnedCommand};
+use super::Execution;
 use crate::client_memory::UNCHARGED_BYTES;
-use crate::clients::{BlockState, Client};
-use crate::slots::{Access, LockedSlot};
-
-pub(crate) enum WaiterState {
-    Waiting,
-    Served {
-        reply: Vec<u8>,
-        dependency: Option<CommitDependency>,
-    },
-    /// The connection must execute the command again itself, because the slot has moved, a stream has
-    /// expired while another is not resident, or the reply of a read is large.
-    RetryRequested,
-    Finished,
-}
-
-pub(crate) struct Waiter {
-    pub sequence_number: u64,
-    pub keys: Vec<Vec<u8>>,
-    pub command: OwnedCommand,
-    protocol: Protocol,
-    client: Arc<Client>,
-    /// Locked while the command executes, so that a timeout cannot discard a popped element.
-    state: Mutex<WaiterState>,
-}
-
-impl Waiter {
-    pub fn new(
-        keys: Vec<Vec<u8>>,
-        command: OwnedCommand,
-        protocol: Protocol,
-        client: Arc<Client>,
-    ) -> Arc<Self> {
-        static NEXT_SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
-        let sequence_number = NEXT_SEQUENCE_NUMBER.fetch_add(1, Relaxed);
-        let state = Mutex::new(WaiterState::Waiting);
-        Arc::new(Self { sequence_number, keys, command, protocol, client, state })
-    }
-
-    /// Calls `visit` for each key of the command, if it has several.
-    pub fn visit_linked_keys(&self, visit: impl FnMut(&[u8])) {
-        let (spec, arguments) = (self.command.spec, self.command.get_arguments());
-        if spec.get_keys(&arguments).nth(1).is_some() {
-            spec.get_keys(&arguments).for_each(visit);
-        }
-    }
-
-    fn is_stream_read(&self) -> bool {
-        self.command.spec.categories.contains(AclCategories::STREAM)
-    }
-
-    pub fn is_waiting(&self) -> bool {
-        matches!(*self.state.lock(), WaiterState::Waiting)
-    }
-
-    /// Ends the wait, and returns what happened before that.
-    pub fn finish(&self) -> WaiterState {
-        std::mem::replace(&mut self.state.lock(), WaiterState::Finished)
-    }
-
-    pub fn request_retry(&self) {
-        let mut state = self.state.lock();
-        if matches!(*state, WaiterState::Waiting) {
-            *state = WaiterState::RetryRequested;
-            self.client.waker.wake_by_ref();
-        }
-    }
-}
+use crate::clients::BlockState;
+use crate::slots::{Access, LockedSlot, Waiter, WaiterState};
 
 /// Calls `visit_missing` for each key that is not resident, and that a blocked command may need once
 /// the given command has executed.

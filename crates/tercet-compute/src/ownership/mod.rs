@@ -5,15 +5,12 @@ mod manager;
 mod operations;
 mod report;
 mod routing;
-pub(crate) mod shutdown;
 
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytesize::ByteSize;
 use prometheus_client::registry::Registry;
 use tercet_cluster::ComputeRegistration;
 use tercet_controller_client::ControllerClient;
@@ -24,40 +21,15 @@ use tokio::time::{sleep, timeout};
 use self::manager::Manager;
 use self::report::Reporter;
 use self::routing::ServedEpochs;
-use crate::ComputeConfig;
+use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
-use crate::replication::{ReadMode, Replicator};
+use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
 use crate::slot_store::SlotStore;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Short enough for a takeover within 10 s (P5).
 const EVENT_LOOP_TIMEOUT: Duration = Duration::from_secs(6);
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct OwnershipConfig {
-    /// How reads are shown to be current
-    #[arg(long, value_enum, default_value_t)]
-    pub read_mode: ReadMode,
-
-    /// Size of keys and values above which cold values are evicted, to be fetched again on demand
-    /// [default: 70% of the cgroup's or machine's memory]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-    pub max_memory: Option<ByteSize>,
-
-    /// Most bytes per second that loading reads from storage; it slows further while it delays commits or fetches
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
-    pub max_load_rate: ByteSize,
-
-    /// Number of threads that load slots [default: one per two cores, at most 4]
-    #[arg(long, value_name = "COUNT")]
-    pub loader_threads: Option<NonZeroUsize>,
-}
-
-fn parse_size(text: &str) -> Result<ByteSize, String> {
-    let size: ByteSize = text.parse()?;
-    if size < ByteSize::mb(1) { Err("expected at least 1MB".to_owned()) } else { Ok(size) }
-}
 
 /// What the front end creates before the node registers.
 pub struct Dependencies {

@@ -13,12 +13,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::Topology;
 use tercet_log::{Incarnation, NodeId};
-use tercet_net::{Listener, Service};
+use tercet_net::{Listener, Network, Service};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
+use super::Subscriptions;
 use super::routes::{Route, select_routes};
-use crate::node::Node;
 
 const MAX_QUEUE_BYTES: usize = 64 << 20;
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -47,13 +47,21 @@ struct Peer {
 
 #[derive(Default)]
 struct Outgoing {
-    identity: (NodeId, Incarnation),
     last_sequence: u64,
     peers: BTreeMap<Incarnation, (Route, Arc<Peer>, AbortHandle)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PublishScope {
+    Node,
+    Cluster,
+    Shard,
+}
+
 pub(crate) struct Bus {
+    network: Network,
+    identity: (NodeId, Incarnation),
+    subscriptions: Arc<Subscriptions>,
     outgoing: Mutex<Outgoing>,
     /// The incarnation and sequence of each publisher's last message.
     received: Mutex<BTreeMap<NodeId, (Incarnation, u64)>>,
@@ -62,14 +70,39 @@ pub(crate) struct Bus {
 }
 
 impl Bus {
-    pub fn broadcast(&self, channel: &[u8], payload: &[u8]) {
+    pub fn new(
+        network: Network,
+        identity: (NodeId, Incarnation),
+        subscriptions: Arc<Subscriptions>,
+    ) -> Self {
+        Self {
+            network,
+            identity,
+            subscriptions,
+            outgoing: Mutex::default(),
+            received: Mutex::default(),
+            dropped_message_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Returns the number of receivers on this node.
+    pub fn publish(&self, scope: PublishScope, channel: &[u8], payload: &[u8]) -> usize {
+        match scope {
+            PublishScope::Shard => return self.subscriptions.deliver_to_shard(channel, payload),
+            PublishScope::Cluster => self.broadcast(channel, payload),
+            PublishScope::Node => {}
+        }
+        self.subscriptions.deliver(channel, payload)
+    }
+
+    fn broadcast(&self, channel: &[u8], payload: &[u8]) {
         let outgoing = &mut *self.outgoing.lock();
         if outgoing.peers.is_empty() {
             return;
         }
         outgoing.last_sequence += 1;
         let message = Arc::new(BusMessage {
-            publisher: outgoing.identity,
+            publisher: self.identity,
             sequence: outgoing.last_sequence,
             channel: Bytes::copy_from_slice(channel),
             payload: Bytes::copy_from_slice(payload),
@@ -99,19 +132,18 @@ impl Bus {
     }
 
     /// Keeps one sender task, on the current runtime, for each route.
-    pub fn update_peers(&self, node: &'static Node, topology: &Topology) {
-        let (own_id, nodes) = (node.ownership.node_id, &topology.compute_nodes);
+    pub fn update_peers(&'static self, topology: &Topology) {
+        let (own_id, nodes) = (self.identity.0, &topology.compute_nodes);
         let up_peers = nodes.iter().filter(|(id, peer)| **id != own_id && !peer.is_down);
         let routes = select_routes(own_id, &Vec::from_iter(up_peers.map(|(&id, _)| id)));
         let mut outgoing = self.outgoing.lock();
-        outgoing.identity = (own_id, node.ownership.incarnation);
         let mut old_peers = std::mem::take(&mut outgoing.peers);
         for (id, route) in routes {
             let incarnation = nodes[&id].incarnation;
             let (_, peer, task) = old_peers.remove(&incarnation).unwrap_or_else(|| {
                 let peer = Arc::new(Peer::default());
                 let task =
-                    tokio::spawn(run_sender(node, peer.clone(), nodes[&id].bus_address.clone()));
+                    tokio::spawn(run_sender(self, peer.clone(), nodes[&id].bus_address.clone()));
                 (route, peer, task.abort_handle())
             });
             outgoing.peers.insert(incarnation, (route, peer, task));
@@ -119,7 +151,7 @@ impl Bus {
         old_peers.into_values().for_each(|(_, _, task)| task.abort());
     }
 
-    fn handle_message(&self, node: &Node, message: &Arc<BusMessage>, must_relay: bool) {
+    fn handle_message(&self, message: &Arc<BusMessage>, must_relay: bool) {
         let (publisher, incarnation) = message.publisher;
         let mut received = self.received.lock();
         let last = received.entry(publisher).or_default();
@@ -129,7 +161,7 @@ impl Bus {
             return;
         }
         *last = (incarnation, message.sequence);
-        node.slots.subscriptions.deliver(&message.channel, &message.payload);
+        self.subscriptions.deliver(&message.channel, &message.payload);
         if must_relay {
             self.enqueue_message(&self.outgoing.lock(), message, |route| {
                 route == Route::GroupMember
@@ -137,7 +169,7 @@ impl Bus {
         }
     }
 
-    pub async fn run_receiver(node: &'static Node, mut listener: Listener) {
+    pub async fn run_receiver(&'static self, mut listener: Listener) {
         loop {
             let (preamble, mut connection) = listener.accept().await;
             if preamble.service != Service::Bus {
@@ -145,27 +177,27 @@ impl Bus {
             }
             tokio::spawn(async move {
                 while let Ok((message, must_relay)) = connection.receive().await {
-                    node.bus.handle_message(node, &message, must_relay);
+                    self.handle_message(&message, must_relay);
                 }
             });
         }
     }
 }
 
-async fn run_sender(node: &'static Node, peer: Arc<Peer>, address: String) {
+async fn run_sender(bus: &Bus, peer: Arc<Peer>, address: String) {
     loop {
         peer.has_messages.notified().await;
-        if let Err(error) = send_messages(node, &peer, &address).await {
+        if let Err(error) = send_messages(bus, &peer, &address).await {
             tracing::debug!(address, %error, "the Pub/Sub connection failed");
         }
         tokio::time::sleep(RECONNECT_DELAY).await;
     }
 }
 
-async fn send_messages(node: &Node, peer: &Peer, address: &str) -> std::io::Result<()> {
+async fn send_messages(bus: &Bus, peer: &Peer, address: &str) -> std::io::Result<()> {
     let take_messages = || std::mem::take(&mut *peer.queue.lock()).messages;
-    let mut connection = node.network.connect(address, Service::Bus).await.inspect_err(|_| {
-        node.bus.dropped_message_count.fetch_add(take_messages().len() as u64, Relaxed);
+    let mut connection = bus.network.connect(address, Service::Bus).await.inspect_err(|_| {
+        bus.dropped_message_count.fetch_add(take_messages().len() as u64, Relaxed);
     })?;
     loop {
         take_messages().iter().try_for_each(|message| connection.sender.enqueue(message))?;

@@ -1,6 +1,7 @@
 //! Pub/Sub: this node's subscriptions, and the bus that carries PUBLISH to the other nodes.
 
 mod bus;
+mod outbox;
 mod patterns;
 mod routes;
 
@@ -15,7 +16,8 @@ use tercet_commands::matches_glob;
 use tercet_log::Slot;
 use tercet_resp::{ReplyWriter, hash_slot};
 
-pub(crate) use self::bus::Bus;
+pub(crate) use self::bus::{Bus, PublishScope};
+pub(crate) use self::outbox::{Message, Outbox};
 use self::patterns::PatternIndex;
 use crate::clients::Client;
 

@@ -20,18 +20,9 @@ use tokio::time::timeout;
 
 use super::appender::Appender;
 use super::read_clocks;
+use crate::config::ReadMode;
 
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(10);
-
-/// How a reply that commits no record is shown to be current.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum ReadMode {
-    /// Answer from memory while a lease holds; assumes that clock rates differ by at most 5%
-    #[default]
-    Lease,
-    /// Confirm each batch of requests with two storage nodes; assumes nothing about clocks
-    Quorum,
-}
 
 /// The lease of one claim.
 pub(super) struct SharedLease {

@@ -29,9 +29,8 @@ use self::appender::Appender;
 pub(crate) use self::batch_scheduler::{BatchScheduler, NextRound};
 pub use self::capacity_gate::NoQuorum;
 use self::leases::Leases;
-pub use self::leases::ReadMode;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
-use crate::ComputeConfig;
+use crate::config::ComputeConfig;
 use crate::event_loops::{EventLoops, spawn_event_loop};
 
 /// This many event loops would contend for the writer's lock.

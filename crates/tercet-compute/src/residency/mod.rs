@@ -35,7 +35,7 @@ pub(crate) use self::memory::MemoryBudget;
 use self::metrics::Metrics;
 pub(crate) use self::range_reader::{NameRead, Retention};
 use self::reader::{ReadStream, StorageReader};
-use crate::ComputeConfig;
+use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::replication::{SlotLog, read_time};
 use crate::slot_store::SlotStore;

@@ -2,6 +2,7 @@
 
 mod connection;
 mod reactor;
+mod stalled_connections;
 mod transport;
 mod wake_queue;
 
@@ -25,11 +26,11 @@ use tokio::sync::{mpsc, watch};
 use tokio_rustls::TlsAcceptor;
 
 use self::reactor::Reactor;
+use self::stalled_connections::close_stalled_connections;
 use self::transport::Transport;
 use self::wake_queue::WakeQueue;
-use crate::ComputeConfig;
-use crate::client_memory::close_stalled_connections;
 use crate::clients::Endpoints;
+use crate::config::{ComputeConfig, KEEPALIVE_TIME};
 use crate::event_loops::EventLoops;
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
@@ -43,7 +44,6 @@ const RESERVED_FILE_COUNT: usize = 512;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const LISTEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-pub(crate) const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
 
 pub(crate) struct ClientListener {
     sockets: Vec<(std::net::TcpListener, EndpointRole)>,

@@ -11,8 +11,11 @@ use tokio::time::{Instant, sleep_until};
 
 use super::SessionState;
 use crate::clients::BlockState;
-use crate::execution::{CommitDependency, Execution, OwnedCommand, Waiter, WaiterState};
+use crate::commit_dependency::CommitDependency;
+use crate::execution::Execution;
+use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
+use crate::slots::{Waiter, WaiterState};
 
 pub(super) enum Wakeup {
     Replied(Option<CommitDependency>),

@@ -13,8 +13,10 @@ use tercet_resp::Protocol;
 
 use super::replies::ReplyQueue;
 use super::{SessionState, SlotScope};
-use crate::commands::{Origin, make_abort_error, queue_command};
-use crate::execution::{OwnedCommand, PublishScope, SharedInput};
+use crate::clients::Origin;
+use crate::commands::{make_abort_error, queue_command};
+use crate::owned_command::{OwnedCommand, SharedInput};
+use crate::pubsub::PublishScope;
 use crate::replication::ClockReading;
 use crate::slots::{Access, LockedSlot};
 
@@ -195,7 +197,7 @@ impl Batch {
         let scope = if slot.is_some() { PublishScope::Shard } else { PublishScope::Cluster };
         let offset = replies.get_offset();
         let mut reply = replies.get_writer(state.protocol);
-        reply.write_count(scope.publish(node, arguments[1], arguments[2]));
+        reply.write_count(node.bus.publish(scope, arguments[1], arguments[2]));
         let (encoded, duration) = (&reply.buffer[offset..], self.end_command());
         state.record_call(slot, (spec, arguments), encoded, duration, Origin::Client);
         replies.finish_reply(offset, None, state.finish_command());

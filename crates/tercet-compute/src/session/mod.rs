@@ -34,7 +34,8 @@ use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::{Client, Endpoints};
-use crate::execution::{SharedInput, prefetch_requests};
+use crate::execution::prefetch_requests;
+use crate::owned_command::SharedInput;
 use crate::replication::{ClockReading, read_clocks};
 use crate::statistics::Total;
 use crate::worker::{TIME_SLICE, Worker};
@@ -83,7 +84,8 @@ pub(crate) struct Session {
 impl Session {
     /// `waker` must schedule a call of [`Self::advance`].
     pub fn new(worker: &'static Worker, endpoints: Endpoints, waker: Waker) -> Self {
-        let client = worker.node.clients.register(worker.node, endpoints, waker);
+        let node = worker.node;
+        let client = node.clients.register(&node.config, &node.client_memory, endpoints, waker);
         worker.statistics.add(Total::AcceptedConnections, 1);
         let state = Box::new(SessionState::new(worker, client.clone()));
         Self {
@@ -183,7 +185,10 @@ impl Session {
         if input.len() <= MAX_INLINE_COST {
             self.input_offset += self.execute_batch(&input[self.input_offset..], None, now);
         } else {
-            let mut shared = Arc::new(SharedInput { bytes: input, slots: &self.worker.node.slots });
+            let mut shared = Arc::new(SharedInput {
+                bytes: input,
+                deallocator: &self.worker.node.slots.deallocator,
+            });
             self.input_offset +=
                 self.execute_batch(&shared.bytes[self.input_offset..], Some(&shared), now);
             let Some(unshared) = Arc::get_mut(&mut shared) else {

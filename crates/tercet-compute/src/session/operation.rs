@@ -7,8 +7,11 @@ use tercet_resp::ReplyWriter;
 
 use super::SessionState;
 use super::blocking::{BlockedCommand, Wakeup};
-use crate::commands::{Origin, ServerContext};
-use crate::execution::{CommitDependency, Execution, OwnedCommand};
+use crate::clients::Origin;
+use crate::commands::ServerContext;
+use crate::commit_dependency::CommitDependency;
+use crate::execution::Execution;
+use crate::owned_command::OwnedCommand;
 use crate::replication::{ClockReading, read_clocks};
 use crate::slots::Access;
 

@@ -11,7 +11,7 @@ use tercet_resp::{Protocol, ReplyWriter};
 
 use super::SlotScope;
 use crate::client_memory::UNCHARGED_BYTES;
-use crate::execution::CommitDependency;
+use crate::commit_dependency::CommitDependency;
 use crate::replication::CommitError;
 use crate::statistics::Total;
 use crate::worker::{MAX_POOLED_BUFFER_BYTES, Worker};

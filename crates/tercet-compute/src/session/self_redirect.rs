@@ -12,7 +12,7 @@ use tercet_resp::RequestParser;
 
 use super::dispatch::reject_request;
 use super::{BatchEnd, ReplyMode, Session};
-use crate::node::split_address;
+use crate::config::split_address;
 use crate::replication::read_time;
 
 const HOLD_DURATION: Duration = Duration::from_millis(2);

@@ -11,9 +11,10 @@ use tercet_resp::{Protocol, ReplyWriter};
 
 use super::memory_account::MemoryAccount;
 use super::refusals::{Refusals, SlotScope};
-use crate::acl::User;
+use crate::acl::{Denial, User};
 use crate::clients::Client;
-use crate::commands::{Fence, Origin, QueuedTransaction, Watches};
+use crate::clients::Origin;
+use crate::commands::{Fence, QueuedTransaction, Watches};
 use crate::execution::Execution;
 use crate::metadata::Metadata;
 use crate::node::{MemoryState, Node};
@@ -68,6 +69,13 @@ pub(crate) struct SessionState {
 }
 
 impl SessionState {
+    #[cold]
+    pub fn record_denial(&self, user_name: &str, denial: &Denial, origin: Origin) {
+        let origin = if self.transaction.is_some() { Origin::Transaction } else { origin };
+        let max_entry_count = self.metadata.settings.acl_log_max_length;
+        self.node.acl_log.record_denial(&self.client, user_name, denial, origin, max_entry_count);
+    }
+
     pub(super) fn new(worker: &'static Worker, client: Arc<Client>) -> Self {
         let metadata = worker.node.metadata.get_current();
         let mut state = Self {
@@ -155,7 +163,7 @@ impl SessionState {
         origin: Origin,
     ) -> CommandResult {
         self.user.check_command(spec, arguments).map_err(|denial| {
-            self.node.acl_log.record_denial(self, &self.user.name, &denial, origin);
+            self.record_denial(&self.user.name, &denial, origin);
             CommandError::Coded(format!("NOPERM {}", denial.describe(&self.user, false)).into())
         })
     }

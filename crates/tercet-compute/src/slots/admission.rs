@@ -167,6 +167,6 @@ impl Slots {
     pub(crate) fn abandon(&self, mut locked: LockedSlot) {
         tracing::warn!(slot = locked.slot, "reloading a slot to undo unlogged changes");
         locked.log.abandon();
-        self.drop_in_background(self.remove_table(locked.slot, &mut locked.state));
+        self.deallocator.drop_in_background(self.remove_table(locked.slot, &mut locked.state));
     }
 }

@@ -6,6 +6,7 @@ mod lock;
 mod observers;
 mod prefetch;
 mod store;
+mod waiter;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,10 +20,11 @@ use self::empty::EmptySlots;
 pub(crate) use self::lock::TaskLock;
 pub(crate) use self::observers::{Observers, WatchFlag};
 pub(crate) use self::prefetch::Prefetcher;
+pub(crate) use self::waiter::{Waiter, WaiterState};
+use crate::deallocator::Deallocator;
 use crate::key_statistics::KeyStatistics;
 use crate::pubsub::Subscriptions;
 use crate::replication::{SlotLog, read_time};
-use crate::slot_store::SlotStore;
 use crate::statistics::{SlotStatistics, TableTotals};
 use crate::tracking::Tracking;
 
@@ -81,29 +83,25 @@ pub struct Slots {
     /// Dense, so that the expiry task finds due slots without taking locks.
     next_expiries_ms: Box<[AtomicU64]>,
     table_totals: TableTotals,
-    garbage_sender: crossbeam_channel::Sender<Box<dyn Send>>,
+    pub(crate) deallocator: Deallocator,
     pub(crate) empty_slots: EmptySlots,
     pub(crate) key_statistics: KeyStatistics,
     pub(crate) tracking: Tracking,
-    pub(crate) subscriptions: Subscriptions,
+    pub(crate) subscriptions: Arc<Subscriptions>,
 }
 
 impl Slots {
     /// Creates the slots, none of them served, and starts the deallocation thread.
     pub fn start() -> std::io::Result<Self> {
-        let (garbage_sender, garbage) = crossbeam_channel::unbounded::<Box<dyn Send>>();
-        std::thread::Builder::new()
-            .name("deallocator".to_owned())
-            .spawn(move || garbage.into_iter().for_each(drop))?;
         Ok(Self {
             cells: allocate_cells(),
             next_expiries_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(NO_EXPIRY)).collect(),
             table_totals: TableTotals::default(),
-            garbage_sender,
+            deallocator: Deallocator::start()?,
             empty_slots: EmptySlots::new(),
             key_statistics: KeyStatistics::default(),
             tracking: Tracking::default(),
-            subscriptions: Subscriptions::default(),
+            subscriptions: Arc::default(),
         })
     }
 
@@ -114,11 +112,6 @@ impl Slots {
             .as_ref()
             .and_then(|state| state.owned.as_ref())
             .inspect(|owned| inspect(&owned.table));
-    }
-
-    /// Drops `value` on the deallocation thread (I12).
-    pub fn drop_in_background(&self, value: impl Send + 'static) {
-        self.drop_garbage(Box::new(value));
     }
 
     pub(crate) fn get_statistics(&self, slot: Slot) -> &SlotStatistics {
@@ -154,11 +147,6 @@ impl Slots {
                 observers.tracked_keys.invalidate_random_key(&self.tracking);
             }
         }
-    }
-
-    /// The values that wait for the deallocation thread.
-    pub(crate) fn get_garbage_count(&self) -> usize {
-        self.garbage_sender.len()
     }
 
     /// The keys, the keys with a deadline and the bytes in the tables of all slots.
@@ -244,7 +232,7 @@ impl Slots {
     fn finish_undo_update(&self, slot: Slot, table: &mut SlotTable) {
         self.get_cell(slot).has_undo_records.store(table.has_uncommitted_writes(), Relaxed);
         if let Some(garbage) = table.take_garbage() {
-            self.drop_in_background(garbage);
+            self.deallocator.drop_in_background(garbage);
         }
     }
 }

@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 
+use super::Waiter;
 use crate::clients::ClientId;
-use crate::execution::Waiter;
 use crate::tracking::{TrackedKeys, Tracking};
 
 /// Set when any key that one connection watches has changed.

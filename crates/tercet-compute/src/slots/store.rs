@@ -47,7 +47,7 @@ impl SlotStore for Slots {
                     table.enable_versions();
                     table.set_load_time(read_clocks().wall_clock_ms);
                     if let Some(replaced) = self.remove_table(slot, &mut state) {
-                        self.drop_in_background(replaced);
+                        self.deallocator.drop_in_background(replaced);
                     }
                     let (_discriminant, table) = (Discriminant::Present, *table);
                     state.owned = Some(OwnedSlot { _discriminant, table, log, observers: None });
@@ -76,7 +76,7 @@ impl SlotStore for Slots {
             let (mut table, position) = self.remove_table(slot, &mut state).zip(position)?;
             table.advance_commit(position.lsn);
             if !table.roll_back_uncommitted() {
-                self.drop_in_background(table);
+                self.deallocator.drop_in_background(table);
                 return None;
             }
             Some(Box::new((table, position)))
@@ -121,6 +121,6 @@ impl SlotStore for Slots {
     }
 
     fn drop_garbage(&self, garbage: Box<dyn Send>) {
-        self.garbage_sender.send(garbage).expect("the deallocation thread is running");
+        self.deallocator.drop_in_background(garbage);
     }
 }

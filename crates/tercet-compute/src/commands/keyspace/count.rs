@@ -1,42 +1,17 @@
 //! DBSIZE and CLUSTER COUNTKEYSINSLOT.
 
 use std::cell::RefCell;
-use std::sync::Arc;
-use std::task::{Poll, Waker};
 
 use tercet_commands::CommandResult;
-use tercet_log::{Lsn, SLOT_COUNT, Slot, SlotRange};
+use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
 use super::traversal::Visit;
 use crate::commands::{Origin, ServerContext};
 use crate::execution::Execution;
 use crate::expiry::EXPIRY_BATCH_SIZE;
-use crate::replication::{ClockReading, SlotLog};
+use crate::key_counts::SlotCount;
 use crate::residency::Retention;
 use crate::slots::Access;
-
-/// The number of keys that a slot has from `lsn` until its next record or deadline.
-#[derive(Clone)]
-struct SlotCount {
-    log: Arc<SlotLog>,
-    lsn: Lsn,
-    next_expiry_ms: u64,
-    key_count: usize,
-}
-
-impl SlotCount {
-    /// Needs no lock. A read under the lock would see the same committed state and lease (I1, I6).
-    fn is_valid(&self, arrival: ClockReading) -> bool {
-        self.log.last_lsn() == self.lsn
-            && self.log.commit_lsn() == self.lsn
-            && self.log.resolve_wall_clock_ms(arrival) < self.next_expiry_ms
-            && self.log.poll_lease(arrival, Waker::noop()) == Poll::Ready(Ok(()))
-    }
-}
-
-/// By slot, the results of earlier commands. Empty while a command uses them.
-#[derive(Default)]
-pub(crate) struct KeyCounts(parking_lot::Mutex<Vec<Option<SlotCount>>>);
 
 fn count_slot(execution: &mut Execution) -> Result<SlotCount, Visit> {
     let result =

@@ -122,7 +122,7 @@ impl ScanCall<'_> {
                 name.get_live_type(now_ms).inspect(|&value_type| self.add_key(key, value_type));
             }
             self.advance_cursor(target.slot, segment.hash_range().end().wrapping_add(1));
-            node.slots.drop_in_background(segment);
+            node.slots.deallocator.drop_in_background(segment);
         }
         Ok(())
     }

@@ -9,7 +9,8 @@ use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
 use crate::commands::{Origin, ServerContext};
-use crate::execution::{CommitDependency, Execution};
+use crate::commit_dependency::CommitDependency;
+use crate::execution::Execution;
 use crate::node::Node;
 use crate::replication::{ClockReading, read_clocks};
 use crate::residency::{NameRead, Retention};

@@ -1,5 +1,7 @@
 //! The state that all connections of a compute node share.
 
+mod metadata_updates;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -10,21 +12,21 @@ use tercet_commands::CommandError;
 use tercet_controller_client::ControllerClient;
 use tercet_log::{Slot, Time};
 use tercet_net::Network;
-use tercet_scripting::ScriptCache;
 
-use crate::ComputeConfig;
 use crate::acl::AclLog;
 use crate::client_memory::ClientMemory;
-use crate::clients::Clients;
-use crate::commands::{KeyCounts, RunningScripts, TopologyReplies};
+use crate::clients::{Clients, SelfRedirects};
+use crate::config::ComputeConfig;
+use crate::config::split_address;
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
-use crate::execution::Outbox;
-use crate::map_reload::SelfRedirects;
+use crate::key_counts::KeyCounts;
 use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
-use crate::pubsub::Bus;
+use crate::pubsub::{Bus, Outbox};
 use crate::replication::read_time;
+use crate::running_scripts::RunningScripts;
 use crate::script_store::ScriptStore;
+use crate::shards::TopologyReplies;
 use crate::slot_history::SlotHistory;
 use crate::slots::Slots;
 use crate::statistics::Statistics;
@@ -47,7 +49,6 @@ pub(crate) enum MemoryState {
 pub(crate) struct Node {
     pub config: ComputeConfig,
     pub start_time: Time,
-    pub network: Network,
     pub controller: ControllerClient,
     pub ownership: Arc<Ownership>,
     pub slots: Arc<Slots>,
@@ -66,8 +67,7 @@ pub(crate) struct Node {
     pub client_memory: ClientMemory,
     pub bus: Bus,
     pub outbox: Outbox,
-    pub script_cache: ScriptCache,
-    pub script_store: ScriptStore,
+    pub scripts: ScriptStore,
     pub running_scripts: RunningScripts,
     pub topology_replies: TopologyReplies,
     pub self_redirects: SelfRedirects,
@@ -89,11 +89,16 @@ impl Node {
             // The event loops and the maintenance thread.
             statistics: Statistics::new(config.thread_count() + 1),
             slot_history: SlotHistory::new(&controller.get_topology(), ownership.node_id),
-            client_memory: ClientMemory::new(&config, &ownership),
+            client_memory: ClientMemory::new(&config, ownership.max_memory_bytes()),
             key_counts: KeyCounts::default(),
+            scripts: ScriptStore::new(controller.clone()),
+            bus: Bus::new(
+                network,
+                (ownership.node_id, ownership.incarnation),
+                slots.subscriptions.clone(),
+            ),
             config,
             start_time: read_time(),
-            network,
             controller,
             ownership,
             slots,
@@ -103,10 +108,7 @@ impl Node {
             memory_exhaustion_ns: Default::default(),
             clients: Clients::default(),
             is_exiting: AtomicBool::new(false),
-            bus: Bus::default(),
             outbox: Outbox::default(),
-            script_cache: ScriptCache::default(),
-            script_store: ScriptStore::default(),
             running_scripts: RunningScripts::default(),
             topology_replies: TopologyReplies::default(),
             self_redirects: SelfRedirects::default(),
@@ -156,12 +158,6 @@ impl Node {
             port,
         })
     }
-}
-
-/// Splits a validated `HOST:PORT`. Redis writes IPv6 hosts without brackets.
-pub(crate) fn split_address(address: &str) -> (&str, u16) {
-    let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
-    (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
 }
 
 /// The deadlines set by CLIENT PAUSE, in nanoseconds of the monotonic clock.

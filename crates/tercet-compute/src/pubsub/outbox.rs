@@ -10,28 +10,9 @@ use parking_lot::Mutex;
 use tercet_commands::EventSink;
 use tercet_log::Slot;
 
-use super::CommitDependency;
-use crate::node::Node;
+use super::{Bus, PublishScope};
+use crate::commit_dependency::CommitDependency;
 use crate::replication::SlotLog;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum PublishScope {
-    Node,
-    Cluster,
-    Shard,
-}
-
-impl PublishScope {
-    /// Returns the number of receivers on this node.
-    pub fn publish(self, node: &Node, channel: &[u8], payload: &[u8]) -> usize {
-        match self {
-            Self::Shard => return node.slots.subscriptions.deliver_to_shard(channel, payload),
-            Self::Cluster => node.bus.broadcast(channel, payload),
-            Self::Node => {}
-        }
-        node.slots.subscriptions.deliver(channel, payload)
-    }
-}
 
 pub(crate) struct Message {
     scope: PublishScope,
@@ -46,7 +27,7 @@ impl Message {
     }
 
     /// Moves the events of `sink` to `messages`.
-    pub(super) fn convert_events(sink: &mut EventSink, messages: &mut Vec<Self>) {
+    pub fn convert_events(sink: &mut EventSink, messages: &mut Vec<Self>) {
         for event in sink.events.drain(..) {
             event.visit_messages(sink.setting, |channel, payload| {
                 messages.push(Self::new(PublishScope::Node, channel, payload));
@@ -65,32 +46,33 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     /// Call under the lock of the slot of `log`.
-    pub(super) fn publish_after_commit(
-        node: &'static Node,
+    pub fn publish_after_commit(
+        &'static self,
+        bus: &'static Bus,
         log: Option<&Arc<SlotLog>>,
         messages: Vec<Message>,
     ) {
-        let Some(log) = log else { return publish_messages(node, &messages) };
+        let Some(log) = log else { return publish_messages(bus, &messages) };
         let dependency =
             CommitDependency { log: log.clone(), lsn: log.last_lsn(), is_write: false };
-        let mut queues = node.outbox.queues.lock();
+        let mut queues = self.queues.lock();
         match queues.entry(log.slot()) {
             Entry::Occupied(queue) => queue.into_mut().push_back((dependency, messages)),
             Entry::Vacant(_) if dependency.lsn <= log.commit_lsn() => {
                 drop(queues);
-                publish_messages(node, &messages);
+                publish_messages(bus, &messages);
             }
             Entry::Vacant(entry) => {
                 entry.insert([(dependency, messages)].into());
-                tokio::spawn(drain_queue(node, log.slot()));
+                tokio::spawn(drain_queue(self, bus, log.slot()));
             }
         }
     }
 }
 
-async fn drain_queue(node: &'static Node, slot: Slot) {
+async fn drain_queue(outbox: &Outbox, bus: &Bus, slot: Slot) {
     let pop_entry = || {
-        let mut queues = node.outbox.queues.lock();
+        let mut queues = outbox.queues.lock();
         let entry = queues.get_mut(&slot)?.pop_front();
         if entry.is_none() {
             queues.remove(&slot);
@@ -99,14 +81,14 @@ async fn drain_queue(node: &'static Node, slot: Slot) {
     };
     while let Some((dependency, messages)) = pop_entry() {
         if dependency.wait_for_commit().await.is_ok() {
-            publish_messages(node, &messages);
+            publish_messages(bus, &messages);
         }
     }
 }
 
-fn publish_messages(node: &Node, messages: &[Message]) {
+fn publish_messages(bus: &Bus, messages: &[Message]) {
     for Message { scope, bytes, channel_length } in messages {
         let (channel, payload) = bytes.split_at(*channel_length);
-        scope.publish(node, channel, payload);
+        bus.publish(*scope, channel, payload);
     }
 }

@@ -1,5 +1,8 @@
 //! The part of each connection that other threads use, and the registry of connections.
 
+mod description;
+mod self_redirects;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,8 +16,10 @@ use parking_lot::Mutex;
 use tercet_log::Time;
 use tercet_resp::{Protocol, ReplyWriter};
 
+pub(crate) use self::description::describe_client;
+pub(crate) use self::self_redirects::SelfRedirects;
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
-use crate::node::Node;
+use crate::config::ComputeConfig;
 use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
 use crate::statistics::Counter;
@@ -41,6 +46,14 @@ pub(crate) enum BlockState {
     UnblockedWithError,
     /// Waits for the end of CLIENT PAUSE.
     Paused,
+}
+
+/// What issued a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Client,
+    Transaction,
+    Script,
 }
 
 /// What CLIENT LIST shows and seldom changes.
@@ -249,7 +262,13 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn register(&self, node: &'static Node, endpoints: Endpoints, waker: Waker) -> Arc<Client> {
+    pub fn register(
+        &self,
+        config: &ComputeConfig,
+        memory: &'static ClientMemory,
+        endpoints: Endpoints,
+        waker: Waker,
+    ) -> Arc<Client> {
         let client = Arc::new(Client {
             id: self.last_id.fetch_add(1, Relaxed) + 1,
             endpoints,
@@ -262,8 +281,8 @@ impl Clients {
             subscription_bytes: AtomicUsize::new(0),
             redirect_deadline: AtomicCell::new(Time(0)),
             mailbox: Mutex::default(),
-            max_mailbox_bytes: node.config.max_push_buffer.as_u64() as usize,
-            memory: &node.client_memory,
+            max_mailbox_bytes: config.max_push_buffer.as_u64() as usize,
+            memory,
             has_messages: AtomicBool::new(false),
             are_messages_deferred: AtomicBool::new(false),
             is_input_closed: AtomicBool::new(false),

@@ -7,10 +7,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_commands::ServerCommand;
+use tercet_controller_client::ControllerClient;
 use tercet_log::{Epoch, NodeId, Slot, SlotRange};
 use tercet_resp::{Protocol, ReplyWriter};
 
-use crate::node::{Node, split_address};
+use crate::config::split_address;
+use crate::ownership::Ownership;
 use crate::replica_endpoint::{EndpointRole, REPLICATION_OFFSET};
 
 /// Encoded replies for one version of the topology. Every client asks at once after a failover.
@@ -25,16 +27,18 @@ struct CachedReplies {
 }
 
 impl TopologyReplies {
-    pub(super) fn get_reply(
+    pub fn get_reply(
         &self,
-        node: &Node,
+        controller: &ControllerClient,
+        ownership: &Ownership,
+        uses_tls: bool,
         command: ServerCommand,
         protocol: Protocol,
         role: EndpointRole,
     ) -> Arc<Vec<u8>> {
         let mut cache = self.0.lock();
-        let topology = node.controller.get_topology();
-        let unadvertised_slots = find_unadvertised_slots(node, &topology);
+        let topology = controller.get_topology();
+        let unadvertised_slots = find_unadvertised_slots(ownership, &topology);
         if cache.topology_version != topology.version
             || cache.unadvertised_slots != unadvertised_slots
         {
@@ -45,7 +49,7 @@ impl TopologyReplies {
         let encode_reply = || {
             let mut encoded = Vec::new();
             let reply = &mut ReplyWriter::new(&mut encoded, protocol);
-            let (own_id, uses_tls) = (node.ownership.node_id, node.config.tls_key.is_some());
+            let own_id = ownership.node_id;
             let ranges = collect_ranges(&topology, &unadvertised_slots);
             let shards = collect_shards(&topology, &ranges, own_id);
             match command {
@@ -64,11 +68,11 @@ impl TopologyReplies {
 
 /// Slots that their assigned owner is known to serve. If this node is cut off from the controllers
 /// before it sees them advertised, clients are still redirected there, so its own map must agree.
-fn find_unadvertised_slots(node: &Node, topology: &Topology) -> Vec<Slot> {
+fn find_unadvertised_slots(ownership: &Ownership, topology: &Topology) -> Vec<Slot> {
     let claims = topology.slots.ranges().iter().filter(|(_, placement)| !placement.is_claimed());
     let served_slots = claims.flat_map(|(range, placement)| {
         range.iter().filter(|&slot| {
-            node.ownership.served_epochs.find_owner(slot, placement) != placement.advertised_owner
+            ownership.served_epochs.find_owner(slot, placement) != placement.advertised_owner
         })
     });
     served_slots.collect()
@@ -84,7 +88,7 @@ fn collect_ranges(topology: &Topology, unadvertised_slots: &[Slot]) -> Vec<(Slot
     }))
 }
 
-pub(super) struct Shard {
+pub(crate) struct Shard {
     node: Arc<ComputeNode>,
     pub ranges: Vec<SlotRange>,
     pub epoch: Epoch,
@@ -95,7 +99,7 @@ pub(super) struct Shard {
     pub endpoints: Vec<Endpoint>,
 }
 
-pub(super) struct Endpoint {
+pub(crate) struct Endpoint {
     /// Redis's 40-digit node ID.
     pub name: String,
     pub role: EndpointRole,
@@ -127,13 +131,13 @@ impl Shard {
     }
 }
 
-pub(super) fn format_node_name(topology: &Topology, node: NodeId, role: EndpointRole) -> String {
+pub(crate) fn format_node_name(topology: &Topology, node: NodeId, role: EndpointRole) -> String {
     format!("{:08x}{}{:08x}{:08x}", node.0, topology.cluster_id, role as u32, node.0)
 }
 
 /// Every compute node. One that is down stays listed, because some clients refuse a redirect to a
 /// node that they do not know, and it will get its slots back.
-pub(super) fn collect_shards(
+pub(crate) fn collect_shards(
     topology: &Topology,
     ranges: &[(SlotRange, NodeId)],
     own_id: NodeId,

@@ -7,18 +7,18 @@ use tercet_commands::CommandSpec;
 use tercet_log::Slot;
 use tercet_resp::Arguments;
 
-use crate::slots::Slots;
+use crate::deallocator::Deallocator;
 
 /// A connection's input that is too large to copy or to free on an event loop.
 pub(crate) struct SharedInput {
     pub bytes: Vec<u8>,
-    pub slots: &'static Slots,
+    pub deallocator: &'static Deallocator,
 }
 
 impl Drop for SharedInput {
     fn drop(&mut self) {
         if self.bytes.capacity() > 0 {
-            self.slots.drop_in_background(std::mem::take(&mut self.bytes));
+            self.deallocator.drop_in_background(std::mem::take(&mut self.bytes));
         }
     }
 }

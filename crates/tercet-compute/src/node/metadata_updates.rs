@@ -1,0 +1,72 @@
+//! Reads and changes the settings, users and functions that the controllers store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tercet_cluster::{ControllerError, MAX_METADATA_BYTES};
+use tercet_commands::{CommandError, CommandResult};
+use tokio::time::timeout;
+
+use super::Node;
+use crate::metadata::{Metadata, MetadataKey, UPDATE_TIMEOUT};
+
+const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_millis(200);
+
+impl Node {
+    /// Adopts the metadata of the latest topology, and closes the connections that it forbids.
+    pub fn refresh_metadata(&self) -> anyhow::Result<()> {
+        self.metadata.refresh(&self.controller, |previous, next| {
+            self.apply_memory_limit(next.settings.max_memory_bytes);
+            if !Arc::ptr_eq(&previous.users, &next.users) {
+                for client in self.clients.collect_all() {
+                    if !next.users.permits_connection(&client) {
+                        client.request_close();
+                    }
+                }
+            }
+        })
+    }
+
+    /// Catches up with the controller, unless it is unavailable.
+    pub async fn synchronize_metadata(&self) {
+        _ = timeout(SYNCHRONIZATION_TIMEOUT, self.controller.read_topology()).await;
+        // The task that follows the topology reports errors.
+        _ = self.refresh_metadata();
+    }
+
+    /// Stores the value that `update` derives from the latest metadata, if it returns one, by
+    /// compare-and-swap. Repeats `update` after a conflict.
+    pub async fn update_metadata<R>(
+        &self,
+        key: MetadataKey,
+        mut update: impl AsyncFnMut(Arc<Metadata>) -> CommandResult<(Option<Vec<u8>>, R)>,
+    ) -> CommandResult<R> {
+        let refresh = || self.refresh_metadata().map_err(|error| format!("{error:#}"));
+        // Without this, an update could fail, or change nothing, because of stale metadata.
+        (timeout(UPDATE_TIMEOUT, self.controller.read_topology()).await)
+            .map_err(|_| "the controllers, which store this change, are unavailable")?;
+        loop {
+            refresh()?;
+            let metadata = self.metadata.get_current();
+            let (name, revision) = (key.get_name(), metadata.get_revision(key));
+            let (value, result) = update(metadata).await?;
+            let Some(value) = value else { return Ok(result) };
+            let can_fit = name.len() + value.len() <= MAX_METADATA_BYTES;
+            let swap = self.controller.swap_metadata(name.to_owned(), revision, Some(value.into()));
+            match timeout(UPDATE_TIMEOUT, swap).await {
+                Ok(Ok(())) => return Ok(refresh().map(|()| result)?),
+                Ok(Err(ControllerError::RevisionMismatch)) => {}
+                Ok(Err(error @ ControllerError::MetadataTooLarge { size })) if can_fit => {
+                    if !self.scripts.evict_stored_scripts(size - MAX_METADATA_BYTES).await {
+                        return Err(error.to_string().into());
+                    }
+                }
+                Ok(Err(error)) => return Err(error.to_string().into()),
+                Err(_) => {
+                    let message = "The controllers did not confirm the change in time";
+                    return Err(CommandError::UnknownOutcome(message.into()));
+                }
+            }
+        }
+    }
+}

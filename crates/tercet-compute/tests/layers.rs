@@ -1,0 +1,55 @@
+//! Imports between the crate's top-level modules run one way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+const BACK_END: [&str; 6] =
+    ["config", "event_loops", "ownership", "replication", "residency", "slot_store"];
+
+/// The modules that the code below `path` names through `crate::`.
+fn collect_imports(path: &Path) -> BTreeSet<String> {
+    if path.is_dir() {
+        let entries = fs::read_dir(path).unwrap();
+        return entries.flat_map(|entry| collect_imports(&entry.unwrap().path())).collect();
+    }
+    let source = fs::read_to_string(path).unwrap();
+    let code = source.lines().filter(|line| !line.trim_start().starts_with("//"));
+    let paths = code.flat_map(|line| line.split("crate::").skip(1));
+    let get_module = |path: &str| path.split([':', ';', ')']).next().unwrap().to_owned();
+    paths.map(get_module).collect()
+}
+
+fn read_module_graph() -> BTreeMap<String, BTreeSet<String>> {
+    let entries = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src")).unwrap();
+    let mut graph = BTreeMap::<_, BTreeSet<_>>::new();
+    for path in entries.map(|entry| entry.unwrap().path()) {
+        let name = path.file_stem().unwrap().to_str().unwrap().to_owned();
+        let imports = collect_imports(&path).into_iter().filter(|import| *import != name);
+        graph.entry(name.clone()).or_default().extend(imports);
+    }
+    graph
+}
+
+#[test]
+fn back_end_imports_nothing_of_the_front_end() {
+    let graph = read_module_graph();
+    for module in BACK_END {
+        for import in &graph[module] {
+            assert!(BACK_END.contains(&import.as_str()), "{module} imports {import}");
+        }
+    }
+}
+
+#[test]
+fn modules_form_no_cycle() {
+    let mut graph = read_module_graph();
+    // Commands change the state of the session that calls them, so these two are one layer.
+    assert!(graph.get_mut("commands").unwrap().remove("session"));
+    while let Some(leaf) = graph.iter().find(|(_, imports)| imports.is_empty()) {
+        let name = leaf.0.clone();
+        graph.remove(&name);
+        graph.values_mut().for_each(|imports| _ = imports.remove(&name));
+    }
+    assert!(graph.is_empty(), "these modules are in a cycle or import one: {graph:#?}");
+}
