@@ -18,7 +18,7 @@ use crate::slot_store::SlotStore;
 const DEFAULT_LIMIT_PERCENT: u64 = 70;
 /// Above this share of the limit, background loading keeps keys without their values.
 const LOADING_LIMIT_PERCENT: u64 = 90;
-/// Above this share, eviction has not kept up. Writes wait, and recently used keys are evicted too.
+/// Above this share, eviction has not kept up. Writes wait.
 const REFUSAL_LIMIT_PERCENT: u64 = 120;
 const EVICTION_TARGET_PERCENT: u64 = 98;
 /// Usage is sampled often enough for growth at this rate.
@@ -27,6 +27,11 @@ const MAX_GROWTH_BYTES_PER_MS: u64 = 4 << 20;
 const MAX_KEYS_PER_VISIT: usize = 256;
 /// A round visits this fraction of each slot, so that all slots age alike.
 const ROUNDS_PER_PASS: u64 = 16;
+/// Two passes evict every key that is not in constant use, since the first clears reference bits.
+/// Only if the budget is still exhausted after them are keys evicted regardless of their use.
+const UNFORCED_ROUND_COUNT: u64 = 2 * ROUNDS_PER_PASS;
+/// Writes wait while the budget is exhausted, so what a whole forced pass leaves cannot be evicted.
+const FUTILE_ROUND_COUNT: u64 = UNFORCED_ROUND_COUNT + ROUNDS_PER_PASS;
 
 pub(crate) struct MemoryBudget {
     /// From `--max-memory` or the machine's size.
@@ -120,7 +125,7 @@ fn read_available_memory() -> anyhow::Result<u64> {
 impl ResidencyManager {
     /// Runs on a thread of its own.
     pub(super) fn run_eviction(self: Arc<Self>) {
-        let mut next_slot = 0;
+        let mut position = 0;
         let mut defragmenter = Defragmenter::default();
         // Rounds in a row that have left the budget exhausted, and that have freed nothing.
         let (mut exhausted_round_count, mut empty_round_count) = (0, 0);
@@ -128,18 +133,18 @@ impl ResidencyManager {
             let used_bytes = self.memory.sample_usage(&*self.slots);
             let is_exhausted = self.memory.is_exhausted();
             exhausted_round_count = if is_exhausted { exhausted_round_count + 1 } else { 0 };
-            // Writes wait meanwhile, so what a whole forced pass leaves cannot be evicted.
-            self.memory.is_eviction_futile.store(exhausted_round_count > ROUNDS_PER_PASS, Relaxed);
+            let is_futile = exhausted_round_count > FUTILE_ROUND_COUNT;
+            self.memory.is_eviction_futile.store(is_futile, Relaxed);
             let mut is_behind = false;
             if used_bytes > self.memory.limit_bytes() {
                 let excess_bytes = used_bytes - self.memory.get_share(EVICTION_TARGET_PERCENT);
-                let evicted_bytes = self.evict_round(&mut next_slot, excess_bytes, is_exhausted);
+                let is_forced = exhausted_round_count > UNFORCED_ROUND_COUNT;
+                let evicted_bytes = self.evict_round(&mut position, excess_bytes, is_forced);
                 self.metrics.evicted_bytes.inc_by(evicted_bytes);
                 empty_round_count = if evicted_bytes == 0 { empty_round_count + 1 } else { 0 };
-                // The first pass over a table only clears reference bits.
                 is_behind = evicted_bytes < excess_bytes
-                    && empty_round_count <= 2 * ROUNDS_PER_PASS
-                    && exhausted_round_count <= ROUNDS_PER_PASS;
+                    && !is_futile
+                    && (is_exhausted || empty_round_count <= UNFORCED_ROUND_COUNT);
             }
             if defragmenter.run_step(&*self.slots, used_bytes, self.memory.limit_bytes()) {
                 continue;
@@ -153,11 +158,14 @@ impl ResidencyManager {
     }
 
     /// Visits a share of each slot's keys, until `excess_bytes` are freed. Returns the bytes freed.
-    fn evict_round(&self, next_slot: &mut Slot, excess_bytes: u64, is_forced: bool) -> u64 {
+    /// `position` counts the slots of all rounds so far.
+    fn evict_round(&self, position: &mut u64, excess_bytes: u64, is_forced: bool) -> u64 {
         let (mut evicted_bytes, now_ms) = (0, read_clocks().wall_clock_ms);
         for _ in 0..SLOT_COUNT {
-            let slot = *next_slot;
-            *next_slot = (slot + 1) % SLOT_COUNT as Slot;
+            let slot = (*position % SLOT_COUNT as u64) as Slot;
+            // The shares of a pass add up to exactly the slot's keys, however few they are.
+            let rounding = (*position / SLOT_COUNT as u64 + u64::from(slot)) % ROUNDS_PER_PASS;
+            *position += 1;
             if self.slots.get_usage(slot).memory_bytes == 0 {
                 continue;
             }
@@ -165,13 +173,13 @@ impl ResidencyManager {
             while remaining_count != Some(0) {
                 let evict = |table: &mut SlotTable| {
                     let share =
-                        table.count_eviction_candidates().div_ceil(ROUNDS_PER_PASS as usize);
-                    let remaining_count = remaining_count.get_or_insert(share);
+                        (table.count_eviction_candidates() as u64 + rounding) / ROUNDS_PER_PASS;
+                    let remaining_count = remaining_count.get_or_insert(share as usize);
                     let visit_count = MAX_KEYS_PER_VISIT.min(*remaining_count);
                     *remaining_count -= visit_count;
-                    table.evict_cold_keys(visit_count, now_ms, is_forced)
+                    (visit_count > 0).then(|| table.evict_cold_keys(visit_count, now_ms, is_forced))
                 };
-                let Some(bytes) = self.slots.blocking_with_table(slot, evict) else { break };
+                let Some(Some(bytes)) = self.slots.blocking_with_table(slot, evict) else { break };
                 evicted_bytes += bytes as u64;
                 if evicted_bytes >= excess_bytes {
                     return evicted_bytes;

@@ -119,3 +119,28 @@ fn large_values_are_evicted_while_small_keys_are_read() {
     expected.extend((0..30).map(|index| format!("large{index}")));
     assert_keyspace(&cluster, &expected);
 }
+
+#[test]
+fn keys_in_use_stay_resident_when_a_large_value_exhausts_the_memory() {
+    let (cluster, mut connection) = start_node("10mb");
+    let value = "x".repeat(1000);
+    // Each slot has enough keys for every round of eviction.
+    let format_key = |index: usize| format!("{{{}}}{index}", index % 7);
+    let read_used_keys = |connection: &mut Connection| {
+        run_commands(connection, (0..1000).map(|index| format!("GET {}", format_key(index))));
+    };
+    let writes = (0..9000).map(|index| format!("SET {} {value}", format_key(index)));
+    run_commands(&mut connection, writes);
+    read_used_keys(&mut connection);
+
+    assert!(connection.call(["SET", "large", &"x".repeat(7 << 20)]).is_ok());
+    let node = cluster.node(cluster.find_nodes(Role::Compute)[0]);
+    wait_until("eviction has started", DEFAULT_TIMEOUT, || {
+        !node.fetch_path("/metrics").contains("\ntercet_compute_evicted_bytes_total 0\n")
+    });
+    // This write waits for eviction.
+    assert!(connection.call(["SET", "last", "1"]).is_ok());
+    read_used_keys(&mut connection);
+    let metrics = node.fetch_path("/metrics");
+    assert!(metrics.contains("\ntercet_compute_fetch_duration_seconds_count 0\n"), "{metrics}");
+}
