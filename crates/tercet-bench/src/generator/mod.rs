@@ -8,6 +8,7 @@ mod worker;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Barrier, OnceLock, mpsc};
 use std::time::{Duration, Instant, SystemTime};
@@ -159,9 +160,20 @@ pub struct LoadConfig {
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     pub preload_part: crate::part::Part,
 
+    /// Preload only the keys in these slots, and connect only to their owners
+    #[arg(long, value_name = "FIRST-LAST", default_value = "0-16383", value_parser = parse_slot_range)]
+    pub preload_slots: RangeInclusive<u16>,
+
     /// Print each second's figures to standard error
     #[arg(long)]
     pub progress: bool,
+}
+
+fn parse_slot_range(text: &str) -> Result<RangeInclusive<u16>, String> {
+    let parse_bounds = |(first, last): (&str, &str)| Some(first.parse().ok()?..=last.parse().ok()?);
+    (text.split_once('-').and_then(parse_bounds))
+        .filter(|slots| !slots.is_empty() && *slots.end() < SLOT_COUNT)
+        .ok_or(format!("expected FIRST-LAST with FIRST <= LAST < {SLOT_COUNT}, such as 0-272"))
 }
 
 impl LoadConfig {
@@ -202,6 +214,8 @@ pub struct Run<'a> {
     pub monitor: ProcessMonitor,
     /// The end of the warm-up. Set once every thread has connected.
     pub start_time: OnceLock<Instant>,
+    /// The slots that the workload uses. Their owners share all connections.
+    pub slots: RangeInclusive<u16>,
     is_slot_affected: Vec<AtomicBool>,
 }
 
@@ -217,7 +231,8 @@ struct Shared<'a> {
 impl<'a> Run<'a> {
     pub fn new(endpoint: &'a Endpoint, config: &'a LoadConfig, monitor: ProcessMonitor) -> Self {
         let is_slot_affected = (0..SLOT_COUNT).map(|_| false.into()).collect();
-        Self { endpoint, config, monitor, start_time: OnceLock::new(), is_slot_affected }
+        let slots = 0..=SLOT_COUNT - 1;
+        Self { endpoint, config, monitor, start_time: OnceLock::new(), slots, is_slot_affected }
     }
 
     /// Excludes the slots that `slot_map` gives to `addresses` from further figures for unaffected slots.

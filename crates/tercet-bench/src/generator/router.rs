@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use tercet_resp::SLOT_COUNT;
@@ -36,6 +37,7 @@ pub(super) struct Node<T> {
 
 pub(super) struct Router<'a, T> {
     endpoint: &'a Endpoint,
+    slots: RangeInclusive<u16>,
     pub nodes: Vec<Node<T>>,
     node_index_by_slot: Vec<u16>,
     /// Whether a queued request may be waiting for a former owner.
@@ -45,9 +47,10 @@ pub(super) struct Router<'a, T> {
 }
 
 impl<'a, T> Router<'a, T> {
-    pub fn new(endpoint: &'a Endpoint) -> Self {
+    pub fn new(endpoint: &'a Endpoint, slots: RangeInclusive<u16>) -> Self {
         Self {
             endpoint,
+            slots,
             nodes: Vec::new(),
             node_index_by_slot: vec![0; SLOT_COUNT.into()],
             has_owner_changed: false,
@@ -77,6 +80,9 @@ impl<'a, T> Router<'a, T> {
     }
 
     pub fn set_owner(&mut self, owner: &SlotOwner) -> anyhow::Result<()> {
+        if owner.slots.end() < self.slots.start() || owner.slots.start() > self.slots.end() {
+            return Ok(());
+        }
         let known_index = self.nodes.iter().position(|node| node.address == owner.address);
         let node_index = known_index.unwrap_or(self.nodes.len()) as u16;
         if known_index.is_none() {

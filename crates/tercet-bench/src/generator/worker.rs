@@ -70,7 +70,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         sender: Sender<(u64, Interval)>,
     ) -> anyhow::Result<Self> {
         let (config, endpoint) = (shared.run.config, shared.run.endpoint);
-        let mut router = Router::new(endpoint);
+        let mut router = Router::new(endpoint, shared.run.slots.clone());
         router.update_slot_map(&shared.slot_map)?;
         let mut handshake = Vec::new();
         handshake

@@ -14,6 +14,9 @@ use super::{
 use crate::generator::Endpoint;
 
 const RECEIPT_TTL_SECONDS: &[u8] = b"300";
+/// Only this many of the most frequent players have their sessions checked for stale reads. Each takes
+/// 16 bytes, and 2 TB are 2.4 billion players.
+const MAX_TRACKED_PLAYER_COUNT: u32 = 100_000_000;
 const HMGET_FIELD_COUNT: usize = 4;
 const PURCHASE_SCRIPT: &str = "\
 if tonumber(redis.call('GET', KEYS[1])) < tonumber(ARGV[1]) then return false end
@@ -69,6 +72,7 @@ pub(super) struct Game {
     players: IndexDistribution,
     script_digest: String,
     generator_id: u32,
+    /// By rank.
     sessions: Vec<Mutex<SessionWrites>>,
 }
 
@@ -83,16 +87,20 @@ impl Game {
             )?,
             script_digest: load_script(endpoint, PURCHASE_SCRIPT)?,
             generator_id: rand::random_range(1..=u32::MAX),
-            sessions: (0..config.players.get()).map(|_| Mutex::default()).collect(),
+            sessions: (0..config.players.get().min(MAX_TRACKED_PLAYER_COUNT))
+                .map(|_| Mutex::default())
+                .collect(),
         })
     }
 
-    fn lock_session(&self, player: u32) -> std::sync::MutexGuard<'_, SessionWrites> {
-        self.sessions[player as usize].lock().unwrap()
+    fn lock_session(&self, player: u32) -> Option<std::sync::MutexGuard<'_, SessionWrites>> {
+        Some(self.sessions.get(self.players.get_rank(player))?.lock().unwrap())
     }
 
     fn start_session_write(&self, player: u32) -> PlayerAction {
-        let mut writes = self.lock_session(player);
+        let Some(mut writes) = self.lock_session(player) else {
+            return PlayerAction::SetSession { sequence: 1, is_ordered: false };
+        };
         // Concurrent writes may take effect in any order. Only a write that starts after all
         // earlier ones were acknowledged is certain to supersede them.
         let is_ordered = writes.started_count == writes.acknowledged_count;
@@ -239,10 +247,11 @@ impl Game {
             }
             PlayerAction::SetSession { sequence, is_ordered } => {
                 replies.expect_string("OK")?;
-                let mut writes = self.lock_session(player);
-                writes.acknowledged_count += 1;
-                if is_ordered {
-                    writes.min_sequence = sequence;
+                if let Some(mut writes) = self.lock_session(player) {
+                    writes.acknowledged_count += 1;
+                    if is_ordered {
+                        writes.min_sequence = sequence;
+                    }
                 }
                 Some(())
             }
@@ -304,7 +313,9 @@ impl Workload for Game {
         let mut routing = Routing::new(get_player_slot(player), percentile >= 80);
         let action = match (percentile, variant) {
             (..45, _) => {
-                PlayerAction::GetSession { min_sequence: self.lock_session(player).min_sequence }
+                let min_sequence =
+                    self.lock_session(player).map_or(0, |writes| writes.min_sequence);
+                PlayerAction::GetSession { min_sequence }
             }
             (45..68, 0..2) => PlayerAction::GetItem(item),
             (45..68, 2..4) => {

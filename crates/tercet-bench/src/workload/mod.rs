@@ -126,6 +126,11 @@ impl IndexDistribution {
         Ok(Self { count: count.get(), zipf, offset: seed % u64::from(count.get()) })
     }
 
+    /// 0 for the most frequent index.
+    fn get_rank(&self, index: u32) -> usize {
+        ((u64::from(index) + u64::from(self.count) - self.offset) % u64::from(self.count)) as usize
+    }
+
     fn sample(&self, rng: &mut SmallRng) -> u32 {
         match self.zipf {
             Some(zipf) => {

@@ -1,13 +1,15 @@
 //! Writes a data set through deep pipelines.
 
+use std::iter::repeat_with;
 use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
 use rand::rngs::SmallRng;
 
-use super::{Replies, Round, Routing, Workload};
+use super::{Replies, Round, Routing, Workload, require};
 use crate::generator::{Endpoint, LoadConfig, Run};
 use crate::part::Part;
 
@@ -37,7 +39,9 @@ impl<D: DataSet> DataSet for (&D, Part) {
 
 struct Preload<'a, D> {
     data_set: &'a D,
+    slots: RangeInclusive<u16>,
     next_index: AtomicU64,
+    generated_count: AtomicU64,
     completed_count: AtomicU64,
 }
 
@@ -48,10 +52,15 @@ impl<D: DataSet> Workload for Preload<'_, D> {
     type Operation = u64;
 
     fn generate(&self, _: &mut SmallRng) -> Option<(u64, Routing)> {
-        let index = self.next_index.fetch_add(1, Ordering::Relaxed);
         let failure_limit = self.completed_count.load(Ordering::Relaxed) + MAX_INCOMPLETE_COUNT;
-        (index < self.data_set.get_command_count().min(failure_limit))
-            .then(|| (index, Routing::new(self.data_set.get_slot(index), true)))
+        require(self.generated_count.load(Ordering::Relaxed) < failure_limit)?;
+        let command_count = self.data_set.get_command_count();
+        let (index, slot) = repeat_with(|| self.next_index.fetch_add(1, Ordering::Relaxed))
+            .take_while(|&index| index < command_count)
+            .map(|index| (index, self.data_set.get_slot(index)))
+            .find(|(_, slot)| self.slots.contains(slot))?;
+        self.generated_count.fetch_add(1, Ordering::Relaxed);
+        Some((index, Routing::new(slot, true)))
     }
 
     fn encode(&self, index: &u64, _: Round, output: &mut Vec<u8>) -> usize {
@@ -83,13 +92,18 @@ pub(super) fn write_data_set(
         progress: false,
         ..load.clone()
     };
-    let preload = Preload { data_set, next_index: 0.into(), completed_count: 0.into() };
-    let report = Run::new(endpoint, &config, Default::default()).execute(&preload)?;
+    let mut run = Run::new(endpoint, &config, Default::default());
+    run.slots = load.preload_slots.clone();
+    let (next_index, generated_count, completed_count) = Default::default();
+    let slots = run.slots.clone();
+    let preload = Preload { data_set, slots, next_index, generated_count, completed_count };
+    let report = run.execute(&preload)?;
+    let generated_count = preload.generated_count.into_inner();
     ensure!(
-        report.summary.success_count == data_set.get_command_count(),
-        "the preload completed {} of {} commands: failures {:?}, retries {:?}, errors {:?}",
+        report.summary.success_count == generated_count
+            && preload.next_index.into_inner() >= data_set.get_command_count(),
+        "the preload completed {} of {generated_count} commands: failures {:?}, retries {:?}, errors {:?}",
         report.summary.success_count,
-        data_set.get_command_count(),
         report.outcomes.failure_counts,
         report.outcomes.retry_counts,
         report.error_samples,

@@ -100,6 +100,19 @@ fn templates_are_preloaded_and_checked_with_a_password() {
 }
 
 #[test]
+fn slot_ranges_of_a_preload_add_up_to_the_data_set() {
+    let (server, endpoint) = start_server(&[]);
+    let key_counts = ["0-8191", "8192-16383", "0-16383"].map(|slots| {
+        let experiment = parse_experiment(&format!("--preload-slots {slots}"));
+        experiment.workload.preload(&endpoint, &experiment.load).unwrap();
+        server.connect().call(["DBSIZE"]).as_integer().unwrap()
+    });
+    assert!((600..900).contains(&key_counts[0]), "{key_counts:?}");
+    // Three keys for each of 500 players, and six leaderboards.
+    assert_eq!(key_counts[1..], [1506, 1506]);
+}
+
+#[test]
 fn invalid_templates_are_refused() {
     let (_server, endpoint) = start_server(&[]);
     for (template, expected) in [
