@@ -40,6 +40,7 @@ enum Command {
     Record {
         #[command(flatten)]
         endpoint: Endpoint,
+        /// Length of the load. SIGINT ends it sooner, and the final reads still follow
         #[arg(long, default_value = "60s")]
         duration: Duration,
         #[arg(long, value_name = "PATH")]
@@ -164,7 +165,10 @@ fn main() -> anyhow::Result<ExitCode> {
             let config = RecordConfig { distributed, ..config };
             // Reports an unwritable path before the run instead of after it.
             create_output_file(&output)?;
-            let result = record_history(&endpoint, &config, |_| std::thread::sleep(*duration));
+            let (sender, interrupts) = std::sync::mpsc::channel();
+            ctrlc::set_handler(move || _ = sender.send(()))?;
+            let result =
+                record_history(&endpoint, &config, |_| _ = interrupts.recv_timeout(*duration));
             let (history, ()) = result.inspect_err(|_| drop(std::fs::remove_file(&output)))?;
             history.write_file(&output)?;
             println!(
