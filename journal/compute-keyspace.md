@@ -16,7 +16,7 @@ passed the slot. The move can precede the first call to the former owner. Redis 
 Any node can read any slot from storage, so the former owner needs no table. The cursor gave up 14 bits of its hash position for the minute
 of the first call. A restarted process at first only assumed its preferred slots, and all slots that are away from their preferred node. An independent
 check lost 9 to 17% of the keys when a node gave slots away and then restarted. Listing every slot after a restart would read the whole cluster once for
-each node of a rolling restart. So a node that has owned other slots than its preferred ones stores its history in the controller's map.
+each node of a rolling restart. So a node that has owned other slots than its preferred ones stores its history with the controllers ([controller-scale.md](controller-scale.md#slot-histories)).
 
 The cost: for 10 minutes a tool that scans one node and then uses the keys there, such as `redis-cli --bigkeys`, can get `MOVED`.
 

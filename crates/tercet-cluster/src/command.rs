@@ -79,6 +79,22 @@ pub enum ClientCommand {
         incarnation: Incarnation,
         port: Option<u16>,
     },
+    /// Has no effect on another run of the compute node.
+    SetSlotHistory {
+        node: NodeId,
+        incarnation: Incarnation,
+        history: StoredSlotHistory,
+    },
+}
+
+/// When a compute node last owned each slot, kept for its next process. It is no part of the
+/// topology, because a zone loss changes it on most nodes at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredSlotHistory {
+    /// A delayed command with a lower version has no effect.
+    pub topology_version: u64,
+    /// In the compute node's encoding.
+    pub value: Option<Bytes>,
 }
 
 /// A change that the controller leader decides.

@@ -21,6 +21,6 @@ pub use delta::TopologyDelta;
 pub use report::*;
 pub use round_trips::*;
 pub use slot_map::*;
-pub use state::{ClusterState, Format1State};
+pub use state::{ClusterState, Format1State, Format2State};
 pub use status::ClusterStatus;
 pub use topology::*;

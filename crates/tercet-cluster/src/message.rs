@@ -92,12 +92,15 @@ pub enum Request {
         old_address: String,
         new_address: String,
     },
+    /// Of the compute node at this address.
+    GetSlotHistory(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {
     Executed(CommandResult),
     Status(Box<ClusterStatus>),
+    SlotHistory(Option<Bytes>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -67,9 +67,6 @@ impl StorageNode {
     }
 }
 
-/// Keys of the replicated map that describe one node of this cluster, and so are not backed up.
-pub const NODE_METADATA_PREFIX: &str = "node/";
-
 /// A value of the replicated key-value map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MetadataEntry {

@@ -100,9 +100,11 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
         slots: slots.clone(),
         event_loops: event_loops.clone(),
     };
+    // A registered node gets slots, so it must not wait for the controllers afterwards.
+    let stored_history = controller.read_slot_history(config.node.advertised_address()).await;
     let ownership = ownership::start(&config, dependencies, &mut registry).await?;
 
-    let node = Node::create(config, network, controller, ownership, slots)?;
+    let node = Node::create(config, network, controller, ownership, slots, stored_history)?;
     tokio::spawn(drain_on_signal(signal(SignalKind::terminate())?, node));
     metrics::register_collector(node, &mut registry);
     let (isolation_sender, is_isolated) = watch::channel(false);

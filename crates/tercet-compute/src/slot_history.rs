@@ -6,9 +6,9 @@
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use tercet_cluster::{NODE_METADATA_PREFIX, Topology};
+use bytes::Bytes;
+use tercet_cluster::{ClientCommand, StoredSlotHistory, Topology};
 use tercet_controller_client::ControllerClient;
 use tercet_log::{Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange};
 
@@ -17,16 +17,11 @@ use crate::metadata_encoding::{decode_value, encode_value};
 
 /// No SCAN cursor can tell an older start.
 const RETENTION_MINUTES: u32 = 23 * 24 * 60;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 const NEVER_OWNED: u32 = 0;
 const STILL_OWNED: u32 = u32::MAX;
 
 pub(crate) fn read_unix_minute() -> u32 {
     (read_unix_time().as_secs() / 60) as u32
-}
-
-fn format_metadata_key(node_id: NodeId) -> String {
-    format!("{NODE_METADATA_PREFIX}{}/slot-history", node_id.0)
 }
 
 /// By slot, the last Unix minute in which clients were directed to this node.
@@ -35,10 +30,10 @@ pub(crate) struct SlotHistory(Box<[AtomicU32]>);
 impl SlotHistory {
     /// Beside what an earlier process at this address has stored, it may have owned its preferred
     /// slots, and some that it had just taken over from other nodes.
-    pub fn new(topology: &Topology, node_id: NodeId) -> Self {
+    pub fn new(stored_value: Option<Bytes>, topology: &Topology, node_id: NodeId) -> Self {
         let history = Self((0..SLOT_COUNT).map(|_| AtomicU32::new(NEVER_OWNED)).collect());
-        if let Some(entry) = topology.metadata.get(&format_metadata_key(node_id)) {
-            let ranges = decode_value(&entry.value).unwrap_or(vec![(SlotRange::ALL, STILL_OWNED)]);
+        if let Some(value) = stored_value {
+            let ranges = decode_value(&value).unwrap_or(vec![(SlotRange::ALL, STILL_OWNED)]);
             ranges.into_iter().for_each(|(range, minute)| history.set_range(range, minute));
         }
         for (range, placement) in topology.slots.ranges() {
@@ -58,7 +53,7 @@ impl SlotHistory {
     }
 
     /// `None` while the node has owned only its preferred slots, which [`Self::new`] assumes anyway.
-    fn encode(&self, topology: &Topology, node_id: NodeId) -> Option<Vec<u8>> {
+    fn encode(&self, topology: &Topology, node_id: NodeId) -> Option<Bytes> {
         let min_minute = read_unix_minute().saturating_sub(RETENTION_MINUTES);
         let is_preferred = |slot| {
             topology.slots.get(slot).is_some_and(|placement| placement.preferred_node == node_id)
@@ -66,7 +61,7 @@ impl SlotHistory {
         let minutes = SlotRange::ALL.iter().zip(self.0.iter().map(|minute| minute.load(Relaxed)));
         let minutes = Vec::from_iter(minutes.filter(|&(_, minute)| minute > min_minute));
         (minutes.iter().any(|&(slot, _)| !is_preferred(slot)))
-            .then(|| encode_value(&SlotRange::coalesce(minutes)))
+            .then(|| encode_value(&SlotRange::coalesce(minutes)).into())
     }
 
     /// Keeps the controller's copy up to date.
@@ -76,22 +71,21 @@ impl SlotHistory {
         node_id: NodeId,
         incarnation: Incarnation,
     ) {
-        let (key, mut topologies) = (format_metadata_key(node_id), controller.watch_topology());
+        let (mut topologies, mut stored_value) = (controller.watch_topology(), None);
         loop {
             let topology = topologies.borrow_and_update().clone();
             self.record_topology(&topology, node_id);
-            let (value, stored) = (self.encode(&topology, node_id), topology.metadata.get(&key));
-            // A process that another has replaced must not overwrite that one's history.
+            let value = self.encode(&topology, node_id);
+            // The controller discards the history of a removed node, and ignores a replaced process.
             let is_current = (topology.compute_nodes.get(&node_id))
                 .is_some_and(|node| node.incarnation == incarnation);
-            if is_current && value.as_deref() != stored.map(|entry| &entry.value[..]) {
-                let revision = stored.map(|entry| entry.revision);
-                let swap = controller.swap_metadata(key.clone(), revision, value.map(Into::into));
-                if let Err(error) = swap.await {
-                    tracing::debug!(%error, "cannot store the slot history");
-                    tokio::time::sleep(RETRY_DELAY).await;
-                    continue;
-                }
+            if !is_current {
+                stored_value = None;
+            } else if value != stored_value {
+                stored_value.clone_from(&value);
+                let history = StoredSlotHistory { topology_version: topology.version, value };
+                let command = ClientCommand::SetSlotHistory { node: node_id, incarnation, history };
+                _ = controller.execute_command(command).await;
             }
             if topologies.changed().await.is_err() {
                 return;

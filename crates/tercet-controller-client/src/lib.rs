@@ -143,6 +143,14 @@ impl ControllerClient {
         }
     }
 
+    /// What the last compute process at `address` has stored.
+    pub async fn read_slot_history(&self, address: &str) -> Option<Bytes> {
+        match self.send_request(Request::GetSlotHistory(address.to_owned())).await {
+            Response::SlotHistory(value) => value,
+            response => panic!("unexpected response {response:?} to GetSlotHistory"),
+        }
+    }
+
     /// Returns once the moves are planned. [`ClusterStatus::is_stable`] shows their completion.
     pub async fn start_rebalance(&self) {
         self.send_request(Request::Rebalance).await;

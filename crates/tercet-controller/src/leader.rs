@@ -283,6 +283,10 @@ impl Leader {
     pub async fn handle_request(&self, request: Request) -> anyhow::Result<Response> {
         let result = match request {
             Request::GetStatus => return Ok(Response::Status(Box::new(self.get_status()))),
+            Request::GetSlotHistory(address) => {
+                let state = self.node.read_state().await?;
+                return Ok(Response::SlotHistory(state.get_slot_history(&address)));
+            }
             Request::Execute(command) => match find_refusal(&self.node, self, &command).await? {
                 Some(error) => Err(error),
                 None => self.commit_command(Some(Command::Client(command))).await?,

@@ -85,7 +85,6 @@ impl BackupWriter {
         manifest.metadata = topology
             .metadata
             .iter()
-            .filter(|(key, _)| !key.starts_with(tercet_cluster::NODE_METADATA_PREFIX))
             .map(|(key, entry)| (key.clone(), entry.value.clone()))
             .collect();
         manifest.end_ms = read_wall_clock_ms();

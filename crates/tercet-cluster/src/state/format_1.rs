@@ -68,7 +68,7 @@ impl TryFrom<Format1State> for ClusterState {
             metadata: state.metadata,
             are_moves_frozen: false,
         };
-        Ok(Self { topology: Arc::new(topology), registry: state.registry })
+        Ok(Self { topology: Arc::new(topology), registry: state.registry, ..Self::default() })
     }
 }
 

@@ -187,6 +187,7 @@ impl Batch<'_> {
         }
         topology.compute_nodes.remove(&node);
         topology.storage_nodes.remove(&node);
+        self.slot_histories.remove(&node);
         for placement in self.slots.iter_mut(SlotRange::ALL) {
             if placement.preferred_node == node {
                 placement.preferred_node = placement.get_next_owner();

@@ -17,7 +17,7 @@ use self::slot_editor::{EpochAllocator, SlotEditor};
 use crate::{
     ClientCommand, ClusterId, Command, CommandOutput, CommandResult, ControllerError, Handoff,
     HandoffPhase, LeaderCommand, MAX_METADATA_BYTES, MetadataEntry, Placement, ReplicaChange,
-    ReplicaSet, SlotMap, Topology, push_range,
+    ReplicaSet, SlotMap, StoredSlotHistory, Topology, push_range,
 };
 
 /// Everything that the controllers replicate. Equal command sequences give equal states.
@@ -25,6 +25,20 @@ use crate::{
 pub struct ClusterState {
     topology: Arc<Topology>,
     registry: Registry,
+    slot_histories: BTreeMap<NodeId, StoredSlotHistory>,
+}
+
+/// The snapshot of format 2.
+#[derive(Deserialize)]
+pub struct Format2State {
+    topology: Arc<Topology>,
+    registry: Registry,
+}
+
+impl From<Format2State> for ClusterState {
+    fn from(Format2State { topology, registry }: Format2State) -> Self {
+        Self { topology, registry, ..Self::default() }
+    }
 }
 
 /// The part of the state that nodes do not receive.
@@ -42,6 +56,12 @@ impl ClusterState {
         &self.topology
     }
 
+    pub fn get_slot_history(&self, address: &str) -> Option<Bytes> {
+        let (id, _) =
+            self.topology.compute_nodes.iter().find(|(_, node)| node.address == address)?;
+        self.slot_histories.get(id)?.value.clone()
+    }
+
     /// Applies `commands` in order. The topology version increases by one if they change it.
     pub fn apply_commands(&mut self, commands: Vec<Command>) -> Vec<CommandResult> {
         let mut batch = Batch {
@@ -49,6 +69,7 @@ impl ClusterState {
             slots: SlotEditor::new(self.topology.slots.clone()),
             epochs: EpochAllocator::new(self.registry.last_epoch),
             registry: &mut self.registry,
+            slot_histories: &mut self.slot_histories,
         };
         let apply_command = |command| match command {
             Command::Client(command) => batch.apply_client_command(command),
@@ -74,6 +95,7 @@ struct Batch<'a> {
     slots: SlotEditor,
     epochs: EpochAllocator,
     registry: &'a mut Registry,
+    slot_histories: &'a mut BTreeMap<NodeId, StoredSlotHistory>,
 }
 
 impl Batch<'_> {
@@ -133,6 +155,16 @@ impl Batch<'_> {
                 self.swap_metadata(key, expected_revision, revision, value)?;
             }
             ClientCommand::SetMovesFrozen(is_frozen) => self.topology.are_moves_frozen = is_frozen,
+            ClientCommand::SetSlotHistory { node, incarnation, history } => {
+                let (entry, stored) =
+                    (self.topology.compute_nodes.get(&node), self.slot_histories.get(&node));
+                if entry.is_some_and(|entry| entry.incarnation == incarnation)
+                    && stored
+                        .is_none_or(|stored| stored.topology_version <= history.topology_version)
+                {
+                    self.slot_histories.insert(node, history);
+                }
+            }
             ClientCommand::SetReplicaPort { node, incarnation, port } => {
                 let entry = self.topology.compute_nodes.get_mut(&node);
                 if let Some(entry) = entry.filter(|entry| entry.incarnation == incarnation) {

@@ -7,6 +7,7 @@ mod mock_cluster;
 mod overload;
 mod replica_change;
 mod returns;
+mod slot_history;
 mod state_machine;
 mod successors;
 mod takeover;

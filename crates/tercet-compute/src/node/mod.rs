@@ -83,12 +83,17 @@ impl Node {
         controller: ControllerClient,
         ownership: Arc<Ownership>,
         slots: Arc<Slots>,
+        stored_history: Option<bytes::Bytes>,
     ) -> anyhow::Result<&'static Self> {
         let metadata = MetadataCache::new(network.default_password(), &controller.get_topology())?;
         let node: &Self = Box::leak(Box::new(Self {
             // The event loops and the maintenance thread.
             statistics: Statistics::new(config.thread_count() + 1),
-            slot_history: SlotHistory::new(&controller.get_topology(), ownership.node_id),
+            slot_history: SlotHistory::new(
+                stored_history,
+                &controller.get_topology(),
+                ownership.node_id,
+            ),
             client_memory: ClientMemory::new(&config, ownership.max_memory_bytes()),
             key_counts: KeyCounts::default(),
             scripts: ScriptStore::new(controller.clone()),

@@ -1,25 +1,28 @@
 //! The controller's redb file, and the thread that writes it.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{anyhow, bail};
 use parking_lot::Mutex;
 use redb::{Database, DatabaseError, ReadableTable, StorageError, Table, TableDefinition};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tercet_cluster::{ClusterState, Format1State};
+use tercet_cluster::{ClusterState, Format1State, Format2State};
 
 use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote};
 
 pub const FILE_NAME: &str = "controller.redb";
 /// The magic string and version of the tables' contents.
-const FORMAT: &str = "tercet-controller/2";
-/// Differs only in its snapshot, which is converted when the file is opened.
+const FORMAT: &str = "tercet-controller/3";
+/// These differ only in their snapshot, which is converted when the file is opened.
 const FORMAT_1: &str = "tercet-controller/1";
+const FORMAT_2: &str = "tercet-controller/2";
 const CACHE_SIZE_BYTES: usize = 4 << 20;
 const LOG_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 pub const STATE_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");
@@ -141,7 +144,8 @@ fn load_contents(database: &Database) -> anyhow::Result<Contents> {
             .map(|format| String::from_utf8_lossy(format.value()).into_owned());
         match format.as_deref() {
             None | Some(FORMAT) => {}
-            Some(FORMAT_1) => convert_format_1(&mut state)?,
+            Some(FORMAT_1) => convert_snapshot::<Format1State>(&mut state)?,
+            Some(FORMAT_2) => convert_snapshot::<Format2State>(&mut state)?,
             Some(format) => {
                 bail!("{FILE_NAME} has format {format:?}, but this program reads {FORMAT:?}")
             }
@@ -161,11 +165,14 @@ fn load_contents(database: &Database) -> anyhow::Result<Contents> {
     Ok(contents)
 }
 
-fn convert_format_1(state: &mut Table<&str, &[u8]>) -> anyhow::Result<()> {
+fn convert_snapshot<S>(state: &mut Table<&str, &[u8]>) -> anyhow::Result<()>
+where
+    S: DeserializeOwned + TryInto<ClusterState, Error: Display>,
+{
     let snapshot = state.get("snapshot")?.map(|bytes| postcard::from_bytes(bytes.value()));
     if let Some(snapshot) = snapshot {
-        let (meta, data): (SnapshotMeta, Format1State) = snapshot?;
-        let data = ClusterState::try_from(data).map_err(anyhow::Error::msg)?;
+        let (meta, data): (SnapshotMeta, S) = snapshot?;
+        let data: ClusterState = data.try_into().map_err(|error| anyhow!("{error}"))?;
         state.insert("snapshot", &*postcard::to_stdvec(&(meta, data))?)?;
     }
     Ok(())
