@@ -49,7 +49,7 @@ pub(super) fn send_load(
 ) -> std::io::Result<()> {
     let rng: &mut SmallRng = &mut rand::make_rng();
     let (mut owned_slots, mut next_refresh_time) = (Vec::new(), Instant::now());
-    let mut is_idle = true;
+    let (mut is_idle, mut next_load_time) = (true, Instant::now());
     let max_pipeline_length =
         if recorder.is_distributed { MAX_DISTRIBUTED_PIPELINE_LENGTH } else { MAX_PIPELINE_LENGTH };
     while !recorder.is_stopping.load(Relaxed) {
@@ -69,15 +69,20 @@ pub(super) fn send_load(
             }
             continue;
         }
+        let is_load_due = start_time >= next_load_time;
         let mut groups = choose_slot(recorder, &owned_slots, rng);
-        if kind.is_writer && is_idle && rng.random_ratio(1, 10) {
+        if is_load_due && kind.is_writer && is_idle && rng.random_ratio(1, 10) {
             purchase_with_watch(&mut session, groups, rng)?;
         }
         if recorder.is_distributed && kind.is_writer && is_idle {
             enqueue_due_probes(recorder, &mut session, &owned_slots, rng);
         }
-        let pipeline_length =
-            if rng.random_ratio(1, 4) { 1 } else { rng.random_range(2..=max_pipeline_length) };
+        let mut pipeline_length = 0;
+        if is_load_due {
+            pipeline_length =
+                if rng.random_ratio(1, 4) { 1 } else { rng.random_range(2..=max_pipeline_length) };
+            next_load_time = start_time + recorder.operation_interval * (pipeline_length + 1);
+        }
         for _ in 0..pipeline_length {
             enqueue_operation(&mut session, groups, kind, rng);
             if rng.random_ratio(1, 3) {
@@ -101,10 +106,12 @@ pub(super) fn send_load(
         {
             std::thread::sleep(RETRY_DELAY);
         }
-        std::thread::sleep(
-            (recorder.operation_interval * (pipeline_length + 1))
-                .saturating_sub(start_time.elapsed()),
-        );
+        let mut wake_time = next_load_time;
+        if recorder.is_distributed && kind.is_writer {
+            // At a low rate per node, the gaps would otherwise measure the pauses between pipelines.
+            wake_time = wake_time.min(start_time + Duration::from_micros(PROBE_INTERVAL as u64));
+        }
+        std::thread::sleep(wake_time.saturating_duration_since(Instant::now()));
     }
     Ok(())
 }
