@@ -13,12 +13,16 @@ use crate::{AclCategories, CommandSpec, KeyFlags};
 /// The unit of cost is about the time to copy a byte into new memory, so this is about 1 ms. A cost
 /// also bounds the length of a write's reply.
 pub const MAX_INLINE_COST: usize = 512 << 10;
+/// If the arguments alone cost more, the keys are not measured.
+const MAX_MEASURED_COST: usize = 64 * MAX_INLINE_COST;
 const READ_ELEMENT_COST: usize = 64;
 const WRITE_ELEMENT_COST: usize = 256;
 /// For the decompression and the parsing of each byte of a serialized value.
 const PAYLOAD_BYTE_COST: usize = 16;
 /// A read of so few elements is charged without a lookup. Its caller limits the reply's length.
 const MAX_UNMEASURED_COUNT: usize = 1024;
+/// For executing one blocked command and waking its connection.
+const WAITER_COST: usize = 1024;
 const ALL: usize = usize::MAX;
 
 /// The stored data that a command visits.
@@ -31,6 +35,8 @@ pub(crate) enum Extent {
     SetOptions,
     /// At most one element for each argument.
     ElementPerArgument,
+    /// The same, and the reply has a copy of an element for each time that it is named.
+    CopyPerArgument,
     /// An optional count in argument 2, which may exceed the length if it is negative.
     Count,
     /// The option `COUNT` after `first_index`, times `factor` for each key.
@@ -52,7 +58,7 @@ pub(crate) enum Extent {
     Payload,
     /// The product of two strings' lengths.
     Product,
-    /// Each element, once for each argument.
+    /// Each element, once for each argument. A pattern can name any key of the slot.
     Sort,
 }
 
@@ -74,9 +80,10 @@ impl Extent {
             | "zlexcount" | "zscore" | "zmscore" | "zrank" | "zrevrank" | "zadd" | "zincrby" | "zrem"
             | "geoadd" | "geodist" | "geohash" | "geopos" | "xlen" | "xack" => Self::Nothing,
             "set" => Self::SetOptions,
-            "hexpire" | "hexpireat" | "hpexpire" | "hpexpireat" | "hpersist" | "hgetex" | "hgetdel"
+            "hexpire" | "hexpireat" | "hpexpire" | "hpexpireat" | "hpersist" | "hgetdel"
             | "lset" | "lmove" | "blmove" | "rpoplpush" | "brpoplpush" | "blpop" | "brpop"
-            | "bzpopmin" | "bzpopmax" | "xclaim" | "xdel" | "xdelex" | "xackdel" | "xnack" | "zmovemember" => Self::ElementPerArgument,
+            | "bzpopmin" | "bzpopmax" | "xdel" | "xdelex" | "xackdel" | "xnack" | "zmovemember" => Self::ElementPerArgument,
+            "hgetex" | "xclaim" => Self::CopyPerArgument,
             "lpop" | "rpop" | "spop" | "zpopmin" | "zpopmax" | "srandmember" | "hrandfield"
             | "zrandmember" => Self::Count,
             "lmpop" | "blmpop" | "zmpop" | "bzmpop" => count_option(3, 1, 1),
@@ -104,7 +111,43 @@ impl Extent {
     }
 }
 
+/// The blocked commands that a write may serve.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ServedWaiters {
+    All,
+    /// Each takes an element, and the write adds at most one for each argument.
+    OnePerArgument,
+    /// Each gets a copy of what the write adds.
+    AllWithCopy,
+}
+
+impl ServedWaiters {
+    pub(crate) fn from_name(name: &str) -> Self {
+        match name {
+            "lpush" | "lpushx" | "rpush" | "rpushx" | "linsert" | "lmove" | "blmove"
+            | "rpoplpush" | "brpoplpush" | "zadd" | "zincrby" | "geoadd" => Self::OnePerArgument,
+            "xadd" => Self::AllWithCopy,
+            _ => Self::All,
+        }
+    }
+}
+
 impl CommandSpec {
+    /// The cost of serving the blocked commands that this write may enable. `waiter_count` commands
+    /// wait for its keys, and `cost` is its own.
+    pub fn estimate_waiter_cost(
+        &self,
+        arguments: &[&[u8]],
+        cost: usize,
+        waiter_count: usize,
+    ) -> usize {
+        match self.served_waiters {
+            ServedWaiters::All => waiter_count * WAITER_COST,
+            ServedWaiters::OnePerArgument => waiter_count.min(arguments.len()) * WAITER_COST,
+            ServedWaiters::AllWithCopy => waiter_count.saturating_mul(cost.max(WAITER_COST)),
+        }
+    }
+
     /// Whether this is a write that is known to return no stored data, however much it costs.
     pub fn has_short_reply(&self, arguments: &[&[u8]]) -> bool {
         match self.extent {
@@ -133,18 +176,20 @@ impl CommandSpec {
     #[inline]
     pub fn estimate_cost(&self, table: &SlotTable, now_ms: u64, arguments: &[&[u8]]) -> usize {
         let element_cost = if self.is_write() { WRITE_ELEMENT_COST } else { READ_ELEMENT_COST };
+        if arguments.len() > MAX_MEASURED_COST / element_cost {
+            return arguments.len() * element_cost;
+        }
         let argument_cost = arguments.iter().map(|argument| argument.len() + element_cost).sum();
-        // Any access deletes a hash's expired fields, but other families do not expect a hash.
-        let may_use_hash =
-            self.categories.intersects(AclCategories::HASH | AclCategories::KEYSPACE);
+        // An access to a hash's fields deletes the expired ones.
+        let uses_fields = self.categories.contains(AclCategories::HASH);
         let needs_no_lookup = match self.extent {
-            Extent::Nothing => !may_use_hash || table.memory_bytes() < MAX_INLINE_COST / 8,
+            Extent::Nothing => !uses_fields || table.memory_bytes() < MAX_INLINE_COST / 8,
             Extent::SetOptions => !arguments[3..].iter().any(|option| {
                 ["get", "ifdeq", "ifdne"].iter().any(|name| is_keyword(option, name))
             }),
             _ => false,
         };
-        if needs_no_lookup || argument_cost > 64 * MAX_INLINE_COST {
+        if needs_no_lookup || argument_cost > MAX_MEASURED_COST {
             return argument_cost;
         }
         let estimate = Estimate { spec: self, table, now_ms, arguments, element_cost };
@@ -166,14 +211,13 @@ impl<'a> Estimate<'a> {
         match self.spec.extent {
             Extent::AllKeys | Extent::SetOptions => self.charge_each_key(|_| ALL),
             Extent::Nothing => {
-                let count_fields = |key| self.table.count_expired_fields(key, self.now_ms);
-                let field_count = match self.spec.has_single_key {
-                    true => count_fields(arguments[1]),
-                    false => self.spec.get_keys(arguments).map(count_fields).sum(),
-                };
-                field_count * WRITE_ELEMENT_COST
+                self.table.count_expired_fields(arguments[1], self.now_ms) * WRITE_ELEMENT_COST
             }
             Extent::ElementPerArgument => self.charge_each_key(|_| arguments.len()),
+            Extent::CopyPerArgument => self.measure_key(arguments[1]).map_or(0, |size| {
+                self.charge_elements(size, 0)
+                    + arguments.len() * (self.element_cost + size.element_bytes)
+            }),
             Extent::Count => match arguments.get(2).and_then(|count| parse_integer(count)) {
                 Some(count @ ..0) => (self.measure_key(arguments[1]))
                     .map_or(0, |size| self.element_cost + size.element_bytes)
@@ -221,7 +265,7 @@ impl<'a> Estimate<'a> {
             Extent::Product => (self.measure_sources())
                 .map(|size| size.map_or(1, |size| size.memory_bytes))
                 .fold(2, usize::saturating_mul),
-            Extent::Sort => self.charge_each_key(|_| ALL).saturating_mul(arguments.len()),
+            Extent::Sort => self.charge_sort(),
         }
     }
 
@@ -276,6 +320,18 @@ impl<'a> Estimate<'a> {
             }
             _ => cost,
         }
+    }
+
+    fn charge_sort(&self) -> usize {
+        let pattern_count =
+            self.arguments[2..].iter().filter(|argument| argument.contains(&b'*')).count();
+        let element_count =
+            self.measure_key(self.arguments[1]).map_or(0, |size| size.element_count);
+        let pattern_cost =
+            (pattern_count * element_count).saturating_mul(self.table.memory_bytes());
+        let cost = self.charge_each_key(|_| ALL).saturating_mul(self.arguments.len());
+        // The cost is also reserved for a write's reply, so a loose bound only selects the thread.
+        cost.saturating_add(pattern_cost.min(MAX_INLINE_COST))
     }
 
     fn charge_string_growth(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use tercet_resp::ReplyWriter;
 
-use crate::cost::Extent;
+use crate::cost::{Extent, ServedWaiters};
 use crate::flags::parse_flag_names;
 use crate::keys::{KeyLocator, KeySpec};
 use crate::residency::Residency;
@@ -42,6 +42,7 @@ pub struct CommandSpec {
     pub(crate) has_single_key: bool,
     pub(crate) residency: Residency,
     pub(crate) extent: Extent,
+    pub(crate) served_waiters: ServedWaiters,
     /// Whether the command counts as a use of its keys.
     pub(crate) touches_keys: bool,
     /// Command tips, separated by spaces.
@@ -89,6 +90,7 @@ impl CommandSpec {
             has_single_key: false,
             residency: Residency::WholeKey,
             extent: Extent::from_name(name),
+            served_waiters: ServedWaiters::from_name(name),
             touches_keys: true,
             tips: "",
             difference: "",

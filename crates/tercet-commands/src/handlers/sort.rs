@@ -6,7 +6,7 @@ use tercet_data::{End, Transaction, ValueView};
 use tercet_resp::hash_slot;
 
 use super::pop::apply_limit;
-use super::sort_pattern::Pattern;
+use super::sort_pattern::{Pattern, copy_values};
 use super::store_collection;
 use crate::arguments::{Options, parse_double};
 use crate::{CommandError, CommandResult, Context, EventClasses};
@@ -111,8 +111,7 @@ fn sort_elements(
         }
         return sort_numerically(elements, elements.clone().into_iter());
     };
-    let weights = elements.iter().map(|element| pattern.read_value(transaction, element));
-    let weights = weights.collect::<CommandResult<Vec<_>>>()?;
+    let weights = copy_values(transaction, elements.iter().map(|&element| (pattern, element)))?;
     if !options.is_alphabetic {
         let texts = weights.iter().map(|weight| weight.as_deref().unwrap_or_default());
         return sort_numerically(elements, texts);
@@ -164,12 +163,11 @@ pub(crate) fn execute_sort(
     if options.output_patterns.is_empty() {
         options.output_patterns.push(Pattern::Element);
     }
-    let mut values = Vec::new();
-    for element in elements.iter().skip(options.offset).take(options.limit.unwrap_or(usize::MAX)) {
-        for pattern in &options.output_patterns {
-            values.push(pattern.read_value(context.transaction, element)?);
-        }
-    }
+    let elements = elements.iter().skip(options.offset).take(options.limit.unwrap_or(usize::MAX));
+    let patterns = &options.output_patterns;
+    let sources =
+        elements.flat_map(|&element| patterns.iter().map(move |pattern| (pattern, element)));
+    let values = copy_values(context.transaction, sources)?;
     let Some(destination) = options.destination else {
         context.reply.write_array_header(values.len());
         values.into_iter().for_each(|value| context.reply.write_optional_bulk(value));

@@ -5,6 +5,29 @@ use tercet_resp::hash_slot;
 
 use crate::CommandResult;
 
+/// Patterns can name one value any number of times. The copies may take this much more than
+/// [`MAX_COPY_RATIO`] times the slot's memory.
+const MAX_EXCESS_BYTES: usize = 128 << 20;
+const MAX_COPY_RATIO: usize = 8;
+
+/// Returns the value of each pattern for its element.
+pub(super) fn copy_values<'a>(
+    transaction: &mut Transaction,
+    sources: impl Iterator<Item = (&'a Pattern<'a>, &'a [u8])>,
+) -> CommandResult<Vec<Option<Vec<u8>>>> {
+    let max_bytes = MAX_EXCESS_BYTES + MAX_COPY_RATIO * transaction.table().memory_bytes();
+    let mut total_bytes = 0;
+    let copy_value = |(pattern, element): (&Pattern, _)| {
+        let value = pattern.read_value(transaction, element)?;
+        total_bytes += value.as_ref().map_or(1, |value| value.len() + 1);
+        if total_bytes > max_bytes {
+            return Err(format!("the values of the patterns exceed {max_bytes} bytes").into());
+        }
+        Ok(value)
+    };
+    sources.map(copy_value).collect()
+}
+
 pub(super) enum Pattern<'a> {
     /// `#`
     Element,
@@ -34,7 +57,7 @@ impl<'a> Pattern<'a> {
     }
 
     /// Returns `None` if the key or the field is absent, or the key has another type.
-    pub(super) fn read_value(
+    fn read_value(
         &self,
         transaction: &mut Transaction,
         element: &[u8],

@@ -43,15 +43,17 @@ const CHEAP_COMMANDS: &str = "\
     xrange x - + count 10|xrevrange x + - count 10|xread count 10 streams x 0|xack x g 60000-1|\
     xreadgroup group g c count 10 streams x >|xclaim x g d 0 70000-1|xautoclaim x g d 0 0 count 10|\
     xdelex x ids 1 50001-1|xackdel x g ids 1 50002-1|xnack x g fail ids 1 50003-1|msetex 1 s v|\
-    zmovemember z d members 1 777|pfadd p a|pfcount p|pfmerge p p";
+    zmovemember z d members 1 777|pfadd p a|pfcount p|pfmerge p p|\
+    get e|mget e e e|exists e|ttl e|llen e|sadd e a|append e v|sinter absent e|set e v";
 
 /// The worst cases of the commands that can take long. `o` has one very large element among small
-/// ones, `e` has expired fields, and `w` is a string of 10 KB.
+/// ones, `e` has expired fields and a live one, and `w` is a string of 10 KB.
 const OTHER_COMMANDS: &str = "\
     append s v|setrange d 99999999 v|setbit d 999999999 1|bitfield d set u8 #99999999 1|bitcount s|\
     bitpos s 1|bitop not d s|getdel s|getex s|getset s v|set s v get|delifeq s v|incrbyfloat s 1|lcs w w|\
     copy z d|rename z d|renamenx z d|dump z|restore d 0 v|sort l|sort_ro small get s get s|sort_ro z alpha|\
-    hgetall h|hkeys h|hvals h|hrandfield h 99999999|hscan h 0 count 99999999|hget e 1|hlen e|exists e|\
+    hgetall h|hkeys h|hvals h|hrandfield h 99999999|hscan h 0 count 99999999|hget e 1|hlen e|copy e d|xadd e * f v|\
+    sort small by {small}* get {small}* store d|\
     lrange l 0 -1|ltrim l 0 0|lpop l 99999999|lmpop 1 l left count 99999999|blmpop 0 1 l left count 99999999|\
     linsert l before a b|lrem l 0 a|lpos l a|lpop o|lrange o 0 0|lindex o 0|lmove o o left right|lset o 0 v|\
     smembers t|spop t 99999999|srandmember small -9999999|sscan t 0 count 99999999|sunion t small|\
@@ -103,7 +105,10 @@ impl TestSlot {
         match key {
             "s" => drop(self.get_reply(&format!("setrange s {} v", 50 * length))),
             "o" => drop(self.get_reply(&format!("lpush o {}", "v".repeat(50 * length)))),
-            "e" => self.now_ms += 2,
+            "e" => {
+                self.get_reply("hset e live v");
+                self.now_ms += 2;
+            }
             "x" => {
                 (1..=length)
                     .for_each(|index| drop(self.get_reply(&format!("xadd x {index}-1 f v"))));
@@ -142,6 +147,7 @@ fn walk_command_table(length: usize) {
     let mut slot = TestSlot::new();
     slot.get_reply("sadd small 7 8 9");
     slot.get_reply("setrange w 10000 v");
+    slot.get_reply(&format!("setrange {{small}}7 {} v", 50 * length));
     let cases = [(CHEAP_COMMANDS, true), (OTHER_COMMANDS, false)]
         .map(|(commands, is_cheap)| commands.split('|').map(move |command| (command, is_cheap)));
     let is_data_command =
@@ -170,6 +176,45 @@ fn cheap_commands_are_fast_on_keys_of_a_million_elements() {
 #[ignore = "takes minutes and 5 GB of memory"]
 fn cheap_commands_are_fast_on_keys_of_ten_million_elements() {
     walk_command_table(10_000_000);
+}
+
+#[test]
+fn fields_that_an_access_to_the_key_did_not_expire_stay_invisible() {
+    for (command, expected) in [
+        ("HLEN e", "1"),
+        ("HGET e 9999", "null"),
+        ("HSETNX e 9999 v", "1"),
+        ("HKEYS e", r#"["live"]"#),
+        ("HSCAN e 0 COUNT 99999 NOVALUES", r#"["0", ["live"]]"#),
+    ] {
+        let mut slot = TestSlot::new();
+        slot.create_large_key("e", 10_000);
+        slot.assert_reply("EXISTS e", "1");
+        slot.assert_reply(command, expected);
+    }
+}
+
+#[test]
+fn hash_whose_fields_have_all_expired_is_deleted_as_a_whole() {
+    let mut slot = TestSlot::new();
+    slot.create_large_key("e", 10_000);
+    slot.now_ms -= 2;
+    slot.assert_reply("HDEL e live", "1");
+    slot.now_ms += 2;
+    slot.assert_reply("DEL e", "0");
+    assert!(slot.effects.len() < 100, "the record has {} bytes", slot.effects.len());
+    assert_eq!(slot.get_event_names(), ["hexpired", "del"]);
+}
+
+#[test]
+fn sort_does_not_copy_a_value_without_limit() {
+    let mut slot = TestSlot::new();
+    slot.get_reply("SETRANGE {l}0 1000000 v");
+    slot.get_reply(&format!("RPUSH l{}", " 0".repeat(10_000)));
+    for command in ["SORT l BY {l}* ALPHA", "SORT l GET {l}* STORE {l}destination"] {
+        let reply = slot.get_reply(command);
+        assert!(reply.as_error().is_some_and(|error| error.contains("patterns")), "{command}");
+    }
 }
 
 #[test]

@@ -10,9 +10,6 @@ use crate::owned_command::OwnedCommand;
 use crate::slots::LockedSlot;
 use crate::worker::Worker;
 
-/// In units of [`MAX_INLINE_COST`], for executing one blocked command and waking its connection.
-const WAITER_COST: usize = 1024;
-
 impl Execution {
     /// Call before yielding the thread.
     pub fn prepare_suspension(&self) {
@@ -29,14 +26,7 @@ impl Execution {
         };
         let waiter_count: usize =
             spec.get_keys(arguments).map(|key| observers.count_waiters(key)).sum();
-        // Each waiter gets a copy of a stream's entry, and a push serves one for each element.
-        cost.saturating_add(match spec.group {
-            "stream" => waiter_count.saturating_mul(cost.max(WAITER_COST)),
-            "list" | "sorted-set" if !spec.name.ends_with("store") => {
-                waiter_count.min(arguments.len()) * WAITER_COST
-            }
-            _ => waiter_count * WAITER_COST,
-        })
+        cost.saturating_add(spec.estimate_waiter_cost(arguments, cost, waiter_count))
     }
 
     /// [`Self::execute_command`] on an offload thread. The slot stays locked.

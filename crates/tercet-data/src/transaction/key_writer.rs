@@ -28,6 +28,7 @@ impl Transaction<'_> {
         key: &'a [u8],
         value_type: ValueType,
     ) -> Result<KeyWriter<'a>> {
+        self.prepare_access(value_type);
         let lookup = self.find_resident_key(key)?;
         if self.get_entry(lookup).is_some_and(|entry| entry.value_type() != value_type) {
             return Err(AccessError::WrongType);

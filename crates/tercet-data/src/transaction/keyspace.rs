@@ -103,6 +103,7 @@ impl Transaction<'_> {
     }
 
     fn transfer_value(&mut self, source: &[u8], destination: &[u8], is_move: bool) -> Result<bool> {
+        self.prepare_access(ValueType::Hash);
         let lookup = self.find_resident_key(source)?;
         let Some(entry) = self.get_entry(lookup).filter(|_| source != destination) else {
             return Ok(lookup.position.is_some());

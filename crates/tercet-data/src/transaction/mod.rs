@@ -14,9 +14,13 @@ use crate::stream::Stream;
 use crate::table::has_passed;
 use crate::table::partial::has_live_member;
 use crate::table::versions::{Undo, Version};
+use crate::value::LargeValue;
 use crate::{
     HashView, ListView, Residency, SetView, SlotTable, SortedSetView, ValueType, ValueView,
 };
+
+/// The most expired fields that a transaction deletes for accesses that cannot observe fields.
+const MAX_INCIDENTAL_EXPIRY_COUNT: usize = 256;
 
 /// A refused access, which changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -130,14 +134,17 @@ impl WriteContext<'_> {
 
 /// Reads and writes at one instant, whose effects become one log record.
 ///
-/// Writes take effect at once and cannot be rolled back. Any access deletes a key or field whose
-/// deadline has passed, so a read can produce effects too.
+/// Writes take effect at once and cannot be rolled back. Any access deletes a key whose deadline
+/// has passed, so a read can produce effects too. Only an access to a hash's fields deletes all its
+/// expired ones, and takes time in proportion to their number.
 pub struct Transaction<'a> {
     table: &'a mut SlotTable,
     effects: &'a mut Vec<u8>,
     events: Events,
     now_ms: u64,
     expired_key_count: usize,
+    /// How many more expired fields an access may delete.
+    field_expiry_budget: usize,
     hit_count: usize,
     miss_count: usize,
     missed_key: Option<Vec<u8>>,
@@ -150,7 +157,8 @@ macro_rules! define_typed_getters {
     ($($name:ident -> $variant:ident($view:ty),)*) => {$(
         #[inline]
         pub fn $name(&mut self, key: &[u8]) -> Result<Option<$view>> {
-            match self.get_value(key)? {
+            self.prepare_access(ValueType::$variant);
+            match self.read_value(key)? {
                 Some(ValueView::$variant(view)) => Ok(Some(view)),
                 Some(_) => Err(AccessError::WrongType),
                 None => Ok(None),
@@ -168,6 +176,7 @@ impl<'a> Transaction<'a> {
             events: None,
             now_ms,
             expired_key_count: 0,
+            field_expiry_budget: MAX_INCIDENTAL_EXPIRY_COUNT,
             hit_count: 0,
             miss_count: 0,
             missed_key: None,
@@ -262,6 +271,14 @@ impl<'a> Transaction<'a> {
         Lookup { key, key_hash, position: self.table.find(key_hash, key) }
     }
 
+    /// Must precede an access to the contents of a value of `value_type`.
+    #[inline]
+    fn prepare_access(&mut self, value_type: ValueType) {
+        if value_type == ValueType::Hash {
+            self.field_expiry_budget = usize::MAX;
+        }
+    }
+
     /// Finds `key` after expiring it or its fields. Expiry is decided on the latest version.
     #[inline]
     fn find_live_key<'k>(&mut self, key: &'k [u8]) -> Lookup<'k> {
@@ -274,7 +291,7 @@ impl<'a> Transaction<'a> {
         if has_passed(entry.deadline_ms(), self.now_ms) {
             self.expire_key(lookup);
         } else if self.can_expire_fields(entry) {
-            self.expire_fields(lookup, usize::MAX);
+            self.field_expiry_budget -= self.expire_fields(lookup, self.field_expiry_budget);
         } else {
             return lookup;
         }
@@ -284,7 +301,13 @@ impl<'a> Transaction<'a> {
     #[inline]
     fn can_expire_fields(&self, entry: &Entry) -> bool {
         has_passed(entry.earliest_field_deadline_ms(), self.now_ms)
-            && (entry.is_resident() || has_live_member(entry, self.now_ms, |_| true))
+            && (entry.is_resident() || self.has_live_field(entry))
+    }
+
+    /// `entry` is a hash with field deadlines.
+    fn has_live_field(&self, entry: &Entry) -> bool {
+        matches!(entry.as_large(), Some(LargeValue::Map(map))
+            if map.count_expired_fields(self.now_ms) < map.len())
     }
 
     #[cold]
@@ -301,8 +324,11 @@ impl<'a> Transaction<'a> {
         match self.table.get_residency_at(lookup.key_hash, key, lookup.position) {
             Residency::Resident => Ok(lookup),
             Residency::Partial if self.allows_partial_keys => {
-                let entry = self.get_entry(lookup);
-                if has_passed(entry.and_then(Entry::earliest_field_deadline_ms), self.now_ms) {
+                let may_have_expired = |entry: &Entry| {
+                    has_passed(entry.earliest_field_deadline_ms(), self.now_ms)
+                        && !self.has_live_field(entry)
+                };
+                if self.get_entry(lookup).is_some_and(may_have_expired) {
                     return Err(self.request_sample(lookup));
                 }
                 Ok(lookup)
@@ -374,11 +400,17 @@ impl<'a> Transaction<'a> {
     }
 
     #[inline]
-    pub fn get_value(&mut self, key: &[u8]) -> Result<Option<ValueView<'_>>> {
+    fn read_value(&mut self, key: &[u8]) -> Result<Option<ValueView<'_>>> {
         Ok(self.read_version(key)?.map(|version| version.entry.view(version.undo_log)))
     }
 
-    /// Borrows several values at once.
+    #[inline]
+    pub fn get_value(&mut self, key: &[u8]) -> Result<Option<ValueView<'_>>> {
+        self.prepare_access(ValueType::Hash);
+        self.read_value(key)
+    }
+
+    /// Borrows several values at once. A hash among them may still have expired fields.
     pub fn get_values<'k>(
         &mut self,
         keys: impl IntoIterator<Item = &'k [u8]> + Clone,

@@ -105,21 +105,33 @@ impl KeyWriter<'_> {
 }
 
 impl Transaction<'_> {
-    /// Removes up to `limit` fields of a hash whose deadlines have passed.
+    /// Removes up to `limit` fields of a hash whose deadlines have passed, and returns their number.
+    /// A hash without other fields is deleted instead, in constant time.
     #[cold]
-    pub(super) fn expire_fields(&mut self, lookup: Lookup<'_>, mut limit: usize) {
+    pub(super) fn expire_fields(&mut self, lookup: Lookup<'_>, limit: usize) -> usize {
+        let has_live_field = self.get_entry(lookup).is_some_and(|entry| self.has_live_field(entry));
+        if has_live_field && limit == 0 {
+            return 0;
+        }
         let now_ms = self.now_ms;
         let mut context = self.borrow_context();
         context.record_event(KeyEvent::FieldsExpired, lookup.key);
+        if !has_live_field {
+            context.replace_key(lookup, None);
+            context.record_event(KeyEvent::Emptied, lookup.key);
+            return 0;
+        }
         let mut writer = KeyWriter::new(context, lookup, ValueType::Hash);
-        while limit > 0
+        let mut count = 0;
+        while count < limit
             && let Some(LargeValue::Map(map)) = writer.entry().as_large()
             && let Some((field, _)) =
                 map.get_earliest_deadline().filter(|&(_, deadline_ms)| deadline_ms < now_ms)
         {
             writer.remove_field(&SmallBytes::from_slice(field));
-            limit -= 1;
+            count += 1;
         }
+        count
     }
 }
 

@@ -29,7 +29,7 @@ pub struct KeySize<'a> {
     pub element_count: usize,
     /// The size of the largest element if that is far above the packed size, or else the mean.
     pub element_bytes: usize,
-    /// The hash fields that the next access deletes.
+    /// The hash fields that the next access to a field deletes.
     pub expired_field_count: usize,
 }
 

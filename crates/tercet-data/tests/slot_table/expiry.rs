@@ -64,10 +64,11 @@ fn active_field_expiry_is_bounded() {
         let mut writer = transaction.write_hash(b"hash").unwrap();
         writer.insert_with_expiry(&index.to_le_bytes(), b"", ExpiryUpdate::At(10));
     }
-    let mut batch_count = 0;
-    while table.next_expiry_ms().is_some() && table.key_count() > 0 {
+    // Without a live field, the key would be deleted in one step.
+    table.begin(1, &mut effects).write_hash(b"hash").unwrap().insert(b"live", b"");
+    for batch_count in 1..=100 {
+        assert!(table.next_expiry_ms().is_some_and(|time_ms| time_ms <= 11));
         table.begin(11, &mut effects).expire_due(10);
-        batch_count += 1;
+        assert_eq!(table.count_expired_fields(b"hash", 11), 1000 - 10 * batch_count);
     }
-    assert_eq!((batch_count, table.key_count()), (100, 0));
 }
