@@ -92,20 +92,73 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
            L->ci->top = L->top + LUA_MINSTACK;
          }
          void lua_pollinterrupt (lua_State *L, size_t size) { tercet_charge(L, size); tercet_poll(L); }
+         void lua_yieldtohost (lua_State *L, size_t size) { tercet_charge(L, size); tercet_yield(L); }
          $0"),
 
     // Interrupts. Unlike a count hook, these reach coroutines and loops inside library functions.
     ("ldo.c", "int luaD_precall (lua_State *L, StkId func, int nresults) {", "$0 tercet_poll(L);"),
-    ("lgc.c", "void luaC_fullgc (lua_State *L) {", "$0 tercet_charge(L, G(L)->totalbytes);"),
-    ("lvm.c", "return l_strcmp(rawtsvalue(l), rawtsvalue(r)) < 0;", "{ tercet_charge(L, tsvalue(l)->len); $0 }"),
-    ("lvm.c", "return l_strcmp(rawtsvalue(l), rawtsvalue(r)) <= 0;", "{ tercet_charge(L, tsvalue(l)->len); $0 }"),
     ("lstrlib.c", "while (n-- > 0)", "while (lua_pollinterrupt(L, l), n-- > 0)"),
-    ("lstrlib.c", "int cont = 1;", "$0 lua_pollinterrupt(ms->L, ms->src_end - s);"),
+    ("lstrlib.c", "while (++s < ms->src_end) {", "$0 if ((size_t)s % 64 == 0) lua_pollinterrupt(ms->L, 0);"),
+    ("lstrlib.c", "singlematch(uchar(*(s+i)), p, ep))\n    i++;",
+        "singlematch(uchar(*(s+i)), p, ep)) if (++i % 64 == 0) lua_pollinterrupt(ms->L, 0);"),
     ("lstrlib.c", "#include <ctype.h>", "#define _GNU_SOURCE\n$0"),
-    ("lstrlib.c", "lmemfind(s+init, l1-init, p, l2)", "memmem(s+init, l1-init, p, l2); lua_pollinterrupt(L, s2 ? s2-s-init : l1)"),
+    ("lstrlib.c", "static int str_find_aux (lua_State *L, int find) {",
+        "static const char *find_bytes (lua_State *L, const char *s, size_t length, const char *p, size_t p_length) {
+           size_t step = TERCET_CHUNK_SIZE + p_length;
+           for (;; s += step, length -= step) {
+             size_t window = length < step + p_length ? length : step + p_length;
+             const char *match = memmem(s, window, p, p_length);
+             lua_pollinterrupt(L, match ? (size_t)(match - s) : window);
+             if (match || window == length) return match;
+           }
+         }
+         $0"),
+    ("lstrlib.c", "lmemfind(s+init, l1-init, p, l2)", "find_bytes(L, s+init, l1-init, p, l2)"),
+    ("ltablib.c", "for ( ;pos<e; pos++) {", "$0 lua_pollinterrupt(L, 0);"),
+    ("ltablib.c", "for (; i < last; i++) {", "$0 lua_pollinterrupt(L, 0);"),
     ("ltablib.c", "for (i = e; i > pos; i--) {", "$0 lua_pollinterrupt(L, 0);"),
     ("ltablib.c", "static int sort_comp (lua_State *L, int a, int b) {", "$0 lua_pollinterrupt(L, 0);"),
     ("ltablib.c", "if (lua_type(L, -1) == LUA_TNUMBER) {", "lua_pollinterrupt(L, 0); $0"),
+
+    // Each loop over a string, a table or the heap yields to the host.
+    ("lstring.c", "memcpy(ts+1, str, l*sizeof(char));", "tercet_copy(L, (char *)(ts+1), str, l);"),
+    ("lstring.c", "memcmp(str, getstr(ts), l)", "tercet_compare(L, str, getstr(ts), l)"),
+    ("lstring.c", "newhash[i] = NULL;", "{ tercet_yield(L); $0 }"),
+    ("lstring.c", "GCObject *p = tb->hash[i];", "$0 tercet_yield(L);"),
+    ("lvm.c", "memcpy(buffer+tl, svalue(top-i), l);", "tercet_copy(L, buffer+tl, svalue(top-i), l);"),
+    // The locale is always C, in which `strcoll` compares bytes.
+    ("lvm.c", "int luaV_lessthan (lua_State *L, const TValue *l, const TValue *r) {",
+        "static int compare_strings (lua_State *L, const TValue *l, const TValue *r) {
+           size_t l_length = tsvalue(l)->len, r_length = tsvalue(r)->len;
+           size_t length = l_length < r_length ? l_length : r_length;
+           int order = tercet_compare(L, svalue(l), svalue(r), length);
+           tercet_charge(L, length);
+           return order != 0 ? order : (l_length > r_length) - (l_length < r_length);
+         }
+         $0"),
+    ("lvm.c", "l_strcmp(rawtsvalue(l), rawtsvalue(r)) < 0", "compare_strings(L, l, r) < 0"),
+    ("lvm.c", "l_strcmp(rawtsvalue(l), rawtsvalue(r)) <= 0", "compare_strings(L, l, r) <= 0"),
+    ("ltable.c", "for (i++; i < t->sizearray; i++) {", "$0 tercet_yield(L);"),
+    ("ltable.c", "for (i -= t->sizearray; i < sizenode(t); i++) {", "$0 tercet_yield(L);"),
+    ("ltable.c", "numusearray (const Table *t,", "numusearray (lua_State *L, const Table *t,"),
+    ("ltable.c", "numusearray(t, nums)", "numusearray(L, t, nums)"),
+    ("ltable.c", "for (; i <= lim; i++) {", "$0 tercet_yield(L);"),
+    ("ltable.c", "numusehash (const Table *t,", "numusehash (lua_State *L, const Table *t,"),
+    ("ltable.c", "numusehash(t, nums,", "numusehash(L, t, nums,"),
+    ("ltable.c", "Node *n = &t->node[i];", "$0 tercet_yield(L);"),
+    ("ltable.c", "setnilvalue(&t->array[i]);", "{ tercet_yield(L); $0 }"),
+    ("ltable.c", "gnext(n) = NULL;\n      setnilvalue(gkey(n));", "tercet_yield(L); $0"),
+    ("ltable.c", "for (i=nasize; i<oldasize; i++) {", "$0 tercet_yield(L);"),
+    ("ltable.c", "Node *old = nold+i;", "$0 tercet_yield(L);"),
+    ("lgc.c", "markvalue(g, &h->array[i]);", "{ tercet_yield(g->mainthread); $0 }"),
+    ("lgc.c", "lua_assert(ttype(gkey(n)) != LUA_TDEADKEY || ttisnil(gval(n)));", "tercet_yield(g->mainthread);"),
+    ("lgc.c", "static l_mem propagatemark (global_State *g) {", "$0 tercet_yield(g->mainthread);"),
+    ("lgc.c", "while ((curr = *p) != NULL && count-- > 0) {", "$0 tercet_yield(L);"),
+    ("lgc.c", "static l_mem singlestep (lua_State *L) {", "$0 tercet_yield(L);"),
+    ("lgc.c", "cleartable (GCObject *l) {", "cleartable (lua_State *L, GCObject *l) {"),
+    ("lgc.c", "cleartable(g->weak);", "cleartable(L, g->weak);"),
+    ("lgc.c", "TValue *o = &h->array[i];", "$0 tercet_yield(L);"),
+    ("lgc.c", "if (!ttisnil(gval(n)) &&  /* non-empty entry? */", "tercet_yield(L); $0"),
 
     // Converting a large reply interns every element, and the collector frees them all again.
     ("lstring.c", "if (ts->tsv.len == l &&", "if (ts->tsv.hash == h && ts->tsv.len == l &&"),
@@ -113,5 +166,5 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
 
     // Strings under 32 bytes keep their hash, so `pairs` and `cjson.encode` order them as in Redis.
     ("lstring.c", "for (l1=l; l1>=step; l1-=step)  /* compute hash */\n    h = h ^ ((h<<5)+(h>>2)+cast(unsigned char, str[l1-1]));",
-        "if (step > 1) { h = tercet_hash_string(str, l); tercet_charge(L, l); } else $0"),
+        "if (step > 1) { h = tercet_hash_string(L, str, l); tercet_charge(L, l); tercet_yield(L); } else $0"),
 ];

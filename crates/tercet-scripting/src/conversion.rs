@@ -80,7 +80,7 @@ impl ReplyEncoder<'_, '_> {
     fn write_value(&mut self, index: c_int, depth: usize) {
         let lua = self.lua;
         match lua.get_type(index) {
-            Type::String => self.reply.write_bulk(lua.check_string(index)),
+            Type::String => self.write_string(index, |reply, bytes| reply.write_bulk(bytes)),
             Type::Number => self.reply.write_integer(truncate_number(lua.get_number(index))),
             Type::Boolean if lua.get_script_state().protocol.get() == Protocol::Resp3 => {
                 self.reply.write_boolean(lua.is_truthy(index));
@@ -97,7 +97,14 @@ impl ReplyEncoder<'_, '_> {
             _ => self.reply.write_null(),
         }
         // Shared references let a small table expand to an exponentially larger reply.
-        lua.check_buffer_length(self.reply.get_offset() - self.start_offset);
+        lua.check_buffer(self.reply.buffer, self.start_offset, 0);
+    }
+
+    /// Calls `write` with the string at `index`, which may be long.
+    fn write_string(&mut self, index: c_int, write: impl FnOnce(&mut ReplyWriter, &[u8]) + Send) {
+        let (bytes, reply) = (&*self.lua.check_string(index), &mut *self.reply);
+        self.lua.check_buffer(reply.buffer, self.start_offset, bytes.len());
+        self.lua.run_step(bytes.len(), || write(reply, bytes));
     }
 
     fn write_table(&mut self, table: c_int, depth: usize) {
@@ -110,19 +117,20 @@ impl ReplyEncoder<'_, '_> {
             is_match
         };
         if push_typed_field(table, "err", Type::String) {
-            return self.reply.write_error(trim_line_ending(&lua.check_string(-1)));
+            return self.write_string(-1, |reply, text| reply.write_error(trim_line_ending(text)));
         }
         if push_typed_field(table, "ok", Type::String) {
-            return self.reply.write_simple(lua.check_string(-1));
+            return self.write_string(-1, |reply, text| reply.write_simple(text));
         }
         if push_typed_field(table, "double", Type::Number) {
             return self.reply.write_double(lua.get_number(-1));
         }
         if push_typed_field(table, "big_number", Type::String) {
-            let digits = lua.check_string(-1);
-            let digits =
-                digits.iter().map(|&byte| if b"\r\n".contains(&byte) { b' ' } else { byte });
-            return self.reply.write_big_number(&digits.collect::<Vec<_>>());
+            return self.write_string(-1, |reply, digits| {
+                let digits =
+                    digits.iter().map(|&byte| if b"\r\n".contains(&byte) { b' ' } else { byte });
+                reply.write_big_number(&digits.collect::<Vec<_>>());
+            });
         }
         if push_typed_field(table, "verbatim_string", Type::Table)
             && push_typed_field(-1, "format", Type::String)
@@ -131,7 +139,7 @@ impl ReplyEncoder<'_, '_> {
             let format = std::array::from_fn(|index| {
                 lua.check_string(-2).get(index).copied().unwrap_or(b' ')
             });
-            return self.reply.write_verbatim(&format, lua.check_string(-1));
+            return self.write_string(-1, |reply, text| reply.write_verbatim(&format, text));
         }
         let is_map = push_typed_field(table, "map", Type::Table);
         let mut count = 0;
@@ -159,9 +167,12 @@ impl ReplyEncoder<'_, '_> {
             count += 1;
         }
         if count != length {
-            lua.poll_interrupt(self.reply.get_offset() - header_start);
-            self.reply.buffer.drain(header);
-            self.reply.insert_array_header(header_start, count);
+            let (moved_bytes, reply) = (self.reply.get_offset() - header_start, &mut *self.reply);
+            lua.poll_interrupt(moved_bytes);
+            lua.run_step(moved_bytes, || {
+                reply.buffer.drain(header);
+                reply.insert_array_header(header_start, count);
+            });
         }
     }
 }

@@ -24,6 +24,17 @@ pub trait ScriptHost {
     /// Called after about every 100 µs of execution.
     fn check_interrupt(&mut self) -> Result<(), Abort>;
 
+    /// Permits the interpreter to hold `total_bytes`, which is more than it has asked for before.
+    /// It asks before it allocates, and `reply` in [`Self::call`] is not included.
+    fn reserve_memory(&mut self, _total_bytes: usize) -> Result<(), Abort> {
+        Ok(())
+    }
+
+    /// Calls `step`, which takes over a millisecond or so and cannot be interrupted, on any thread.
+    fn offload_step(&mut self, step: &mut (dyn FnMut() + Send)) {
+        step();
+    }
+
     /// Returns whether the client's ACL allows the command, for `redis.acl_check_cmd`.
     fn is_permitted(&mut self, command: &'static CommandSpec, arguments: &[&[u8]]) -> bool;
 }

@@ -101,7 +101,8 @@ pub struct Interpreter {
 impl Interpreter {
     /// Creates a Lua state. `memory_limit_bytes` is rounded up to at least 1 MiB.
     pub fn new(memory_limit_bytes: usize) -> Self {
-        let mut state = State::new(memory_limit_bytes.max(1 << 20));
+        let memory_limit_bytes = memory_limit_bytes.max(1 << 20);
+        let mut state = State::new(memory_limit_bytes);
         state.enter(initialize_globals).expect("the global environment fits in 1 MiB");
         Self {
             state,
@@ -171,13 +172,12 @@ impl Interpreter {
         if result != Ok(Ok(())) {
             reply.buffer.truncate(start_offset);
         }
-        if result.is_err() && script.digest.is_none() {
-            // The function may have left the local variables of its library half updated.
-            *self = Self::new(self.memory_limit_bytes);
-        }
-        // Lua 5.1 does not collect when an allocation fails, so garbage must not be left to count
+        // An aborted function may have left the local variables of its library half updated. Lua
+        // 5.1 does not collect when an allocation fails, so garbage must not be left to count
         // against the next script.
-        self.recycle_state();
+        if (result.is_err() && script.digest.is_none()) || self.is_state_large() {
+            host.offload_step(&mut || *self = Self::new(self.memory_limit_bytes));
+        }
         if let Err(message) = result? {
             reply.write_error(format!("ERR {message}"));
         }
@@ -218,11 +218,19 @@ impl Interpreter {
         }
     }
 
+    /// The size of the Lua heap, garbage included.
+    pub fn get_heap_bytes(&self) -> usize {
+        self.state.get_heap_bytes()
+    }
+
+    fn is_state_large(&self) -> bool {
+        self.get_heap_bytes() > self.memory_limit_bytes / 4
+            || self.scripts.len() + self.libraries.len() >= MAX_COMPILED_COUNT
+    }
+
     /// Replaces the state if its heap or its compiled code has grown large.
     fn recycle_state(&mut self) {
-        if self.state.is_heap_large()
-            || self.scripts.len() + self.libraries.len() >= MAX_COMPILED_COUNT
-        {
+        if self.is_state_large() {
             *self = Self::new(self.memory_limit_bytes);
         }
     }
@@ -326,6 +334,7 @@ fn execute_script(lua: Lua, script: &PreparedScript, arguments: &[&[u8]], reply:
     for strings in [keys, values] {
         lua.push_table(strings.len());
         for (index, string) in (1..).zip(strings) {
+            lua.poll_interrupt(0);
             lua.push_string(string);
             lua.set_element(-2, index);
         }

@@ -123,6 +123,8 @@ fn execute_command(lua: Lua) -> Result<bool, &'static str> {
     let is_success = buffer[0] != b'-';
     if buffer.capacity() <= MAX_RETAINED_BUFFER_BYTES {
         state.reply_buffer.set(buffer);
+    } else {
+        lua.drop_buffer(buffer);
     }
     Ok(is_success)
 }
@@ -187,7 +189,7 @@ extern "C-unwind" fn compute_sha1(lua: Lua) -> c_int {
         matches!(lua.get_type(1), Type::String | Type::Number).then(|| lua.check_string(1));
     let bytes = string.as_deref().unwrap_or_default();
     lua.poll_interrupt(bytes.len());
-    lua.push_string(compute_digest(bytes));
+    lua.push_string(lua.run_step(bytes.len(), || compute_digest(bytes)));
     1
 }
 

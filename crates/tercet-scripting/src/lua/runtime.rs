@@ -6,6 +6,7 @@ use std::ffi::{c_int, c_uint, c_void};
 use std::panic::{self, AssertUnwindSafe};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
+use std::sync::atomic::AtomicPtr;
 use std::time::{Duration, Instant};
 
 use mlua_sys as ffi;
@@ -20,10 +21,20 @@ const INTERRUPT_INTERVAL: Duration = Duration::from_micros(100);
 /// The largest alignment of any field in Lua's objects.
 const ALLOCATION_ALIGNMENT: usize = 8;
 
+/// Work on this many bytes takes up to about a millisecond.
+const MAX_INLINE_BYTES: usize = 1 << 20;
+/// More than an encoder appends between two calls of [`Lua::check_buffer`], strings aside.
+const BUFFER_MARGIN_BYTES: usize = 4096;
+
 type ProtectedBody = unsafe extern "C-unwind" fn(Lua, *mut c_void);
 
 unsafe extern "C" {
     fn lua_resetcollector(state: *mut ffi::lua_State);
+    /// The allocator may suspend its coroutine, which unwinds if it is dropped.
+    fn lua_newstate(
+        allocator: unsafe extern "C-unwind" fn(*mut c_void, *mut u8, usize, usize) -> *mut u8,
+        user_data: *mut c_void,
+    ) -> *mut ffi::lua_State;
 }
 
 /// Mirrors `TercetHooks` in build/tercet.h.
@@ -43,6 +54,10 @@ struct Runtime {
     hooks: Hooks,
     used_bytes: Cell<usize>,
     limit_bytes: usize,
+    /// The size of the last buffer outside the heap that the running script has checked.
+    buffer_bytes: Cell<usize>,
+    /// What the host permits for the heap and that buffer together.
+    reserved_bytes: Cell<usize>,
     host: Cell<Option<NonNull<dyn ScriptHost>>>,
     last_interrupt_time: Cell<Option<Instant>>,
     is_aborted: Cell<bool>,
@@ -59,6 +74,10 @@ pub(crate) struct State {
     runtime: Rc<Runtime>,
 }
 
+// SAFETY: a Lua state uses no thread-local data. The other references to `runtime`, and the pointer
+// to the host, exist only during a call that borrows the state.
+unsafe impl Send for State {}
+
 impl State {
     pub(crate) fn new(limit_bytes: usize) -> Self {
         let runtime = Rc::new(Runtime {
@@ -72,6 +91,8 @@ impl State {
             },
             used_bytes: Cell::new(0),
             limit_bytes,
+            buffer_bytes: Cell::new(0),
+            reserved_bytes: Cell::new(usize::MAX),
             host: Cell::new(None),
             last_interrupt_time: Cell::new(None),
             is_aborted: Cell::new(false),
@@ -79,14 +100,14 @@ impl State {
         });
         // SAFETY: `runtime` starts with `Hooks` and outlives the state, which `drop` closes.
         let main_thread =
-            unsafe { ffi::lua_newstate(reallocate, Rc::as_ptr(&runtime).cast_mut().cast()) };
+            unsafe { lua_newstate(reallocate, Rc::as_ptr(&runtime).cast_mut().cast()) };
         assert!(!main_thread.is_null(), "limit_bytes {limit_bytes} is too small for a Lua state");
         Self { main_thread, runtime }
     }
 
-    /// Returns whether the heap, garbage included, exceeds a quarter of its limit.
-    pub(crate) fn is_heap_large(&self) -> bool {
-        self.runtime.used_bytes.get() > self.runtime.limit_bytes / 4
+    /// Includes garbage.
+    pub(crate) fn get_heap_bytes(&self) -> usize {
+        self.runtime.used_bytes.get()
     }
 
     /// Runs `body` on an empty stack, and returns the message of any Lua error that it raises.
@@ -138,6 +159,8 @@ impl State {
         impl Drop for HostGuard {
             fn drop(&mut self) {
                 self.0.host.set(None);
+                self.0.buffer_bytes.set(0);
+                self.0.reserved_bytes.set(usize::MAX);
             }
         }
         // SAFETY: only the lifetime changes, and the guard removes the pointer before it ends.
@@ -149,6 +172,8 @@ impl State {
         let _guard = HostGuard(Rc::clone(&self.runtime));
         self.runtime.host.set(Some(host));
         self.runtime.last_interrupt_time.set(None);
+        self.runtime.reserved_bytes.set(0);
+        self.runtime.reserve_memory(self.get_heap_bytes());
         let result = self.enter(body);
         if self.runtime.is_aborted.take() { Err(Abort) } else { Ok(result) }
     }
@@ -183,12 +208,50 @@ impl<'a> Lua<'a> {
         self.get_runtime().call_host(call).unwrap_or_else(|| self.raise("the script was aborted"))
     }
 
-    /// Applies the memory limit to a buffer outside the Lua heap, and polls for interrupts.
-    pub(crate) fn check_buffer_length(self, length: usize) {
-        if length > self.get_runtime().limit_bytes {
+    /// Runs `step`, which works on `byte_count` bytes without the Lua state.
+    pub(crate) fn run_step<T: Send>(self, byte_count: usize, step: impl FnOnce() -> T + Send) -> T {
+        self.get_runtime().run_step(byte_count, step)
+    }
+
+    /// Applies the memory limits to a buffer outside the Lua heap that is about to grow by
+    /// `added_bytes`, and polls for interrupts. Its first `ignored_bytes` are not the script's.
+    pub(crate) fn check_buffer(
+        self,
+        buffer: &mut Vec<u8>,
+        ignored_bytes: usize,
+        added_bytes: usize,
+    ) {
+        let (runtime, length) = (self.get_runtime(), buffer.len() - ignored_bytes + added_bytes);
+        if length > runtime.limit_bytes {
             self.raise(self.describe_memory_error());
         }
-        self.poll_interrupt(0);
+        runtime.buffer_bytes.set(length);
+        if !runtime.reserve_memory(runtime.used_bytes.get()) {
+            self.raise("the script was aborted");
+        }
+        let margin_bytes = added_bytes + BUFFER_MARGIN_BYTES;
+        if length > MAX_INLINE_BYTES && buffer.capacity() - buffer.len() < margin_bytes {
+            runtime.run_step(buffer.len(), || buffer.reserve(margin_bytes));
+        }
+        self.poll_interrupt(added_bytes);
+    }
+
+    /// Appends `bytes`, which may be long, to a buffer outside the Lua heap.
+    pub(crate) fn extend_buffer(self, buffer: &mut Vec<u8>, bytes: &[u8]) {
+        self.check_buffer(buffer, 0, bytes.len());
+        self.run_step(bytes.len(), || buffer.extend_from_slice(bytes));
+    }
+
+    /// Frees a buffer outside the Lua heap.
+    pub(crate) fn drop_buffer(self, buffer: Vec<u8>) {
+        self.run_step(buffer.capacity(), || drop(buffer));
+        self.get_runtime().buffer_bytes.set(0);
+    }
+
+    /// Pushes `buffer` as a string.
+    pub(crate) fn push_buffer(self, buffer: Vec<u8>) {
+        self.push_string(&buffer);
+        self.drop_buffer(buffer);
     }
 
     pub(crate) fn describe_memory_error(self) -> String {
@@ -197,6 +260,39 @@ impl<'a> Lua<'a> {
 }
 
 impl Runtime {
+    /// Returns false if the script is aborted instead of getting memory for a heap of `heap_bytes`.
+    #[inline]
+    fn reserve_memory(&self, heap_bytes: usize) -> bool {
+        let total_bytes = heap_bytes + self.buffer_bytes.get();
+        total_bytes <= self.reserved_bytes.get() || self.raise_reservation(total_bytes)
+    }
+
+    #[cold]
+    fn raise_reservation(&self, min_bytes: usize) -> bool {
+        let bytes = min_bytes + min_bytes / 4;
+        let is_reserved = self.call_host(|host| host.reserve_memory(bytes)).is_some();
+        if is_reserved {
+            self.reserved_bytes.set(bytes);
+        }
+        is_reserved
+    }
+
+    #[inline]
+    fn run_step<T: Send>(&self, byte_count: usize, step: impl FnOnce() -> T + Send) -> T {
+        if byte_count <= MAX_INLINE_BYTES {
+            return step();
+        }
+        let (mut step, mut result) = (Some(step), None);
+        let mut run_once = || result = result.take().or_else(|| step.take().map(|step| step()));
+        self.call_host(|host| {
+            host.offload_step(&mut run_once);
+            Ok(())
+        });
+        // An aborted script has no host.
+        run_once();
+        result.expect("the step has run")
+    }
+
     /// Returns `None` if there is no host or the script is aborted.
     fn call_host<T>(
         &self,
@@ -246,36 +342,41 @@ unsafe extern "C-unwind" fn catch_error(body: ProtectedBody, lua: Lua, data: *mu
     }
 }
 
-unsafe extern "C" fn reallocate(
+unsafe extern "C-unwind" fn reallocate(
     user_data: *mut c_void,
-    block: *mut c_void,
+    block: *mut u8,
     old_size: usize,
     new_size: usize,
-) -> *mut c_void {
+) -> *mut u8 {
     // SAFETY: `user_data` is the `Runtime` given to `lua_newstate`.
     let runtime = unsafe { &*user_data.cast::<Runtime>() };
     let used_bytes = (runtime.used_bytes.get() - old_size).saturating_add(new_size);
     let layouts =
         [old_size, new_size].map(|size| Layout::from_size_align(size, ALLOCATION_ALIGNMENT));
     let [Ok(old_layout), Ok(new_layout)] = layouts else { return ptr::null_mut() };
-    if used_bytes > runtime.limit_bytes {
+    if used_bytes > runtime.limit_bytes
+        || (new_size > old_size && !runtime.reserve_memory(used_bytes))
+    {
         return ptr::null_mut();
     }
+    // Unlike a raw pointer, an `AtomicPtr` can be sent to the thread that copies or frees the block.
+    let block = AtomicPtr::new(block);
     // SAFETY: Lua passes a null `block` exactly when `old_size` is 0, and otherwise a block that
     // this function allocated with that size. No layout of size 0 reaches the allocator.
-    let new_block = unsafe {
-        match (old_size, new_size) {
+    let resize_block = || unsafe {
+        AtomicPtr::new(match (old_size, new_size) {
             (0, 0) => ptr::null_mut(),
             (0, _) => alloc::alloc(new_layout),
             (_, 0) => {
-                alloc::dealloc(block.cast(), old_layout);
+                alloc::dealloc(block.into_inner(), old_layout);
                 ptr::null_mut()
             }
-            _ => alloc::realloc(block.cast(), old_layout, new_size),
-        }
+            _ => alloc::realloc(block.into_inner(), old_layout, new_size),
+        })
     };
+    let new_block = runtime.run_step(old_size, resize_block).into_inner();
     if new_size == 0 || !new_block.is_null() {
         runtime.used_bytes.set(used_bytes);
     }
-    new_block.cast()
+    new_block
 }

@@ -7,6 +7,9 @@ use super::MAX_DEPTH;
 use super::json::Setting;
 use crate::lua::Lua;
 
+/// The most that is scanned of a string between two polls for interrupts.
+const MAX_CHUNK_BYTES: usize = 2048;
+
 pub(super) extern "C-unwind" fn decode_json(lua: Lua) -> c_int {
     lua.check_argument(lua.get_top() == 1, 1, c"expected 1 argument");
     let input = &*lua.check_string(1);
@@ -17,6 +20,7 @@ pub(super) extern "C-unwind" fn decode_json(lua: Lua) -> c_int {
     let token = decoder.read_token();
     decoder.complete_value(token, 1);
     decoder.expect_token(Token::End, "the end");
+    lua.drop_buffer(decoder.unescaped);
     1
 }
 
@@ -174,12 +178,16 @@ impl Decoder<'_> {
         self.offset += 1;
         loop {
             let remaining = &self.input[self.offset..];
-            let length =
-                remaining.iter().take_while(|byte| !matches!(byte, b'"' | b'\\' | 0)).count();
+            let chunk = remaining.iter().take(MAX_CHUNK_BYTES);
+            let length = chunk.take_while(|byte| !matches!(byte, b'"' | b'\\' | 0)).count();
             self.unescaped.extend_from_slice(&remaining[..length]);
             self.offset += length;
+            if self.unescaped.len() >= MAX_CHUNK_BYTES {
+                self.lua.check_buffer(&mut self.unescaped, 0, length);
+            }
             let byte = match remaining[length..] {
                 [b'"', ..] => break,
+                _ if length == MAX_CHUNK_BYTES => continue,
                 [b'\\', b'u', ..] => {
                     let character =
                         self.decode_unicode_escape().ok_or("invalid unicode escape code")?;

@@ -10,7 +10,7 @@ pub(super) extern "C-unwind" fn encode_json(lua: Lua) -> c_int {
     lua.check_argument(lua.get_top() == 1, 1, c"expected 1 argument");
     let mut encoder = Encoder { lua, output: Vec::with_capacity(256) };
     encoder.write_value(1, 1);
-    lua.push_string(encoder.output);
+    lua.push_buffer(encoder.output);
     1
 }
 
@@ -39,7 +39,7 @@ impl Encoder<'_> {
             Type::Table => self.write_table(index, depth),
             Type::Function | Type::Other => self.reject_value(index, "type not supported"),
         }
-        self.lua.check_buffer_length(self.output.len());
+        self.lua.check_buffer(&mut self.output, 0, 0);
     }
 
     fn write_number(&mut self, index: c_int) {
@@ -88,7 +88,8 @@ impl Encoder<'_> {
                     _ => self.output.push(byte),
                 }
             }
-            self.lua.check_buffer_length(self.output.len());
+            self.lua.check_buffer(&mut self.output, 0, 0);
+            self.lua.poll_interrupt(chunk.len());
         }
         self.output.push(b'"');
     }

@@ -25,7 +25,7 @@ extern "C-unwind" fn pack_values(lua: Lua) -> c_int {
     for index in 1..=lua.get_top() {
         encode_value(lua, index, 0, &mut output);
     }
-    lua.push_string(output.as_slice());
+    lua.push_buffer(output.into_vec());
     1
 }
 
@@ -36,7 +36,7 @@ fn encode_value(lua: Lua, index: c_int, depth: usize, output: &mut ByteBuf) {
         Type::String => {
             let bytes = &*lua.check_string(index);
             _ = encode::write_str_len(output, bytes.len() as u32);
-            output.as_mut_vec().extend_from_slice(bytes);
+            lua.extend_buffer(output.as_mut_vec(), bytes);
         }
         Type::Number => match lua.get_number(index) {
             value if truncate_number(value) as f64 == value => {
@@ -68,7 +68,7 @@ fn encode_value(lua: Lua, index: c_int, depth: usize, output: &mut ByteBuf) {
         },
         _ => _ = encode::write_nil(output),
     }
-    lua.check_buffer_length(output.as_slice().len());
+    lua.check_buffer(output.as_mut_vec(), 0, 0);
 }
 
 extern "C-unwind" fn unpack_all(lua: Lua) -> c_int {

@@ -122,7 +122,7 @@ extern "C-unwind" fn pack_values(lua: Lua) -> c_int {
             Kind::FixedString | Kind::TerminatedString => {
                 let bytes = &*lua.check_string(index);
                 lua.check_argument(bytes.len() >= size, index, c"string too short");
-                output.extend_from_slice(if size == 0 { bytes } else { &bytes[..size] });
+                lua.extend_buffer(&mut output, if size == 0 { bytes } else { &bytes[..size] });
                 output.extend((kind == Kind::TerminatedString).then_some(0));
             }
             Kind::Signed | Kind::Unsigned | Kind::Float => {
@@ -138,9 +138,9 @@ extern "C-unwind" fn pack_values(lua: Lua) -> c_int {
                 format.reorder_bytes(&mut output[offset..]);
             }
         }
-        lua.check_buffer_length(output.len());
+        lua.check_buffer(&mut output, 0, 0);
     }
-    lua.push_string(output);
+    lua.push_buffer(output);
     1
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the interpreter against a host that records commands.
 
 mod codecs;
+mod costs;
 mod isolation;
 mod limits;
 mod reference;
