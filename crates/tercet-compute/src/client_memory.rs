@@ -12,6 +12,7 @@ use crossbeam_utils::CachePadded;
 use tokio::sync::Semaphore;
 
 use crate::config::ComputeConfig;
+use crate::script_memory::ScriptMemory;
 
 /// A connection that holds at most this much is not counted, so it writes no shared counter.
 pub(crate) const UNCHARGED_BYTES: usize = 32 << 10;
@@ -23,6 +24,7 @@ pub(crate) struct ClientMemory {
     /// Excludes the connection that has the overcommit permit.
     used_bytes: CachePadded<AtomicUsize>,
     pub overcommit_permit: Semaphore,
+    pub scripts: ScriptMemory,
 }
 
 impl ClientMemory {
@@ -34,6 +36,7 @@ impl ClientMemory {
             limit_bytes: limit_bytes as usize,
             used_bytes: Default::default(),
             overcommit_permit: Semaphore::new(1),
+            scripts: ScriptMemory::new(limit_bytes as usize / 2),
         }
     }
 

@@ -38,6 +38,7 @@ mod replica_endpoint;
 pub mod replication;
 pub mod residency;
 mod running_scripts;
+mod script_memory;
 mod script_store;
 mod server;
 mod session;

@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::node::Node;
+use crate::script_memory::ScriptCharge;
 use crate::slots::Prefetcher;
 use crate::statistics::ThreadStatistics;
 
@@ -34,11 +35,19 @@ struct BufferPool {
     size_bytes: usize,
 }
 
+/// What a script needs in order to run.
+pub(crate) struct ScriptRunner {
+    pub interpreter: Interpreter,
+    pub stack: DefaultStack,
+    /// `None` while an execution has it.
+    pub charge: Option<Box<ScriptCharge>>,
+}
+
 pub(crate) struct Worker {
     pub node: &'static Node,
     pub statistics: &'static ThreadStatistics,
     /// A suspended script keeps its interpreter and stack, so a thread may need several.
-    pub idle_interpreters: RefCell<Vec<(Interpreter, DefaultStack)>>,
+    pub idle_interpreters: RefCell<Vec<ScriptRunner>>,
     /// Held by the one suspended script that continues. Alternating between many after every time
     /// slice would evict their heaps from the cache.
     pub script_turn: tokio::sync::Mutex<()>,

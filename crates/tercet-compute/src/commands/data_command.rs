@@ -1,8 +1,9 @@
 //! Executes a data command within the limits on an event loop's time and on the memory of replies.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_commands::{
     BlockRequest, CommandError, CommandResult, CommandSpec, MAX_INLINE_COST, Outcome,
@@ -10,11 +11,14 @@ use tercet_commands::{
 
 use super::{Origin, ServerContext, make_coded_error};
 use crate::client_memory::UNCHARGED_BYTES;
+use crate::execution::make_unserved_error;
 use crate::session::{SessionState, SlotScope};
+use crate::slot_store::SlotStore;
 
 /// A reply that repeats nothing is at most this many times the size of its keys in memory.
 const MAX_ENCODING_RATIO: usize = 4;
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 fn make_memory_error() -> CommandError {
     make_coded_error(
@@ -35,7 +39,13 @@ impl ServerContext<'_> {
                 self.execution.estimate_cost(spec, arguments).max(measured_bytes.unwrap_or(0));
             self.execution.max_reply_bytes = match spec.has_short_reply(arguments) {
                 true => usize::MAX,
-                false => self.reserve_reply(spec, cost, measured_bytes)?,
+                false => match self.reserve_reply(spec, cost, measured_bytes)? {
+                    Some(max_bytes) => max_bytes,
+                    None => {
+                        Box::pin(self.wait_for_script_memory()).await?;
+                        continue;
+                    }
+                },
             };
             let outcome = if cost > MAX_INLINE_COST {
                 Box::pin(self.execution.offload_command(spec, arguments, &mut self.reply)).await
@@ -67,13 +77,14 @@ impl ServerContext<'_> {
     }
 
     /// Returns the length at which the reply is discarded. A read is then repeated with
-    /// `measured_bytes`. A write cannot be repeated, so its `cost` is reserved.
+    /// `measured_bytes`. A write cannot be repeated, so its `cost` is reserved. Returns `None` if a
+    /// script must wait for memory.
     fn reserve_reply(
         &mut self,
         spec: &CommandSpec,
         cost: usize,
         measured_bytes: Option<usize>,
-    ) -> CommandResult<usize> {
+    ) -> CommandResult<Option<usize>> {
         let (memory, offset) = (&self.node.client_memory, self.reply.get_offset());
         let table_bytes = self.execution.get_locked_slot().table.memory_bytes();
         let max_total_bytes = memory.limit_bytes.max(MAX_ENCODING_RATIO * table_bytes);
@@ -95,22 +106,71 @@ impl ServerContext<'_> {
         let is_guess = is_read && measured_bytes.is_none();
         let account = &self.session.memory_account;
         let is_reserved = match self.origin {
-            // The interpreter takes the reply at once, and has a limit of its own.
-            Origin::Script => true,
+            Origin::Script => self.try_reserve_script_reply(bytes),
             _ if is_guess => account.try_reserve(offset + bytes, max_used_bytes),
             _ => account.poll_reservation(offset + bytes, max_used_bytes),
         };
         match (is_reserved, is_read) {
-            (true, true) => Ok((bytes + UNCHARGED_BYTES).min(max_bytes)),
-            (true, false) => Ok(max_bytes.max(UNCHARGED_BYTES)),
-            (false, true) if is_guess => Ok(UNCHARGED_BYTES.saturating_sub(offset)),
+            (true, true) => Ok(Some((bytes + UNCHARGED_BYTES).min(max_bytes))),
+            (true, false) => Ok(Some(max_bytes.max(UNCHARGED_BYTES))),
+            (false, true) if is_guess => Ok(Some(UNCHARGED_BYTES.saturating_sub(offset))),
+            (false, _) if self.origin == Origin::Script => Ok(None),
             // Refusing one write would split its transaction.
-            (false, false) if !is_restartable => Ok(UNCHARGED_BYTES),
+            (false, false) if !is_restartable => Ok(Some(UNCHARGED_BYTES)),
             (false, _) => {
                 self.session.awaited_reply_bytes = is_restartable.then_some(offset + bytes);
                 Err(make_memory_error())
             }
         }
+    }
+
+    fn try_reserve_script_reply(&mut self, bytes: usize) -> bool {
+        self.execution.get_script_charge().reply_bytes = bytes;
+        self.execution.try_raise_script_charge()
+    }
+
+    /// Waits until `bytes` are reserved for the reply of a command that has locked no slot itself.
+    pub(super) async fn wait_for_reply_memory(&mut self, bytes: usize) -> CommandResult {
+        let (total_bytes, memory) = (self.reply.get_offset() + bytes, &self.node.client_memory);
+        match self.origin {
+            Origin::Client => self.session.wait_for_reply_memory(total_bytes).await,
+            Origin::Transaction => {
+                let account = &self.session.memory_account;
+                let is_reserved = account.poll_reservation(total_bytes, memory.limit_bytes);
+                is_reserved.then_some(()).ok_or_else(make_memory_error)
+            }
+            Origin::Script => {
+                self.execution.get_script_charge().reply_bytes = bytes;
+                self.wait_for_script_memory().await
+            }
+        }
+    }
+
+    /// Waits until the running script's charge covers what it has asked for. A failure rolls the
+    /// execution back.
+    pub(super) async fn wait_for_script_memory(&mut self) -> CommandResult {
+        let mut request = pin!(self.execution.get_script_charge().request_overcommit_permit());
+        let start = Instant::now();
+        while !self.execution.try_raise_script_charge() {
+            self.execution.prepare_suspension();
+            // A release wakes nobody, so the script checks again.
+            if let Ok(permit) = tokio::time::timeout(RETRY_INTERVAL, request.as_mut()).await {
+                self.execution.get_script_charge().set_overcommit_permit(permit);
+                break;
+            }
+            let error = match self.execution.get_slot() {
+                Some(slot) if self.node.slots.is_change_pending(slot) => make_unserved_error(slot),
+                _ if start.elapsed() > MEMORY_TIMEOUT => make_coded_error(
+                    "OOM no memory for the script, because others have filled their share of \
+                     --max-client-memory",
+                ),
+                _ => continue,
+            };
+            self.execution.get_script_charge().error = Some(error.clone());
+            self.execution.roll_back();
+            return Err(error);
+        }
+        Ok(())
     }
 }
 

@@ -99,6 +99,7 @@ fn write_memory(node: &Node, report: &mut Report) {
     report.add_size("used_memory_peak", usage.peak_resident_bytes);
     report.add_field("used_memory_dataset", node.slots.sum_table_sizes()[2]);
     report.add_field("mem_clients_normal", node.client_memory.get_used_bytes());
+    report.add_field("used_memory_vm_total", node.client_memory.scripts.get_used_bytes());
     report.add_field("used_memory_scripts_eval", node.scripts.cache.get_size_bytes());
     report.add_field("number_of_cached_scripts", node.scripts.cache.get_script_count());
     report.add_field("number_of_functions", libraries.get_function_count());

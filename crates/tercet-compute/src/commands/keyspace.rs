@@ -2,37 +2,20 @@
 //! atomic and the whole is not.
 
 mod count;
+mod key_array;
 mod scan;
 mod traversal;
 
 use tercet_commands::{CommandError, CommandResult, get_literal_prefix, matches_glob};
 use tercet_log::{Slot, SlotRange};
-use tercet_resp::{Protocol, ReplyWriter, get_hash_tag, hash_slot};
+use tercet_resp::{get_hash_tag, hash_slot};
 
+use self::key_array::KeyArray;
 use self::traversal::{OwnedSlots, SCAN_BATCH_SIZE, Visit};
 use super::{Origin, ServerContext, parse_integer, parse_keyword};
 use crate::execution::Execution;
 use crate::residency::Retention;
 use crate::slots::Access;
-
-const COPY_BATCH_BYTES: usize = 256 << 10;
-
-/// Keys that are encoded as bulk strings.
-#[derive(Default)]
-struct KeyArray {
-    encoded: Vec<u8>,
-    length: usize,
-}
-
-impl KeyArray {
-    fn push(&mut self, key: &[u8]) {
-        if self.length == 0 {
-            self.encoded.reserve(1024);
-        }
-        ReplyWriter::new(&mut self.encoded, Protocol::Resp2).write_bulk(key);
-        self.length += 1;
-    }
-}
 
 /// The slots that can hold keys that match `pattern`.
 fn find_pattern_slots(pattern: &[u8]) -> SlotRange {
@@ -65,6 +48,9 @@ impl ServerContext<'_> {
                     }
                 })
             });
+            if let Err(bytes) = keys.finish_batch() {
+                return Visit::ReserveMemory(bytes);
+            }
             cursor = match result {
                 Ok(next_cursor) => next_cursor,
                 Err(missing) => return Visit::ReadNames(missing, Retention::Names),
@@ -74,16 +60,6 @@ impl ServerContext<'_> {
         Box::pin(self.visit_slots(slots, Access::Read, |_| true, step)).await?;
         self.write_key_array(keys).await;
         Ok(())
-    }
-
-    async fn write_key_array(&mut self, keys: KeyArray) {
-        self.reply.write_array_header(keys.length);
-        for chunk in keys.encoded.chunks(COPY_BATCH_BYTES) {
-            self.reply.write_raw(chunk);
-            if chunk.len() == COPY_BATCH_BYTES {
-                tokio::task::yield_now().await;
-            }
-        }
     }
 
     pub(super) async fn execute_dbsize(&mut self) -> CommandResult {

@@ -41,6 +41,8 @@ pub(super) struct Host<'a> {
     script: PreparedScript,
     /// The FCALL command, if the script is a function.
     function_call: Option<&'a [&'a [u8]]>,
+    /// The length of the transaction's earlier replies.
+    earlier_reply_bytes: usize,
     start: Instant,
     time_slice: TimeSlice,
     turn: Option<Turn>,
@@ -59,6 +61,7 @@ impl<'a> Host<'a> {
         yielder: &'a Yielder<(), ()>,
         script: PreparedScript,
         function_call: Option<&'a [&'a [u8]]>,
+        earlier_reply_bytes: usize,
     ) -> Self {
         Self {
             waker: session.client.waker.clone(),
@@ -67,6 +70,7 @@ impl<'a> Host<'a> {
             yielder,
             script,
             function_call,
+            earlier_reply_bytes,
             start: Instant::now(),
             time_slice: TimeSlice::start(),
             turn: None,
@@ -200,6 +204,19 @@ impl<'a> Host<'a> {
         }
     }
 
+    /// Waits until the script's charge covers what it holds.
+    fn raise_charge(&mut self) -> Result<(), Abort> {
+        if self.execution.try_raise_script_charge() {
+            return Ok(());
+        }
+        // Many scripts may wait at once, and only registered ones count towards their limit.
+        self.yield_time_slice().map_err(|error| self.abort_script(error))?;
+        let mut unused_buffer = Vec::new();
+        let reply = &mut ReplyWriter::new(&mut unused_buffer, self.session.protocol);
+        self.run_with_context(reply, async |context| context.wait_for_script_memory().await)
+            .map_err(|error| self.abort_script(error))
+    }
+
     fn abort_script(&mut self, error: CommandError) -> Abort {
         self.abort_error.get_or_insert(error);
         Abort
@@ -214,6 +231,7 @@ impl ScriptHost for Host<'_> {
         reply: &mut ReplyWriter,
     ) -> Result<(), Abort> {
         let offset = reply.get_offset();
+        self.execution.get_script_charge().reply_bytes = 0;
         if let Err(error) = self.admit_command(spec, arguments, reply) {
             self.session.worker.statistics.commands[spec.index].rejection_count.add(1);
             // The client may send the script again, so nothing of it may remain.
@@ -227,8 +245,11 @@ impl ScriptHost for Host<'_> {
             });
         }
         if self.execution.is_rolled_back() {
-            return Err(self.abort_script(CommandError::NotResident));
+            let error = self.execution.get_script_charge().error.take();
+            return Err(self.abort_script(error.unwrap_or(CommandError::NotResident)));
         }
+        self.execution.get_script_charge().reply_bytes = reply.get_offset();
+        self.raise_charge()?;
         if let error @ [b'-', ..] = &reply.buffer[offset..] {
             self.count_last_error(&[]);
             self.uncounted_error = Some(error.to_vec());
@@ -241,6 +262,33 @@ impl ScriptHost for Host<'_> {
             return Ok(());
         }
         self.yield_time_slice().map_err(|error| self.abort_script(error))
+    }
+
+    fn reserve_memory(&mut self, total_bytes: usize) -> Result<(), Abort> {
+        self.execution.get_script_charge().interpreter_bytes =
+            total_bytes + self.earlier_reply_bytes;
+        self.raise_charge()
+    }
+
+    /// Only a scoped thread can borrow from the script's stack. Starting it costs less than the step.
+    fn offload_step(&mut self, step: &mut (dyn FnMut() + Send)) {
+        self.execution.prepare_suspension();
+        self.turn = None;
+        let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+        let run_step = || {
+            step();
+            drop(sender);
+        };
+        let result = std::thread::scope(|scope| {
+            let builder = std::thread::Builder::new().name("script-step".to_owned());
+            builder.spawn_scoped(scope, run_step)?;
+            _ = block_on(&self.waker, receiver, || self.yielder.suspend(()));
+            std::io::Result::Ok(())
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot start a thread for a script's long step");
+            step();
+        }
     }
 
     fn is_permitted(&mut self, spec: &'static CommandSpec, arguments: &[&[u8]]) -> bool {

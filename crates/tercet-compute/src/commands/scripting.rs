@@ -25,32 +25,37 @@ use super::script_host::Host;
 use super::{Origin, ServerContext, make_abort_error, make_coded_error};
 use crate::metadata::{Metadata, MetadataKey};
 use crate::owned_command::OwnedCommand;
+use crate::script_memory::ScriptCharge;
+use crate::worker::ScriptRunner;
 
 const MAX_SUSPENDED_SCRIPTS: usize = 1024;
 const MAX_IDLE_INTERPRETERS: usize = 4;
 
 impl ServerContext<'_> {
-    /// The guard returns the interpreter and its stack to the thread's pool.
-    fn take_interpreter(
-        &self,
-    ) -> CommandResult<impl DerefMut<Target = (Interpreter, DefaultStack)> + use<>> {
-        let pool = &self.session.worker.idle_interpreters;
-        let interpreter = match pool.borrow_mut().pop() {
-            Some(interpreter) => interpreter,
-            None if self.node.running_scripts.0.lock().len() >= MAX_SUSPENDED_SCRIPTS => {
+    /// The guard returns the runner to the thread's pool.
+    fn take_runner(&self) -> CommandResult<impl DerefMut<Target = ScriptRunner> + use<>> {
+        let (node, pool) = (self.node, &self.session.worker.idle_interpreters);
+        let create_charge = || Box::new(ScriptCharge::new(&node.client_memory.scripts));
+        let runner = match pool.borrow_mut().pop() {
+            Some(runner) => runner,
+            None if node.running_scripts.0.lock().len() >= MAX_SUSPENDED_SCRIPTS => {
                 let message = format!("{MAX_SUSPENDED_SCRIPTS} scripts are already running");
                 return Err(CommandError::Busy(message.into()));
             }
             None => {
                 let stack = DefaultStack::new(REQUIRED_STACK_BYTES)
                     .map_err(|error| format!("cannot allocate a stack for the script: {error}"))?;
-                (Interpreter::new(DEFAULT_MEMORY_LIMIT_BYTES), stack)
+                let interpreter = Interpreter::new(DEFAULT_MEMORY_LIMIT_BYTES);
+                ScriptRunner { interpreter, stack, charge: Some(create_charge()) }
             }
         };
-        Ok(scopeguard::guard(interpreter, move |interpreter| {
-            let mut pool = pool.borrow_mut();
-            if pool.len() < MAX_IDLE_INTERPRETERS {
-                pool.push(interpreter);
+        Ok(scopeguard::guard(runner, move |mut runner| {
+            let (mut pool, heap_bytes) = (pool.borrow_mut(), runner.interpreter.get_heap_bytes());
+            let charge = runner.charge.get_or_insert_with(create_charge);
+            if pool.len() < MAX_IDLE_INTERPRETERS && charge.try_lower(heap_bytes) {
+                pool.push(runner);
+            } else {
+                node.slots.deallocator.drop_in_background(runner);
             }
         }))
     }
@@ -62,13 +67,18 @@ impl ServerContext<'_> {
         arguments: &[&[u8]],
     ) -> CommandResult {
         // The rest of a transaction must not execute without the script.
-        let mut pooled = self.take_interpreter().inspect_err(|_| self.execution.roll_back())?;
-        let (interpreter, stack) = &mut *pooled;
+        let mut runner = self.take_runner().inspect_err(|_| self.execution.roll_back())?;
+        let ScriptRunner { interpreter, stack, charge } = &mut *runner;
         let script = self.prepare_script(interpreter, invocation, spec, arguments).await?;
+        // An earlier script of the transaction may have left the overcommit permit.
+        if self.execution.script_charge.is_none() {
+            self.execution.script_charge = charge.take();
+        }
         let function_call = (invocation == Invocation::FunctionCall).then_some(arguments);
         let body = |yielder: &Yielder<(), ()>, ()| {
-            let mut host = Host::new(self.session, self.execution, yielder, script, function_call);
             let offset = self.reply.get_offset();
+            let mut host =
+                Host::new(self.session, self.execution, yielder, script, function_call, offset);
             let result = interpreter.run(script, arguments, &mut host, &mut self.reply);
             host.count_last_error(&self.reply.buffer[offset..]);
             result.map_err(|_| host.abort_error.take().expect("only the host aborts a script"))
@@ -81,6 +91,12 @@ impl ServerContext<'_> {
             CoroutineResult::Return(result) => Poll::Ready(result),
         });
         let result = completion.await;
+        // A reply that the connection has no memory for yet keeps the script's charge.
+        let (account, limit_bytes) =
+            (&self.session.memory_account, self.node.client_memory.limit_bytes);
+        if charge.is_none() && account.try_reserve(self.reply.get_offset(), limit_bytes) {
+            *charge = self.execution.script_charge.take();
+        }
         result.inspect_err(|_| self.execution.roll_back())
     }
 
@@ -192,7 +208,7 @@ impl ServerContext<'_> {
             operands.iter().for_each(|digest| _ = self.resolve_digest(digest));
         }
         let cache = &self.node.scripts.cache;
-        self.take_interpreter()?.0.execute_script_command(cache, arguments, &mut self.reply);
+        self.take_runner()?.interpreter.execute_script_command(cache, arguments, &mut self.reply);
         self.node.scripts.queue_script_changes();
         // A transaction would hold its slot's lock while it waits.
         if self.origin == Origin::Client {

@@ -24,6 +24,7 @@ use crate::node::Node;
 use crate::owned_command::SharedInput;
 use crate::pubsub::Message;
 use crate::replication::{ClockReading, CommitError};
+use crate::script_memory::ScriptCharge;
 use crate::settings::Settings;
 use crate::slots::{LockedSlot, Observers};
 use crate::statistics::Total;
@@ -31,6 +32,8 @@ use crate::worker::Worker;
 
 /// Effects of this length describe at most a few thousand changes.
 const MAX_UNDONE_BYTES: usize = 64 << 10;
+/// The memory of a message without its contents, or of a typical keyspace event.
+const MESSAGE_OVERHEAD_BYTES: usize = 128;
 const KEY_TOTALS: [Total; 3] = [Total::KeyspaceHits, Total::KeyspaceMisses, Total::ExpiredKeys];
 
 impl CommitDependency {
@@ -91,6 +94,10 @@ pub(crate) struct Execution {
     events: Option<EventSink>,
     /// Published after the commit.
     messages: Vec<Message>,
+    /// The size of those of `messages` that commands published.
+    published_bytes: usize,
+    /// Covers the running script, or else the replies of earlier ones.
+    pub script_charge: Option<Box<ScriptCharge>>,
     /// Set for a single read-only command. Cleared if one of its keys has no committed version.
     pub uses_committed_view: bool,
     /// The setting of CLIENT NO-TOUCH.
@@ -137,6 +144,8 @@ impl Execution {
             flags: CommandFlags::empty(),
             events: has_events.then(|| EventSink { setting: event_classes, events: Vec::new() }),
             messages: Vec::new(),
+            published_bytes: 0,
+            script_charge: None,
             uses_committed_view: false,
             is_no_touch: false,
             max_reply_bytes: usize::MAX,
@@ -182,6 +191,19 @@ impl Execution {
 
     pub fn is_rolled_back(&self) -> bool {
         self.is_rolled_back
+    }
+
+    #[inline]
+    pub fn get_script_charge(&mut self) -> &mut ScriptCharge {
+        self.script_charge.as_mut().expect("a script is running")
+    }
+
+    /// [`ScriptCharge::try_raise`], with the changes and messages that await the execution's end.
+    #[inline]
+    pub fn try_raise_script_charge(&mut self) -> bool {
+        let message_bytes = self.published_bytes + self.messages.len() * MESSAGE_OVERHEAD_BYTES;
+        let pending_bytes = self.effects.len() + message_bytes;
+        self.get_script_charge().try_raise(pending_bytes)
     }
 
     pub fn is_record_too_large(&self) -> bool {
@@ -316,6 +338,7 @@ impl Execution {
 
     /// Publishes `message` once everything that this execution saw or wrote has committed.
     pub fn defer_message(&mut self, message: Message) {
+        self.published_bytes += message.get_length();
         self.messages.push(message);
     }
 

@@ -26,6 +26,10 @@ impl Message {
         Self { scope, bytes: [channel, payload].concat(), channel_length: channel.len() }
     }
 
+    pub fn get_length(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Moves the events of `sink` to `messages`.
     pub fn convert_events(sink: &mut EventSink, messages: &mut Vec<Self>) {
         for event in sink.events.drain(..) {

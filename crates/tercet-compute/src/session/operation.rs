@@ -137,6 +137,11 @@ async fn finish_execution(
     // An invalidation that another thread causes meanwhile must not overtake the reply.
     state.client.set_messages_deferred(state.tracking.is_some());
     let result = execution.finish_without_stalling().await;
+    if let Some(charge) = execution.script_charge.take() {
+        // The script has been executed, so after a timeout the connection is closed instead.
+        _ = Box::pin(state.wait_for_reply_memory(reply.len())).await;
+        drop(charge);
+    }
     state.client.set_messages_deferred(false);
     if execution.side_effects.is_empty() {
         return result;

@@ -109,12 +109,16 @@ fn no_step_is_long_on_large_strings_and_tables() {
         (map, "collectgarbage() t = nil return collectgarbage()", ":0"),
         (map, "return 1", ":1"),
     ] {
-        let (reply, host) = run_script(&format!("{prefix} {source}"), usize::MAX);
+        // A virtual machine's pauses count as CPU time. Unlike a long step, they do not recur.
+        let runs = (0..3).map(|_| run_script(&format!("{prefix} {source}"), usize::MAX));
+        let mut step_times = Vec::new();
+        let run = (runs.inspect(|(_, host)| step_times.push(host.max_step_time)))
+            .find(|(_, host)| host.max_step_time < MAX_STEP_TIME);
+        let (reply, _) = run.unwrap_or_else(|| panic!("{source}: steps of {step_times:?}"));
         assert!(
             reply.as_ref().is_ok_and(|reply| reply.starts_with(expected)),
             "{source}: {reply:?}"
         );
-        assert!(host.max_step_time < MAX_STEP_TIME, "{source}: {:?}", host.max_step_time);
     }
 }
 

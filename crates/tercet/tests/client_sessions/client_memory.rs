@@ -92,6 +92,35 @@ fn clients_that_do_not_read_the_replies_of_scripts() {
 }
 
 #[test]
+fn clients_that_do_not_read_the_replies_of_keys() {
+    let mut node = Node::start();
+    let script = "for index = 1, 4000 do redis.call(\"SET\", ARGV[1] .. index, 1) end";
+    node.client.assert_replies(&format!("EVAL '{script}' 0 {{k}}{}", "x".repeat(2000)), "null");
+    let _streams = node.send_without_reading(b"KEYS *\nSCAN 0 COUNT 9999\n");
+    node.assert_bounded();
+}
+
+#[test]
+fn concurrent_scripts_with_large_heaps_and_results_all_complete() {
+    let mut node = Node::start();
+    // The loop makes the scripts alternate while their heaps are large.
+    let script = "local t = {} for index = 1, 100 do t[index] = ARGV[1] .. index end
+        redis.call('SET', KEYS[1], 1) for _ = 1, 3e6 do end return t";
+    let padding = "x".repeat(200_000);
+    std::thread::scope(|scope| {
+        for index in 0..40 {
+            let (mut client, padding) = (Client::connect_to_first(&node.cluster), &padding);
+            scope.spawn(move || {
+                let reply = client.0.call(["EVAL", script, "1", &index.to_string(), padding]);
+                assert_eq!(reply.as_array().map(<[_]>::len), Some(100), "{:?}", reply.as_error());
+            });
+        }
+    });
+    node.assert_bounded();
+    assert!(node.client.read_info_counter("used_memory_vm_total") <= LIMIT_BYTES as u64 / 4);
+}
+
+#[test]
 fn clients_that_do_not_finish_their_requests() {
     let mut node = Node::start();
     let mut request = Vec::new();

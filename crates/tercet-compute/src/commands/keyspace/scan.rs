@@ -84,10 +84,15 @@ impl ScanCall<'_> {
     }
 
     fn scan_table(&mut self, slot: Slot, execution: &mut Execution) -> Visit {
+        let old_remaining_count = self.remaining_count;
         let (key_hash, count) = (self.cursor.key_hash, self.remaining_count.min(SCAN_BATCH_SIZE));
         let result = execution.with_transaction(|transaction| {
             transaction.scan(key_hash, count, |key, value_type| self.add_key(key, value_type))
         });
+        if let Err(bytes) = self.keys.finish_batch() {
+            self.remaining_count = old_remaining_count;
+            return Visit::ReserveMemory(bytes);
+        }
         match result {
             Ok(next_hash) => {
                 self.advance_cursor(slot, next_hash);
@@ -104,8 +109,9 @@ impl ScanCall<'_> {
         }
     }
 
-    /// Lists the first keys of `slots`, which share their replicas and start at the cursor.
-    async fn scan_storage(&mut self, node: &Node, slots: &[Slot]) -> io::Result<()> {
+    /// Lists the first keys of `slots`, which share their replicas and start at the cursor. If it
+    /// stops for lack of memory, returns the size to reserve.
+    async fn scan_storage(&mut self, node: &Node, slots: &[Slot]) -> io::Result<Option<usize>> {
         let residency = &node.ownership.residency;
         let targets = residency.find_foreign_targets(slots).await?;
         let segments =
@@ -114,6 +120,7 @@ impl ScanCall<'_> {
         let now_ms =
             read_clocks().wall_clock_ms.min(node.metadata.get_current().settings.max_clock_ms);
         for (target, segment) in targets.into_iter().zip(segments) {
+            let old_remaining_count = self.remaining_count;
             segment
                 .iter_live_keys(now_ms)
                 .for_each(|(key, value_type)| self.add_key(key, value_type));
@@ -121,10 +128,14 @@ impl ScanCall<'_> {
                 let name = residency.read_large_name(target, key).await?;
                 name.get_live_type(now_ms).inspect(|&value_type| self.add_key(key, value_type));
             }
+            if let Err(bytes) = self.keys.finish_batch() {
+                self.remaining_count = old_remaining_count;
+                return Ok(Some(bytes));
+            }
             self.advance_cursor(target.slot, segment.hash_range().end().wrapping_add(1));
             node.slots.deallocator.drop_in_background(segment);
         }
-        Ok(())
+        Ok(None)
     }
 }
 
@@ -191,7 +202,9 @@ impl ServerContext<'_> {
                     });
                 let batch = Vec::from_iter([slot].into_iter().chain(next_slots));
                 let read = Box::pin(call.scan_storage(node, &batch));
-                read.await.map_err(|error| make_read_error(slot, &error))?;
+                if let Some(bytes) = read.await.map_err(|error| make_read_error(slot, &error))? {
+                    Box::pin(self.reserve_key_array(bytes)).await?;
+                }
             }
         }
         Ok(ControlFlow::Continue(()))

@@ -32,6 +32,8 @@ pub(super) enum Visit {
     RepeatSlot,
     /// Repeats the slot once these names are read.
     ReadNames(MissingNames, Retention),
+    /// Repeats the slot once this many bytes are reserved for the reply.
+    ReserveMemory(usize),
     NextSlot,
     Stop,
 }
@@ -274,6 +276,10 @@ impl ServerContext<'_> {
             }
             match visit {
                 Visit::RepeatSlot | Visit::ReadNames(..) => {}
+                Visit::ReserveMemory(bytes) => {
+                    Box::pin(self.reserve_key_array(bytes)).await?;
+                    traversal.now = read_clocks();
+                }
                 Visit::NextSlot => return Ok(ControlFlow::Continue(())),
                 Visit::Stop => return Ok(ControlFlow::Break(())),
             }
