@@ -33,6 +33,14 @@ enum Task {
     Memcheck,
     /// Test the status page in headless Chromium, which must be on PATH
     Browser,
+    /// Build a next release, and test a rolling upgrade to it and a rollback
+    Upgrade,
+    /// Write added fields and variants to the golden files; see docs/upgrades.md
+    Golden {
+        /// Also accept changes that the previous release cannot read
+        #[arg(long)]
+        replace: bool,
+    },
     /// Test power loss and stalled disks on loop devices; needs root
     DiskFaults,
     /// Run benchmark suites on the build of `dist`, beside Valkey and Redis 8
@@ -82,6 +90,15 @@ fn main() -> anyhow::Result<()> {
         Task::Browser => {
             tools::require_program(shell, "chromium", "install your distribution's package")?;
             cmd!(shell, "cargo test --locked --workspace --test controller -- --ignored").run()?;
+        }
+        Task::Upgrade => {
+            prepare_tests(shell)?;
+            cmd!(shell, "cargo test --locked --workspace --test operations -- --ignored").run()?;
+        }
+        Task::Golden { replace } => {
+            cmd!(shell, "cargo test --no-fail-fast --workspace --lib golden_")
+                .env("TERCET_GOLDEN", if replace { "replace" } else { "add" })
+                .run()?;
         }
         Task::DiskFaults => {
             cmd!(shell, "cargo test --locked --workspace --test fault_scenarios -- --ignored")

@@ -9,6 +9,8 @@
 mod backup;
 mod catalog;
 mod format;
+#[cfg(test)]
+mod golden_tests;
 mod location;
 mod reader;
 mod restore;

@@ -11,7 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{DiskMark, Epoch, Incarnation, NodeId, SlotRange};
+use tercet_wire::ClusterVersion;
 
+use crate::status::UpgradeStatus;
 use crate::{ClusterId, ReplicaSet};
 
 /// The limit on the keys and values of the key-value map together. Every node holds a copy.
@@ -85,6 +87,8 @@ pub enum ClientCommand {
         incarnation: Incarnation,
         history: StoredSlotHistory,
     },
+    /// Has no effect on a higher version.
+    RaiseClusterVersion(ClusterVersion),
 }
 
 /// When a compute node last owned each slot, kept for its next process. It is no part of the
@@ -210,6 +214,8 @@ pub enum ControllerError {
     MetadataTooLarge { size: usize },
     #[error("cannot change the controller membership: {0}")]
     Membership(String),
+    #[error("the cluster version is unchanged. {0}")]
+    OutdatedProcesses(UpgradeStatus),
 }
 
 pub type CommandResult = Result<CommandOutput, ControllerError>;

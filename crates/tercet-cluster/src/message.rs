@@ -3,7 +3,6 @@
 //! A client sends [`Hello`] to every controller. Each keeps the connection open and sends
 //! `Welcome` if and when it is the leader, so a client learns of an election without polling.
 //! A client that finds no leader asks the followers to relay its session.
-//! Enum variants are encoded by index: add new ones at the end.
 
 use std::io;
 use std::sync::Arc;
@@ -13,6 +12,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Incarnation, NodeId};
+use tercet_wire::decode_message;
 
 use crate::{ClientCommand, ClusterId, ClusterStatus, CommandResult, ComputeReport, StorageReport};
 
@@ -40,8 +40,8 @@ impl Payload {
 
     pub fn decode<T: DeserializeOwned>(&self) -> io::Result<T> {
         let result = match self {
-            Self::Plain(bytes) => postcard::from_bytes(bytes),
-            Self::Compressed(bytes) => postcard::from_bytes(&zstd::decode_all(&bytes[..])?),
+            Self::Plain(bytes) => decode_message(bytes),
+            Self::Compressed(bytes) => decode_message(&zstd::decode_all(&bytes[..])?),
         };
         result.map_err(io::Error::other)
     }

@@ -2,8 +2,11 @@
 //!
 //! Fields with a default are absent from the JSON of earlier releases, which the tools also read.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, NodeId, Slot};
+use tercet_wire::{ClusterVersion, decode_message};
 
 use crate::{KeyLoad, ReplicaSet, SlotLoad, Topology};
 
@@ -28,9 +31,13 @@ pub struct ClusterStatus {
     /// What the cluster is doing by itself.
     pub activities: Vec<String>,
     pub slot_counts: SlotCounts,
+    #[serde(with = "tercet_wire::delimited")]
     pub controllers: Vec<ControllerStatus>,
+    #[serde(with = "tercet_wire::delimited")]
     pub compute_nodes: Vec<ComputeStatus>,
+    #[serde(with = "tercet_wire::delimited")]
     pub storage_nodes: Vec<StorageStatus>,
+    #[serde(with = "tercet_wire::delimited")]
     pub ranges: Vec<RangeStatus>,
     /// The slots with the most operations per second, in descending order.
     pub hot_slots: Vec<SlotLoad>,
@@ -42,9 +49,47 @@ pub struct ClusterStatus {
     pub large_keys: Vec<KeyLoad>,
     #[serde(default)]
     pub backup: Option<BackupStatus>,
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
+    /// Set while a node supports a version above `cluster_version`.
+    #[serde(default)]
+    pub upgrade: Option<UpgradeStatus>,
 }
 
-/// The last report of `tercet backup`. It is stored, so add fields only at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeStatus {
+    pub target_version: ClusterVersion,
+    /// The processes that prevent `tercet finalize-upgrade`.
+    pub outdated_processes: Vec<OutdatedProcess>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutdatedProcess {
+    /// The role and the address.
+    pub name: String,
+    /// `None` if the process is not connected to the controller leader.
+    pub max_version: Option<ClusterVersion>,
+}
+
+impl fmt::Display for UpgradeStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let version = self.target_version;
+        if self.outdated_processes.is_empty() {
+            let advice = "`tercet finalize-upgrade` enables it, and ends the option to roll back";
+            return write!(formatter, "All nodes support version {version}: {advice}.");
+        }
+        write!(formatter, "Version {version} needs the newer release on:")?;
+        for OutdatedProcess { name, max_version } in &self.outdated_processes {
+            match max_version {
+                Some(version) => write!(formatter, "\n  {name}, which supports version {version}")?,
+                None => write!(formatter, "\n  {name}, which is not connected")?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The last report of `tercet backup`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupStatus {
     /// The backup has every write that was acknowledged before this Unix time.
@@ -59,7 +104,7 @@ impl BackupStatus {
     pub const METADATA_KEY: &str = "backup/status";
 
     pub fn read(topology: &Topology) -> Option<Self> {
-        postcard::from_bytes(&topology.metadata.get(Self::METADATA_KEY)?.value).ok()
+        decode_message(&topology.metadata.get(Self::METADATA_KEY)?.value).ok()
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Incarnation, NodeId, REPLICA_COUNT, SLOT_COUNT, Slot, SlotRange};
+use tercet_wire::ClusterVersion;
 
 use crate::{ControllerError, Owner, SlotMap};
 
@@ -67,6 +68,9 @@ impl StorageNode {
     }
 }
 
+/// The key of the replicated map whose value is the cluster version, in one byte. It is not backed up.
+pub const CLUSTER_VERSION_KEY: &str = "cluster/version";
+
 /// A value of the replicated key-value map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MetadataEntry {
@@ -93,6 +97,13 @@ pub struct Topology {
 }
 
 impl Topology {
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        let entry = self.metadata.get(CLUSTER_VERSION_KEY);
+        entry
+            .and_then(|entry| entry.value.first())
+            .map_or(ClusterVersion::FIRST, |&byte| ClusterVersion(byte))
+    }
+
     /// The node that MOVED names for `slot`.
     pub fn get_advertised_node(&self, slot: Slot) -> Option<(NodeId, &ComputeNode)> {
         let node = self.slots.get(slot)?.advertised_owner?.node;

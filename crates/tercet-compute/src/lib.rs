@@ -22,6 +22,8 @@ mod diagnostics;
 pub mod event_loops;
 mod execution;
 mod expiry;
+#[cfg(test)]
+mod golden_tests;
 mod key_counts;
 mod key_rankings;
 mod key_statistics;

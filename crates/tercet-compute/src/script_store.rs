@@ -38,7 +38,7 @@ pub(crate) struct ScriptStore {
 
 /// Precedes the source in an entry's value.
 #[derive(Serialize, Deserialize)]
-struct Header {
+pub(crate) struct Header {
     retention: Retention,
     store_time_ms: u64,
 }

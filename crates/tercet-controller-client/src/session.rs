@@ -57,6 +57,7 @@ enum SessionEnd {
 
 pub struct SessionDriver {
     discovery: Discovery,
+    network: Network,
     last_message_time: Option<Instant>,
     rejoin_deadline: Instant,
     requests: mpsc::UnboundedReceiver<PendingRequest>,
@@ -80,7 +81,12 @@ impl SessionDriver {
         topology: watch::Sender<Arc<Topology>>,
     ) -> Self {
         Self {
-            discovery: Discovery::start(network, &configured_addresses, topology.subscribe()),
+            discovery: Discovery::start(
+                network.clone(),
+                &configured_addresses,
+                topology.subscribe(),
+            ),
+            network,
             last_message_time: None,
             rejoin_deadline: Instant::now(),
             requests,
@@ -248,6 +254,7 @@ impl SessionDriver {
         if !matches!(self.identity, Identity::Unregistered) {
             tracing::info!(version = topology.version, "topology updated");
         }
+        self.network.adopt_cluster_version(topology.get_cluster_version());
         self.discovery.set_members(&topology.controller_addresses);
         self.topology.send_replace(Arc::new(topology));
     }

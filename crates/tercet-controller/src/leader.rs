@@ -24,9 +24,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::Controller;
 use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, TypeConfig, compute_member_id};
 use crate::registration::find_refusal;
+use crate::{Controller, upgrade};
 
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROPOSAL_QUEUE_CAPACITY: usize = 16_384;
@@ -113,6 +113,10 @@ async fn lead_cluster(
     let cluster_id = ClusterId(rand::random_range(1..=u64::MAX));
     let command = LeaderCommand::CreateCluster { cluster_id, hash_seed: rand::random() };
     write_commands(raft, vec![Command::Leader(command)]).await?;
+    let command = upgrade::plan_initial_version(&controller.node.history.borrow().topology);
+    if let Some(command) = command {
+        write_commands(raft, vec![command]).await?;
+    }
 
     let (proposals, receiver) = mpsc::channel(PROPOSAL_QUEUE_CAPACITY);
     let leader = Arc::new(Leader {
@@ -276,7 +280,9 @@ impl Leader {
     pub fn get_status(&self) -> ClusterStatus {
         let topology = self.node.history.borrow().topology.clone();
         let controllers = self.node.get_member_statuses(&self.raft);
-        self.planner.lock().get_status(&topology, self.node.address.clone(), controllers)
+        let status =
+            self.planner.lock().get_status(&topology, self.node.address.clone(), controllers);
+        upgrade::add_versions(&self.node, status)
     }
 
     /// Fails if the leadership ends first. The client then repeats `request`.

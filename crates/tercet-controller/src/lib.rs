@@ -12,6 +12,7 @@ mod raft;
 mod registration;
 mod relay;
 mod session;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -86,6 +87,8 @@ async fn accept_connections(
             controller.session_runtime.clone()
         };
         runtime.spawn(async move {
+            let (address, peer) = (preamble.address.clone(), connection.sender.peer());
+            let _guard = controller.node.peer_versions.track_connection(address, peer);
             let result = match preamble.service {
                 Service::Controller => session::serve_client(&controller, connection).await,
                 Service::Raft => controller.node.serve_peer(connection).await,

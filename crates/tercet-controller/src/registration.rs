@@ -1,4 +1,4 @@
-//! Holds a registration until the process that it replaces has stopped reporting.
+//! The leader's checks of commands that depend on which processes are running.
 
 use std::time::Duration;
 
@@ -12,15 +12,22 @@ use crate::raft::RaftNode;
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Returns the reason to refuse `command`, if it is a registration and there is one.
+/// Returns the reason to refuse `command`, if there is one. A registration first waits until the
+/// process that it replaces has stopped reporting.
 pub async fn find_refusal(
     node: &RaftNode,
     leader: &Leader,
     command: &ClientCommand,
 ) -> anyhow::Result<Option<ControllerError>> {
-    if !matches!(command, ClientCommand::RegisterCompute { .. } | ClientCommand::RegisterStorage(_))
-    {
-        return Ok(None);
+    match *command {
+        ClientCommand::RegisterCompute { .. } | ClientCommand::RegisterStorage(_) => {}
+        ClientCommand::RaiseClusterVersion(version) => {
+            let upgrade =
+                node.peer_versions.get_upgrade_status(&leader.get_status(), Some(version));
+            let upgrade = upgrade.filter(|upgrade| !upgrade.outdated_processes.is_empty());
+            return Ok(upgrade.map(ControllerError::OutdatedProcesses));
+        }
+        _ => return Ok(None),
     }
     let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
     loop {

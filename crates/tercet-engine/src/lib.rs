@@ -19,6 +19,8 @@ mod engine;
 mod error;
 mod format;
 pub mod fs;
+#[cfg(test)]
+mod golden_tests;
 mod log_writer;
 mod memtable;
 mod merge;

@@ -1,12 +1,16 @@
 //! Message framing: a 32-bit little-endian length, then the postcard encoding.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tercet_wire::{ClusterVersion, decode_message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::version::KnownVersion;
 
 /// Holds the largest record and the rest of its message.
 const MAX_FRAME_LENGTH: usize = (1 << 30) + (64 << 20);
@@ -19,6 +23,14 @@ pub(crate) fn make_invalid_data_error(error: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error.to_string())
 }
 
+/// The other end of a connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Peer {
+    pub socket_address: SocketAddr,
+    /// The highest cluster version that its binary supports.
+    pub max_version: ClusterVersion,
+}
+
 /// An established connection. The halves can be moved to separate tasks.
 pub struct Connection {
     pub sender: Sender,
@@ -26,13 +38,19 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new<R, W>((reader, writer): (R, W)) -> Self
+    pub(crate) fn new<R, W>((reader, writer): (R, W), peer: Peer, version: KnownVersion) -> Self
     where
         R: AsyncRead + Send + Sync + Unpin + 'static,
         W: AsyncWrite + Send + Sync + Unpin + 'static,
     {
         Self {
-            sender: Sender { writer: Box::new(writer), buffer: Vec::new(), written_length: 0 },
+            sender: Sender {
+                writer: Box::new(writer),
+                buffer: Vec::new(),
+                written_length: 0,
+                peer,
+                version,
+            },
             receiver: Receiver { reader: Box::new(reader), buffer: BytesMut::new() },
         }
     }
@@ -50,11 +68,24 @@ pub struct Sender {
     writer: Box<dyn AsyncWrite + Send + Sync + Unpin>,
     buffer: Vec<u8>,
     written_length: usize,
+    peer: Peer,
+    version: KnownVersion,
 }
 
 impl Sender {
+    pub fn peer(&self) -> Peer {
+        self.peer
+    }
+
     /// Buffers `message`, so that one [`Self::flush`] sends several in one system call.
     pub fn enqueue<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        // The version can have been raised since the handshake, and `message` can depend on that.
+        let (version, max_version) = (self.version.get_range().min, self.peer.max_version);
+        if version > max_version {
+            return Err(make_invalid_data_error(format!(
+                "the cluster version is {version}, but the peer supports at most {max_version}"
+            )));
+        }
         let start = self.buffer.len();
         self.buffer.extend_from_slice(&[0; LENGTH_PREFIX_SIZE]);
         postcard::to_io(message, &mut self.buffer).expect("messages are serializable");
@@ -125,7 +156,7 @@ impl Receiver {
         let length = u32::from_le_bytes(*prefix) as usize;
         check_frame_length(length)?;
         let Some(frame) = rest.get(..length) else { return Ok(None) };
-        let message = postcard::from_bytes(frame).map_err(make_invalid_data_error)?;
+        let message = decode_message(frame).map_err(make_invalid_data_error)?;
         self.buffer.advance(LENGTH_PREFIX_SIZE + length);
         if length > MAX_RETAINED_CAPACITY {
             self.buffer = BytesMut::from(&self.buffer[..]);

@@ -1,22 +1,20 @@
 //! The clear-text start of every internal connection.
 //!
-//! The caller sends the magic number, the lowest and highest protocol version that it speaks (one
+//! The caller sends the magic number, the lowest and highest cluster version that it accepts (one
 //! byte each), a 16-bit length and a [`Preamble`]. The listener answers with the magic number, its
-//! own two versions and one byte that says whether mutual TLS follows. Both then speak the highest
-//! version that they share.
+//! own two versions and one byte that says whether mutual TLS follows. The ranges must overlap.
+//! A process that knows the cluster version sends that as its lowest.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use tercet_wire::{ClusterVersion, decode_message};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::connection::make_invalid_data_error;
+use crate::version::{KnownVersion, VersionRange};
 
 const MAGIC: [u8; 4] = *b"TRCT";
-const MIN_VERSION: u8 = 4;
-const MAX_VERSION: u8 = 4;
-pub(crate) const VERSION_HEADER: [u8; 6] =
-    [MAGIC[0], MAGIC[1], MAGIC[2], MAGIC[3], MIN_VERSION, MAX_VERSION];
 
 /// The protocol that a connection carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,32 +45,41 @@ pub struct Preamble {
 }
 
 impl Preamble {
+    /// The first bytes that a caller sends before it knows the cluster version.
     pub fn encode(&self) -> Vec<u8> {
+        self.encode_with_versions(KnownVersion::default().get_range())
+    }
+
+    pub(crate) fn encode_with_versions(&self, versions: VersionRange) -> Vec<u8> {
         let body = postcard::to_stdvec(self).expect("a preamble is serializable");
-        [&VERSION_HEADER[..], &(body.len() as u16).to_le_bytes(), &body].concat()
+        [&encode_version_header(versions)[..], &(body.len() as u16).to_le_bytes(), &body].concat()
     }
 
     /// Reads exactly the bytes that [`Self::encode`] produces.
     pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
         read_version_header(stream).await?;
+        Self::read_body(stream).await
+    }
+
+    pub(crate) async fn read_body(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
         let mut body = vec![0; stream.read_u16_le().await?.into()];
         stream.read_exact(&mut body).await?;
-        postcard::from_bytes(&body).map_err(make_invalid_data_error)
+        decode_message(&body).map_err(make_invalid_data_error)
     }
 }
 
-pub(crate) async fn read_version_header(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
-    let mut header = [0; VERSION_HEADER.len()];
+pub(crate) fn encode_version_header(VersionRange { min, max }: VersionRange) -> [u8; 6] {
+    [MAGIC[0], MAGIC[1], MAGIC[2], MAGIC[3], min.0, max.0]
+}
+
+pub(crate) async fn read_version_header(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<VersionRange> {
+    let mut header = [0; 6];
     stream.read_exact(&mut header).await?;
-    let [magic @ .., min_version, max_version] = header;
+    let [magic @ .., min, max] = header;
     if magic != MAGIC {
         return Err(make_invalid_data_error("the peer does not speak Tercet's internal protocol"));
     }
-    if min_version > MAX_VERSION || max_version < MIN_VERSION {
-        return Err(make_invalid_data_error(format!(
-            "the peer speaks protocol versions {min_version} to {max_version}, \
-             and this program {MIN_VERSION} to {MAX_VERSION}"
-        )));
-    }
-    Ok(())
+    Ok(VersionRange { min: ClusterVersion(min), max: ClusterVersion(max) })
 }

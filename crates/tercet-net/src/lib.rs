@@ -11,9 +11,10 @@ mod handshake;
 pub mod monitoring;
 mod network;
 pub mod threads;
+mod version;
 
 pub use config::{NetworkConfig, NodeConfig, parse_address};
-pub use connection::{Connection, Receiver, Sender};
+pub use connection::{Connection, Peer, Receiver, Sender};
 pub use credentials::{
     CreateCredentialsArgs, create_credentials, load_tls_acceptor, read_password_file,
     run_create_credentials,

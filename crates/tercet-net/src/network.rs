@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
+use tercet_wire::{ClusterVersion, VersionError};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, split};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
@@ -18,8 +19,9 @@ use tokio::time::{sleep, timeout};
 use crate::clock::read_wall_clock_ms;
 use crate::connection::make_invalid_data_error;
 use crate::credentials::{Credentials, NODE_NAME};
-use crate::handshake::{VERSION_HEADER, read_version_header};
-use crate::{Connection, NetworkConfig, NodeConfig, Preamble, Service};
+use crate::handshake::{encode_version_header, read_version_header};
+use crate::version::{KnownVersion, VersionRange, exit_process};
+use crate::{Connection, NetworkConfig, NodeConfig, Peer, Preamble, Service};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The kernel repeats a SYN after 1 s and then backs off, so this sends one about every second.
@@ -44,6 +46,7 @@ pub struct Network {
     /// Where an admin command reads the certificates for each new connection.
     reload_directory: Option<Arc<Path>>,
     last_warning_period: Arc<AtomicU64>,
+    version: KnownVersion,
 }
 
 impl Network {
@@ -69,6 +72,19 @@ impl Network {
             reload_directory: config.credentials.as_deref().map(Arc::from),
             ..Self::default()
         })
+    }
+
+    /// The gate of a new message or file format: write it only if this is at least its version.
+    /// Until the process has a topology, this is the lowest version that the build supports.
+    #[inline]
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.version.get_range().min
+    }
+
+    /// Records the version of a topology. Ends the process if this build does not support it.
+    pub fn adopt_cluster_version(&self, version: ClusterVersion) {
+        version.check_support().unwrap_or_else(|error| exit_process(error));
+        self.version.raise_to(version);
     }
 
     /// While the files are absent or half replaced, the credentials of the start remain in use.
@@ -112,13 +128,17 @@ impl Network {
             };
             configure_socket(&stream)?;
             SockRef::from(&stream).set_tcp_user_timeout(Some(DELIVERY_TIMEOUT))?;
-            stream.write_all(&preamble.encode()).await?;
-            read_version_header(&mut stream).await?;
+            stream.write_all(&preamble.encode_with_versions(self.version.get_range())).await?;
+            let peer_versions = read_version_header(&mut stream).await?;
+            self.check_listener_versions(service, peer_versions)?;
+            let peer = Peer { socket_address: stream.peer_addr()?, max_version: peer_versions.max };
+            let version = self.version.clone();
             match (stream.read_u8().await? != 0, self.get_current_credentials()) {
-                (false, None) => Ok(Connection::new(stream.into_split())),
+                (false, None) => Ok(Connection::new(stream.into_split(), peer, version)),
                 (true, Some(credentials)) => {
                     let name = NODE_NAME.try_into().expect("NODE_NAME is a valid DNS name");
-                    Ok(Connection::new(split(credentials.connector.connect(name, stream).await?)))
+                    let stream = credentials.connector.connect(name, stream).await?;
+                    Ok(Connection::new(split(stream), peer, version))
                 }
                 (true, None) => Err(make_invalid_data_error("the node requires --credentials")),
                 (false, Some(_)) => {
@@ -129,6 +149,18 @@ impl Network {
         let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from).flatten();
         let result = result.map_err(|error| add_context(error, "connect to", address));
         result.inspect_err(|error| self.warn_if_incompatible(error))
+    }
+
+    /// Ends an admin command or a starting node that a controller refuses as outdated. The handshake
+    /// is not authenticated, so it never ends a node that has joined its cluster.
+    fn check_listener_versions(&self, service: Service, peer: VersionRange) -> io::Result<()> {
+        if peer.min > ClusterVersion::MAX
+            && matches!(service, Service::Controller | Service::Raft)
+            && (self.address.is_empty() || self.version.is_unknown())
+        {
+            exit_process(VersionError::TooHigh(peer.min));
+        }
+        self.version.get_range().check_overlap(peer)
     }
 
     /// Callers retry silently, but only an operator can fix mismatched credentials, versions or names.
@@ -145,6 +177,7 @@ impl Network {
         self.check_listen_address(address)?;
         Ok(Listener {
             credentials: self.credentials.clone(),
+            version: self.version.clone(),
             socket: bind_socket(address).await?,
             handshakes: JoinSet::new(),
             max_handshake_count: compute_connection_limit(MAX_PENDING_HANDSHAKES),
@@ -156,6 +189,7 @@ impl Network {
 pub struct Listener {
     socket: TcpListener,
     credentials: Option<Arc<Credentials>>,
+    version: KnownVersion,
     handshakes: JoinSet<io::Result<(Preamble, Connection)>>,
     max_handshake_count: usize,
     runtimes: Vec<(Service, Handle)>,
@@ -179,8 +213,8 @@ impl Listener {
                 accepted = self.socket.accept(), if self.handshakes.len() < self.max_handshake_count => {
                     match accepted {
                         Ok((stream, _)) => {
-                            let credentials = self.credentials.clone();
-                            let handshake = answer_handshake(stream, credentials, self.runtimes.clone());
+                            let (credentials, version) = (self.credentials.clone(), self.version.clone());
+                            let handshake = answer_handshake(stream, credentials, version, self.runtimes.clone());
                             let handshake = timeout(HANDSHAKE_TIMEOUT, handshake);
                             self.handshakes.spawn(async { handshake.await? });
                         }
@@ -204,18 +238,26 @@ impl Listener {
 async fn answer_handshake(
     mut stream: TcpStream,
     credentials: Option<Arc<Credentials>>,
+    version: KnownVersion,
     runtimes: Vec<(Service, Handle)>,
 ) -> io::Result<(Preamble, Connection)> {
     configure_socket(&stream)?;
-    stream.write_all(&[&VERSION_HEADER[..], &[credentials.is_some().into()]].concat()).await?;
-    let preamble = Preamble::read(&mut stream).await?;
+    let header = encode_version_header(version.get_range());
+    stream.write_all(&[&header[..], &[credentials.is_some().into()]].concat()).await?;
+    let peer_versions = read_version_header(&mut stream).await?;
+    // Closing with unread input resets the connection, which can discard the answer.
+    let preamble = Preamble::read_body(&mut stream).await?;
+    version.get_range().check_overlap(peer_versions)?;
+    let peer = Peer { socket_address: stream.peer_addr()?, max_version: peer_versions.max };
     if let Some((_, runtime)) = runtimes.iter().find(|(service, _)| *service == preamble.service) {
         let _guard = runtime.enter();
         stream = TcpStream::from_std(stream.into_std()?)?;
     }
     let connection = match credentials {
-        Some(credentials) => Connection::new(split(credentials.acceptor.accept(stream).await?)),
-        None => Connection::new(stream.into_split()),
+        Some(credentials) => {
+            Connection::new(split(credentials.acceptor.accept(stream).await?), peer, version)
+        }
+        None => Connection::new(stream.into_split(), peer, version),
     };
     Ok((preamble, connection))
 }

@@ -55,6 +55,8 @@ enum Command {
     FreezeMoves(admin::ConnectionArgs),
     /// Undo freeze-moves
     ResumeMoves(admin::ConnectionArgs),
+    /// End a rolling upgrade: raise the cluster version, after which there is no rollback
+    FinalizeUpgrade(admin::ConnectionArgs),
     /// Replace a controller by one at another address
     ReplaceController(admin::ReplaceControllerArgs),
     /// Copy data from RDB files, or from a live Redis or Valkey cluster
@@ -103,6 +105,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::Rebalance(arguments) => admin::run_rebalance(arguments),
         Command::FreezeMoves(arguments) => admin::run_set_moves_frozen(arguments, true),
         Command::ResumeMoves(arguments) => admin::run_set_moves_frozen(arguments, false),
+        Command::FinalizeUpgrade(arguments) => admin::run_finalize_upgrade(arguments),
         Command::ReplaceController(arguments) => admin::run_replace_controller(arguments),
         Command::Import(arguments) => tercet_import::run_import(arguments),
         Command::Export(arguments) => tercet_export::run_export(arguments),

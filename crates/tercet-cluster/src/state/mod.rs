@@ -15,9 +15,9 @@ pub use self::format_1::Format1State;
 use self::membership::DiskRecord;
 use self::slot_editor::{EpochAllocator, SlotEditor};
 use crate::{
-    ClientCommand, ClusterId, Command, CommandOutput, CommandResult, ControllerError, Handoff,
-    HandoffPhase, LeaderCommand, MAX_METADATA_BYTES, MetadataEntry, Placement, ReplicaChange,
-    ReplicaSet, SlotMap, StoredSlotHistory, Topology, push_range,
+    CLUSTER_VERSION_KEY, ClientCommand, ClusterId, Command, CommandOutput, CommandResult,
+    ControllerError, Handoff, HandoffPhase, LeaderCommand, MAX_METADATA_BYTES, MetadataEntry,
+    Placement, ReplicaChange, ReplicaSet, SlotMap, StoredSlotHistory, Topology, push_range,
 };
 
 /// Everything that the controllers replicate. Equal command sequences give equal states.
@@ -170,6 +170,11 @@ impl Batch<'_> {
                 if let Some(entry) = entry.filter(|entry| entry.incarnation == incarnation) {
                     Arc::make_mut(entry).replica_port = port;
                 }
+            }
+            ClientCommand::RaiseClusterVersion(version) => {
+                let version = version.max(self.topology.get_cluster_version()).0;
+                let entry = MetadataEntry { revision: version.into(), value: vec![version].into() };
+                self.topology.metadata.insert(CLUSTER_VERSION_KEY.to_owned(), Arc::new(entry));
             }
         }
         Ok(CommandOutput::Applied)

@@ -51,7 +51,7 @@ impl Denial {
 }
 
 /// Each user's name and rules.
-type StoredUsers = Vec<(String, Vec<Vec<u8>>)>;
+pub(crate) type StoredUsers = Vec<(String, Vec<Vec<u8>>)>;
 
 #[derive(Clone)]
 pub(crate) struct Users {

@@ -24,7 +24,7 @@ const MAX_QUEUE_BYTES: usize = 64 << 20;
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
-struct BusMessage {
+pub(crate) struct BusMessage {
     publisher: (NodeId, Incarnation),
     /// Increases with each message of the publisher.
     sequence: u64,

@@ -5,6 +5,9 @@ mod outbox;
 mod patterns;
 mod routes;
 
+#[cfg(test)]
+pub(crate) use bus::BusMessage;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

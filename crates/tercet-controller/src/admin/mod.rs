@@ -11,6 +11,7 @@ use tercet_cluster::{ClientCommand, ClusterStatus};
 use tercet_controller_client::ControllerClient;
 use tercet_log::NodeId;
 use tercet_net::{Network, NetworkConfig, parse_address};
+use tercet_wire::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -149,6 +150,25 @@ pub fn run_set_moves_frozen(args: ConnectionArgs, is_frozen: bool) -> anyhow::Re
         let command = ClientCommand::SetMovesFrozen(is_frozen);
         admin.wait_for_answer(admin.client.execute_command(command)).await??;
         Ok(if is_frozen { FROZEN_NOTICE } else { "Moves have resumed." }.to_owned())
+    })
+}
+
+pub fn run_finalize_upgrade(args: ConnectionArgs) -> anyhow::Result<()> {
+    run_command(args, async |admin| {
+        let (status, version) = (admin.get_status().await?, ClusterVersion::MAX);
+        if let Some(upgrade) = status.upgrade.filter(|upgrade| upgrade.target_version > version) {
+            bail!(
+                "this binary supports at most cluster version {version}, but a node supports {}: \
+                 run the command of the newer release",
+                upgrade.target_version
+            );
+        }
+        if status.cluster_version == version {
+            return Ok(format!("The cluster version is already {version}."));
+        }
+        let command = ClientCommand::RaiseClusterVersion(version);
+        admin.wait_for_answer(admin.client.execute_command(command)).await??;
+        Ok(format!("The cluster version is now {version}. Earlier releases can no longer join."))
     })
 }
 

@@ -64,6 +64,12 @@ pub fn format_status(status: &ClusterStatus) -> String {
     };
     let sections = [
         Some(summary),
+        Some(match &status.upgrade {
+            Some(upgrade) => {
+                format!("The cluster version is {}. {upgrade}", status.cluster_version)
+            }
+            None => format!("The cluster version is {}.", status.cluster_version),
+        }),
         Some(status.backup.map_or("No backup has been made.".to_owned(), describe_backup)),
         status.are_moves_frozen.then(|| super::FROZEN_NOTICE.to_owned()),
         format_list("Problems:", &status.problems),

@@ -75,6 +75,7 @@ fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt
             "Gaps in the archived log since the backup command started",
             backup.gap_count,
         ),
+        ("cluster_version", "Raised by tercet finalize-upgrade", status.cluster_version.0.into()),
         ("moves_frozen", "1 after tercet freeze-moves", status.are_moves_frozen.into()),
         (
             "cold_large_keys",

@@ -9,17 +9,19 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail};
+use openraft::EntryPayload;
 use parking_lot::Mutex;
 use redb::{Database, DatabaseError, ReadableTable, StorageError, Table, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tercet_cluster::{ClusterState, Format1State, Format2State};
+use tercet_cluster::{ClientCommand, ClusterState, Command, Format1State, Format2State};
+use tercet_wire::{ClusterVersion, VersionError};
 
 use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote};
 
 pub const FILE_NAME: &str = "controller.redb";
 /// The magic string and version of the tables' contents.
-const FORMAT: &str = "tercet-controller/3";
+pub const FORMAT: &str = "tercet-controller/3";
 /// These differ only in their snapshot, which is converted when the file is opened.
 const FORMAT_1: &str = "tercet-controller/1";
 const FORMAT_2: &str = "tercet-controller/2";
@@ -156,13 +158,31 @@ fn load_contents(database: &Database) -> anyhow::Result<Contents> {
         if let Some(bytes) = state.get("snapshot")? {
             contents.snapshot = Some(postcard::from_bytes(bytes.value())?);
         }
+        let mut version =
+            contents.snapshot.as_ref().map(|(_, state)| state.topology().get_cluster_version());
         for row in transaction.open_table(LOG_TABLE)?.iter()? {
+            // The entries that follow a raise of the version can have commands that this build lacks.
+            if let Some(version) = version.filter(|&version| version > ClusterVersion::MAX) {
+                bail!(VersionError::TooHigh(version));
+            }
             let (index, bytes) = row?;
-            contents.entries.insert(index.value(), postcard::from_bytes(bytes.value())?);
+            let entry = postcard::from_bytes(bytes.value())?;
+            version = version.max(find_raised_version(&entry));
+            contents.entries.insert(index.value(), entry);
         }
+        version.map(ClusterVersion::check_support).transpose()?;
     }
     transaction.commit()?;
     Ok(contents)
+}
+
+fn find_raised_version(entry: &Entry) -> Option<ClusterVersion> {
+    let EntryPayload::Normal(batch) = &entry.payload else { return None };
+    let get_version = |command: &Command| match *command {
+        Command::Client(ClientCommand::RaiseClusterVersion(version)) => Some(version),
+        _ => None,
+    };
+    batch.0.iter().filter_map(get_version).max()
 }
 
 fn convert_snapshot<S>(state: &mut Table<&str, &[u8]>) -> anyhow::Result<()>

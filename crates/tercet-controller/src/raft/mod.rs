@@ -5,6 +5,8 @@ mod database;
 mod election;
 #[cfg(test)]
 mod fixture_tests;
+#[cfg(test)]
+mod golden_tests;
 mod log_store;
 mod peers;
 mod rpc;
@@ -36,6 +38,7 @@ use self::peers::{PeerHealth, PeerSample};
 use self::rpc::{ConnectionPool, PeerClientFactory, PeerRequest};
 use self::state_machine::StateMachine;
 pub use self::state_machine::TopologyHistory;
+use crate::upgrade::PeerVersions;
 
 /// A leader that no quorum has acknowledged for this long closes its sessions.
 pub const QUORUM_TIMEOUT: Duration = Duration::from_millis(900);
@@ -76,6 +79,7 @@ pub struct RaftNode {
     pool: ConnectionPool,
     store: LogStore,
     pub history: watch::Sender<TopologyHistory>,
+    pub peer_versions: PeerVersions,
     /// Set after admission.
     member: OnceLock<Member>,
     peers: Mutex<BTreeMap<String, PeerSample>>,
@@ -98,6 +102,7 @@ impl RaftNode {
             pool: ConnectionPool::new(network),
             store,
             history: watch::Sender::default(),
+            peer_versions: PeerVersions::default(),
             member: OnceLock::new(),
             peers: Mutex::default(),
             leader_contact: Mutex::default(),
@@ -135,7 +140,8 @@ impl RaftNode {
             ..Default::default()
         };
         let clients = PeerClientFactory { pool: self.pool.clone(), min_candidate_log_id };
-        let state_machine = StateMachine::new(self.store.clone(), self.history.clone());
+        let network = self.pool.network.clone();
+        let state_machine = StateMachine::new(self.store.clone(), self.history.clone(), network);
         let config = Arc::new(config.validate()?);
         let raft = Raft::new(
             compute_member_id(&self.address),

@@ -29,7 +29,7 @@ pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
 /// For votes, both kinds of heartbeats, replication and health samples.
 const SPARE_CONNECTION_COUNT: usize = 5;
 
-/// The type of the response depends on the variant. Add new variants at the end.
+/// The type of the response depends on the variant.
 #[derive(Serialize, Deserialize)]
 pub enum PeerRequest {
     GetLogSummary,
@@ -53,7 +53,7 @@ pub enum PeerRequest {
 /// followers, and a vote that needed a new connection would wait in the same accept queue.
 #[derive(Clone)]
 pub struct ConnectionPool {
-    network: Network,
+    pub network: Network,
     idle_connections: Arc<Mutex<BTreeMap<String, VecDeque<Connection>>>>,
 }
 

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tercet_cluster::message::Payload;
 use tercet_cluster::{ClusterState, Topology};
 use tercet_log::NodeId;
+use tercet_net::Network;
+use tercet_wire::ClusterVersion;
 use tokio::sync::watch;
 
 use super::log_store::LogStore;
@@ -75,13 +77,14 @@ pub struct StateMachine {
     state: Arc<ClusterState>,
     store: LogStore,
     history: watch::Sender<TopologyHistory>,
+    network: Network,
 }
 
 impl StateMachine {
-    pub fn new(store: LogStore, history: watch::Sender<TopologyHistory>) -> Self {
+    pub fn new(store: LogStore, history: watch::Sender<TopologyHistory>, network: Network) -> Self {
         let snapshot = store.get_snapshot().map(|snapshot| (snapshot.meta, snapshot.snapshot));
         let (meta, state) = snapshot.unwrap_or_default();
-        let state_machine = Self { meta, state, store, history };
+        let state_machine = Self { meta, state, store, history, network };
         state_machine.publish_topology();
         state_machine
     }
@@ -91,6 +94,9 @@ impl StateMachine {
     }
 
     fn publish_topology(&self) {
+        // A restart applies the log again, from a snapshot that can have an earlier version.
+        let version = self.state.topology().get_cluster_version().max(ClusterVersion::MIN);
+        self.network.adopt_cluster_version(version);
         self.history.send_if_modified(|history| history.record_topology(self.state.topology()));
     }
 }

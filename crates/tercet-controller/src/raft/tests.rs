@@ -19,7 +19,11 @@ impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for TemporaryStor
     async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<TypeConfig>> {
         let directory = TempDir::new().unwrap();
         let store = LogStore::open(directory.path()).unwrap();
-        Ok((directory, store.clone(), StateMachine::new(store, watch::Sender::default())))
+        Ok((
+            directory,
+            store.clone(),
+            StateMachine::new(store, watch::Sender::default(), Default::default()),
+        ))
     }
 }
 

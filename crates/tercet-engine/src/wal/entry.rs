@@ -42,7 +42,7 @@ pub struct Reset {
 }
 
 #[derive(Serialize, Deserialize)]
-enum EntryHeader {
+pub enum EntryHeader {
     Append,
     Fence(Slot, Epoch, Incarnation),
     Truncate(Slot, Lsn),

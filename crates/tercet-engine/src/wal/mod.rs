@@ -10,6 +10,8 @@ mod reader;
 mod segments;
 mod writer;
 
+#[cfg(test)]
+pub use entry::EntryHeader;
 pub use entry::{Entry, Reset, decode_entry, encode_reference, encode_reset, encode_write};
 pub use reader::{Batch, WalReader};
 pub use segments::Wal;

@@ -4,6 +4,8 @@ mod batch;
 mod copy;
 mod digest;
 mod fragments;
+#[cfg(test)]
+mod golden_tests;
 mod maintenance;
 mod read;
 mod recovery;

@@ -15,6 +15,8 @@ mod control;
 mod copy;
 mod disk;
 mod fetch;
+#[cfg(test)]
+mod golden_tests;
 mod lease;
 mod metrics;
 mod read;
@@ -94,20 +96,20 @@ pub fn run(config: StorageConfig) -> anyhow::Result<()> {
 
 async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     let network = Network::for_node(&config.node)?;
-    let open_disk = || {
-        prepare_data_directory(&config.data_dir, config.allow_volatile_data_dir)?;
-        let mut fs = LocalFileSystem::new(&config.data_dir)?;
-        let release_queue = fs.enable_release_queue();
-        RecoveredDisk::open(fs, config.build_node_options(), rand::random())
-            .map(|disk| (disk, release_queue))
-    };
-    let (mut disk, release_queue) = open_disk()
-        .with_context(|| format!("cannot open --data-dir {}", config.data_dir.display()))?;
-    let mut listener = network.bind(&config.node.listen).await?;
+    let describe_error = || format!("cannot open --data-dir {}", config.data_dir.display());
+    let mut fs = prepare_data_directory(&config.data_dir, config.allow_volatile_data_dir)
+        .and_then(|()| LocalFileSystem::new(&config.data_dir))
+        .with_context(describe_error)?;
+    let release_queue = fs.enable_release_queue();
     let started_server = Arc::new(OnceLock::new());
     let metrics = metrics::spawn_endpoints(&config.node, started_server.clone()).await?;
     let controller =
         ControllerClient::spawn(network.clone(), config.node.network.controllers.clone());
+    // Recovery writes files, so it waits until this binary is known to support the cluster version.
+    controller.watch_topology().wait_for(|topology| topology.version > 0).await?;
+    let mut disk = RecoveredDisk::open(fs, config.build_node_options(), rand::random())
+        .with_context(describe_error)?;
+    let mut listener = network.bind(&config.node.listen).await?;
     let (id, registration) = register_disk(&mut disk, &config, &controller)
         .await
         .context("cannot register with the controllers")?;

@@ -4,8 +4,10 @@ mod documented_commands;
 mod idle_connections;
 mod ipv6;
 mod monitoring;
+mod next_release;
 mod rolling_restart;
 mod secrets;
+mod upgrade;
 
 use std::path::Path;
 

@@ -1,0 +1,12 @@
+use tercet_golden::Golden;
+
+use crate::format::{Item, Manifest};
+
+#[test]
+fn golden_backup() {
+    Golden::default()
+        .add_stored::<Item>("item")
+        .add_stored::<Manifest>("manifest")
+        .add_bytes("empty manifest", &Manifest::default().encode().unwrap())
+        .check_file("backup");
+}

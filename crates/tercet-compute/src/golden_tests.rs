@@ -1,0 +1,19 @@
+//! What compute nodes send each other, and store in the controller's key-value map.
+
+use tercet_golden::Golden;
+
+use crate::acl::StoredUsers;
+use crate::metadata_encoding::encode_value;
+use crate::pubsub::BusMessage;
+use crate::script_store::Header;
+
+#[test]
+fn golden_compute() {
+    Golden::default()
+        .add_message::<(BusMessage, bool)>("bus message")
+        .add_stored::<StoredUsers>("users")
+        .add_stored::<std::collections::BTreeMap<String, String>>("settings")
+        .add_stored::<Header>("script")
+        .add_bytes("value header", &encode_value(&()))
+        .check_file("compute");
+}

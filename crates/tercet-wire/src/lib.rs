@@ -1,0 +1,11 @@
+//! What lets two releases run in one cluster. `docs/upgrades.md` has the rules for changing a
+//! message or a file format.
+
+#![forbid(unsafe_code)]
+
+pub mod delimited;
+mod message;
+mod version;
+
+pub use message::decode_message;
+pub use version::{ClusterVersion, VersionError};
