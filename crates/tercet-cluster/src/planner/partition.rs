@@ -1,6 +1,6 @@
 //! Decides whether the network is a likelier cause of silence than the silent owners are.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tercet_log::{LEASE_DURATION, QUORUM_SIZE, SLOT_COUNT, SlotRange, Time};
@@ -13,17 +13,25 @@ const PARTITION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Links that return over 10 s, and the last connection attempt.
 const MAX_HEAL_DURATION: Duration = Duration::from_secs(12);
 
-/// Some slots, and the zones of their owners.
+/// Silence spans zones if it affects more slots than this outside its worst zone. Fewer are explained
+/// by independent failures, which a large cluster often has. One node of nine has more.
+const MAX_INDEPENDENT_SLOT_COUNT: usize = SLOT_COUNT / 16;
+
+/// Some slots, counted by the zones of their owners.
 #[derive(Default)]
-struct Extent<'a> {
-    slot_count: usize,
-    zones: BTreeSet<&'a str>,
-}
+struct Extent<'a>(BTreeMap<&'a str, usize>);
 
 impl<'a> Extent<'a> {
     fn add_range(&mut self, range: SlotRange, zone: &'a str) {
-        self.slot_count += range.slot_count();
-        self.zones.insert(zone);
+        *self.0.entry(zone).or_default() += range.slot_count();
+    }
+
+    fn count_slots(&self) -> usize {
+        self.0.values().sum()
+    }
+
+    fn spans_zones(&self) -> bool {
+        self.count_slots() - self.0.values().max().unwrap_or(&0) > MAX_INDEPENDENT_SLOT_COUNT
     }
 }
 
@@ -94,7 +102,7 @@ impl PartitionDetector {
                 }
             }
         }
-        if silent.slot_count == 0 {
+        if silent.count_slots() == 0 {
             *episode = Episode::default();
             return false;
         }
@@ -103,7 +111,7 @@ impl PartitionDetector {
         let has_link_returned = std::mem::replace(&mut episode.link_count, link_count) < link_count;
         // Without `has_rejoined`, absent reports may only mean that a new leader is busy.
         let extent = if episode.rejoined_zones.is_empty() { &missing } else { &silent };
-        let is_outage = extent.slot_count > SLOT_COUNT / 2 && extent.zones.len() > 1;
+        let is_outage = extent.count_slots() > SLOT_COUNT / 2 && extent.spans_zones();
         // This round's returns may have ended the outage, and it may have begun before this term.
         let is_outage_confirmed =
             (episode.outage_time.or(is_outage.then_some(now))).is_some_and(|time| {
@@ -116,7 +124,7 @@ impl PartitionDetector {
             episode.heal = Some(Heal { start_time: now, last_return_time: now });
         }
         let spread_duration =
-            measure_condition(&mut episode.spread_time, missing.zones.len() > 1, now);
+            measure_condition(&mut episode.spread_time, missing.spans_zones(), now);
         match &mut episode.heal {
             Some(heal) if now < heal.last_return_time + PARTITION_TIMEOUT => {
                 if has_link_returned {

@@ -37,6 +37,21 @@ fn tolerates_silence_that_spans_zones_until_it_is_confined_to_one() {
 }
 
 #[test]
+fn does_not_take_scattered_failures_of_large_cluster_for_partition() {
+    for is_zone_lost in [false, true] {
+        let mut cluster = MockCluster::start(60, 30);
+        let nodes = ZONES.map(|zone| find_compute_node(&cluster, zone));
+        nodes.iter().for_each(|&node| cluster.get_node_mut(node).state = ProcessState::Paused);
+        if is_zone_lost {
+            cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
+        }
+        let elapsed =
+            cluster.run_until(|cluster| nodes.iter().all(|&node| cluster.count_slots(node) == 0));
+        assert!(elapsed < SECOND, "is_zone_lost {is_zone_lost}: {elapsed:?}");
+    }
+}
+
+#[test]
 fn lets_owner_reconnect_only_if_two_replicas_have_rejoined() {
     for (rejoined_count, expected) in [(1, 0..1), (2, 5..6)] {
         let mut cluster = MockCluster::start(3, 3);
