@@ -13,6 +13,7 @@ fn golden_compute() {
         .add_message::<(BusMessage, bool)>("bus message")
         .add_stored::<StoredUsers>("users")
         .add_stored::<std::collections::BTreeMap<String, String>>("settings")
+        .add_stored::<Vec<(tercet_log::SlotRange, u32)>>("slot history")
         .add_stored::<Header>("script")
         .add_bytes("value header", &encode_value(&()))
         .check_file("compute");

@@ -13,8 +13,8 @@ const EXEMPT_CRATES: [&str; 6] = [
     "tercet-golden",
     "tercet-sim",
 ];
-/// It is encoded as a tuple.
-const UNNAMED_TYPES: [&str; 1] = ["SlotRange"];
+/// The first is encoded as a tuple, and the second is the `$name` of a macro.
+const UNNAMED_TYPES: [&str; 2] = ["SlotRange", "name"];
 
 fn collect_serializable_types(directory: &Path, names: &mut Vec<String>) {
     for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
