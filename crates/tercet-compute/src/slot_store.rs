@@ -46,6 +46,9 @@ pub trait SlotStore: Send + Sync {
         action: &mut dyn FnMut(&mut SlotTable),
     ) -> Poll<()>;
 
+    /// Requests the cache lines that [`Self::poll_table`] will use.
+    fn prefetch_slot(&self, slot: Slot);
+
     /// Whether one of the futures above waits for the slot's lock.
     fn is_change_pending(&self, slot: Slot) -> bool;
 

@@ -1,9 +1,11 @@
 //! Fetches the keys that a command needs and that are not in memory.
 
 use std::collections::HashMap;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use smallvec::SmallVec;
 use tercet_commands::{
     CommandError, CommandResult, CommandSpec, Handler, Requirement, resolve_command,
 };
@@ -14,6 +16,8 @@ use tercet_resp::RequestParser;
 
 use super::Execution;
 use crate::node::Node;
+use crate::residency::KeyFetch;
+use crate::slots::OwnedSlot;
 
 /// Of one command or transaction, and of the rest of its pipeline.
 const MAX_CONCURRENT_FETCHES: usize = 256;
@@ -21,11 +25,11 @@ const MAX_PREFETCHED_BYTES: usize = 64 << 10;
 
 /// Calls `visit_missing` for what the command needs and `table` lacks. Returns whether the command
 /// uses a large key that is only partly loaded.
-pub(super) fn check_requirements(
+pub(super) fn check_requirements<'a>(
     table: &SlotTable,
     spec: &CommandSpec,
-    arguments: &[&[u8]],
-    mut visit_missing: impl FnMut(&[u8], Requirement),
+    arguments: &[&'a [u8]],
+    mut visit_missing: impl FnMut(&'a [u8], Requirement<'a>),
 ) -> bool {
     let mut uses_partial_key = false;
     spec.visit_requirements(arguments, |key, mut requirement| {
@@ -47,11 +51,29 @@ pub(super) fn check_requirements(
     uses_partial_key
 }
 
+/// Starts or joins the fetches of the first `max_count` keys that the command lacks.
+fn start_fetches(
+    node: &Node,
+    owned: &mut OwnedSlot,
+    spec: &CommandSpec,
+    arguments: &[&[u8]],
+    max_count: usize,
+) -> SmallVec<[Rc<KeyFetch>; 2]> {
+    let mut keys = SmallVec::<[_; 4]>::new();
+    check_requirements(&owned.table, spec, arguments, |key, _| {
+        if keys.len() < max_count && keys.last() != Some(&key) {
+            keys.push(key);
+        }
+    });
+    let start_fetch = |key| node.ownership.residency.start_fetch(&owned.log, &mut owned.table, key);
+    keys.into_iter().filter_map(start_fetch).collect()
+}
+
 /// Starts the fetches of the first requests of `input`, which wait behind a command for `slot`, so
 /// that a pipeline needs one round trip to storage. Returns the length of those requests.
 pub(crate) fn prefetch_requests(node: &Node, slot: Slot, input: &[u8]) -> usize {
     let mut is_cold = false;
-    node.slots.try_inspect_table(slot, |table| is_cold = !table.is_fully_resident());
+    node.slots.try_with_slot(slot, |owned| is_cold = !owned.table.is_fully_resident());
     let input = &input[..input.len().min(MAX_PREFETCHED_BYTES)];
     let (mut parser, mut length, mut fetch_count) = (RequestParser::default(), 0, 0);
     while is_cold
@@ -64,13 +86,9 @@ pub(crate) fn prefetch_requests(node: &Node, slot: Slot, input: &[u8]) -> usize 
             && let Ok(spec) = resolve_command(arguments)
             && let Ok(Some(slot)) = spec.get_slot(arguments)
         {
-            node.slots.try_inspect_table(slot, |table| {
-                check_requirements(table, spec, arguments, |key, _| {
-                    fetch_count += 1;
-                    if fetch_count <= MAX_CONCURRENT_FETCHES {
-                        node.ownership.residency.prefetch_key(slot, key);
-                    }
-                });
+            node.slots.try_with_slot(slot, |owned| {
+                let max_count = MAX_CONCURRENT_FETCHES - fetch_count;
+                fetch_count += start_fetches(node, owned, spec, arguments, max_count).len();
             });
         }
     }
@@ -108,7 +126,7 @@ impl MissingKeys {
     pub async fn fetch_all(self, node: &Node, slot: Slot) -> Result<(), FetchError> {
         let residency = &node.ownership.residency;
         let mut fetches = stream::iter(self.0)
-            .map(|(key, members)| residency.fetch_key(slot, key.into(), members))
+            .map(async |(key, members)| residency.fetch_key(slot, &key, members).await)
             .buffer_unordered(MAX_CONCURRENT_FETCHES);
         while let Some(result) = fetches.next().await {
             result?;
@@ -118,6 +136,19 @@ impl MissingKeys {
 }
 
 impl Execution {
+    /// Starts the fetches for a command that has returned `Outcome::NotResident`. Returns the last,
+    /// unless its key is known to be large.
+    pub fn start_fetches(
+        &mut self,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+    ) -> Option<Rc<KeyFetch>> {
+        let (node, owned) = (self.worker.node, &mut **self.get_locked_slot());
+        start_fetches(node, owned, spec, arguments, MAX_CONCURRENT_FETCHES)
+            .pop()
+            .filter(|fetch| !fetch.is_large())
+    }
+
     /// Fetches what made the command return `Outcome::NotResident`, without unlocking the slot.
     pub async fn fetch_under_lock(
         &mut self,

@@ -2,21 +2,23 @@
 //!
 //! The link tasks run when the event loop ends its round, so one write carries all of its fetches.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tercet_cluster::Topology;
 use tercet_log::message::{ReadOperation, ReadRequest};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::{Connection, Service};
-use tercet_residency::{FetchError, Fetched, Fetcher, FetcherOutput};
+use tercet_residency::{Fetcher, FetcherOutput};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
 
+use super::key_fetch::{FetchResult, KeyFetch, KeyFetches};
 use super::reader::StorageReader;
 use crate::replication::read_time;
 
@@ -24,7 +26,11 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval at which round trips are measured.
 const DISTANCE_LIFETIME: Duration = Duration::from_millis(100);
 
-type FetchResult = Result<Fetched, FetchError>;
+/// Where the result of a fetch goes.
+pub(super) enum Recipient {
+    Key(Rc<KeyFetch>),
+    Channel(oneshot::Sender<FetchResult>),
+}
 
 #[derive(Default)]
 struct Link {
@@ -34,8 +40,11 @@ struct Link {
 }
 
 pub(super) struct FetchClient {
+    pub key_fetches: KeyFetches,
     reader: Arc<StorageReader>,
-    fetcher: RefCell<Fetcher<oneshot::Sender<FetchResult>>>,
+    /// Cached, because reading the shared one writes to cache lines that all threads use.
+    topology: RefCell<(watch::Receiver<Arc<Topology>>, Arc<Topology>)>,
+    fetcher: RefCell<Fetcher<Recipient>>,
     links: RefCell<BTreeMap<NodeId, Rc<Link>>>,
     distance_time: Cell<Time>,
     /// When the timer task will next wake up by itself.
@@ -44,57 +53,62 @@ pub(super) struct FetchClient {
 }
 
 impl FetchClient {
-    /// Returns the calling thread's client, which stays connected to `storage_nodes`.
-    pub fn get_current(
-        reader: &Arc<StorageReader>,
-        storage_nodes: &watch::Sender<BTreeSet<NodeId>>,
+    /// Starts a client on the calling thread. It stays connected to `storage_nodes`.
+    pub fn start(
+        reader: Arc<StorageReader>,
+        storage_nodes: watch::Receiver<BTreeSet<NodeId>>,
     ) -> &'static Self {
-        thread_local!(static CLIENT: OnceCell<&'static FetchClient> = const { OnceCell::new() });
-        let create_client = || {
-            let client: &Self = Box::leak(Box::new(Self {
-                reader: reader.clone(),
-                fetcher: RefCell::default(),
-                links: RefCell::default(),
-                distance_time: Cell::default(),
-                timer_deadline: Cell::default(),
-                has_earlier_deadline: Notify::new(),
-            }));
-            spawn_local(client.maintain_links(storage_nodes.subscribe()));
-            spawn_local(client.run_timer());
-            client
-        };
-        CLIENT.with(|client| *client.get_or_init(create_client))
+        let mut topologies = reader.controller.watch_topology();
+        let topology = topologies.borrow_and_update().clone();
+        let client: &Self = Box::leak(Box::new(Self {
+            key_fetches: KeyFetches::default(),
+            reader,
+            topology: RefCell::new((topologies, topology)),
+            fetcher: RefCell::default(),
+            links: RefCell::default(),
+            distance_time: Cell::default(),
+            timer_deadline: Cell::default(),
+            has_earlier_deadline: Notify::new(),
+        }));
+        spawn_local(client.maintain_links(storage_nodes));
+        spawn_local(client.run_timer());
+        client
     }
 
     pub fn start_fetch(
         &self,
+        now: Time,
         slot: Slot,
         operation: ReadOperation,
-    ) -> oneshot::Receiver<FetchResult> {
-        let (now, topology) = (read_time(), self.reader.controller.get_topology());
+        recipient: Recipient,
+    ) {
+        let (topologies, topology) = &mut *self.topology.borrow_mut();
+        if topologies.has_changed().unwrap_or(false) {
+            *topology = topologies.borrow_and_update().clone();
+        }
         let replicas = topology.slots.get(slot).expect("slots are read after bootstrap").replicas;
-        let (sender, receiver) = oneshot::channel();
         self.update_fetcher(|fetcher| {
             if now > self.distance_time.get() + DISTANCE_LIFETIME {
                 self.distance_time.set(now);
                 for &node in self.links.borrow().keys() {
-                    fetcher.set_distance(node, self.reader.get_distance(&topology, node));
+                    fetcher.set_distance(node, self.reader.get_distance(topology, node));
                 }
             }
-            fetcher.start_fetch(now, replicas, operation, sender);
+            fetcher.start_fetch(now, replicas, operation, recipient);
         });
-        receiver
     }
 
-    fn update_fetcher<R>(
-        &self,
-        update: impl FnOnce(&mut Fetcher<oneshot::Sender<FetchResult>>) -> R,
-    ) -> R {
+    fn update_fetcher<R>(&self, update: impl FnOnce(&mut Fetcher<Recipient>) -> R) -> R {
         let (mut fetcher, links) = (self.fetcher.borrow_mut(), self.links.borrow());
         let result = update(&mut fetcher);
         while let Some(output) = fetcher.poll_output() {
             match output {
-                FetcherOutput::Complete(sender, result) => _ = sender.send(result),
+                FetcherOutput::Complete(Recipient::Key(fetch), result) => {
+                    self.key_fetches.push_response(fetch, result)
+                }
+                FetcherOutput::Complete(Recipient::Channel(sender), result) => {
+                    _ = sender.send(result)
+                }
                 FetcherOutput::Send(request) => {
                     if let Some(link) = links.get(&request.storage_node) {
                         link.requests.borrow_mut().push(request);

@@ -1,21 +1,24 @@
 //! Makes single keys, and members of large keys, resident on demand.
 
-use std::collections::HashMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, Residency, SlotTable, hash_member};
-use tercet_log::message::ReadOperation;
+use tercet_log::message::{ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Slot};
 use tercet_residency::{FetchError, Fetched, Host, acquire_ticket, read_whole_key};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::task::{JoinSet, spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{KeyDemand, LARGE_KEY_BYTES, ResidencyManager};
-use crate::replication::read_clocks;
+use super::fetch_client::Recipient;
+use super::key_fetch::{FetchResult, KeyFetch, KeyFetches, Progress};
+use super::{KeyDemand, LARGE_KEY_BYTES, ResidencyManager, make_read_target};
+use crate::replication::{SlotLog, read_clocks, read_time};
 
 /// A parked command delays every later reply on its connection, so it waits for a large key only if
 /// that is expected to load in this time.
@@ -29,16 +32,6 @@ const MAX_INLINE_BUILD_BYTES: usize = 64 << 10;
 const SCRIPT_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const SCRIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-#[derive(Clone)]
-pub(super) enum Progress {
-    Started,
-    Large { ticket: FetchTicket, estimated_bytes: u64 },
-    Finished(Result<(), FetchError>),
-}
-
-pub(super) type PendingFetches =
-    HashMap<(Slot, Bytes), watch::Receiver<Progress>, ahash::RandomState>;
-
 enum FetchedKey {
     Small(LoadedKey),
     Large { estimated_bytes: u64 },
@@ -50,37 +43,36 @@ impl ResidencyManager {
     pub async fn fetch_key(
         self: &Arc<Self>,
         slot: Slot,
-        key: Bytes,
+        key: &[u8],
         members: Option<Vec<Bytes>>,
     ) -> Result<(), FetchError> {
-        let mut receiver = self.join_fetch(slot, key);
-        let result = receiver.wait_for(|progress| !matches!(progress, Progress::Started)).await;
-        let result = match result.map(|progress| progress.clone()).expect("a panic aborts") {
-            Progress::Large { ticket, estimated_bytes } => {
-                let wait =
-                    self.wait_for_large_key(slot, ticket, estimated_bytes, members, receiver);
-                Box::pin(wait).await
+        let start_fetch =
+            |table: &mut SlotTable| self.join_fetch(self.get_read_target(slot)?, table, key);
+        let Some(Some(fetch)) = self.slots.with_table(slot, start_fetch).await else {
+            return Ok(());
+        };
+        let result = match fetch.wait_for_progress(Progress::Started).await {
+            Progress::Large { estimated_bytes } => {
+                Box::pin(self.wait_for_large_key(&fetch, estimated_bytes, members)).await
             }
             Progress::Finished(result) => result,
             Progress::Started => unreachable!("the fetch has advanced"),
         };
-        // The slot's next admission then redirects or holds the command.
-        if result == Err(FetchError::Fenced) { Ok(()) } else { result }
+        ignore_fence(result)
     }
 
     async fn wait_for_large_key(
-        &self,
-        slot: Slot,
-        ticket: FetchTicket,
+        self: &Arc<Self>,
+        fetch: &KeyFetch,
         estimated_bytes: u64,
         members: Option<Vec<Bytes>>,
-        mut receiver: watch::Receiver<Progress>,
     ) -> Result<(), FetchError> {
-        if let Some(fragments) = self.fetch_members(slot, &ticket, members.as_deref()).await? {
+        let KeyFetch { slot, ticket, .. } = fetch;
+        if let Some(fragments) = self.fetch_members(*slot, ticket, members.as_deref()).await? {
             let install = |table: &mut SlotTable| {
-                !table.is_ticket_valid(&ticket) || install_members(table, &ticket, &fragments)
+                !table.is_ticket_valid(ticket) || install_members(table, ticket, &fragments)
             };
-            if self.slots.with_table(slot, install).await != Some(false) {
+            if self.slots.with_table(*slot, install).await != Some(false) {
                 return Ok(());
             }
         }
@@ -88,7 +80,7 @@ impl ResidencyManager {
         if estimated_bytes as f64 / rate > MAX_EXPECTED_LOAD_TIME.as_secs_f64() {
             return Err(FetchError::Overloaded);
         }
-        let end = receiver.wait_for(|progress| matches!(progress, Progress::Finished(_)));
+        let end = fetch.wait_for_progress(Progress::Large { estimated_bytes });
         timeout(LOAD_TIMEOUT, end).await.map(drop).or(Err(FetchError::Unavailable))
     }
 
@@ -104,7 +96,7 @@ impl ResidencyManager {
         let Some(ticket) = acquire_ticket(table, key) else { return Ok(true) };
         let key = Bytes::copy_from_slice(key);
         if table.take_sample_request(&key) && self.sample_members(slot, table, &ticket).await? {
-            self.join_fetch(slot, key);
+            self.get_read_target(slot).map(|target| self.join_fetch(target, table, &key));
             return Ok(true);
         }
         if table.get_residency(&key) != Residency::Partial
@@ -113,7 +105,7 @@ impl ResidencyManager {
             table.install_key(&ticket, loaded);
             return Ok(true);
         }
-        self.join_fetch(slot, key);
+        self.get_read_target(slot).map(|target| self.join_fetch(target, table, &key));
         let fragments = self.fetch_members(slot, &ticket, members).await?;
         Ok(fragments.is_some_and(|fragments| install_members(table, &ticket, &fragments)))
     }
@@ -121,7 +113,7 @@ impl ResidencyManager {
     /// Installs some more live members of a partial key, from ever wider member ranges. Returns
     /// whether it found one.
     async fn sample_members(
-        &self,
+        self: &Arc<Self>,
         slot: Slot,
         table: &mut SlotTable,
         ticket: &FetchTicket,
@@ -169,57 +161,84 @@ impl ResidencyManager {
         Err(FetchError::Unavailable)
     }
 
-    /// Starts the fetch of `key` on this thread, unless one is in progress.
-    pub(crate) fn prefetch_key(self: &Arc<Self>, slot: Slot, key: &[u8]) {
-        self.join_fetch(slot, Bytes::copy_from_slice(key));
+    /// Returns this thread's fetch of `key`, which it starts if necessary, or `None` if the key is
+    /// resident. The caller holds the lock of the slot that `log` and `table` belong to.
+    pub(crate) fn start_fetch(
+        self: &Arc<Self>,
+        log: &SlotLog,
+        table: &mut SlotTable,
+        key: &[u8],
+    ) -> Option<Rc<KeyFetch>> {
+        self.join_fetch(make_read_target(log), table, key)
     }
 
-    fn join_fetch(self: &Arc<Self>, slot: Slot, key: Bytes) -> watch::Receiver<Progress> {
-        let start_fetch = || {
-            let (progress, receiver) = watch::channel(Progress::Started);
-            let (manager, key) = (self.clone(), key.clone());
-            spawn_local(async move {
-                let result = manager.run_fetch(slot, &key, &progress).await;
-                manager.pending_fetches.lock().remove(&(slot, key));
-                progress.send_replace(Progress::Finished(result));
-            });
-            receiver
+    /// `target` was read under the slot's lock, so that its `min_lsn` covers the key's last write.
+    fn join_fetch(
+        self: &Arc<Self>,
+        target: ReadTarget,
+        table: &mut SlotTable,
+        key: &[u8],
+    ) -> Option<Rc<KeyFetch>> {
+        let client = self.get_fetch_client();
+        let (ticket, is_shared) = match table.begin_fetch(key) {
+            Some(ticket) => (ticket, false),
+            None => (table.get_fetch_ticket(key)?.clone(), true),
         };
-        self.pending_fetches.lock().entry((slot, key.clone())).or_insert_with(start_fetch).clone()
+        if is_shared && let Some(fetch) = client.key_fetches.find(&ticket) {
+            return Some(fetch);
+        }
+        let (now, slot) = (read_time(), target.slot);
+        let fetch = client.key_fetches.insert(slot, ticket, is_shared, now);
+        let operation = make_operation(target, Bytes::copy_from_slice(key), HashRange::ALL);
+        client.start_fetch(now, slot, operation, Recipient::Key(fetch.clone()));
+        Some(fetch)
     }
 
-    async fn run_fetch(
+    pub(super) async fn handle_responses(self: Arc<Self>, fetches: &'static KeyFetches) {
+        // The thread's tasks share it without updating a reference count that all threads use.
+        let manager: &'static Self = Box::leak(Box::new(self));
+        let mut responses = Vec::new();
+        loop {
+            fetches.take_responses(&mut responses).await;
+            let now = read_time();
+            for (fetch, response) in &responses {
+                manager.slots.prefetch_slot(fetch.slot);
+                let latency = now.duration_since(fetch.start_time);
+                manager.metrics.record_fetch(latency, response.as_ref().err());
+            }
+            for (fetch, response) in responses.drain(..) {
+                let mut completion = Box::pin(async move {
+                    let result = manager.install_response(&fetch, response).await;
+                    fetches.finish_fetch(&fetch, ignore_fence(result));
+                });
+                // Only a large value or a locked slot needs a task.
+                if completion.as_mut().now_or_never().is_none() {
+                    spawn_local(completion);
+                }
+            }
+        }
+    }
+
+    async fn install_response(
         &self,
-        slot: Slot,
-        key: &Bytes,
-        progress: &watch::Sender<Progress>,
+        fetch: &KeyFetch,
+        response: FetchResult,
     ) -> Result<(), FetchError> {
-        let begin_fetch = |table: &mut SlotTable| {
-            let is_shared = table.get_fetch_ticket(key).is_some();
-            Some((acquire_ticket(table, key)?, is_shared))
-        };
-        let Some(Some((ticket, is_shared))) = self.slots.with_table(slot, begin_fetch).await else {
-            return Ok(());
-        };
-        match self.read_key(slot, key, HashRange::ALL).await {
+        let &KeyFetch { slot, ref ticket, .. } = fetch;
+        match build_key(slot, response, HashRange::ALL).await {
             Ok(FetchedKey::Small(loaded)) => {
-                self.slots.with_table(slot, |table| table.install_key(&ticket, loaded)).await;
+                self.slots.with_table(slot, |table| table.install_key(ticket, loaded)).await;
             }
             Ok(FetchedKey::Large { estimated_bytes }) => {
-                progress.send_replace(Progress::Large { ticket, estimated_bytes });
-                let (waiter, end) = oneshot::channel();
-                _ = self.demands.send(KeyDemand {
-                    slot,
-                    key: key.clone(),
-                    estimated_bytes,
-                    waiter,
-                });
+                fetch.set_progress(Progress::Large { estimated_bytes });
+                let (key, (waiter, end)) =
+                    (Bytes::copy_from_slice(ticket.key()), oneshot::channel());
+                _ = self.demands.send(KeyDemand { slot, key, estimated_bytes, waiter });
                 _ = end.await;
             }
-            // A load of the whole key may be using the ticket.
-            Err(error) if is_shared => return Err(error),
+            Err(error) if fetch.is_ticket_shared => return Err(error),
             Err(error) => {
-                self.slots.with_table(slot, |table| table.cancel_fetch(&ticket)).await;
+                self.slots.with_table(slot, |table| table.cancel_fetch(ticket)).await;
                 return Err(error);
             }
         }
@@ -229,7 +248,7 @@ impl ResidencyManager {
     /// Fetches the parts of a large key that contain `members`. Returns `None` if the key must be
     /// loaded whole, as a string, list or stream must.
     async fn fetch_members<'a>(
-        &self,
+        self: &Arc<Self>,
         slot: Slot,
         ticket: &FetchTicket,
         members: Option<&'a [Bytes]>,
@@ -251,40 +270,50 @@ impl ResidencyManager {
 
     /// The caller has the key's ticket, so that `min_lsn` covers the key's last write.
     async fn read_key(
-        &self,
+        self: &Arc<Self>,
         slot: Slot,
         key: &Bytes,
         member_range: HashRange,
     ) -> Result<FetchedKey, FetchError> {
-        let start = Instant::now();
+        let (start, (sender, receiver)) = (read_time(), oneshot::channel());
         let target = self.get_read_target(slot).ok_or(FetchError::Fenced)?;
-        let (key, max_key_bytes) = (key.clone(), Some(LARGE_KEY_BYTES));
-        let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes };
-        let response = self.get_fetch_client().start_fetch(slot, operation);
-        let result = response.await.expect("every fetch completes");
-        self.metrics.record_fetch(start.elapsed(), result.as_ref().err());
-        let chunks = match result? {
-            Fetched::Large { estimated_bytes } => return Ok(FetchedKey::Large { estimated_bytes }),
-            Fetched::Effects(chunks) => chunks,
-        };
-        let is_inline = chunks.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_BUILD_BYTES;
-        let build_key = move || {
-            let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
-            chunks
-                .iter()
-                .try_for_each(|chunk| builder.push_effects(chunk))
-                .map(|()| builder.finish())
-        };
-        let result = if is_inline {
-            build_key()
-        } else {
-            spawn_blocking(build_key).await.expect("a panic aborts")
-        };
-        result.map(FetchedKey::Small).map_err(|error| {
-            tracing::error!(slot, %error, "a fetch returned invalid effects");
-            FetchError::Unavailable
-        })
+        let operation = make_operation(target, key.clone(), member_range);
+        self.get_fetch_client().start_fetch(start, slot, operation, Recipient::Channel(sender));
+        let response = receiver.await.expect("every fetch completes");
+        self.metrics.record_fetch(read_time().duration_since(start), response.as_ref().err());
+        build_key(slot, response, member_range).await
     }
+}
+
+/// The slot's next admission redirects or holds the command.
+fn ignore_fence(result: Result<(), FetchError>) -> Result<(), FetchError> {
+    if result == Err(FetchError::Fenced) { Ok(()) } else { result }
+}
+
+fn make_operation(target: ReadTarget, key: Bytes, member_range: HashRange) -> ReadOperation {
+    ReadOperation::Fetch { target, key, member_range, max_key_bytes: Some(LARGE_KEY_BYTES) }
+}
+
+async fn build_key(
+    slot: Slot,
+    response: FetchResult,
+    member_range: HashRange,
+) -> Result<FetchedKey, FetchError> {
+    let chunks = match response? {
+        Fetched::Large { estimated_bytes } => return Ok(FetchedKey::Large { estimated_bytes }),
+        Fetched::Effects(chunks) => chunks,
+    };
+    let is_inline = chunks.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_BUILD_BYTES;
+    let build = move || {
+        let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
+        chunks.iter().try_for_each(|chunk| builder.push_effects(chunk)).map(|()| builder.finish())
+    };
+    let result =
+        if is_inline { build() } else { spawn_blocking(build).await.expect("a panic aborts") };
+    result.map(FetchedKey::Small).map_err(|error| {
+        tracing::error!(slot, %error, "a fetch returned invalid effects");
+        FetchError::Unavailable
+    })
 }
 
 fn install_members(

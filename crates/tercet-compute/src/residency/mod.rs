@@ -2,12 +2,14 @@
 
 mod defragmenter;
 mod fetch_client;
+mod key_fetch;
 mod keys;
 mod memory;
 mod metrics;
 mod range_reader;
 mod reader;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -28,9 +30,10 @@ use tercet_residency::{
 };
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_local};
 
 use self::fetch_client::FetchClient;
+pub(crate) use self::key_fetch::KeyFetch;
 pub(crate) use self::memory::MemoryBudget;
 use self::metrics::Metrics;
 pub(crate) use self::range_reader::{NameRead, Retention};
@@ -62,7 +65,6 @@ pub struct ResidencyManager {
     /// By slot, the log of the front end's table, which is readable without the slot's lock.
     logs: Box<[RwLock<Option<Arc<SlotLog>>>]>,
     storage_nodes: watch::Sender<BTreeSet<NodeId>>,
-    pending_fetches: Mutex<keys::PendingFetches>,
     demands: mpsc::UnboundedSender<KeyDemand>,
     loader_runtime: Handle,
     /// Has its own thread, so that a claim's catch-up does not queue behind bulk loading.
@@ -107,7 +109,6 @@ impl ResidencyManager {
             reader: Arc::new(reader),
             logs: (0..SLOT_COUNT).map(|_| RwLock::default()).collect(),
             storage_nodes: watch::Sender::default(),
-            pending_fetches: Mutex::default(),
             demands,
             loader_runtime: Box::leak(Box::new(loaders.build()?)).handle().clone(),
             follower_runtime: spawn_runtime("follower")?,
@@ -176,9 +177,19 @@ impl ResidencyManager {
         }
     }
 
-    fn get_fetch_client(&self) -> &'static FetchClient {
-        FetchClient::get_current(&self.reader, &self.storage_nodes)
+    fn get_fetch_client(self: &Arc<Self>) -> &'static FetchClient {
+        thread_local!(static CLIENT: OnceCell<&'static FetchClient> = const { OnceCell::new() });
+        let start_client = || {
+            let client = FetchClient::start(self.reader.clone(), self.storage_nodes.subscribe());
+            spawn_local(self.clone().handle_responses(&client.key_fetches));
+            client
+        };
+        CLIENT.with(|client| *client.get_or_init(start_client))
     }
+}
+
+fn make_read_target(log: &SlotLog) -> ReadTarget {
+    ReadTarget { slot: log.slot(), owner_epoch: Some(log.epoch()), min_lsn: log.commit_lsn() }
 }
 
 impl Host for ResidencyManager {
@@ -197,9 +208,7 @@ impl Host for ResidencyManager {
     }
 
     fn get_read_target(&self, slot: Slot) -> Option<ReadTarget> {
-        let log = self.logs[usize::from(slot)].read();
-        let log = log.as_ref()?;
-        Some(ReadTarget { slot, owner_epoch: Some(log.epoch()), min_lsn: log.commit_lsn() })
+        self.logs[usize::from(slot)].read().as_deref().map(make_read_target)
     }
 
     fn get_memory_status(&self) -> MemoryStatus {

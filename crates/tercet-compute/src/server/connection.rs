@@ -42,7 +42,7 @@ impl Connection {
         if !self.session.accepts_input() {
             return Ok(0);
         }
-        if self.session.has_operation() {
+        if self.session.may_refuse_command() {
             // A refusal must cover input whose readiness event the reactor has not collected yet.
             self.transport.add_readiness(EventFlags::IN);
         }

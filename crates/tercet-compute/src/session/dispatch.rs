@@ -1,5 +1,6 @@
 //! Validates each request, and executes it at once if nothing needs waiting for.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use crate::commands::{make_abort_error, queue_command};
 use crate::owned_command::{OwnedCommand, SharedInput};
 use crate::pubsub::PublishScope;
 use crate::replication::ClockReading;
+use crate::residency::KeyFetch;
 use crate::slots::{Access, LockedSlot};
 
 pub(super) enum Dispatch {
@@ -26,6 +28,8 @@ pub(super) enum Dispatch {
     CommitsPending,
     /// Dispatch the request again shortly, when its slot may have a new owner.
     HandoffPending,
+    /// Dispatch the request again once this has a response.
+    FetchPending(Rc<KeyFetch>),
     Operation(OwnedCommand),
 }
 
@@ -42,6 +46,8 @@ pub(super) struct Batch {
     pub input: Option<Arc<SharedInput>>,
     /// A command that costs more, or whose reply is longer, becomes an operation.
     pub max_cost: usize,
+    /// The next request has waited for a fetch. If it still lacks a key, it becomes an operation.
+    pub has_fetched: bool,
 }
 
 impl Batch {
@@ -110,10 +116,10 @@ impl Batch {
                 self.command_start = Instant::now();
                 return Ok(Dispatch::Completed);
             }
-            (Handler::Data(_), Some(slot))
-                if self.try_execute(state, replies, spec, slot, arguments) =>
-            {
-                return Ok(Dispatch::Completed);
+            (Handler::Data(_), Some(slot)) => {
+                if let Some(dispatch) = self.try_execute(state, replies, spec, slot, arguments) {
+                    return Ok(dispatch);
+                }
             }
             // A subscriber must be able to read what the publisher wrote before publishing.
             (Handler::Server(Publish | Spublish | Wait | WaitAof), _)
@@ -204,7 +210,7 @@ impl Batch {
         true
     }
 
-    /// The hot path. Returns false, with no reply written, if the command must wait.
+    /// The hot path. Returns `None`, with no reply written, if the command must become an operation.
     #[inline]
     fn try_execute(
         &mut self,
@@ -213,19 +219,19 @@ impl Batch {
         spec: &CommandSpec,
         slot: Slot,
         arguments: &[&[u8]],
-    ) -> bool {
+    ) -> Option<Dispatch> {
         let node = state.node;
         let access = Access::from_command(spec);
         if (access == Access::Insert && node.ownership.is_out_of_memory())
             || !self.can_execute_inline(state, !spec.is_pure_read())
         {
-            return false;
+            return None;
         }
         let admission = match self.retained_slot.take().filter(|locked| locked.slot == slot) {
             Some(locked) => locked.readmit(access, self.arrival, &state.client.waker),
             None => node.slots.try_admit(slot, access, self.arrival, &state.client.waker),
         };
-        let Ok(locked) = admission else { return false };
+        let locked = admission.ok()?;
         let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
         execution.attach_slot(locked, self.now);
         let offset = replies.get_offset();
@@ -233,16 +239,15 @@ impl Batch {
         if spec.is_pure_read() {
             execution.max_reply_bytes = self.max_cost;
         }
-        if execution.estimate_cost(spec, arguments) > self.max_cost
-            || !matches!(
-                execution.execute_command(spec, arguments, &mut reply),
-                Outcome::Succeeded | Outcome::Failed
-            )
-        {
+        let outcome = (execution.estimate_cost(spec, arguments) <= self.max_cost)
+            .then(|| execution.execute_command(spec, arguments, &mut reply));
+        if !matches!(outcome, Some(Outcome::Succeeded | Outcome::Failed)) {
+            let is_missing = matches!(outcome, Some(Outcome::NotResident)) && !self.has_fetched;
+            let fetch = is_missing.then(|| execution.start_fetches(spec, arguments)).flatten();
             // At most an expiry or a new stream consumer is logged, on which the retry will depend.
             reply.buffer.truncate(offset);
             _ = execution.finish();
-            return false;
+            return fetch.map(Dispatch::FetchPending);
         }
         state.track_keys(&mut execution, spec, arguments);
         let duration = self.end_command();
@@ -260,7 +265,7 @@ impl Batch {
             replies.record_execution(SlotScope::One(slot));
         }
         replies.finish_reply(offset, dependency, state.finish_command());
-        true
+        Some(Dispatch::Completed)
     }
 }
 

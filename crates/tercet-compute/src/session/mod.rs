@@ -1,10 +1,10 @@
 //! The protocol state of one client connection, without socket I/O.
 //!
 //! A data command whose slot is ready executes in [`dispatch`], straight from the read buffer to
-//! the reply buffer, with no allocation. Every other command becomes an [`operation`]: a future
-//! that owns the session state until it completes. Later commands wait for it (I8), while earlier
-//! replies and push messages still go out. No command waits for the commit of an earlier one; only
-//! its reply does.
+//! the reply buffer, with no allocation. If it lacks a key, it stays in the input until the fetch
+//! ends. Every other command becomes an [`operation`]: a future that owns the session state until it
+//! completes. Later commands wait for either (I8), while earlier replies and push messages still go
+//! out. No command waits for the commit of an earlier one; only its reply does.
 
 mod blocking;
 mod dispatch;
@@ -18,11 +18,11 @@ mod state;
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 
 use quanta::Instant;
 use tercet_commands::{Handler, MAX_INLINE_COST};
-use tercet_log::Time;
+use tercet_log::{Slot, Time};
 use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Limits, Protocol, ReplyWriter, RequestParser};
 
@@ -37,6 +37,7 @@ use crate::clients::{Client, Endpoints};
 use crate::execution::prefetch_requests;
 use crate::owned_command::SharedInput;
 use crate::replication::{ClockReading, read_clocks};
+use crate::residency::KeyFetch;
 use crate::statistics::Total;
 use crate::worker::{TIME_SLICE, Worker};
 
@@ -53,6 +54,8 @@ enum BatchEnd {
     Interrupted,
     /// The next command joins a transaction once its slot's handoff ends.
     HandoffPending,
+    /// The next command waits for `awaited_fetch`.
+    FetchPending,
     /// The next command waits until this time to be redirected: see [`self_redirect`].
     ReadHeld(Time),
 }
@@ -65,6 +68,7 @@ pub(crate) struct Session {
     /// `None` while `operation` owns it.
     state: Option<Box<SessionState>>,
     operation: Option<Operation>,
+    awaited_fetch: Option<Rc<KeyFetch>>,
     replies: ReplyQueue,
     memory_account: Rc<MemoryAccount>,
     sent_bytes: u64,
@@ -96,6 +100,7 @@ impl Session {
             memory_account: state.memory_account.clone(),
             state: Some(state),
             operation: None,
+            awaited_fetch: None,
             replies: ReplyQueue::new(worker),
             sent_bytes: 0,
             input: Vec::new(),
@@ -135,9 +140,11 @@ impl Session {
         prefetcher.has_enough_lookups()
     }
 
+    /// Whether a command that has been waiting may be refused in the next turn.
     #[inline]
-    pub fn has_operation(&self) -> bool {
+    pub fn may_refuse_command(&self) -> bool {
         self.operation.is_some()
+            || self.awaited_fetch.as_ref().is_some_and(|fetch| fetch.has_failed())
     }
 
     #[inline]
@@ -216,6 +223,10 @@ impl Session {
         if input.is_empty() {
             return 0;
         }
+        let has_fetched = self.awaited_fetch.is_some();
+        if has_fetched && self.poll_fetch().is_pending() {
+            return 0;
+        }
         if self.client.redirect_deadline.load() != Time(0)
             && let Some(consumed_length) = self.try_redirect_to_self(input)
         {
@@ -232,6 +243,7 @@ impl Session {
             retained_slot: None,
             input: shared_input.cloned(),
             max_cost,
+            has_fetched,
         };
         let mut offset = 0;
         self.batch_end = loop {
@@ -274,6 +286,15 @@ impl Session {
                     self.client.wake_after(parking::RETRY_INTERVAL);
                     break BatchEnd::HandoffPending;
                 }
+                Dispatch::FetchPending(fetch) => {
+                    state.arrival = self.arrival;
+                    batch.retained_slot = None;
+                    self.prefetch_pipeline(fetch.slot, &input[offset..], length);
+                    let is_pending = fetch.poll_response(&self.client.waker).is_pending();
+                    debug_assert!(is_pending, "another task handles responses");
+                    self.awaited_fetch = Some(fetch);
+                    break BatchEnd::FetchPending;
+                }
                 Dispatch::Operation(command) => {
                     batch.retained_slot = None;
                     let mut state = self.state.take().expect("no operation is running");
@@ -289,21 +310,36 @@ impl Session {
                     let slot = command.slot;
                     self.operation = Some(operation::start(state, command, now));
                     self.poll_operation();
-                    if let Some(slot) = slot.filter(|_| self.operation.is_some())
-                        && self.fetched_length <= length
-                    {
-                        let later_input = &input[offset + length..];
-                        self.fetched_length =
-                            length + prefetch_requests(self.worker.node, slot, later_input);
+                    if let Some(slot) = slot.filter(|_| self.operation.is_some()) {
+                        self.prefetch_pipeline(slot, &input[offset..], length);
                     }
                     batch.command_start = Instant::now();
                 }
             }
             offset += length;
+            batch.has_fetched = false;
             self.scanned_length = self.scanned_length.saturating_sub(length);
             self.fetched_length = self.fetched_length.saturating_sub(length);
         };
         offset
+    }
+
+    /// Starts the fetches of the requests that follow the first of `input`, which has `length`.
+    fn prefetch_pipeline(&mut self, slot: Slot, input: &[u8], length: usize) {
+        if self.fetched_length <= length && length < input.len() {
+            self.fetched_length =
+                length + prefetch_requests(self.worker.node, slot, &input[length..]);
+        }
+    }
+
+    /// A failure refuses the slot or closes the connection, which the next dispatch finds.
+    fn poll_fetch(&mut self) -> Poll<()> {
+        if let (Some(fetch), Some(state)) = (&self.awaited_fetch, &mut self.state) {
+            let result = ready!(fetch.poll_response(&self.client.waker));
+            _ = state.conclude_fetch(fetch.slot, result);
+        }
+        (self.awaited_fetch, self.batch_end) = (None, BatchEnd::Interrupted);
+        Poll::Ready(())
     }
 
     #[inline]
@@ -386,7 +422,9 @@ impl Session {
     pub fn update_memory_account(&self) {
         let bytes = self.input.len() + self.get_retained_bytes() + self.replies.get_held_length();
         self.memory_account.update(bytes, || {
-            let waits_for_node = self.operation.is_some() || self.replies.has_pending_commits();
+            let waits_for_node = self.operation.is_some()
+                || self.awaited_fetch.is_some()
+                || self.replies.has_pending_commits();
             !waits_for_node || !self.get_output().is_empty() || self.client.is_blocked()
         });
     }
@@ -403,7 +441,11 @@ impl Session {
             _ if self.replies.is_buffer_full() => {
                 self.worker.node.config.max_request_buffer.as_u64() as usize
             }
-            Some(_) if !matches!(self.batch_end, BatchEnd::ReadHeld(_)) => 0,
+            Some(_)
+                if !matches!(self.batch_end, BatchEnd::FetchPending | BatchEnd::ReadHeld(_)) =>
+            {
+                0
+            }
             _ => READ_AHEAD_BYTES,
         };
         self.get_input_length() < input_limit
@@ -416,7 +458,10 @@ impl Session {
             return true;
         }
         let has_command = match self.batch_end {
-            BatchEnd::InputExhausted | BatchEnd::HandoffPending | BatchEnd::ReadHeld(_) => false,
+            BatchEnd::InputExhausted
+            | BatchEnd::HandoffPending
+            | BatchEnd::FetchPending
+            | BatchEnd::ReadHeld(_) => false,
             BatchEnd::CommitsPending => !self.replies.has_pending_commits(),
             BatchEnd::Interrupted => true,
         };

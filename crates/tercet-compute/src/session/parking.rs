@@ -11,6 +11,7 @@ use std::time::Duration;
 use tercet_cluster::Placement;
 use tercet_commands::{CommandError, CommandResult};
 use tercet_log::Slot;
+use tercet_residency::FetchError;
 
 use super::SessionState;
 use crate::execution::{MissingKeys, make_unserved_error};
@@ -121,7 +122,16 @@ impl SessionState {
     }
 
     pub async fn fetch_keys(&mut self, slot: Slot, keys: MissingKeys) -> CommandResult {
-        if keys.fetch_all(self.node, slot).await.is_ok() {
+        let result = keys.fetch_all(self.node, slot).await;
+        self.conclude_fetch(slot, result)
+    }
+
+    pub(super) fn conclude_fetch(
+        &mut self,
+        slot: Slot,
+        result: Result<(), FetchError>,
+    ) -> CommandResult {
+        if result.is_ok() {
             return self.check_connected_after_delay();
         }
         let error = self.node.find_redirect(slot).unwrap_or(CommandError::NotResident);

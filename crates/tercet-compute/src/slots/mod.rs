@@ -105,13 +105,10 @@ impl Slots {
         })
     }
 
-    /// Calls `inspect` if the slot is served and not locked.
-    pub(crate) fn try_inspect_table(&self, slot: Slot, inspect: impl FnOnce(&SlotTable)) {
-        let state = self.get_cell(slot).state.try_lock().filter(|_| self.is_served(slot));
-        state
-            .as_ref()
-            .and_then(|state| state.owned.as_ref())
-            .inspect(|owned| inspect(&owned.table));
+    /// Calls `action` if the slot is served and not locked. It must not change the table's keys.
+    pub(crate) fn try_with_slot(&self, slot: Slot, action: impl FnOnce(&mut OwnedSlot)) {
+        let mut state = self.get_cell(slot).state.try_lock().filter(|_| self.is_served(slot));
+        state.as_mut().and_then(|state| state.owned.as_mut()).map(action);
     }
 
     pub(crate) fn get_statistics(&self, slot: Slot) -> &SlotStatistics {

@@ -98,6 +98,10 @@ impl SlotStore for Slots {
         Poll::Ready(())
     }
 
+    fn prefetch_slot(&self, slot: Slot) {
+        self.prefetch_slot(slot);
+    }
+
     fn is_change_pending(&self, slot: Slot) -> bool {
         self.get_cell(slot).is_change_pending.load(Relaxed)
     }

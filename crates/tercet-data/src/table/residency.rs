@@ -36,6 +36,12 @@ pub struct FetchTicket {
     key: Arc<[u8]>,
 }
 
+impl PartialEq for FetchTicket {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.key, &other.key)
+    }
+}
+
 impl FetchTicket {
     pub fn key(&self) -> &[u8] {
         &self.key
@@ -146,7 +152,7 @@ impl SlotTable {
     }
 
     pub fn is_ticket_valid(&self, ticket: &FetchTicket) -> bool {
-        self.get_fetch_ticket(&ticket.key).is_some_and(|valid| Arc::ptr_eq(&valid.key, &ticket.key))
+        self.get_fetch_ticket(&ticket.key) == Some(ticket)
     }
 
     /// Revokes the ticket of a failed fetch, so that another can begin.
