@@ -1,6 +1,6 @@
 //! Framed connections between nodes, and the threads, clocks and HTTP endpoints that every role has.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 pub mod clock;
 mod config;
@@ -10,6 +10,7 @@ pub mod data_directory;
 mod handshake;
 pub mod monitoring;
 mod network;
+mod retransmission;
 pub mod threads;
 mod version;
 

@@ -273,6 +273,7 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     let keepalive =
         TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
     SockRef::from(stream).set_tcp_keepalive(&keepalive)?;
+    crate::retransmission::shorten_retransmission_timeout(stream);
     stream.set_nodelay(true)
 }
 
