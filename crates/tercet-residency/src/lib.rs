@@ -18,6 +18,7 @@ mod load;
 mod memory;
 mod pacer;
 mod scheduler;
+mod slot_array;
 
 pub use fetcher::{FetchError, Fetched, Fetcher, FetcherOutput, ReplicaDistance};
 pub use lifecycle::{Actions, Lifecycle, TableOperation};

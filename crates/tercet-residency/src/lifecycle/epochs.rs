@@ -13,11 +13,8 @@ impl Lifecycle {
     }
 
     pub(super) fn record_release(&mut self, slot: Slot, epoch: Epoch) {
-        if let Some(state) = self.slots.get_mut(&slot)
-            && state.released_epoch < Some(epoch)
-        {
-            state.released_epoch = Some(epoch);
-            self.changed_slots.insert(slot);
+        if self.slots.get(slot).is_some_and(|state| state.released_epoch < Some(epoch)) {
+            self.get_changed_state(slot).released_epoch = Some(epoch);
         }
     }
 
@@ -35,7 +32,7 @@ impl Lifecycle {
 
     pub(super) fn reconcile_epoch(&mut self, slot: Slot, placement: &Placement) {
         let is_assigned = self.is_assigned(placement);
-        let state = self.slots.entry(slot).or_default();
+        let state = self.slots.get_mut(slot).expect("a changed slot has a state");
         let assigned = placement.assigned_owner;
         if assigned.epoch <= state.epoch {
             match state.learner {

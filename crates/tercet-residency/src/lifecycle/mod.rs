@@ -6,7 +6,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time}
 use self::actions::PendingActions;
 pub use self::actions::{Actions, TableOperation};
 use crate::scheduler::{KeyWaiter, LoadScheduler};
+use crate::slot_array::SlotArray;
 use crate::{LoadStatus, MemoryStatus, Outcome, SchedulerConfig};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,6 +79,8 @@ struct SlotState {
     released_epoch: Option<Epoch>,
     is_successor: bool,
     preload: Option<Preload>,
+    /// The slot is in `changed_slots`.
+    is_changed: bool,
 }
 
 /// The target's side of a handoff.
@@ -96,8 +99,8 @@ pub struct Lifecycle {
     incarnation: Incarnation,
     placements: Arc<SlotMap>,
     successor_ranges: Vec<SlotRange>,
-    slots: BTreeMap<Slot, SlotState>,
-    changed_slots: BTreeSet<Slot>,
+    slots: SlotArray<SlotState>,
+    changed_slots: Vec<Slot>,
     /// The ranges that are being handed to this node.
     handoff_ranges: Vec<SlotRange>,
     scheduler: LoadScheduler,
@@ -111,8 +114,8 @@ impl Lifecycle {
             incarnation,
             placements: Arc::default(),
             successor_ranges: Vec::new(),
-            slots: BTreeMap::new(),
-            changed_slots: BTreeSet::new(),
+            slots: SlotArray::new(),
+            changed_slots: Vec::new(),
             handoff_ranges: Vec::new(),
             scheduler: LoadScheduler::new(config),
             pending: PendingActions::default(),
@@ -126,14 +129,16 @@ impl Lifecycle {
         select_slots: impl Fn(SlotRange) -> I,
     ) {
         self.scheduler.hasher = KeyHasher::new(topology.hash_seed);
-        for (range, placement) in topology.slots.find_changes(&self.placements) {
-            if [placement.assigned_owner.node, placement.get_next_owner()].contains(&self.node) {
-                self.changed_slots.extend(select_slots(range));
-            } else {
-                self.changed_slots.extend(self.slots.range(range.iter()).map(|(&slot, _)| slot));
-            }
+        let old_placements = mem::replace(&mut self.placements, topology.slots.clone());
+        for (range, placement) in topology.slots.find_changes(&old_placements) {
+            let is_recipient =
+                [placement.assigned_owner.node, placement.get_next_owner()].contains(&self.node);
+            let slots = match is_recipient {
+                true => Vec::from_iter(select_slots(range)),
+                false => self.slots.iter_range(range).map(|(slot, _)| slot).collect(),
+            };
+            slots.into_iter().for_each(|slot| _ = self.get_changed_state(slot));
         }
-        self.placements = topology.slots.clone();
         let handoffs = self.placements.ranges().iter().filter(|(_, placement)| {
             placement.handoff.is_some_and(|handoff| handoff.target == self.node)
         });
@@ -190,7 +195,7 @@ impl Lifecycle {
     /// controller, because the target accepts writes.
     pub fn handle_notice(&mut self, HandoffNotice { slots, epoch, kind }: HandoffNotice) {
         for slot in slots.iter() {
-            match (kind, self.slots.get_mut(&slot)) {
+            match (kind, self.slots.get_mut(slot)) {
                 (NoticeKind::Grown, _) => self.scheduler.request_listing(slot),
                 (NoticeKind::Released, _) => self.record_release(slot, epoch),
                 (NoticeKind::Serving, Some(state))
@@ -260,21 +265,24 @@ impl Lifecycle {
             for (slot, table) in mem::take(&mut self.scheduler.caught_up_tables) {
                 self.finish_catch_up(slot, table);
             }
-            while let Some(slot) = self.changed_slots.first().copied() {
+            // Actions are merged into ranges, which needs them in order.
+            self.changed_slots.sort_unstable();
+            for slot in mem::take(&mut self.changed_slots) {
                 if let Some(&placement) = self.placements.get(slot) {
                     self.reconcile_epoch(slot, &placement);
                     self.reconcile_table(now, slot, &placement);
                 }
-                self.changed_slots.remove(&slot);
+                self.get_changed_state(slot).is_changed = false;
             }
             loads.append(&mut self.scheduler.start_loads(now, memory));
             if self.scheduler.caught_up_tables.is_empty() {
                 break;
             }
         }
-        let promotions = (self.slots.iter().take_while(|_| self.pending.has_promotion))
+        let states = self.pending.has_promotion.then(|| self.slots.iter_range(SlotRange::ALL));
+        let promotions = (states.into_iter().flatten())
             .filter(|(_, state)| state.phase != Phase::Idle && state.learner.is_none())
-            .map(|(&slot, state)| (slot, state.epoch));
+            .map(|(slot, state)| (slot, state.epoch));
         let promotions = SlotRange::coalesce(promotions);
         let garbage = mem::take(&mut self.scheduler.garbage);
         let mut actions =
@@ -284,14 +292,16 @@ impl Lifecycle {
     }
 
     fn get_changed_state(&mut self, slot: Slot) -> &mut SlotState {
-        self.changed_slots.insert(slot);
-        self.slots.entry(slot).or_default()
+        let state = self.slots.get_or_insert_with(slot, SlotState::default);
+        if !mem::replace(&mut state.is_changed, true) {
+            self.changed_slots.push(slot);
+        }
+        state
     }
 
     /// Returns `None` for an event of an earlier epoch.
     fn find_phase(&mut self, slot: Slot, epoch: Epoch) -> Option<&mut Phase> {
-        let state = self.slots.get_mut(&slot).filter(|state| state.epoch == epoch)?;
-        self.changed_slots.insert(slot);
-        Some(&mut state.phase)
+        self.slots.get(slot).filter(|state| state.epoch == epoch)?;
+        Some(&mut self.get_changed_state(slot).phase)
     }
 }

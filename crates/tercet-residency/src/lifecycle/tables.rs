@@ -7,7 +7,7 @@ use tercet_data::SlotTable;
 use tercet_log::message::NoticeKind;
 use tercet_log::{LogPosition, Slot, SlotRange, Time};
 
-use super::{ClaimStep, Lifecycle, OwnedTable, Phase, Preload, TableOperation};
+use super::{ClaimStep, Lifecycle, OwnedTable, Phase, Preload, SlotState, TableOperation};
 use crate::MemoryStatus;
 use crate::scheduler::{CATCH_UP_TIMEOUT, Goal};
 
@@ -63,7 +63,7 @@ impl Lifecycle {
 
     pub(super) fn reconcile_table(&mut self, now: Time, slot: Slot, placement: &Placement) {
         while self.advance_claim(now, slot, placement) {}
-        let state = self.slots[&slot];
+        let state = self.slots[slot];
         match state.table {
             OwnedTable::None => self.reconcile_follower(slot, placement),
             OwnedTable::New { is_loaded } if state.pending_operation_count == 0 => {
@@ -86,7 +86,7 @@ impl Lifecycle {
 
     /// Returns whether the claim has taken a step.
     fn advance_claim(&mut self, now: Time, slot: Slot, placement: &Placement) -> bool {
-        let state = self.slots[&slot];
+        let state = self.slots[slot];
         let Phase::Claiming { step, is_ready } = state.phase else { return false };
         let is_idle = state.pending_operation_count == 0;
         match step {
@@ -124,7 +124,7 @@ impl Lifecycle {
 
     /// Decides what to keep of a slot that the front end does not hold.
     fn reconcile_follower(&mut self, slot: Slot, placement: &Placement) {
-        let (state, old_goal) = (self.slots[&slot], self.scheduler.get_goal(slot));
+        let (state, old_goal) = (self.slots[slot], self.scheduler.get_goal(slot));
         let is_catching_up =
             matches!(state.phase, Phase::Claiming { step: ClaimStep::CatchingUp(_), .. });
         let has_whole_table = self.scheduler.is_followed(slot) && old_goal != Some(Goal::LargeKeys);
@@ -160,8 +160,11 @@ impl Lifecycle {
         for &range in &self.handoff_ranges {
             if self.is_range_ready(now, memory, range) {
                 ranges.push(range);
-                for (_, state) in self.slots.range_mut(range.iter()) {
-                    state.preload.iter_mut().for_each(|preload| preload.is_reported = true);
+                for slot in range.iter() {
+                    if let Some(SlotState { preload: Some(preload), .. }) = self.slots.get_mut(slot)
+                    {
+                        preload.is_reported = true;
+                    }
                 }
             }
         }
@@ -172,7 +175,7 @@ impl Lifecycle {
     fn is_range_ready(&self, now: Time, memory: MemoryStatus, range: SlotRange) -> bool {
         let handoff = self.placements.get(range.first).and_then(|placement| placement.handoff);
         let timeout = handoff.and_then(|handoff| handoff.preload_timeout);
-        let preloads = self.slots.range(range.iter()).filter_map(|(&slot, state)| {
+        let preloads = self.slots.iter_range(range).filter_map(|(slot, state)| {
             Some((slot, state.preload.filter(|preload| !preload.is_reported)?.start_time))
         });
         let mut preloads = preloads.peekable();

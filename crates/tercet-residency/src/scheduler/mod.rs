@@ -13,13 +13,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use tercet_cluster::ReplicaSet;
 use tercet_data::{KeyHasher, SlotTable};
-use tercet_log::{HashRange, LogPosition, Slot, Time};
+use tercet_log::{HashRange, LogPosition, Slot, SlotRange, Time};
 
 use self::entry::{Entry, KeyState};
 pub(crate) use self::entry::{Goal, KeyWaiter};
 use self::queue::LoadQueue;
 use crate::follower::Follower;
 use crate::load::{Destination, Destinations, KeyLoad, Listing, Load, Outcome, Report, Work};
+use crate::slot_array::SlotArray;
 use crate::{MemoryStatus, Priority};
 
 /// Shorter than a flush, so that the records are still in the replica's memory.
@@ -52,7 +53,7 @@ pub struct LoadStatus {
 pub(crate) struct LoadScheduler {
     config: SchedulerConfig,
     pub hasher: KeyHasher,
-    entries: BTreeMap<Slot, Entry>,
+    entries: SlotArray<Entry>,
     /// Includes every entry that needs periodic work, so that the others cost an idle node nothing.
     active_slots: BTreeSet<Slot>,
     queue: LoadQueue,
@@ -72,7 +73,7 @@ impl LoadScheduler {
             queue: LoadQueue::new(config.stream_count),
             config,
             hasher: KeyHasher::new(0),
-            entries: BTreeMap::new(),
+            entries: SlotArray::new(),
             active_slots: BTreeSet::new(),
             due_slots: BTreeSet::new(),
             follow_time: Time(0),
@@ -84,16 +85,16 @@ impl LoadScheduler {
     }
 
     pub fn get_goal(&self, slot: Slot) -> Option<Goal> {
-        Some(self.entries.get(&slot)?.goal)
+        Some(self.entries.get(slot)?.goal)
     }
 
     pub fn is_followed(&self, slot: Slot) -> bool {
-        self.entries.get(&slot).is_some_and(|entry| entry.get_follower().is_some())
+        self.entries.get(slot).is_some_and(|entry| entry.get_follower().is_some())
     }
 
     /// Cancels the loads of a different goal, and keeps a followed table for the new one.
     pub fn set_goal(&mut self, slot: Slot, replicas: ReplicaSet, goal: Goal) {
-        match self.entries.get_mut(&slot) {
+        match self.entries.get_mut(slot) {
             Some(entry) if entry.goal == goal => entry.replicas = replicas,
             Some(entry) if goal != Goal::Owned => {
                 let destination = Destination::new(slot, entry.get_follower().cloned());
@@ -109,7 +110,7 @@ impl LoadScheduler {
     }
 
     fn iter_active_entries(&self) -> impl DoubleEndedIterator<Item = (Slot, &Entry)> {
-        self.active_slots.iter().filter_map(|slot| Some((*slot, self.entries.get(slot)?)))
+        self.active_slots.iter().filter_map(|slot| Some((*slot, self.entries.get(*slot)?)))
     }
 
     /// `table` equals the log at the committed `position`.
@@ -126,7 +127,7 @@ impl LoadScheduler {
     }
 
     pub fn remove_slot(&mut self, slot: Slot) {
-        if let Some(entry) = self.entries.remove(&slot)
+        if let Some(entry) = self.entries.remove(slot)
             && let Some(follower) = entry.get_follower().cloned()
         {
             drop(entry);
@@ -143,7 +144,7 @@ impl LoadScheduler {
 
     /// Drops the followed table, and starts an empty one at the last listing if `is_followed`.
     fn replace_follower(&mut self, slot: Slot, is_followed: bool) {
-        let entry = self.entries.get_mut(&slot).expect("the slot has an entry");
+        let entry = self.entries.get_mut(slot).expect("the slot has an entry");
         let (goal, replicas, listing) = (entry.goal, entry.replicas, entry.listing.take());
         let follower = listing.as_ref().filter(|_| is_followed).map(|listing| {
             let table = SlotTable::new_unloaded(self.hasher);
@@ -157,7 +158,7 @@ impl LoadScheduler {
 
     /// Makes a successor look for large keys now.
     pub fn request_listing(&mut self, slot: Slot) {
-        if let Some(entry) = self.entries.get_mut(&slot) {
+        if let Some(entry) = self.entries.get_mut(slot) {
             entry.is_listing_stale = true;
             self.active_slots.insert(slot);
             self.due_slots.insert(slot);
@@ -177,7 +178,7 @@ impl LoadScheduler {
 
     /// Whether a handoff of `slot` should go ahead. `is_overdue` waives the small keys.
     pub fn is_preloaded(&self, slot: Slot, is_overdue: bool) -> bool {
-        self.entries.get(&slot).is_some_and(|entry| match entry.get_follower() {
+        self.entries.get(slot).is_some_and(|entry| match entry.get_follower() {
             None => entry.listing.is_some(),
             Some(_) if is_overdue => entry.has_large_keys_loaded(),
             Some(_) => entry.is_loaded() && entry.remaining_pass_count == 0,
@@ -198,7 +199,9 @@ impl LoadScheduler {
 
     /// The owned table of `slot` needs no loading but that of evicted keys.
     pub fn mark_loaded(&mut self, slot: Slot) {
-        self.entries.entry(slot).and_modify(|entry| entry.listing = Some(Box::default()));
+        if let Some(entry) = self.entries.get_mut(slot) {
+            entry.listing = Some(Box::default());
+        }
     }
 
     pub fn handle_outcome(&mut self, now: Time, outcome: Outcome) {
@@ -208,7 +211,7 @@ impl LoadScheduler {
         let (mut listed_slots, mut unapplied) = (Vec::new(), Vec::new());
         for (destination, report) in reports {
             let slot = destination.slot;
-            let Some(entry) = self.entries.get_mut(&slot).filter(|_| !destination.is_cancelled())
+            let Some(entry) = self.entries.get_mut(slot).filter(|_| !destination.is_cancelled())
             else {
                 self.garbage.push(Box::new((destination, report)));
                 continue;
@@ -256,7 +259,7 @@ impl LoadScheduler {
     /// A handoff keeps its listing, and so does not start over: its slot moves without a table.
     fn handle_lost_table(&mut self, slot: Slot) {
         tracing::debug!(slot, "dropping a followed table that cannot catch up");
-        let entry = self.entries.get_mut(&slot).expect("the report's slot has an entry");
+        let entry = self.entries.get_mut(slot).expect("the report's slot has an entry");
         match entry.goal {
             Goal::CatchUp { .. } => return self.finish_catch_up(slot, None),
             Goal::Retained | Goal::LargeKeys => {
@@ -273,12 +276,12 @@ impl LoadScheduler {
         let (mut batch, mut batch_bytes): (Destinations, _) = (Vec::new(), 0);
         let mut batch_priority = Priority::OwnedScan;
         for &slot in listed_slots {
-            let entry = &self.entries[&slot];
+            let entry = &self.entries[slot];
             let is_owned = entry.goal == Goal::Owned;
             if !is_owned && entry.get_follower().is_none() {
                 self.replace_follower(slot, true);
             }
-            let entry = self.entries.get_mut(&slot).expect("the slot was listed");
+            let entry = self.entries.get_mut(slot).expect("the slot was listed");
             let listing: &mut Listing = entry.listing.as_mut().expect("the slot was listed");
             let large_keys = std::mem::take(&mut listing.large_keys);
             let small_bytes = listing.estimated_bytes.saturating_sub(large_keys.values().sum());
@@ -312,7 +315,7 @@ impl LoadScheduler {
 
     /// Does nothing if the key is loading or loaded.
     fn start_key(&mut self, now: Time, slot: Slot, key: Bytes, bytes: u64) -> &mut KeyState {
-        let entry = self.entries.get_mut(&slot).expect("the key's slot has an entry");
+        let entry = self.entries.get_mut(slot).expect("the key's slot has an entry");
         entry.keys.entry(key.clone()).or_insert_with(|| {
             let (key, destinations) = (KeyLoad::new(key, bytes), vec![entry.destination.clone()]);
             let priority = entry.goal.get_key_priority();
@@ -328,7 +331,7 @@ impl LoadScheduler {
 
     fn count_load(&mut self, load: &Load, change: i32) {
         for destination in load.destinations.iter().filter(|next| !next.is_cancelled()) {
-            let entry = self.entries.get_mut(&destination.slot);
+            let entry = self.entries.get_mut(destination.slot);
             if let Some(count) = entry.and_then(|entry| entry.get_load_count(&load.work)) {
                 *count = count.strict_add_signed(change);
             }
@@ -352,13 +355,14 @@ impl LoadScheduler {
         if now >= self.follow_time {
             self.follow_time = now + FOLLOW_INTERVAL;
             self.shrink_retained_tables(now, memory);
-            self.active_slots.retain(|slot| self.entries.get(slot).is_some_and(Entry::is_active));
+            self.active_slots.retain(|&slot| self.entries.get(slot).is_some_and(Entry::is_active));
             self.due_slots.extend(&self.active_slots);
         }
         if now >= self.listing_time {
             self.listing_time = now + LISTING_INTERVAL;
-            let successors = self.entries.iter().filter(|(_, entry)| entry.goal == Goal::LargeKeys);
-            for slot in Vec::from_iter(successors.map(|(&slot, _)| slot)) {
+            let entries = self.entries.iter_range(SlotRange::ALL);
+            let successors = entries.filter(|(_, entry)| entry.goal == Goal::LargeKeys);
+            for slot in Vec::from_iter(successors.map(|(slot, _)| slot)) {
                 self.request_listing(slot);
             }
         }
@@ -371,7 +375,7 @@ impl LoadScheduler {
         let mut listings = BTreeMap::<_, Destinations>::new();
         let mut passes = BTreeMap::<_, (Destinations, Vec<_>)>::new();
         for slot in std::mem::take(&mut self.due_slots) {
-            let Some(entry) = self.entries.get_mut(&slot) else { continue };
+            let Some(entry) = self.entries.get_mut(slot) else { continue };
             let group = (entry.replicas, entry.goal.get_key_priority());
             let needs_listing = match entry.goal {
                 Goal::Owned => entry.listing.is_none(),

@@ -46,16 +46,16 @@ impl LoadScheduler {
         candidates.sort_unstable();
         let mut budget_bytes = memory.get_successor_budget();
         for (_, slot) in candidates {
-            let keys = select_keys(&self.entries[&slot], &mut budget_bytes);
+            let keys = select_keys(&self.entries[slot], &mut budget_bytes);
             self.follow_keys(now, slot, keys);
         }
     }
 
     fn follow_keys(&mut self, now: Time, slot: Slot, keys: Vec<(Bytes, u64)>) {
-        if keys.is_empty() == self.entries[&slot].get_follower().is_some() {
+        if keys.is_empty() == self.entries[slot].get_follower().is_some() {
             self.replace_follower(slot, !keys.is_empty());
         }
-        let entry = self.entries.get_mut(&slot).expect("the slot is a candidate");
+        let entry = self.entries.get_mut(slot).expect("the slot is a candidate");
         let is_unused = |key: &Bytes, state: &mut KeyState| {
             matches!(state, KeyState::Loaded) && !keys.iter().any(|selected| selected.0 == key)
         };
