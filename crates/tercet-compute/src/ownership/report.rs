@@ -96,7 +96,7 @@ impl Reporter {
             tokio::time::sleep(ROUND_TRIP_SAMPLE_INTERVAL).await;
             let mut sample = self.replicator.take_commit_latencies();
             let latency = compute_mean(&sample);
-            self.residency.adapt_to_latency(latency, self.replicator.collect_round_trips());
+            self.residency.adapt_to_latency(latency, self.replicator.collect_response_delays());
             latencies.append(&mut sample);
             if round_trips.add_sample(&self.collect_zone_round_trips()) {
                 break;

@@ -99,6 +99,14 @@ struct Link {
     /// `None` while disconnected. A lost release only makes the next owner wait.
     releases: Option<Vec<LeaseRequest>>,
     round_trip: Option<Duration>,
+    /// When the first renewal after the last grant was sent.
+    unanswered_time: Option<Time>,
+}
+
+impl Link {
+    fn get_response_delay(&self, now: Time) -> Option<Duration> {
+        self.round_trip.max(self.unanswered_time.map(|time| now.duration_since(time)))
+    }
 }
 
 impl Leases {
@@ -161,6 +169,13 @@ impl Leases {
         state.links.iter().filter_map(|(&node, link)| Some((node, link.round_trip?))).collect()
     }
 
+    /// Like [`Self::collect_round_trips`], but the figure of a silent node keeps growing.
+    pub fn collect_response_delays(&self) -> Vec<(NodeId, Duration)> {
+        let (state, now) = (self.state.lock(), read_clocks().monotonic);
+        let links = state.links.iter();
+        links.filter_map(|(&node, link)| Some((node, link.get_response_delay(now)?))).collect()
+    }
+
     /// Wakes all waiters, so that those that have timed out do not accumulate without a quorum.
     pub fn wake_waiters(&self) {
         let state = self.state.lock();
@@ -175,7 +190,7 @@ impl Leases {
         scopeguard::defer! {
             let mut state = self.state.lock();
             let link = state.links.entry(node).or_default();
-            (link.releases, link.round_trip) = (None, None);
+            (link.releases, link.round_trip, link.unanswered_time) = (None, None, None);
         }
         let grants = Notify::new();
         tokio::select! {
@@ -218,10 +233,11 @@ impl Leases {
     }
 
     fn take_requests(&self, node: NodeId, now: ClockReading) -> Vec<LeaseRequest> {
-        let mut state = self.state.lock();
-        let releases = &mut state.links.entry(node).or_default().releases;
-        let mut requests = releases.replace(Vec::new()).unwrap_or_default();
+        let state = &mut *self.state.lock();
+        let link = state.links.entry(node).or_default();
+        let mut requests = link.releases.replace(Vec::new()).unwrap_or_default();
         if !self.is_suspended.load(Relaxed) {
+            link.unanswered_time.get_or_insert(now.monotonic);
             requests.push(state.holder.build_renewal(node, now));
         }
         requests
@@ -248,7 +264,8 @@ impl Leases {
         if let Some(ClockReading { monotonic: send_time, .. }) = outcome.send_time {
             state.holder.record_clock(node, grant.wall_clock_ms, send_time, now.monotonic);
             let round_trip = now.monotonic.duration_since(send_time);
-            state.links.entry(node).or_default().round_trip = Some(round_trip);
+            let link = state.links.entry(node).or_default();
+            (link.round_trip, link.unanswered_time) = (Some(round_trip), None);
         }
         for (id, renewal) in outcome.renewed_leases {
             let lease = &state.leases[&id];
@@ -271,5 +288,18 @@ impl Leases {
             self.wait_count.inc_by(waiters.len() as u64);
         }
         waiters.into_iter().for_each(Waker::wake);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn response_delay_grows_once_a_renewal_is_later_than_the_last_round_trip() {
+        let round_trip = Some(Duration::from_millis(2));
+        let link = Link { round_trip, unanswered_time: Some(Time(0)), ..Link::default() };
+        let get_delay = |ms| link.get_response_delay(Time(0) + Duration::from_millis(ms));
+        assert_eq!([1, 200].map(get_delay), [round_trip, Some(Duration::from_millis(200))]);
     }
 }

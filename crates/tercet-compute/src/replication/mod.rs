@@ -210,6 +210,10 @@ impl Replicator {
     pub fn collect_round_trips(&self) -> Vec<(NodeId, Duration)> {
         self.shared.leases.collect_round_trips()
     }
+
+    pub fn collect_response_delays(&self) -> Vec<(NodeId, Duration)> {
+        self.shared.leases.collect_response_delays()
+    }
 }
 
 impl Shared {

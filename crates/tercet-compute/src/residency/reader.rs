@@ -31,7 +31,7 @@ pub(super) struct StorageReader {
     pub zone: String,
     pub received_bytes: Counter,
     pub pacer: Mutex<Pacer>,
-    /// Of the last lease renewals.
+    /// Of the last lease renewals, or the wait so far for a grant that is later than that.
     pub round_trips: Mutex<BTreeMap<NodeId, Duration>>,
     /// Only of streams without grants, which would carry over.
     pub idle_connections: Mutex<BTreeMap<NodeId, Vec<Connection>>>,
