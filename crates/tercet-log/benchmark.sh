@@ -3,16 +3,23 @@
 # Usage: benchmark.sh CASE...
 # The cases are long-commands, replay, overload, catch-up and second-failure. With
 # TERCET_MAX_RETAINED_WAL=1MiB, the last two copy snapshots instead of records.
-# Needs tercet, tercet-bench, curl and jq on PATH. Data is written to $TMPDIR, and ports start at $PORT.
+# Needs 16 cores, and tercet, tercet-bench, curl and jq on PATH. Data is written to $TMPDIR, or for the
+# lagging replica to $LAGGING_TMPDIR. Ports start at $PORT.
 set -euo pipefail
 port=${PORT:-7000}
 member_count=${MEMBERS:-10000000}
 directory=$(mktemp -d)
-trap 'jobs -p | xargs -r kill; wait; rm -r "$directory"' EXIT
+lagging_directory=$(mktemp -d -p "${LAGGING_TMPDIR:-$directory}")
+trap 'jobs -pr | xargs -r kill; wait; rm -r "$lagging_directory" "$directory"' EXIT
 cd "$directory"
+# Clients have their own machines, so the load, this script and the cluster have separate cores.
+load_cores=0-3 cluster_cores=8-$(($(nproc) - 1))
+taskset -pc 4-7 $$ >/dev/null
 
 start_cluster() {
-  tercet dev --port "$port" --threads 2 &>tercet.log &
+  mkdir tercet-data "$lagging_directory/data"
+  ln -s "$lagging_directory/data" tercet-data/storage-0
+  taskset -c "$cluster_cores" tercet dev --port "$port" --threads 2 &>tercet.log &
   supervisor_pid=$!
   until [[ -s tercet-data/cluster.json ]]; do
     kill -0 "$supervisor_pid"
@@ -22,7 +29,7 @@ start_cluster() {
 stop_cluster() {
   kill "$supervisor_pid"
   wait "$supervisor_pid"
-  rm -r tercet-data
+  rm -r tercet-data "$lagging_directory/data"
 }
 # Prints the field $3 of process $2 with the role $1.
 get_process_field() {
@@ -48,11 +55,17 @@ find_owner() {
   send_commands 0 <<<'EXISTS {large}' | awk -F: -v port="$port" 'NR == 1 { print /^-MOVED/ ? $2 - port : 0 }'
 }
 
+# Reads replies, and prints the first error.
+print_first_error() {
+  grep -a -m 1 -o -E '^-[A-Z]{3,} [ -~]{9,99}' || true
+  cat >/dev/null
+}
+
 preload() {
-  tercet-bench preload --addresses "127.0.0.1:$port" --command 'GET key:<key>' "$@" >/dev/null
+  tercet-bench preload --addresses "127.0.0.1:$port" --threads 4 --command 'GET key:<key>' "$@" >/dev/null
 }
 run_load() {
-  tercet-bench --json report.json run --addresses "127.0.0.1:$port" --timeout 300s "$@" >/dev/null
+  taskset -c "$load_cores" tercet-bench --json report.json run --addresses "127.0.0.1:$port" --timeout 300s "$@" >/dev/null
 }
 run_small_load() {
   run_load --command '80 GET {<tag>}<key>' --command '20 SET {<tag>}<key> <value>' --tag-slots 1000 \
@@ -69,12 +82,13 @@ print_summary() {
 measure_beside_commands() {
   rm -f stopped
   until [[ -e stopped ]]; do
-    printf '%s\n' "${@:2}" | sed 's/@/{large}/g' | send_commands "$owner" | { grep -a -m 1 '^-' || true; cat >/dev/null; }
+    printf '%s\n' "${@:2}" | sed 's/@/{large}/g' | send_commands "$owner" | print_first_error
   done &
-  run_small_load --duration "${DURATION:-4s}"
+  run_small_load --duration "${DURATION:-4s}" --affected-nodes "127.0.0.1:$((port + owner))"
   touch stopped
   wait $!
-  print_summary "$1"
+  tercet-bench --json report.json merge report.json --phase all@0s >/dev/null
+  echo "$(print_summary "$1") other nodes $(jq '.[0].phases[0].unaffected.read.p99_ms' report.json)"
 }
 measure_long_commands() {
   owner=$(find_owner)
@@ -130,7 +144,7 @@ measure_replay() {
       print "XADD {large}stream MAXLEN 40000 " (count + 1) "-1 field " value
       print "XREADGROUP GROUP group consumer STREAMS {large}stream >\nXACK {large}stream group " (count - 99 > 0 ? count - 99 : 1) "-1"
     }
-  }' | send_commands "$owner" | { grep -a -m 1 '^-' || true; cat >/dev/null; }
+  }' | send_commands "$owner" | print_first_error
   kill -KILL "$(get_process_field compute "$owner" pid)"
   # COPY and DUMP would add their own cost. These need the whole key, and return one line.
   local commands=('SET {large}slot 1' 'LPOS {large}list absent' 'MEMORY USAGE {large}hash' 'ZCOUNT {large}zset 0 1'
@@ -183,6 +197,7 @@ measure_catch_up() {
   print_summary paused '.phases[0].all'
   print_summary "copy of $copied_megabytes MB in $((end - 4)) s" '.phases[1].all'
   print_summary after '.phases[2].all'
+  jq -r '"write p99 by second: \([.[0].series[].all.write.p99_ms * 10 | round / 10] | join(" "))"' report.json
 }
 measure_second_failure() {
   create_gap

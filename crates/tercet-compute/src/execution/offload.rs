@@ -59,6 +59,27 @@ impl Execution {
         Box::pin(self.run_offloaded(Self::finish)).await
     }
 
+    /// The length of the pending record, if it is large.
+    #[inline]
+    pub fn get_large_record_length(&self) -> Option<usize> {
+        Some(self.effects.len()).filter(|&length| length > MAX_INLINE_COST)
+    }
+
+    /// [`Self::finish_without_stalling`], once the replica set has room for a large record. The slot
+    /// stays locked meanwhile, so that only its own commands wait.
+    pub async fn finish_large_record(&mut self) -> CommandResult<Option<CommitDependency>> {
+        self.prepare_suspension();
+        let log = self.get_locked_slot().log.clone();
+        let permit = log.acquire_record_permit(self.effects.len()).await;
+        let result = self.finish_without_stalling().await;
+        let dependency = CommitDependency { lsn: log.last_lsn(), log, is_write: true };
+        tokio::spawn(async move {
+            _ = dependency.wait_for_commit().await;
+            drop(permit);
+        });
+        result
+    }
+
     async fn run_offloaded<R: Send + 'static>(
         &mut self,
         action: impl FnOnce(&mut Self) -> R + Send + 'static,

@@ -1,23 +1,39 @@
-//! Makes writes wait while their replica set is congested.
+//! Makes writes wait while their replica set is congested, and large records before they congest it.
 
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
-use tercet_log::writer::Capacity;
+use tercet_log::writer::{Capacity, MAX_ISOLATED_BYTES, MAX_SLOT_CHARGE_BYTES};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The slot's replicas have taken no record for the commit timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoQuorum;
 
-#[derive(Default)]
 pub(super) struct CapacityGate {
     capacity: AtomicCell<Capacity>,
     /// In order of arrival.
     waiters: Mutex<Vec<Waker>>,
+    large_record_bytes: Arc<Semaphore>,
+}
+
+impl Default for CapacityGate {
+    fn default() -> Self {
+        // The other half is for slots without a quorum, and for records that cannot wait.
+        let large_record_bytes = Arc::new(Semaphore::new(MAX_ISOLATED_BYTES / 2));
+        Self { capacity: AtomicCell::default(), waiters: Mutex::default(), large_record_bytes }
+    }
 }
 
 impl CapacityGate {
+    pub async fn acquire_record_permit(&self, length: usize) -> OwnedSemaphorePermit {
+        let bytes = length.min(MAX_SLOT_CHARGE_BYTES) as u32;
+        let request = self.large_record_bytes.clone().acquire_many_owned(bytes);
+        request.await.expect("the semaphore is never closed")
+    }
+
     #[inline]
     pub fn poll_capacity(&self, waker: &Waker) -> Poll<Result<(), NoQuorum>> {
         if self.capacity.load() == Capacity::Available {

@@ -12,6 +12,7 @@ use tercet_log::lease_holder::ClockReading;
 use tercet_log::writer::{MAX_SLOT_CHARGE_BYTES, SlotStatus};
 use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot};
 use tercet_prefetch::PrefetchQueue;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::ClaimEvent;
 use super::appender::Appender;
@@ -101,6 +102,12 @@ impl SlotLog {
     pub fn poll_capacity(&self, waker: &Waker) -> Poll<Result<(), NoQuorum>> {
         ready!(self.poll_commit(self.blocking_lsn.load(Relaxed), waker)).map_err(|_| NoQuorum)?;
         self.gate.poll_capacity(waker)
+    }
+
+    /// Waits until a large record of `length` bytes would not congest the replica set. Hold the
+    /// permit until the record has committed or timed out.
+    pub async fn acquire_record_permit(&self, length: usize) -> OwnedSemaphorePermit {
+        self.gate.acquire_record_permit(length).await
     }
 
     /// Exact under the slot lock.

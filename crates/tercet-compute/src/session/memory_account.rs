@@ -121,6 +121,11 @@ impl MemoryAccount {
         is_reserved
     }
 
+    /// Like [`Self::try_reserve`], for `bytes` in addition to the operation's share.
+    pub fn try_reserve_more(&self, bytes: usize, max_used_bytes: usize) -> bool {
+        self.try_reserve(self.operation_bytes.get() + bytes, max_used_bytes)
+    }
+
     /// Like [`Self::try_reserve`], and otherwise requests the overcommit permit.
     pub fn poll_reservation(&self, bytes: usize, max_used_bytes: usize) -> bool {
         self.try_reserve(bytes, max_used_bytes)

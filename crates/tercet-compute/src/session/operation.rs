@@ -136,7 +136,14 @@ async fn finish_execution(
     let slot = execution.get_slot();
     // An invalidation that another thread causes meanwhile must not overtake the reply.
     state.client.set_messages_deferred(state.tracking.is_some());
-    let result = execution.finish_without_stalling().await;
+    // A record that has no memory to wait in is logged at once, and may make other writes wait.
+    let (account, limit_bytes) = (&state.memory_account, state.node.client_memory.limit_bytes);
+    let result = match execution.get_large_record_length() {
+        Some(length) if account.try_reserve_more(length, limit_bytes) => {
+            Box::pin(execution.finish_large_record()).await
+        }
+        _ => execution.finish_without_stalling().await,
+    };
     if let Some(charge) = execution.script_charge.take() {
         // The script has been executed, so after a timeout the connection is closed instead.
         _ = Box::pin(state.wait_for_reply_memory(reply.len())).await;

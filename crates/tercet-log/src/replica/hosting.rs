@@ -52,6 +52,8 @@ pub struct ReplicaStatus {
     pub stale_slot_count: u32,
     /// Attached slots that lack records.
     pub lagging_slot_count: u32,
+    /// Slots with records that this replica has acknowledged as a witness, and that its log lacks.
+    pub witness_slot_count: u32,
     pub corrupt_slot_count: u32,
     pub held_bytes: usize,
     /// Learner slots that have reached a member's commit LSN.
@@ -186,6 +188,7 @@ impl Replica {
             status.unverified_slot_count += u32::from(state.trust == Trust::Unverified);
             status.stale_slot_count += u32::from(state.trust == Trust::Stale);
             status.lagging_slot_count += u32::from(state.count_missing_records() > 0);
+            status.witness_slot_count += u32::from(state.get_obligation().is_some());
             status.corrupt_slot_count += u32::from(state.catch_up.is_corrupt);
         }
         if status.learner_slot_count > 0 {

@@ -29,7 +29,7 @@ pub use self::outbox::FRAGMENT_LENGTH;
 use self::progress::IsolatedSlot;
 use self::replica_set::ReplicaSets;
 pub use self::replica_set::{
-    Capacity, MAX_SLOT_CHARGE_BYTES, ReplicaSetKey, build_replica_set_key,
+    Capacity, MAX_ISOLATED_BYTES, MAX_SLOT_CHARGE_BYTES, ReplicaSetKey, build_replica_set_key,
 };
 use self::slot::{Phase, SlotWriter};
 use self::streams::BACKGROUND_RETRY_DELAY;

@@ -16,7 +16,8 @@ use crate::{NodeId, REPLICA_COUNT, Time};
 /// The window exceeds this by what the set commits in one tick, which is the delay under overload.
 pub const MIN_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 64 << 20;
-const MAX_ISOLATED_BYTES: usize = 64 << 20;
+/// The most that the isolated slots of a set count for before its writes wait.
+pub const MAX_ISOLATED_BYTES: usize = 64 << 20;
 /// The most that one isolated slot counts for. The driver admits no write to a slot with more.
 pub const MAX_SLOT_CHARGE_BYTES: usize = 8 << 20;
 

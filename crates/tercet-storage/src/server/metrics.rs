@@ -158,6 +158,7 @@ impl Collector for NodeCollector {
             ("unverified_slots", "Slots not caught up since the start", slots.unverified_slot_count.into()),
             ("stale_slots", "Slots known to have lost data", slots.stale_slot_count.into()),
             ("lagging_slots", "Slots that lack records", slots.lagging_slot_count.into()),
+            ("witness_slots", "Lagging slots whose quorum includes this node", slots.witness_slot_count.into()),
             ("corrupt_slots", "Slots that await repair", slots.corrupt_slot_count.into()),
             ("digest_mismatches", "Slots that differed from a peer in the last scrub", status.digest_mismatch_count),
             ("held_bytes", "Bytes of records that wait behind gaps", slots.held_bytes as u64),

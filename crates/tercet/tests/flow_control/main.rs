@@ -101,6 +101,28 @@ fn large_record_commits_however_long_it_takes_while_other_slots_are_served() {
     assert!(cluster.connect().call_until_success(["GET", "large"]).as_bytes() == Some(&value));
 }
 
+#[test]
+fn many_large_records_do_not_delay_the_other_slots_of_their_replica_set() {
+    let cluster = start_slow_cluster();
+    let script = "redis.call('SET', KEYS[1], string.rep('x', 2^23))";
+    let start_large_write = |index: usize| {
+        let mut connection = cluster.connect().connect_to_owner("key").unwrap();
+        connection.send(["EVAL", script, "1", &index.to_string()]).unwrap();
+        connection
+    };
+    let _large_writers = Vec::from_iter((0..12).map(start_large_write));
+    let mut small_writer = cluster.connect().connect_to_owner("small").unwrap();
+    wait_until("the execution of the scripts", DEFAULT_TIMEOUT, || {
+        let statistics = small_writer.call(["INFO", "commandstats"]);
+        statistics.as_str().unwrap().contains("cmdstat_eval:calls=12,")
+    });
+    for _ in 0..5 {
+        let start = Instant::now();
+        assert_eq!(small_writer.call(["INCR", "small"]).as_error(), None);
+        assert!(start.elapsed() < COMMIT_TIMEOUT);
+    }
+}
+
 /// The gap takes longer than the commit timeout to copy.
 #[test]
 fn writes_continue_when_a_replica_dies_while_another_copies_a_large_gap() {
