@@ -4,9 +4,9 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, FallocateFlags, OFlags, StatxFlags};
+use rustix::fs::{FallocateFlags, OFlags};
 
-use super::{File, FileSystem, PAGE_SIZE, ReleaseQueue};
+use super::{File, FileSystem, ReleaseQueue};
 
 /// A directory on a file system that supports `O_DIRECT`.
 #[derive(Clone)]
@@ -62,12 +62,7 @@ impl LocalFileSystem {
             TryLockError::WouldBlock => io::ErrorKind::NotFound.into(),
             TryLockError::Error(error) => error,
         })?;
-        // Before Linux 6.1 the field is 0.
-        let status = rustix::fs::statx(&direct, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)?;
-        let read_alignment = Some(status.stx_dio_offset_align as usize)
-            .filter(|&alignment| PAGE_SIZE.is_multiple_of(alignment))
-            .unwrap_or(PAGE_SIZE);
-        Ok(LocalFile { direct, cached, read_alignment })
+        Ok(LocalFile { direct, cached })
     }
 }
 
@@ -140,7 +135,6 @@ pub(super) fn measure_available_bytes(file: &fs::File) -> io::Result<u64> {
 pub struct LocalFile {
     pub(super) direct: fs::File,
     cached: fs::File,
-    read_alignment: usize,
 }
 
 impl File for LocalFile {
@@ -150,10 +144,6 @@ impl File for LocalFile {
 
     fn read_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.direct.read_exact_at(buffer, offset)
-    }
-
-    fn get_read_alignment(&self) -> usize {
-        self.read_alignment
     }
 
     fn write_direct(&self, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -40,13 +40,8 @@ pub trait FileSystem: Send + Sync + 'static {
 pub trait File: Send + Sync + 'static {
     /// Fills `buffer` through the page cache, at any alignment.
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// Fills `buffer`, bypassing the page cache. Its address is aligned to [`PAGE_SIZE`], and its
-    /// length and `offset` to [`Self::get_read_alignment`].
+    /// Fills `buffer`, bypassing the page cache. Arguments are aligned to [`PAGE_SIZE`].
     fn read_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// A divisor of [`PAGE_SIZE`].
-    fn get_read_alignment(&self) -> usize {
-        PAGE_SIZE
-    }
     /// Writes all of `data`, bypassing the page cache. Arguments are aligned to [`PAGE_SIZE`].
     fn write_direct(&self, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Extends an empty file with `length` zeros and reserves their space, without writing them.

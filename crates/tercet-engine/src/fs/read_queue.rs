@@ -6,13 +6,14 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
+use memmap2::{Advice, MmapMut, MmapRaw};
 use rustix::event::{EventfdFlags, eventfd};
 
 use super::{AlignedBuffer, LocalFile};
 
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_FLAG_RESFD: u32 = 1;
-/// A buffer of this size holds most reads, and a larger one is freed after its read.
+/// A buffer of this size holds most reads, and a larger one is allocated for its read.
 const POOLED_BUFFER_BYTES: usize = 16 << 10;
 
 /// `struct iocb`. `key` and `rw_flags` swap on big-endian machines, but both stay 0.
@@ -43,14 +44,23 @@ struct Event {
     second_result: i64,
 }
 
+struct Read<T> {
+    tag: T,
+    length: usize,
+    /// `None` if the read fits in its entry's pooled buffer.
+    own_buffer: Option<AlignedBuffer>,
+}
+
 /// Reads that are identified by a tag of type `T`. Its descriptor signals each completion to an
 /// edge-triggered poller.
 pub struct ReadQueue<T> {
     context: libc::c_ulong,
     event_file: OwnedFd,
-    /// The kernel may write to a buffer from its submission until its event, so only free entries
-    /// and completed ones are accessed.
-    entries: Vec<(AlignedBuffer, Option<(T, usize)>)>,
+    /// The kernel may write to a buffer from its submission until its event, so only the buffers
+    /// of completed reads are accessed.
+    entries: Vec<Option<Read<T>>>,
+    /// One buffer per entry, in huge pages if possible: a read is then one DMA segment.
+    pooled_buffers: MmapRaw,
     free_indexes: Vec<usize>,
     unsubmitted: Vec<ControlBlock>,
     /// The entries whose submission failed.
@@ -62,6 +72,10 @@ impl<T> ReadQueue<T> {
     /// `capacity` is the most reads in flight. It counts towards the sysctl `fs.aio-max-nr`.
     pub fn new(capacity: usize) -> io::Result<Self> {
         let event_file = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let mut pooled_buffers = MmapMut::map_anon(capacity * POOLED_BUFFER_BYTES)?;
+        _ = pooled_buffers.advise(Advice::HugePage);
+        // The first fetch after a takeover must not wait for the page fault.
+        pooled_buffers.fill(0);
         let mut context: libc::c_ulong = 0;
         // SAFETY: the kernel writes only to `context`.
         if unsafe { libc::syscall(libc::SYS_io_setup, capacity, &raw mut context) } < 0 {
@@ -70,7 +84,8 @@ impl<T> ReadQueue<T> {
         Ok(Self {
             context,
             event_file,
-            entries: (0..capacity).map(|_| (AlignedBuffer::default(), None)).collect(),
+            entries: (0..capacity).map(|_| None).collect(),
+            pooled_buffers: pooled_buffers.into(),
             free_indexes: (0..capacity).rev().collect(),
             unsubmitted: Vec::new(),
             failed_indexes: Vec::new(),
@@ -82,17 +97,15 @@ impl<T> ReadQueue<T> {
     /// `capacity` reads are incomplete.
     pub fn push_read(&mut self, file: &LocalFile, range: Range<u64>, tag: T) {
         let index = self.free_indexes.pop().expect("the queue has a free entry");
-        let (buffer, read) = &mut self.entries[index];
         let length = (range.end - range.start) as usize;
-        if buffer.len() < length {
-            *buffer = AlignedBuffer::new(length.max(POOLED_BUFFER_BYTES));
-        }
-        *read = Some((tag, length));
+        let own_buffer = (length > POOLED_BUFFER_BYTES).then(|| AlignedBuffer::new(length));
+        let read = self.entries[index].insert(Read { tag, length, own_buffer });
+        let address = find_buffer(&self.pooled_buffers, index, &mut read.own_buffer);
         self.unsubmitted.push(ControlBlock {
             data: index as u64,
             opcode: IOCB_CMD_PREAD,
             file: file.direct.as_raw_fd() as u32,
-            address: buffer.as_mut_ptr().expose_provenance() as u64,
+            address: address.expose_provenance() as u64,
             length: length as u64,
             offset: range.start,
             flags: IOCB_FLAG_RESFD,
@@ -154,14 +167,22 @@ impl<T> ReadQueue<T> {
         let results = events.map(|event| (event.data as usize, event.result));
         for (index, result) in results.chain(self.failed_indexes.drain(..).map(|index| (index, -1)))
         {
-            let (buffer, read) = &mut self.entries[index];
-            let (tag, length) = read.take().expect("the entry has a read");
-            visit(tag, (result == length as i64).then(|| &buffer[..length]));
-            if buffer.len() > POOLED_BUFFER_BYTES {
-                *buffer = AlignedBuffer::default();
-            }
+            let Read { tag, length, mut own_buffer } =
+                self.entries[index].take().expect("the entry has a read");
+            let address = find_buffer(&self.pooled_buffers, index, &mut own_buffer);
+            // SAFETY: the buffer has at least `length` initialized bytes. Its read has ended, and
+            // the entry is not reused before `visit` returns.
+            let bytes = unsafe { std::slice::from_raw_parts(address, length) };
+            visit(tag, (result == length as i64).then_some(bytes));
             self.free_indexes.push(index);
         }
+    }
+}
+
+fn find_buffer(pool: &MmapRaw, index: usize, own_buffer: &mut Option<AlignedBuffer>) -> *mut u8 {
+    match own_buffer {
+        Some(buffer) => buffer.as_mut_ptr(),
+        None => pool.as_mut_ptr().wrapping_add(index * POOLED_BUFFER_BYTES),
     }
 }
 

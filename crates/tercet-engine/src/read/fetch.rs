@@ -14,7 +14,7 @@ use tercet_log::{EpochHistory, HashRange, Lsn, Slot};
 use super::ScanRequest;
 use super::output::ItemOutput;
 use crate::engine::Engine;
-use crate::fs::{AlignedBuffer, File, FileSystem};
+use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
 use crate::merge::merge_cursors;
 use crate::run::{Cursor, FilterEntry, KeyContent, Section};
 use crate::selection::Selection;
@@ -177,10 +177,11 @@ impl<F: FileSystem> Fetch<F> {
         None
     }
 
-    /// The file and the offsets of a direct read.
+    /// The file and the offsets of a direct read. It covers whole pages, which disks read faster
+    /// than fewer sectors (`journal/storage-cold-reads.md`).
     pub fn get_read(&self, read_id: usize) -> (&F::File, Range<u64>) {
         let Part { section, extent, .. } = &self.parts[read_id];
-        let alignment = section.run.file.get_read_alignment() as u64;
+        let alignment = PAGE_SIZE as u64;
         let start = extent.start - extent.start % alignment;
         (&section.run.file, start..extent.end.next_multiple_of(alignment))
     }
