@@ -85,6 +85,12 @@ pub async fn follow_source(
             "{ephemeral_count} PUBLISH and SCRIPT commands were not forwarded."
         ));
     }
+    let cross_slot_count = migration.sum_progress(|progress| progress.cross_slot_command_count);
+    if cross_slot_count > 0 {
+        print_line(format_args!(
+            "{cross_slot_count} commands had keys in several slots. Tercet refuses those from clients."
+        ));
+    }
     print_line(format_args!(
         "Cut-over complete in {} ms, after {} keys and {} writes. Clients may now use Tercet.",
         request_time.elapsed().as_millis(),

@@ -18,11 +18,8 @@ pub async fn check_shard(shard: &Shard) -> Result<()> {
         let mut connection = shard.connect_to_primary().await?;
         check_databases(&upstream.info)?;
         check_commands(&mut connection).await?;
-        if can_have_other_types(&upstream.info) {
-            print_line(format_args!("Checking the types of the keys of {}.", upstream.address));
-            check_keys(upstream.connection).await?;
-        }
-        anyhow::Ok(())
+        print_line(format_args!("Checking the keys of {}.", upstream.address));
+        check_keys(upstream.connection).await
     };
     check.await.with_context(|| format!("source {}", shard.get_primary_address()))
 }
@@ -71,15 +68,6 @@ async fn check_commands(connection: &mut Connection) -> Result<()> {
 fn has_write_flag(spec: &Value) -> bool {
     let flags = spec.as_array().and_then(|fields| fields.get(2)?.as_array());
     flags.unwrap_or_default().iter().any(|flag| flag.as_str() == Some("write"))
-}
-
-/// Whether the node has a module, or is of a release with types that Tercet lacks.
-fn can_have_other_types(info: &Info) -> bool {
-    // Valkey lists its script engine as a module.
-    info.iter_fields("module")
-        .any(|(suffix, module)| suffix.is_empty() && !module.starts_with("name=lua,"))
-        || info.parse_version("redis_version") >= Some((8, 8))
-        || info.parse_version("valkey_version") >= Some((9, 2))
 }
 
 async fn check_keys(connection: Connection) -> Result<()> {

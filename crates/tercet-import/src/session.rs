@@ -20,6 +20,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Where reader threads put their results.
 pub struct Sink {
     pub queue: Arc<WriteQueue>,
+    pub client: ClusterClient,
     pub libraries: Mutex<Libraries>,
     /// Keys whose deadline is at most this are counted instead of written.
     pub expiry_time_ms: u64,
@@ -61,9 +62,10 @@ impl Session {
             overwrites: args.overwrite,
             nonempty_cluster_advice: advice,
         };
-        let loader = Loader::start(client, config).await?;
+        let loader = Loader::start(client.clone(), config).await?;
         let sink = Arc::new(Sink {
             queue: loader.get_queue(),
+            client,
             libraries: Mutex::default(),
             expiry_time_ms,
             key_count: AtomicU64::new(0),

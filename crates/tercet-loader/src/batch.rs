@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use tercet_commands::MAX_COLLECTION_KEY_BYTES;
 use tercet_rdb::{PORTABLE_VERSION, decode_value, finish_payload};
 
 use crate::{Pipeline, quote_bytes};
@@ -75,7 +76,15 @@ impl Batch {
         for item in &self.items {
             let (key, data) = (take_bytes(item.key_length), take_bytes(item.data_length));
             command_indexes.push(pipeline.count_commands());
+            let decode_data = || {
+                decode_value(data)
+                    .with_context(|| format!("cannot decode key {}", quote_bytes(key)))
+            };
             match item.write {
+                // RESTORE refuses a long key, which only a string can have.
+                Write::Create { deadline_ms } if key.len() > MAX_COLLECTION_KEY_BYTES => {
+                    pipeline.add_replacement(key, &decode_data()?, deadline_ms);
+                }
                 Write::Create { deadline_ms } => {
                     data.clone_into(&mut payload);
                     // Tercet decodes a payload by its type byte, whatever its version.
@@ -86,9 +95,7 @@ impl Batch {
                     pipeline.add_command(&arguments[..5 + usize::from(overwrites)]);
                 }
                 Write::Extend { deadline_ms, .. } => {
-                    let value = decode_value(data)
-                        .with_context(|| format!("cannot decode key {}", quote_bytes(key)))?;
-                    pipeline.add_elements(key, &value, deadline_ms);
+                    pipeline.add_elements(key, &decode_data()?, deadline_ms);
                 }
                 Write::Command => pipeline.add_request(data),
             }

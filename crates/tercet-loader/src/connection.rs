@@ -170,8 +170,10 @@ impl Connection {
         reply_count: usize,
     ) -> io::Result<Vec<Value>> {
         let (mut reader, writer) = tokio::io::split(&mut self.stream);
+        // A single request needs no copy.
+        let buffer_bytes = if requests.len() > 1 { 64 << 10 } else { 0 };
         let send = async {
-            let mut writer = BufWriter::with_capacity(64 << 10, writer);
+            let mut writer = BufWriter::with_capacity(buffer_bytes, writer);
             for request in requests {
                 writer.write_all(request).await?;
             }

@@ -9,6 +9,7 @@ mod connection;
 mod loader;
 mod pipeline;
 mod queue;
+mod replacement;
 mod stop_signals;
 mod writer;
 
@@ -20,6 +21,7 @@ pub use connection::{ClientArgs, Connection, Connector, Stream};
 pub use loader::{Loader, LoaderConfig};
 pub use pipeline::Pipeline;
 pub use queue::{BATCH_BYTES, WriteQueue};
+pub use replacement::ReplacementWriter;
 pub use stop_signals::StopSignals;
 pub use writer::{EXPORT_MARKER_PREFIX, get_hash_tag, is_marker};
 

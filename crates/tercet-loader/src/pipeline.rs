@@ -73,6 +73,11 @@ impl Pipeline {
         self.end_offsets.push(self.requests.len());
     }
 
+    pub fn clear(&mut self) {
+        self.requests.clear();
+        self.end_offsets.clear();
+    }
+
     pub fn count_commands(&self) -> usize {
         self.end_offsets.len()
     }

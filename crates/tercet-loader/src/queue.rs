@@ -5,11 +5,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
-use tercet_rdb::RdbValue;
-use tercet_resp::{SLOT_COUNT, hash_slot};
+use tercet_resp::SLOT_COUNT;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::Pipeline;
 use crate::batch::{Batch, Write};
 
 /// Large enough to amortize a transaction's two round trips.
@@ -99,15 +97,6 @@ impl WriteQueue {
         state.size_bytes += batch.get_size_bytes();
         if needs_batch {
             self.update_readiness(state, slot);
-        }
-    }
-
-    /// Queues a replacement of `key`. Blocks the thread while the queue is full.
-    pub fn push_replacement(&self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
-        let mut pipeline = Pipeline::new(hash_slot(key));
-        pipeline.add_replacement(key, value, deadline_ms);
-        for request in pipeline.iter_requests() {
-            self.push_write(pipeline.slot, Write::Command, key, request);
         }
     }
 

@@ -8,9 +8,10 @@
 //!
 //! An attempt that no other follows, because its process failed or was killed, must not execute
 //! later either. So each attempt also watches the slot's *guard* key, whose name is the same for all
-//! processes. A process modifies the guards before its first write and after its last.
+//! processes. A process modifies the guards before its first write, and at its end those of the
+//! transactions that it leaves unfinished.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -32,7 +33,8 @@ const KEYS_PER_DELETION: &[u8] = b"1000";
 /// The marker keys, named uniquely for this process.
 pub struct Markers {
     run_id: u32,
-    used_permits: Mutex<BTreeSet<WritePermit>>,
+    /// Each with whether its last transaction has executed, which aborts all earlier attempts.
+    used_permits: Mutex<BTreeMap<WritePermit, bool>>,
     /// Transactions whose commit only a marker confirmed.
     pub lost_reply_count: AtomicU64,
 }
@@ -70,10 +72,11 @@ impl Markers {
         execute_all(client, slots.into_iter().map(encode).collect()).await
     }
 
-    /// Fences the slots that were written, and deletes their markers.
+    /// Fences the slots of unfinished transactions, and deletes all markers.
     pub async fn delete_all(&self, client: &ClusterClient) -> Result<()> {
         let permits = self.used_permits.lock().clone();
-        let slots: BTreeSet<_> = permits.iter().map(|permit| permit.slot).collect();
+        let slots =
+            permits.iter().filter(|(_, is_finished)| !**is_finished).map(|(permit, _)| permit.slot);
         let fence_result = self.fence_slots(client, slots).await;
         // A cluster that is out of memory refuses the fence, and still accepts deletions.
         if fence_result.as_ref().is_err_and(|error| error.is::<io::Error>()) {
@@ -82,7 +85,7 @@ impl Markers {
         let encode = |permit: WritePermit| {
             Pipeline::from_command(permit.slot, &[b"DEL", &self.format_key(permit)])
         };
-        execute_all(client, permits.into_iter().map(encode).collect()).await.and(fence_result)
+        execute_all(client, permits.into_keys().map(encode).collect()).await.and(fence_result)
     }
 }
 
@@ -116,6 +119,7 @@ async fn execute_all(client: &ClusterClient, pipelines: Vec<Pipeline>) -> Result
 
 struct Transaction {
     id: [u8; 16],
+    permit: WritePermit,
     marker: Vec<u8>,
     markers: Arc<Markers>,
     pipeline: Pipeline,
@@ -126,11 +130,11 @@ type Failure = (usize, String);
 
 impl Transaction {
     fn begin(permit: WritePermit, markers: &Arc<Markers>) -> Self {
-        markers.used_permits.lock().insert(permit);
+        markers.used_permits.lock().insert(permit, false);
         let (id, marker): ([u8; 16], _) = (rand::random(), markers.format_key(permit));
         let arguments = [b"SET", &marker[..], &id, b"EX", MARKER_TTL_SECONDS];
         let pipeline = Pipeline::from_command(permit.slot, &arguments);
-        Self { id, marker, markers: markers.clone(), pipeline }
+        Self { id, permit, marker, markers: markers.clone(), pipeline }
     }
 
     async fn commit(&mut self, client: &ClusterClient) -> Result<Option<Failure>> {
@@ -147,7 +151,10 @@ impl Transaction {
                 client.release_connection(address, connection, result)
             };
             match attempt.await {
-                Ok(failure) => return Ok(failure),
+                Ok(failure) => {
+                    self.markers.used_permits.lock().insert(self.permit, failure.is_none());
+                    return Ok(failure);
+                }
                 Err(error) => retry.wait_after(error).await?,
             }
         }

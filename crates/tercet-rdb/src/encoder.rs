@@ -28,7 +28,8 @@ pub(crate) struct Encoder {
 impl RdbValue<'_> {
     /// Returns the payload of DUMP and RESTORE: the type, the value, the version and a checksum.
     pub fn encode_payload(&self, dialect: Dialect) -> Vec<u8> {
-        let mut encoder = Encoder::default();
+        // Most values fit, which saves several reallocations.
+        let mut encoder = Encoder { output: Vec::with_capacity(1024) };
         encoder.write_value(self, dialect);
         encoder.finish_payload(self.get_min_version(dialect))
     }

@@ -246,6 +246,10 @@ impl<R: BufRead> FileReader<R> {
         &self.part.output
     }
 
+    pub fn is_string(&self) -> bool {
+        self.type_byte == STRING
+    }
+
     /// Whether the current value is a list, the only type whose parts must stay in order.
     pub fn is_list(&self) -> bool {
         matches!(self.type_byte, LIST | LIST_ZIPLIST | LIST_OF_ZIPLISTS | LIST_OF_LISTPACKS)

@@ -18,8 +18,8 @@ use tercet_cluster::ClusterId;
 use tercet_controller_client::ControllerClient;
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_loader::{
-    CONTROLLER_TIMEOUT, ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, WriteQueue,
-    connect_to_cluster,
+    CONTROLLER_TIMEOUT, ClientArgs, ClusterClient, Connector, Loader, LoaderConfig,
+    ReplacementWriter, WriteQueue, connect_to_cluster,
 };
 use tercet_log::Slot;
 use tercet_net::NetworkConfig;
@@ -219,9 +219,10 @@ impl Restore {
 
     /// Blocks the thread while the queue is full.
     fn queue_table(&self, table: SlotTable) -> Result<()> {
+        let mut writer = ReplacementWriter::new(&self.queue);
         let queue_key = |key: &[u8], value: &RdbValue, deadline_ms| {
             if self.filter.selects_key(key) {
-                self.queue.push_replacement(key, value, deadline_ms);
+                writer.replace_key(key, value, deadline_ms);
                 self.key_count.fetch_add(1, Ordering::Relaxed);
             }
         };

@@ -12,6 +12,8 @@ pub enum CommandKind {
     Write,
     /// A write that an idle source also sends, when a key or field expires.
     Deletion,
+    /// A write to several slots that cannot be split. Nothing was emitted.
+    CrossSlot,
     Flush,
     FlushSlots(Vec<u16>),
     Select(u64),
@@ -64,7 +66,7 @@ pub fn translate_command(
         "del" | "unlink" => (arguments[0], 1, (&arguments[1..], &[][..])),
         "mset" | "msetnx" => (&b"SET"[..], 2, (&arguments[1..], &[][..])),
         "msetex" => (&b"SET"[..], 2, arguments[2..].split_at(2 * spec.get_keys(arguments).count())),
-        _ => bail!("its keys are in different slots"),
+        _ => return Ok(CommandKind::CrossSlot),
     };
     let is_condition =
         |option: &[u8]| [b"NX", b"XX"].iter().any(|name| option.eq_ignore_ascii_case(*name));
@@ -175,7 +177,7 @@ mod tests {
 
     #[test]
     fn refuses_writes_that_it_cannot_apply() {
-        for command in ["RENAME a b", "JSON.SET a $ 1", "SWAPDB 0 1"] {
+        for command in ["JSON.SET a $ 1", "SWAPDB 0 1"] {
             assert!(translate_text(command).is_err(), "{command}");
         }
     }

@@ -11,6 +11,7 @@ use tercet_net::clock::read_wall_clock_ms;
 use tercet_resp::{RequestParser, hash_slot};
 
 use super::commands::{CommandKind, SourceState, translate_command};
+use super::cross_slot::queue_cross_slot_command;
 use super::replication::{Position, ReplicationStream};
 use super::snapshot::{check_database, import_snapshot};
 use super::topology::Shard;
@@ -27,6 +28,7 @@ pub struct Progress {
     pub position: Option<Position>,
     pub write_count: u64,
     pub ephemeral_command_count: u64,
+    pub cross_slot_command_count: u64,
     /// When the last write arrived that expiry cannot have caused.
     pub last_client_write_time: Option<Instant>,
     database: u64,
@@ -163,6 +165,19 @@ impl Follower {
         })?;
         match kind {
             CommandKind::Write => progress.last_client_write_time = Some(Instant::now()),
+            CommandKind::CrossSlot => {
+                check_database(progress.database)?;
+                if progress.cross_slot_command_count == 0 {
+                    let name = quote_bytes(arguments[0]);
+                    tracing::warn!(
+                        "a client has sent {name} for keys in several slots, which Tercet will refuse with CROSSSLOT"
+                    );
+                }
+                queue_cross_slot_command(arguments, &self.sink)?;
+                progress.cross_slot_command_count += 1;
+                progress.write_count += 1;
+                progress.last_client_write_time = Some(Instant::now());
+            }
             CommandKind::Flush => {
                 if progress.database == 0 || arguments[0].eq_ignore_ascii_case(b"FLUSHALL") {
                     self.clear_slots();

@@ -1,6 +1,7 @@
 //! Reading from Redis or Valkey.
 
 pub mod commands;
+mod cross_slot;
 pub mod follower;
 pub mod replication;
 mod rewrite;

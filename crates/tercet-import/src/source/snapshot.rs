@@ -68,8 +68,8 @@ pub fn check_snapshot(input: impl BufRead, libraries: &Mutex<Libraries>) -> Resu
     read_snapshot(input, libraries, |reader| {
         let length = reader.get_key().name.len();
         ensure!(
-            length <= MAX_COLLECTION_KEY_BYTES,
-            "its name has {length} bytes, but the limit is {MAX_COLLECTION_KEY_BYTES}"
+            length <= MAX_COLLECTION_KEY_BYTES || reader.is_string(),
+            "its name has {length} bytes, but the limit for its type is {MAX_COLLECTION_KEY_BYTES}"
         );
         while read_checked_part(reader, PART_BYTES)? {}
         Ok(())

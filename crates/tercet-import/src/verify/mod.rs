@@ -104,7 +104,14 @@ pub async fn verify_peer(
     Ok(())
 }
 
-fn parse_version(replies: &[Value]) -> Result<Option<Version>> {
+pub fn build_version_query(key: &[u8]) -> Pipeline {
+    let mut pipeline = Pipeline::from_command(hash_slot(key), &[b"DUMP", key]);
+    pipeline.add_command(&[b"PEXPIRETIME", key]);
+    pipeline
+}
+
+/// Parses the replies to [`build_version_query`].
+pub fn parse_version(replies: &[Value]) -> Result<Option<Version>> {
     match replies {
         [Value::Null, _] | [_, Value::Integer(-2)] => Ok(None),
         [Value::Bulk(payload), Value::Integer(deadline_ms)] => {
@@ -219,12 +226,7 @@ impl Verification {
     ) -> Result<()> {
         loop {
             let Some(batch) = receiver.lock().await.recv().await else { return Ok(()) };
-            let mut pipelines = Vec::with_capacity(batch.len());
-            for (key, _) in &batch {
-                let mut pipeline = Pipeline::from_command(hash_slot(key), &[b"DUMP", key]);
-                pipeline.add_command(&[b"PEXPIRETIME", key]);
-                pipelines.push(pipeline);
-            }
+            let pipelines: Vec<_> = batch.iter().map(|(key, _)| build_version_query(key)).collect();
             let replies = client.execute_pipelines(&pipelines).await?;
             let comparison = Comparison {
                 direction: self.direction,

@@ -173,7 +173,7 @@ fn refuses_the_cut_over_after_a_primary_has_lost_a_slot() {
 }
 
 #[test]
-fn standalone_source_needs_its_password_and_single_slot_commands() {
+fn standalone_source_needs_its_password_and_supported_commands() {
     let mut cluster = Cluster::start();
     let mut client = cluster.connect();
     let server = ReferenceServer::start(
@@ -196,9 +196,9 @@ fn standalone_source_needs_its_password_and_single_slot_commands() {
     let importer = Migration::start_import(&mut cluster, &arguments);
     connection.call(["MSET", "a", "1", "b", "2"]);
     wait_for_reply(&mut client, "GET b", "2".into());
-    connection.call(["RENAME", "a", "b"]);
-    let output = importer.assert_exit(1, "command \"RENAME\" \"a\" at offset");
-    assert!(output.contains("different slots") && !output.contains("s3cret"), "{output}");
+    connection.call(["MOVE", "a", "1"]);
+    let output = importer.assert_exit(1, "command \"MOVE\" \"a\" at offset");
+    assert!(output.contains("the import is incomplete") && !output.contains("s3cret"), "{output}");
     let setting = client.call_until_success(["CONFIG", "GET", "import-clock-ms"]);
     assert_eq!(setting.get_field("import-clock-ms"), Some(&"0".into()));
 }

@@ -11,5 +11,6 @@ mod late_requests;
 mod later_releases;
 mod live_source;
 mod source_safety;
+mod standalone_source;
 mod streams;
 mod support;
