@@ -57,6 +57,14 @@ function describeBackup(backup) {
   return ` The ${backup.is_continuous ? "continuous" : "last"} backup has all writes until ${age} ago.`;
 }
 
+function describeVersion({ cluster_version, upgrade }) {
+  const version = ` The cluster version is ${cluster_version}`;
+  if (!upgrade) return `${version}.`;
+  const count = upgrade.outdated_processes.length;
+  const state = count ? `${formatCount(count)} processes have yet to support` : "all nodes support";
+  return `${version}; ${state} version ${upgrade.target_version}.`;
+}
+
 function fillSection(id, children) {
   const element = document.getElementById(id);
   element.replaceChildren(...children);
@@ -138,6 +146,7 @@ function renderStatus(status) {
   document.getElementById("summary").textContent =
     `Cluster ${status.cluster_id} serves ${formatCount(status.slot_counts.serving)} of 16,384 slots at ${formatCount(operationRate)} ops/s.` +
     (status.are_moves_frozen ? " Moves are frozen." : "") +
+    describeVersion(status) +
     describeBackup(status.backup);
   renderCondition(status.condition);
   for (const id of ["problems", "activities"]) {

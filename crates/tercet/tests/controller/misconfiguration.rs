@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until};
 
 use crate::support::wait_until_healthy;
 
@@ -58,4 +58,28 @@ fn refuses_storage_node_with_used_address_or_disk() {
     );
     let message = format!("{address} is running with a copy of this --data-dir");
     assert_refused(&mut cluster, Role::Storage, &[("--data-dir", &copied_directory)], &message);
+}
+
+#[test]
+fn controller_on_tmpfs_needs_the_flag() {
+    let mut cluster = Cluster::start();
+    let node = cluster.find_nodes(Role::Controller)[0];
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let path = directory.path().join("data");
+    cluster.kill(node);
+    cluster.node_mut(node).set_flag("--data-dir", path.display());
+    cluster.node_mut(node).argv.retain(|argument| argument != "--allow-volatile-data-dir");
+    cluster.restart(node);
+    wait_until("the controller refuses the directory", DEFAULT_TIMEOUT, || {
+        cluster.read_log(node).contains("a reboot would erase acknowledged writes")
+    });
+    cluster.wait_for_exit(node);
+    assert!(!path.exists());
+
+    cluster.node_mut(node).argv.push("--allow-volatile-data-dir".to_owned());
+    cluster.restart(node);
+    wait_until("the controller is ready", DEFAULT_TIMEOUT, || {
+        cluster.node(node).fetch_path("/ready").contains("200 OK")
+    });
+    assert!(path.join("controller.redb").exists());
 }

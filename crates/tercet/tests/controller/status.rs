@@ -145,6 +145,23 @@ fn renders_status_page_in_browser() {
         &wait_for_page("healthy"),
         &[&first_range, "<h3>Zone c</h3>", "<td>5,462</td>", ">leader<"],
     );
+    assert_contains(
+        &wait_for_page("healthy"),
+        &["The cluster version is", "No backup has been made."],
+    );
+    cluster.run_command(&["backup", cluster.directory().join("backup").to_str().unwrap()]);
+    let workload = CounterWorkload::start(&cluster);
+    wait_until("the page has the backup's age and each zone's p99", DEFAULT_TIMEOUT, || {
+        let page = wait_for_page("healthy");
+        let [ages, latencies] =
+            [("last backup has all writes until ", " s ago."), ("Commit latency p99: ", " ms<")]
+                .map(|(prefix, suffix)| {
+                    let texts = page.split(prefix).skip(1);
+                    texts.filter_map(|text| text.split_once(suffix)?.0.parse::<f64>().ok()).count()
+                });
+        (ages, latencies) == (1, 3)
+    });
+    workload.finish(&cluster);
     kill_zone_c(&cluster);
     assert_contains(
         &wait_for_page("degraded"),
