@@ -28,6 +28,18 @@ const connectors = {
     const client = await createCluster({ rootNodes: [{ socket: address }] }).connect();
     return (numbers) => Promise.all(numbers.map((number) => client.rPush(key, number)));
   },
+
+  // `execAsPipeline` follows no MOVED.
+  async "node-redis-explicit"() {
+    const client = await createCluster({ rootNodes: [{ socket: address }] })
+      .on("error", console.log)
+      .connect();
+    return (numbers) => {
+      const pipeline = client.multi(key);
+      for (const number of numbers) pipeline.rPush(key, number);
+      return pipeline.execAsPipeline();
+    };
+  },
 };
 
 const sendPipeline = await connectors[name]();

@@ -11,6 +11,10 @@ use crate::script_store::Header;
 fn golden_compute() {
     Golden::default()
         .add_message::<(BusMessage, bool)>("bus message")
+        .add_message::<crate::forwarding::Request>("forwarded commands")
+        .add_message::<bytes::Bytes>("forwarded replies")
+        .add_message::<std::collections::BTreeSet<tercet_log::Slot>>("slots of a feed")
+        .add_message::<(bytes::Bytes, bytes::Bytes)>("shard message")
         .add_stored::<StoredUsers>("users")
         .add_stored::<std::collections::BTreeMap<String, String>>("settings")
         .add_stored::<Vec<(tercet_log::SlotRange, u32)>>("slot history")

@@ -22,6 +22,8 @@ mod diagnostics;
 pub mod event_loops;
 mod execution;
 mod expiry;
+mod feed_manager;
+mod forwarding;
 #[cfg(test)]
 mod golden_tests;
 mod key_counts;

@@ -14,11 +14,12 @@ use tokio::time::sleep;
 use crate::clients::BlockState;
 use crate::event_loops::EventLoops;
 use crate::expiry::expire_keys;
+use crate::feed_manager::maintain_feeds;
 use crate::map_reload::announce_moves;
 use crate::node::Node;
 use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
-use crate::server::ClientListener;
+use crate::server::{ClientListener, accept_peers};
 use crate::slots::{Access, AdmissionError};
 use crate::statistics::Total;
 use crate::worker::Worker;
@@ -48,13 +49,14 @@ pub(crate) fn spawn_tasks(
     let (node_id, incarnation) = (node.ownership.node_id, node.ownership.incarnation);
     spawn_local(node.slot_history.run_persistence(&node.controller, node_id, incarnation));
     spawn_local(announce_moves(node));
+    spawn_local(maintain_feeds(node));
     spawn_local(advertise_port(
         &node.controller,
         node_id,
         incarnation,
         client_listener.replica_port,
     ));
-    spawn_local(node.bus.run_receiver(bus_listener));
+    spawn_local(accept_peers(node, bus_listener, event_loops.clone()));
     spawn_local(client_listener.run(worker, event_loops, isolation_sender.subscribe()));
     spawn_local(detect_isolation(node, isolation_sender));
     spawn_local(expire_keys(worker));

@@ -4,6 +4,7 @@
 //! it. They also talk to this node. `journal/clients-silent-nodes.md` has the measurements.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_cluster::{Owner, Topology};
@@ -13,16 +14,21 @@ use tokio::time::{sleep, timeout};
 
 use crate::clients::Client;
 use crate::config::split_address;
+use crate::forwarding::Policy;
 use crate::node::Node;
 use crate::replication::read_time;
 
 /// Libraries that are tested to follow a MOVED that names the node itself, and then reload the map.
 /// redis-rs does too, but stops all its requests if it asks the silent node for the map.
 const REDIRECTED_LIBRARIES: [&str; 2] = ["ioredis", "go-redis"];
+/// StackExchange.Redis subscribes to this channel, and reloads the map on any message.
+const STACK_EXCHANGE_CHANNEL: &[u8] = b"__Booksleeve_MasterChanged";
 /// Clients reload once, so the notification waits this long for the other slots that are moving.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 /// A client may ask any node for the map, so the others need time to receive the topology.
 const PROPAGATION_DELAY: Duration = Duration::from_millis(20);
+/// node-redis drops a notification while it connects to the same destination for another.
+const REPETITION_DELAY: Duration = Duration::from_millis(500);
 /// How long a connection waits for a read that can be redirected.
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -41,13 +47,11 @@ pub(crate) async fn announce_moves(node: &'static Node) {
             sleep(PROPAGATION_DELAY).await;
             current = topologies.borrow_and_update().clone();
             let takeovers = find_moves(&previous, &current, |owner| !current.is_owner_up(owner));
-            if let Some(push) = encode_push(&takeovers, &previous, &current) {
-                notify_all_clients(node, &push);
-            } else if let Some(push) =
-                encode_push(&find_moves(&previous, &current, is_own), &previous, &current)
-            {
-                notify_subscribers(node, &push);
+            if let Some(push) = encode_push(0, &takeovers, &previous, &current) {
+                report_takeovers(node, &push);
             }
+            tokio::spawn(report_handoffs(node, previous.clone(), current.clone()));
+            node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
         }
         previous = current;
     }
@@ -75,7 +79,7 @@ fn find_moves(
     moves
 }
 
-fn notify_all_clients(node: &Node, push: &[u8]) {
+fn report_takeovers(node: &Node, push: &[u8]) {
     let redirect_deadline = read_time() + REDIRECT_TIMEOUT;
     node.self_redirects.clear();
     for client in node.clients.collect_all() {
@@ -90,16 +94,36 @@ fn notify_all_clients(node: &Node, push: &[u8]) {
     }
 }
 
-/// redis-py ignores `sunsubscribe`, and moves its shard channels only when it reloads the map.
-fn notify_subscribers(node: &Node, push: &[u8]) {
-    for client in node.clients.collect_all() {
-        let details = client.details.lock();
-        if details.has_used_shard_channels
-            && details.accepts_maintenance_pushes
-            && details.get_library() == "redis-py"
-        {
-            send_push(&client, push);
+/// Tells clients that would get no MOVED which slots have left this node since `previous`.
+async fn report_handoffs(node: &Node, previous: Arc<Topology>, mut current: Arc<Topology>) {
+    let own_id = node.ownership.node_id;
+    for is_repetition in [false, true] {
+        let moves = find_moves(&previous, &current, |owner| owner.node == own_id);
+        // Each node reports other moves, and none may have the number of the takeovers.
+        let source_number = (own_id.0 as u16) << 1 | u16::from(is_repetition);
+        let Some(push) = encode_push(source_number.max(1), &moves, &previous, &current) else {
+            return;
+        };
+        let is_draining = current.compute_nodes.get(&own_id).is_some_and(|entry| entry.is_draining);
+        for client in node.clients.collect_all() {
+            let details = client.details.lock();
+            let is_notified = match Policy::from_client(&details) {
+                Some(Policy::Temporary(_)) => true,
+                _ if is_repetition => false,
+                Some(_) => true,
+                // redis-py moves its shard channels only when it reloads the map.
+                None => {
+                    is_draining
+                        && details.has_used_shard_channels
+                        && details.get_library() == "redis-py"
+                }
+            };
+            if is_notified && details.accepts_maintenance_pushes {
+                send_push(&client, &push);
+            }
         }
+        sleep(REPETITION_DELAY).await;
+        current = node.controller.get_topology();
     }
 }
 
@@ -113,7 +137,12 @@ fn send_push(client: &Client, push: &[u8]) {
 
 /// `SMIGRATED sequence [[source destination slots] ...]`. Clients handle each sequence number once,
 /// whichever node sends it.
-fn encode_push(moves: &Moves, previous: &Topology, current: &Topology) -> Option<Vec<u8>> {
+fn encode_push(
+    source_number: u16,
+    moves: &Moves,
+    previous: &Topology,
+    current: &Topology,
+) -> Option<Vec<u8>> {
     if moves.is_empty() {
         return None;
     }
@@ -121,7 +150,7 @@ fn encode_push(moves: &Moves, previous: &Topology, current: &Topology) -> Option
     let mut writer = ReplyWriter::new(&mut encoded, Protocol::Resp3);
     writer.write_push_header(3);
     writer.write_bulk("SMIGRATED");
-    writer.write_integer(current.version as i64);
+    writer.write_integer((current.version as i64) << u16::BITS | i64::from(source_number));
     writer.write_array_header(moves.len());
     for ((source, destination), ranges) in moves {
         writer.write_array_header(3);

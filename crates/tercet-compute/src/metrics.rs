@@ -62,6 +62,8 @@ fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
     }
     let dropped = ConstCounter::new(node.bus.dropped_message_count.load(Relaxed));
     encode_metric(encoder, "pubsub_dropped_messages", "Messages not sent to a peer", dropped)?;
+    let forwarded = ConstCounter::new(node.tunnels.forwarded_command_count.load(Relaxed));
+    encode_metric(encoder, "forwarded_commands", "Commands sent on to their owner", forwarded)?;
     let usage = ProcessUsage::read();
     let cpu_seconds = ConstCounter::new(read_cpu_seconds().iter().sum::<f64>());
     encode_metric(encoder, "cpu_seconds", "User and system CPU time", cpu_seconds)?;

@@ -1,5 +1,6 @@
 //! Hands the node's slots off before it exits.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -9,16 +10,19 @@ use tercet_log::{Incarnation, NodeId};
 use tokio::signal::unix::Signal;
 use tokio::time::{sleep, timeout};
 
+use crate::clients::Client;
 use crate::node::Node;
 
 /// Covers a leader election.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The node keeps answering MOVED until it has sent none for this long, so that clients reload
+/// The node keeps redirecting and forwarding until no client has needed it for this long, so that clients reload
 /// their slot map without an error.
 const REDIRECT_IDLE_DURATION: Duration = Duration::from_secs(1);
 /// Some clients follow MOVED and never reload. StackExchange.Redis reloads at most every 5 s.
 const MAX_REDIRECT_DURATION: Duration = Duration::from_secs(7);
+/// Lettuce 6, whose commands are forwarded, reloads at most every 30 s.
+const MAX_FORWARDING_DURATION: Duration = Duration::from_secs(35);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Exits the process after the first SIGTERM and a drain, or at the second SIGTERM.
@@ -40,18 +44,31 @@ async fn shut_down(node: &Node) {
         return tracing::warn!(reason, "exiting without a handoff");
     }
     tracing::info!("all slots are handed off");
-    _ = timeout(MAX_REDIRECT_DURATION, wait_for_last_redirect(node)).await;
+    let count_redirects = || node.statistics.collect_errors().get("MOVED").copied();
+    let count_forwarded_commands = || node.tunnels.forwarded_command_count.load(Relaxed);
+    _ = tokio::join!(
+        timeout(MAX_REDIRECT_DURATION, wait_until_constant(count_redirects)),
+        timeout(MAX_REDIRECT_DURATION, wait_for_subscribers(node)),
+        timeout(MAX_FORWARDING_DURATION, wait_until_constant(count_forwarded_commands)),
+    );
     _ = timeout(CLOSE_TIMEOUT, close_connections(node)).await;
 }
 
-async fn wait_for_last_redirect(node: &Node) {
-    let count_redirects = || node.statistics.collect_errors().get("MOVED").copied();
+async fn wait_until_constant<T: PartialEq>(read_counter: impl Fn() -> T) {
     loop {
-        let previous_count = count_redirects();
+        let previous_count = read_counter();
         sleep(REDIRECT_IDLE_DURATION).await;
-        if count_redirects() == previous_count {
+        if read_counter() == previous_count {
             return;
         }
+    }
+}
+
+/// GLIDE subscribes again only every 3 s, and takes over 15 s if this node has exited by then.
+async fn wait_for_subscribers(node: &Node) {
+    let has_subscribed = |client: &Arc<Client>| client.details.lock().has_used_shard_channels;
+    while node.clients.collect_all().iter().any(has_subscribed) {
+        sleep(REDIRECT_IDLE_DURATION).await;
     }
 }
 

@@ -33,6 +33,10 @@ pub enum Service {
     UrgentRead,
     /// The protocol of `Read`, for a replica that catches up. The receiver limits the rate.
     Copy,
+    /// Client commands that a compute node executes for another.
+    Forward,
+    /// Shard messages for subscribers that have stayed on another compute node.
+    ShardFeed,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

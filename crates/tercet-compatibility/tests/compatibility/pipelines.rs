@@ -14,12 +14,13 @@ use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, wait_until};
 
 use crate::{build_script_command, wait_for_success};
 
-const SCRIPTS: [(&str, &str); 5] = [
+const SCRIPTS: [(&str, &str); 6] = [
     ("redis-py", "python/pipelines.py"),
     ("redis-py-asyncio", "python/pipelines.py"),
     ("glide", "python/pipelines.py"),
     ("ioredis", "nodejs/pipelines.js"),
     ("node-redis", "nodejs/pipelines.js"),
+    ("node-redis-explicit", "nodejs/pipelines.js"),
 ];
 const PIPELINE_LENGTH: usize = 50;
 const DRAIN_COUNT: usize = 3;

@@ -1,6 +1,7 @@
 //! The Pub/Sub commands.
 
 use tercet_commands::{CommandError, CommandResult};
+use tercet_resp::hash_slot;
 
 use super::{Origin, ServerContext};
 use crate::pubsub::ChannelKind;
@@ -22,6 +23,10 @@ impl ServerContext<'_> {
             let count = kind.count_subscriptions(client);
             kind.write_confirmation(&mut self.reply, "subscribe", Some(channel), count);
         }
+        let is_foreign = |channel: &&[u8]| !self.node.slots.is_served(hash_slot(channel));
+        if kind == ChannelKind::Shard && channels.iter().any(is_foreign) {
+            self.node.slots.subscriptions.has_foreign_channel.notify_one();
+        }
         Ok(())
     }
 
@@ -42,7 +47,7 @@ impl ServerContext<'_> {
         if channels.is_empty() {
             write_confirmation(None);
         }
-        self.session.has_unsubscribed = true;
+        self.session.must_flush_messages = true;
     }
 
     pub(super) fn execute_publish(&mut self, scope: PublishScope, channel: &[u8], payload: &[u8]) {

@@ -15,7 +15,7 @@ use crate::worker::TimeSlice;
 
 #[derive(Default)]
 pub(crate) struct QueuedTransaction {
-    pub(super) commands: Vec<OwnedCommand>,
+    pub commands: Vec<OwnedCommand>,
     pub size_bytes: u64,
     pub access: Access,
     pub scope: Option<SlotScope>,
@@ -50,6 +50,7 @@ pub(crate) fn queue_command(state: &mut SessionState, command: OwnedCommand) -> 
     }
     if let Some(slot) = command.slot
         && !state.node.slots.is_served(slot)
+        && !state.may_forward_transaction(slot)
         && let Some(redirect) = state.node.find_redirect(slot)
     {
         return Err(state.refuse_slot(slot, redirect));

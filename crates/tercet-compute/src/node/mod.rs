@@ -8,9 +8,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use tercet_cluster::Topology;
 use tercet_commands::CommandError;
 use tercet_controller_client::ControllerClient;
-use tercet_log::{Slot, Time};
+use tercet_log::{NodeId, Slot, Time};
 use tercet_net::Network;
 
 use crate::acl::AclLog;
@@ -19,6 +20,7 @@ use crate::clients::{Clients, SelfRedirects};
 use crate::config::ComputeConfig;
 use crate::config::split_address;
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
+use crate::forwarding::Tunnels;
 use crate::key_counts::KeyCounts;
 use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
@@ -66,6 +68,8 @@ pub(crate) struct Node {
     pub is_exiting: AtomicBool,
     pub client_memory: ClientMemory,
     pub bus: Bus,
+    pub network: Network,
+    pub tunnels: Tunnels,
     pub outbox: Outbox,
     pub scripts: ScriptStore,
     pub running_scripts: RunningScripts,
@@ -98,7 +102,7 @@ impl Node {
             key_counts: KeyCounts::default(),
             scripts: ScriptStore::new(controller.clone()),
             bus: Bus::new(
-                network,
+                network.clone(),
                 (ownership.node_id, ownership.incarnation),
                 slots.subscriptions.clone(),
             ),
@@ -113,6 +117,8 @@ impl Node {
             memory_exhaustion_ns: Default::default(),
             clients: Clients::default(),
             is_exiting: AtomicBool::new(false),
+            network,
+            tunnels: Tunnels::default(),
             outbox: Outbox::default(),
             running_scripts: RunningScripts::default(),
             topology_replies: TopologyReplies::default(),
@@ -155,13 +161,19 @@ impl Node {
     /// The MOVED error for `slot`, if another node is known to be its owner.
     pub fn find_redirect(&self, slot: Slot) -> Option<CommandError> {
         let topology = self.controller.get_topology();
-        let id = self.ownership.served_epochs.find_owner(slot, topology.slots.get(slot)?)?.node;
-        let (host, port) = split_address(&topology.compute_nodes.get(&id)?.address);
+        let id = self.find_owner(&topology, slot)?;
+        let (host, port) = split_address(&topology.compute_nodes[&id].address);
         (id != self.ownership.node_id).then(|| CommandError::Moved {
             slot,
             host: host.into(),
             port,
         })
+    }
+
+    /// The node of `topology` to which `slot`'s clients are directed.
+    pub fn find_owner(&self, topology: &Topology, slot: Slot) -> Option<NodeId> {
+        let id = self.ownership.served_epochs.find_owner(slot, topology.slots.get(slot)?)?.node;
+        topology.compute_nodes.contains_key(&id).then_some(id)
     }
 }
 

@@ -13,15 +13,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::Topology;
 use tercet_log::{Incarnation, NodeId};
-use tercet_net::{Listener, Network, Service};
-use tokio::sync::Notify;
+use tercet_net::{Connection, Network, Service};
 use tokio::task::AbortHandle;
 
 use super::Subscriptions;
+use super::feeds::Feeds;
+use super::queue::Queue;
 use super::routes::{Route, select_routes};
 
-const MAX_QUEUE_BYTES: usize = 64 << 20;
-const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BusMessage {
@@ -32,18 +32,8 @@ pub(crate) struct BusMessage {
     payload: Bytes,
 }
 
-#[derive(Default)]
-struct Queue {
-    /// Each with whether the peer must relay it.
-    messages: Vec<(Arc<BusMessage>, bool)>,
-    size_bytes: usize,
-}
-
-#[derive(Default)]
-struct Peer {
-    queue: Mutex<Queue>,
-    has_messages: Notify,
-}
+/// Each message comes with whether the peer must relay it.
+type Peer = Queue<(Arc<BusMessage>, bool)>;
 
 #[derive(Default)]
 struct Outgoing {
@@ -63,6 +53,7 @@ pub(crate) struct Bus {
     identity: (NodeId, Incarnation),
     subscriptions: Arc<Subscriptions>,
     outgoing: Mutex<Outgoing>,
+    pub feeds: Feeds,
     /// The incarnation and sequence of each publisher's last message.
     received: Mutex<BTreeMap<NodeId, (Incarnation, u64)>>,
     /// Messages not sent to a peer because it lagged or was unreachable.
@@ -80,6 +71,7 @@ impl Bus {
             identity,
             subscriptions,
             outgoing: Mutex::default(),
+            feeds: Feeds::default(),
             received: Mutex::default(),
             dropped_message_count: AtomicU64::new(0),
         }
@@ -88,7 +80,12 @@ impl Bus {
     /// Returns the number of receivers on this node.
     pub fn publish(&self, scope: PublishScope, channel: &[u8], payload: &[u8]) -> usize {
         match scope {
-            PublishScope::Shard => return self.subscriptions.deliver_to_shard(channel, payload),
+            PublishScope::Shard => {
+                if let dropped_count @ 1.. = self.feeds.enqueue_message(channel, payload) {
+                    self.dropped_message_count.fetch_add(dropped_count as u64, Relaxed);
+                }
+                return self.subscriptions.deliver_to_shard(channel, payload);
+            }
             PublishScope::Cluster => self.broadcast(channel, payload),
             PublishScope::Node => {}
         }
@@ -116,17 +113,10 @@ impl Bus {
         message: &Arc<BusMessage>,
         is_selected: fn(Route) -> bool,
     ) {
-        let BusMessage { channel, payload, .. } = &**message;
+        let message_bytes = size_of::<BusMessage>() + message.channel.len() + message.payload.len();
         for (route, peer, _) in outgoing.peers.values().filter(|entry| is_selected(entry.0)) {
-            let mut queue = peer.queue.lock();
-            if queue.size_bytes > MAX_QUEUE_BYTES {
+            if !peer.try_push((message.clone(), *route == Route::Relay), message_bytes) {
                 self.dropped_message_count.fetch_add(1, Relaxed);
-                continue;
-            }
-            queue.size_bytes += size_of::<BusMessage>() + channel.len() + payload.len();
-            queue.messages.push((message.clone(), *route == Route::Relay));
-            if queue.messages.len() == 1 {
-                peer.has_messages.notify_one();
             }
         }
     }
@@ -169,17 +159,9 @@ impl Bus {
         }
     }
 
-    pub async fn run_receiver(&'static self, mut listener: Listener) {
-        loop {
-            let (preamble, mut connection) = listener.accept().await;
-            if preamble.service != Service::Bus {
-                continue;
-            }
-            tokio::spawn(async move {
-                while let Ok((message, must_relay)) = connection.receive().await {
-                    self.handle_message(&message, must_relay);
-                }
-            });
+    pub async fn run_receiver(&self, mut connection: Connection) {
+        while let Ok((message, must_relay)) = connection.receive().await {
+            self.handle_message(&message, must_relay);
         }
     }
 }
@@ -195,12 +177,11 @@ async fn run_sender(bus: &Bus, peer: Arc<Peer>, address: String) {
 }
 
 async fn send_messages(bus: &Bus, peer: &Peer, address: &str) -> std::io::Result<()> {
-    let take_messages = || std::mem::take(&mut *peer.queue.lock()).messages;
     let mut connection = bus.network.connect(address, Service::Bus).await.inspect_err(|_| {
-        bus.dropped_message_count.fetch_add(take_messages().len() as u64, Relaxed);
+        bus.dropped_message_count.fetch_add(peer.take_messages().len() as u64, Relaxed);
     })?;
     loop {
-        take_messages().iter().try_for_each(|message| connection.sender.enqueue(message))?;
+        peer.take_messages().iter().try_for_each(|message| connection.sender.enqueue(message))?;
         connection.sender.flush().await?;
         tokio::select! {
             () = peer.has_messages.notified() => {}

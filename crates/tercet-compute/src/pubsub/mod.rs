@@ -1,8 +1,11 @@
 //! Pub/Sub: this node's subscriptions, and the bus that carries PUBLISH to the other nodes.
 
 mod bus;
+mod feeds;
+mod move_policy;
 mod outbox;
 mod patterns;
+mod queue;
 mod routes;
 
 #[cfg(test)]
@@ -16,10 +19,14 @@ use ahash::HashMap;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 use tercet_commands::matches_glob;
-use tercet_log::Slot;
+use tercet_log::{Slot, SlotRange};
 use tercet_resp::{ReplyWriter, hash_slot};
+use tokio::sync::Notify;
 
 pub(crate) use self::bus::{Bus, PublishScope};
+pub(crate) use self::feeds::receive_feed;
+use self::move_policy::MovePolicy;
+pub(crate) use self::move_policy::may_subscribe_anywhere;
 pub(crate) use self::outbox::{Message, Outbox};
 use self::patterns::PatternIndex;
 use crate::clients::Client;
@@ -79,6 +86,8 @@ impl Registry {
 pub(crate) struct Subscriptions {
     /// Messages are delivered under the read lock, so none follows an unsubscription.
     registry: RwLock<Registry>,
+    /// Notified when a shard channel is subscribed to on a node that does not serve its slot.
+    pub has_foreign_channel: Notify,
 }
 
 impl Subscriptions {
@@ -120,17 +129,26 @@ impl Subscriptions {
         }
     }
 
-    /// Unsubscribes the clients of the slot's shard channels and tells them.
-    pub fn remove_slot(&self, slot: Slot) {
-        let kind = ChannelKind::Shard;
-        let registry = &mut *self.registry.write();
+    /// Applies each [`MovePolicy`] to the shard channels of a slot that is not served here.
+    pub fn remove_slot(&self, slot: Slot, is_draining: bool) {
+        let Registry { channels, shard_channels, .. } = &mut *self.registry.write();
+        let channels = &mut channels[ChannelKind::Shard as usize];
         let range = (slot, Name::new())..(slot + 1, Name::new());
-        for (_, channel) in registry.shard_channels.extract_if(range, |_| true) {
-            for client in registry.channels[kind as usize].remove(&channel).iter().flatten() {
-                remove_from_client(client, kind, &channel);
-                report_moved_channel(client, &channel);
-            }
-        }
+        let emptied_channels = shard_channels.extract_if(range, |(_, channel)| {
+            let subscribers = channels.get_mut(channel).expect("the channel has subscribers");
+            subscribers.retain(|client| !try_end_subscription(client, channel, is_draining));
+            subscribers.is_empty() && channels.remove(channel).is_some()
+        });
+        emptied_channels.for_each(drop);
+    }
+
+    /// The slots of `range` that have shard channels, in ascending order.
+    pub fn list_subscribed_slots(&self, range: SlotRange) -> Vec<Slot> {
+        let find_slot = |first: Slot| {
+            let slot = self.registry.read().shard_channels.range((first, Name::new())..).next()?.0;
+            (slot <= range.last).then_some(slot)
+        };
+        std::iter::successors(find_slot(range.first), |slot| find_slot(slot + 1)).collect()
     }
 
     /// Delivers to this node's channel and pattern subscribers, and returns their number.
@@ -174,17 +192,22 @@ impl Subscriptions {
     }
 }
 
-fn report_moved_channel(client: &Client, channel: &[u8]) {
-    let details = client.details.lock();
-    // ioredis 5 ignores `sunsubscribe`, or takes it for a reply and throws an uncaught exception.
-    // It subscribes again when the connection closes, and uses that for nothing else.
-    if details.get_library() == "ioredis" && details.library_version.starts_with("5.") {
-        return client.request_close();
+/// Returns whether it has ended the subscription to `channel`, whose slot has moved.
+fn try_end_subscription(client: &Client, channel: &[u8], is_draining: bool) -> bool {
+    let (kind, policy) = (ChannelKind::Shard, MovePolicy::from_client(client));
+    if policy == MovePolicy::Keep || (policy == MovePolicy::KeepUntilDrain && !is_draining) {
+        return false;
     }
-    drop(details);
-    let kind = ChannelKind::Shard;
-    let count = kind.count_subscriptions(client);
-    client.push_message(|push| kind.write_confirmation(push, "unsubscribe", Some(channel), count));
+    remove_from_client(client, kind, channel);
+    if policy == MovePolicy::CloseConnection {
+        client.request_close();
+    } else {
+        let count = kind.count_subscriptions(client);
+        client.push_message(|push| {
+            kind.write_confirmation(push, "unsubscribe", Some(channel), count)
+        });
+    }
+    true
 }
 
 /// The index that `client` has or would have.

@@ -10,7 +10,7 @@ use super::transport::Transport;
 use crate::session::Session;
 
 /// Bounds the time for which one system call occupies the thread.
-const MAX_WRITE_BYTES: usize = 256 << 10;
+pub(super) const MAX_WRITE_BYTES: usize = 256 << 10;
 /// Output up to this size is not divided. Interleaving the parts of many such replies lowers
 /// throughput and raises the latency of other connections (`journal/commands-go-wide.md`).
 const MAX_UNDIVIDED_BYTES: usize = 1 << 20;

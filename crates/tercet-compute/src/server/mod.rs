@@ -4,6 +4,7 @@ mod connection;
 mod reactor;
 mod stalled_connections;
 mod transport;
+mod tunnel;
 mod wake_queue;
 
 use std::io::{self, Write};
@@ -28,6 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use self::reactor::Reactor;
 use self::stalled_connections::close_stalled_connections;
 use self::transport::Transport;
+pub(crate) use self::tunnel::accept_peers;
 use self::wake_queue::WakeQueue;
 use crate::clients::Endpoints;
 use crate::config::{ComputeConfig, KEEPALIVE_TIME};

@@ -12,12 +12,13 @@ use tercet_commands::{
 use tercet_log::Slot;
 use tercet_resp::Protocol;
 
+use super::forward::Route;
 use super::replies::ReplyQueue;
 use super::{SessionState, SlotScope};
 use crate::clients::Origin;
 use crate::commands::{make_abort_error, queue_command};
 use crate::owned_command::{OwnedCommand, SharedInput};
-use crate::pubsub::PublishScope;
+use crate::pubsub::{PublishScope, may_subscribe_anywhere};
 use crate::replication::ClockReading;
 use crate::residency::KeyFetch;
 use crate::slots::{Access, LockedSlot};
@@ -30,6 +31,8 @@ pub(super) enum Dispatch {
     HandoffPending,
     /// Dispatch the request again once this has a response.
     FetchPending(Rc<KeyFetch>),
+    /// The request's slot has moved, and it may be forwarded.
+    Moved(&'static CommandSpec),
     Operation(OwnedCommand),
 }
 
@@ -134,6 +137,14 @@ impl Batch {
             }
             _ => {}
         }
+        self.retained_slot = None;
+        match state.find_route(spec, slot, self.arrival) {
+            Route::Local => slot.map_or(Ok(()), |slot| state.break_redirect_loop(slot))?,
+            Route::HandoffPending => return Ok(Dispatch::HandoffPending),
+            // An earlier reply may yet become a refusal, which must cover this command.
+            Route::Tunnel if replies.has_pending_commits() => return Ok(Dispatch::CommitsPending),
+            Route::Tunnel => return Ok(Dispatch::Moved(spec)),
+        }
         Ok(Dispatch::Operation(OwnedCommand::from_input(
             spec,
             slot,
@@ -156,7 +167,12 @@ impl Batch {
             }
             state.check_permissions(spec, arguments, Origin::Client)?;
         }
-        let slot = spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?;
+        let slot = match spec.handler {
+            Handler::Server(ServerCommand::Ssubscribe) if may_subscribe_anywhere(&state.client) => {
+                None
+            }
+            _ => spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?,
+        };
         if let Some(slot) = slot {
             state.refusals.check_slot(slot)?;
         }

@@ -8,9 +8,12 @@
 
 mod blocking;
 mod dispatch;
+mod forward;
+mod forwarded_pipeline;
 mod memory_account;
 mod operation;
 mod parking;
+mod redirect_loop;
 mod refusals;
 mod replies;
 mod self_redirect;
@@ -52,7 +55,7 @@ enum BatchEnd {
     CommitsPending,
     /// The time slice, the reply queue or an operation interrupted the batch.
     Interrupted,
-    /// The next command joins a transaction once its slot's handoff ends.
+    /// The next command joins a transaction, or is forwarded, once its slot's handoff ends.
     HandoffPending,
     /// The next command waits for `awaited_fetch`.
     FetchPending,
@@ -83,6 +86,8 @@ pub(crate) struct Session {
     /// A clock reading taken after all of `input` arrived.
     arrival: ClockReading,
     batch_end: BatchEnd,
+    /// The next request arrived before the reply to an earlier one was sent, or has been delayed.
+    is_inside_pipeline: bool,
 }
 
 impl Session {
@@ -108,6 +113,7 @@ impl Session {
             scanned_length: 0,
             fetched_length: 0,
             batch_end: BatchEnd::InputExhausted,
+            is_inside_pipeline: false,
         }
     }
 
@@ -276,7 +282,7 @@ impl Session {
                     break BatchEnd::Interrupted;
                 }
             };
-            let length = request.length;
+            let mut length = request.length;
             let dispatch = batch.dispatch(state, &mut self.replies, &request.arguments);
             drop(request);
             match dispatch {
@@ -284,6 +290,8 @@ impl Session {
                 Dispatch::CommitsPending => break BatchEnd::CommitsPending,
                 Dispatch::HandoffPending => {
                     self.client.wake_after(parking::RETRY_INTERVAL);
+                    // ioredis has queued a pipeline meanwhile, which a MOVED would make it reject.
+                    self.is_inside_pipeline = true;
                     break BatchEnd::HandoffPending;
                 }
                 Dispatch::FetchPending(fetch) => {
@@ -294,6 +302,11 @@ impl Session {
                     debug_assert!(is_pending, "another task handles responses");
                     self.awaited_fetch = Some(fetch);
                     break BatchEnd::FetchPending;
+                }
+                Dispatch::Moved(spec) => {
+                    let is_first = offset == 0 && !self.is_inside_pipeline;
+                    length = self.forward_requests(spec, &input[offset..], length, is_first);
+                    batch.command_start = Instant::now();
                 }
                 Dispatch::Operation(command) => {
                     batch.retained_slot = None;
@@ -321,6 +334,8 @@ impl Session {
             self.scanned_length = self.scanned_length.saturating_sub(length);
             self.fetched_length = self.fetched_length.saturating_sub(length);
         };
+        self.is_inside_pipeline = offset < input.len()
+            && (self.is_inside_pipeline || self.operation.is_some() || !self.replies.is_empty());
         offset
     }
 
@@ -355,8 +370,7 @@ impl Session {
     fn finish_operation(&mut self, completion: Completion) {
         let Completion { mut state, mut reply, mut dependency, is_push } = completion;
         self.operation = None;
-        if std::mem::take(&mut state.has_unsubscribed) {
-            // After the confirmation, a RESP2 client would take a message for a reply.
+        if std::mem::take(&mut state.must_flush_messages) {
             self.replies.append_buffer(self.client.take_messages());
         }
         let is_read = self.replies.running_scope.take().is_none();

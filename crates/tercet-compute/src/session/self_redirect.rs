@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, Handler, resolve_command};
 use tercet_log::{Slot, Time};
-use tercet_resp::RequestParser;
 
 use super::dispatch::reject_request;
-use super::{BatchEnd, ReplyMode, Session};
+use super::forward::has_only_slots;
+use super::{BatchEnd, ReplyMode, Session, SessionState};
 use crate::config::split_address;
 use crate::replication::read_time;
 
@@ -57,19 +57,14 @@ impl Session {
                 0
             });
         };
-        if !has_only_other_slots(&input[length..], slot) {
+        if !has_only_slots(&input[length..], |other| other != slot) {
             return None;
         }
         if now < hold_end {
             self.batch_end = BatchEnd::ReadHeld(hold_end);
             return Some(0);
         }
-        if !node.self_redirects.try_record(self.client.endpoints.remote.ip(), &input[..length], now)
-        {
-            return None;
-        }
-        let (host, port) = split_address(node.config.node.advertised_address());
-        let error = CommandError::Moved { slot, host: host.into(), port };
+        let error = state.try_make_self_redirect(slot, &input[..length], now)?;
         reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
         self.client.redirect_deadline.store(Time(0));
         (self.scanned_length, self.fetched_length) = (0, 0);
@@ -80,17 +75,17 @@ impl Session {
     }
 }
 
-/// Whether `input` consists of complete requests, each with keys in a slot other than `slot`.
-fn has_only_other_slots(mut input: &[u8], slot: Slot) -> bool {
-    let mut parser = RequestParser::default();
-    while let Ok(Some(request)) = parser.parse(input)
-        && !request.arguments.is_empty()
-        && let Ok(spec) = resolve_command(&request.arguments)
-        && spec
-            .get_slot(&request.arguments)
-            .is_ok_and(|other| other.is_some_and(|other| other != slot))
-    {
-        input = &input[request.length..];
+impl SessionState {
+    /// Returns `None` if `request` may be the retry after such a redirect.
+    pub(super) fn try_make_self_redirect(
+        &self,
+        slot: Slot,
+        request: &[u8],
+        now: Time,
+    ) -> Option<CommandError> {
+        let (host, port) = split_address(self.node.config.node.advertised_address());
+        let is_new =
+            self.node.self_redirects.try_record(self.client.endpoints.remote.ip(), request, now);
+        is_new.then(|| CommandError::Moved { slot, host: host.into(), port })
     }
-    input.is_empty()
 }

@@ -9,7 +9,9 @@ use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Ha
 use tercet_log::Slot;
 use tercet_resp::{Protocol, ReplyWriter};
 
+use super::forward::Forwarding;
 use super::memory_account::MemoryAccount;
+use super::redirect_loop::RepeatedRedirects;
 use super::refusals::{Refusals, SlotScope};
 use crate::acl::{Denial, User};
 use crate::clients::Client;
@@ -62,8 +64,11 @@ pub(crate) struct SessionState {
     pub awaited_reply_bytes: Option<usize>,
     /// When the current command was dispatched, an earlier reply was waiting for a commit.
     pub(super) has_pending_commits: bool,
-    /// The current operation has ended a subscription.
-    pub has_unsubscribed: bool,
+    /// The mailbox must be sent before the current operation's reply. After the end of a
+    /// subscription, a RESP2 client would take a message for a reply.
+    pub must_flush_messages: bool,
+    pub(super) forwarding: Forwarding,
+    pub(super) repeated_redirects: RepeatedRedirects,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
 }
@@ -99,7 +104,9 @@ impl SessionState {
             refusals: Refusals::default(),
             operation_scope: None,
             has_pending_commits: false,
-            has_unsubscribed: false,
+            must_flush_messages: false,
+            forwarding: Forwarding::default(),
+            repeated_redirects: RepeatedRedirects::default(),
             has_unknown_outcome: false,
         };
         state.reset_user();
@@ -330,6 +337,6 @@ impl SessionState {
                 self.node.slots.subscriptions.unsubscribe(kind, &channel, &self.client);
             }
         }
-        self.has_unsubscribed = true;
+        self.must_flush_messages = true;
     }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use crossbeam_utils::atomic::AtomicCell;
 use tercet_data::SlotTable;
 use tercet_log::{SLOT_COUNT, Slot, Time};
 
@@ -84,6 +85,8 @@ pub struct Slots {
     next_expiries_ms: Box<[AtomicU64]>,
     table_totals: TableTotals,
     pub(crate) deallocator: Deallocator,
+    /// When a slot was last taken from this node without a handoff, or `Time(0)`.
+    pub(crate) last_loss_time: AtomicCell<Time>,
     pub(crate) empty_slots: EmptySlots,
     pub(crate) key_statistics: KeyStatistics,
     pub(crate) tracking: Tracking,
@@ -98,6 +101,7 @@ impl Slots {
             next_expiries_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(NO_EXPIRY)).collect(),
             table_totals: TableTotals::default(),
             deallocator: Deallocator::start()?,
+            last_loss_time: AtomicCell::default(),
             empty_slots: EmptySlots::new(),
             key_statistics: KeyStatistics::default(),
             tracking: Tracking::default(),

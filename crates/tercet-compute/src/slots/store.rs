@@ -11,7 +11,7 @@ use tercet_log::{LogPosition, Slot};
 
 use super::lock::TaskLockGuard;
 use super::{Discriminant, OwnedSlot, SlotState, Slots};
-use crate::replication::{SlotLog, read_clocks};
+use crate::replication::{SlotLog, read_clocks, read_time};
 use crate::slot_store::{SlotStore, SlotUsage};
 
 impl Slots {
@@ -70,7 +70,10 @@ impl SlotStore for Slots {
     fn remove_slot(&self, slot: Slot) -> BoxFuture<'_, Option<Box<(SlotTable, LogPosition)>>> {
         Box::pin(async move {
             let mut state = self.lock_for_change(slot).await;
-            self.subscriptions.remove_slot(slot);
+            if self.is_served(slot) {
+                self.last_loss_time.store(read_time());
+            }
+            self.subscriptions.remove_slot(slot, false);
             let log = state.owned.as_ref().map(|owned| &owned.log);
             let position = log.map(|log| LogPosition { epoch: log.epoch(), lsn: log.commit_lsn() });
             let (mut table, position) = self.remove_table(slot, &mut state).zip(position)?;

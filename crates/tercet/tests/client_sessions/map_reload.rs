@@ -2,16 +2,14 @@
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
 
-use crate::support::Client;
+use crate::support::{Client, drain_owner};
 
 /// Keys whose slots belong to different nodes of a three-node cluster.
 const HEALTHY_KEY: &str = "a";
 const FAILED_KEY: &str = "b";
 
 fn connect_as(cluster: &Cluster, library: &str) -> Client {
-    let mut client = Client::connect_to_owner(cluster, HEALTHY_KEY);
-    client.assert_replies(&format!("CLIENT SETINFO LIB-NAME {library}"), "+OK");
-    client
+    Client::connect_to_owner(cluster, HEALTHY_KEY).set_library(library, "1.0")
 }
 
 /// Returns the push of the takeover. Connections opened before the call are notified by then.
@@ -72,4 +70,32 @@ fn failed_node_stays_listed_without_slots() {
     let shards = format!("{:?}", client.call("CLUSTER SHARDS"));
     assert_eq!(shards.matches("\"health\", \"fail\"").count(), 2, "{shards}");
     assert!(client.call_for_text("CLUSTER INFO").contains("cluster_state:ok"));
+}
+
+#[test]
+fn stack_exchange_is_notified_of_a_handoff_and_a_takeover() {
+    const NOTIFICATION: &str = "['message', '__Booksleeve_MasterChanged', '*']";
+    let cluster = Cluster::start();
+    let mut subscriber = connect_as(&cluster, "SE.Redis");
+    subscriber.call("SUBSCRIBE __Booksleeve_MasterChanged");
+    cluster.kill(cluster.find_owner(FAILED_KEY));
+    subscriber.assert_received(NOTIFICATION);
+    drain_owner(&cluster, HEALTHY_KEY);
+    subscriber.assert_received(NOTIFICATION);
+}
+
+#[test]
+fn unnamed_client_in_a_redirect_loop_is_sent_to_the_replica_endpoint() {
+    let cluster = Cluster::start();
+    let owner = cluster.node(cluster.find_owner(FAILED_KEY));
+    let redirect = format!("-MOVED 3300 {}", owner.get_flag("--replica-listen").unwrap());
+    let mut client = Client::connect_to_owner(&cluster, HEALTHY_KEY);
+    client.assert_replies("GET b", &format!("-MOVED 3300 {}", owner.address));
+    wait_until("the loop is detected", DEFAULT_TIMEOUT, || {
+        (0..100).any(|_| format!("{:?}", client.call("GET b")) == redirect)
+    });
+    let mut named_client = connect_as(&cluster, "redis-py");
+    for _ in 0..100 {
+        named_client.assert_replies("GET b", &format!("-MOVED 3300 {}", owner.address));
+    }
 }

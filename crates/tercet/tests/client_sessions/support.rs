@@ -30,6 +30,13 @@ impl Client {
         Self::connect(&cluster.node(cluster.find_owner(key)).address)
     }
 
+    /// Names a client library, as its handshake would.
+    pub fn set_library(mut self, name: &str, version: &str) -> Self {
+        let commands = format!("CLIENT SETINFO LIB-NAME {name}\nCLIENT SETINFO LIB-VER {version}");
+        self.assert_replies(&commands, "+OK | +OK");
+        self
+    }
+
     pub fn connect_to_first(cluster: &Cluster) -> Self {
         Self::connect(&cluster.get_addresses(Role::Compute)[0])
     }

@@ -1,0 +1,96 @@
+//! Executes a client's commands on their slot's owner, for libraries that cannot follow MOVED.
+//!
+//! A *tunnel* is a connection to another compute node's bus port. It carries one [`Request`] at a
+//! time, which that node executes in a session of its own, and then the encoded replies.
+//! `journal/clients-forwarding.md` has the reasons, and the argument for I7 and I8.
+
+mod policy;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tercet_cluster::ComputeNode;
+use tercet_log::Incarnation;
+use tercet_net::{Connection, Network, Service};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+pub(crate) use self::policy::Policy;
+
+/// Limits the tunnels in use, and separately the idle ones. Together they take half of the file
+/// descriptors that clients cannot.
+const MAX_TUNNEL_COUNT: usize = 128;
+const OPEN_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub client_address: SocketAddr,
+    pub user_name: String,
+    pub is_resp3: bool,
+    /// The number of tunnels that the commands have passed, including this one.
+    pub hop_count: u8,
+    /// One pipeline, in RESP.
+    pub commands: Bytes,
+}
+
+pub(crate) struct Tunnel {
+    pub connection: Connection,
+    incarnation: Incarnation,
+    _permit: SemaphorePermit<'static>,
+}
+
+pub(crate) struct Tunnels {
+    permits: Semaphore,
+    /// In the order of their last use.
+    idle: Mutex<VecDeque<(Incarnation, Connection)>>,
+    pub forwarded_command_count: AtomicU64,
+}
+
+impl Default for Tunnels {
+    fn default() -> Self {
+        let (idle, forwarded_command_count) = Default::default();
+        Self { permits: Semaphore::new(MAX_TUNNEL_COUNT), idle, forwarded_command_count }
+    }
+}
+
+impl Tunnels {
+    pub async fn open(&'static self, network: &Network, peer: &ComputeNode) -> io::Result<Tunnel> {
+        let open = async {
+            let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
+            let connection = match self.take_idle_connection(peer.incarnation) {
+                Some(connection) => connection,
+                None => network.connect(&peer.bus_address, Service::Forward).await?,
+            };
+            Ok(Tunnel { connection, incarnation: peer.incarnation, _permit })
+        };
+        timeout(OPEN_TIMEOUT, open).await?
+    }
+
+    fn take_idle_connection(&self, incarnation: Incarnation) -> Option<Connection> {
+        let mut idle = self.idle.lock();
+        loop {
+            let index = idle.iter().rposition(|entry| entry.0 == incarnation)?;
+            let (_, mut connection) = idle.remove(index)?;
+            // The peer sends nothing between requests, so any result means that it has closed.
+            if connection.receive::<Bytes>().now_or_never().is_none() {
+                return Some(connection);
+            }
+        }
+    }
+
+    /// Every reply to the tunnel's last request must have been received.
+    pub fn recycle(&self, tunnel: Tunnel) {
+        let mut idle = self.idle.lock();
+        idle.push_back((tunnel.incarnation, tunnel.connection));
+        if idle.len() > MAX_TUNNEL_COUNT {
+            idle.pop_front();
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Which of a library's requests are forwarded instead of redirected.
+
+use std::time::Duration;
+
+use crate::clients::ClientDetails;
+
+/// Covers the delay of SMIGRATED, and the client's reaction to it.
+const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A forwarded request teaches the client nothing, so each policy leaves it a way to the new map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Policy {
+    /// Pipelines that use several slots. ioredis sends one again only if all its errors are equal.
+    /// Its busy connections look the same, so one request per second is still redirected.
+    MultiSlotPipelines,
+    /// All but a command that arrives alone. Jedis passes a MOVED in a pipeline to the application.
+    Pipelines,
+    /// StackExchange.Redis never sends a transaction again. It is notified on a Pub/Sub channel.
+    Transactions,
+    /// Everything, for this long after the slot has left. node-redis is sent SMIGRATED meanwhile.
+    /// A MOVED would fail its pipeline, and the commands in flight to a node without slots.
+    Temporary(Duration),
+    /// Everything, while some reads get a MOVED that names this node, which can trigger a reload.
+    /// Lettuce 6 refuses a redirect to a node that is not in its map.
+    AllWithSelfRedirects,
+}
+
+impl Policy {
+    /// Returns `None` for a library that follows MOVED in every use, or is unknown.
+    pub fn from_client(details: &ClientDetails) -> Option<Self> {
+        match details.get_library() {
+            "ioredis" => Some(Self::MultiSlotPipelines),
+            "node-redis" if details.accepts_maintenance_pushes => {
+                Some(Self::Temporary(NOTIFICATION_TIMEOUT))
+            }
+            "jedis" => Some(Self::Pipelines),
+            "SE.Redis" => Some(Self::Transactions),
+            "Lettuce" if details.library_version.starts_with("6.") => {
+                Some(Self::AllWithSelfRedirects)
+            }
+            _ => None,
+        }
+    }
+}

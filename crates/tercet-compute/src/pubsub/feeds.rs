@@ -1,0 +1,92 @@
+//! A *feed* carries the shard messages of some slots from their owner to a node that has kept
+//! subscribers for them, at most once and in order. That node sends the list of slots whenever it
+//! changes.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tercet_log::Slot;
+use tercet_net::{Connection, Network, Service};
+use tercet_resp::hash_slot;
+use tokio::sync::watch;
+
+use super::Subscriptions;
+use super::bus::RECONNECT_DELAY;
+use super::queue::Queue;
+
+/// A channel and a payload.
+type ShardMessage = (Bytes, Bytes);
+
+#[derive(Default)]
+struct Feed {
+    slots: RwLock<BTreeSet<Slot>>,
+    queue: Queue<ShardMessage>,
+}
+
+/// The feeds that this node sends.
+#[derive(Default)]
+pub(crate) struct Feeds(RwLock<Vec<Arc<Feed>>>);
+
+impl Feeds {
+    /// Returns the number of feeds that dropped the message because they lag.
+    pub(super) fn enqueue_message(&self, channel: &[u8], payload: &[u8]) -> usize {
+        let feeds = self.0.read();
+        if feeds.is_empty() {
+            return 0;
+        }
+        let slot = hash_slot(channel);
+        let message_bytes = size_of::<ShardMessage>() + channel.len() + payload.len();
+        let selected_feeds = feeds.iter().filter(|feed| feed.slots.read().contains(&slot));
+        let copy_message = || (Bytes::copy_from_slice(channel), Bytes::copy_from_slice(payload));
+        selected_feeds.filter(|feed| !feed.queue.try_push(copy_message(), message_bytes)).count()
+    }
+
+    /// Runs until `connection` fails.
+    pub async fn run_sender(&self, mut connection: Connection) -> io::Result<()> {
+        let feed = Arc::new(Feed::default());
+        self.0.write().push(feed.clone());
+        scopeguard::defer!(self.0.write().retain(|other| !Arc::ptr_eq(other, &feed)));
+        loop {
+            tokio::select! {
+                slots = connection.receiver.receive() => *feed.slots.write() = slots?,
+                () = feed.queue.has_messages.notified() => {
+                    let messages = feed.queue.take_messages();
+                    messages.iter().try_for_each(|message| connection.sender.enqueue(message))?;
+                    connection.sender.flush().await?;
+                }
+            }
+        }
+    }
+}
+
+/// Delivers the messages for `slots` from the node at `address`, until the task is aborted.
+pub(crate) async fn receive_feed(
+    network: Network,
+    address: String,
+    subscriptions: Arc<Subscriptions>,
+    mut slots: watch::Receiver<BTreeSet<Slot>>,
+) {
+    let mut receive_messages = async || -> io::Result<()> {
+        let mut connection = network.connect(&address, Service::ShardFeed).await?;
+        slots.mark_changed();
+        loop {
+            tokio::select! {
+                Ok(()) = slots.changed() => {
+                    connection.sender.enqueue(&*slots.borrow_and_update())?;
+                    connection.sender.flush().await?;
+                }
+                message = connection.receiver.receive() => {
+                    let (channel, payload): ShardMessage = message?;
+                    subscriptions.deliver_to_shard(&channel, &payload);
+                }
+            }
+        }
+    };
+    while let Err(error) = receive_messages().await {
+        tracing::debug!(address, %error, "the feed of shard messages failed");
+        tokio::time::sleep(RECONNECT_DELAY).await;
+    }
+}

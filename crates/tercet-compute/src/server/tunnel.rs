@@ -1,0 +1,93 @@
+//! The receiving end of a [tunnel](crate::forwarding).
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use tercet_net::{Connection, Listener, Service};
+use tokio::task::spawn_local;
+
+use super::connection::MAX_WRITE_BYTES;
+use crate::clients::Endpoints;
+use crate::event_loops::EventLoops;
+use crate::forwarding::Request;
+use crate::node::Node;
+use crate::replica_endpoint::EndpointRole;
+use crate::session::Session;
+use crate::worker::Worker;
+
+/// Accepts the connections of the bus port, and spreads tunnels over the event loops.
+pub(crate) async fn accept_peers(
+    node: &'static Node,
+    mut listener: Listener,
+    event_loops: Arc<EventLoops>,
+) {
+    for (index, event_loop) in event_loops.handles().iter().enumerate().cycle() {
+        let (preamble, connection) = listener.accept().await;
+        match preamble.service {
+            Service::Bus => _ = tokio::spawn(node.bus.run_receiver(connection)),
+            Service::ShardFeed => _ = tokio::spawn(node.bus.feeds.run_sender(connection)),
+            Service::Forward => {
+                event_loop.spawn(async move {
+                    spawn_local(serve_tunnel(Worker::get_current(node, index), connection));
+                });
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
+    let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    while let Ok(request) = connection.receive::<Request>().await {
+        let (remote, role) = (request.client_address, EndpointRole::Primary);
+        let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
+        let mut session = Session::new(worker, endpoints, waker.clone());
+        session.adopt_client(&request);
+        let result = execute_commands(&mut session, &request.commands, &mut connection).await;
+        session.close().await;
+        if result.is_err() {
+            return;
+        }
+    }
+}
+
+/// The session is never told that its input is drained, so a refusal lasts for all of `commands`.
+async fn execute_commands(
+    session: &mut Session,
+    mut commands: &[u8],
+    connection: &mut Connection,
+) -> io::Result<()> {
+    loop {
+        let wait_for_output = poll_fn(|context| {
+            session.advance(std::mem::take(&mut commands));
+            session.update_memory_account();
+            if !session.get_output().is_empty() || session.is_killed() || session.is_finished() {
+                return Poll::Ready(());
+            }
+            if session.is_runnable() {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        });
+        tokio::select! {
+            biased;
+            // The sender has given up, so commands that are still waiting must not execute.
+            _ = connection.receiver.receive::<()>() => return Err(io::ErrorKind::BrokenPipe.into()),
+            () = wait_for_output => {}
+        }
+        let output = session.get_output();
+        if output.is_empty() || session.is_killed() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        let length = output.len().min(MAX_WRITE_BYTES);
+        connection.send(&Bytes::copy_from_slice(&output[..length])).await?;
+        session.consume_output(length);
+        if session.is_idle() {
+            return Ok(());
+        }
+        tokio::task::yield_now().await;
+    }
+}

@@ -1,0 +1,336 @@
+//! Decides which requests go through a [tunnel](crate::forwarding), and to which node.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use ahash::{HashMap, HashSet};
+use tercet_commands::{
+    CommandError, CommandFlags, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand,
+    resolve_command,
+};
+use tercet_log::{Slot, Time};
+use tercet_resp::{Protocol, RequestParser, encode_request};
+
+use super::forwarded_pipeline::ForwardedPipeline;
+use super::{BatchEnd, ReplyMode, Session, SessionState};
+use crate::acl::User;
+use crate::execution::make_unserved_error;
+use crate::forwarding::{Policy, Request};
+use crate::replication::{ClockReading, read_time};
+use crate::slots::{Access, AdmissionError};
+
+/// A slot can move again while its commands are in a tunnel.
+const MAX_HOP_COUNT: u8 = 3;
+/// Bounds the time that parsing ahead takes.
+const MAX_COMMAND_COUNT: usize = 1024;
+/// A client has repeated a redirected command within this time.
+const RETRY_DURATION: Duration = Duration::from_secs(1);
+const REDIRECT_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that resumes accepts the connections that were opened during its pause within this time.
+const ACCEPT_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Forwarding {
+    /// The number of tunnels that the session's commands have passed.
+    pub hop_count: u8,
+    /// Until `retry_deadline`, a command for these slots could overtake the retry of an earlier one.
+    redirected_slots: HashSet<Slot>,
+    retry_deadline: Time,
+    /// When the connection was last given a reason to reload its map, or began to need one.
+    last_redirect_time: Time,
+    last_forwarding_time: Time,
+}
+
+impl Forwarding {
+    fn record_redirect(&mut self, slot: Slot) {
+        let now = read_time();
+        if now > self.retry_deadline {
+            self.redirected_slots = HashSet::default();
+        }
+        self.redirected_slots.insert(slot);
+        (self.retry_deadline, self.last_redirect_time) = (now + RETRY_DURATION, now);
+    }
+
+    /// Whether requests have been forwarded all through [`REDIRECT_INTERVAL`], and none redirected.
+    fn is_redirect_overdue(&mut self, now: Time) -> bool {
+        if now > std::mem::replace(&mut self.last_forwarding_time, now) + REDIRECT_INTERVAL {
+            self.last_redirect_time = now;
+        }
+        now > self.last_redirect_time + REDIRECT_INTERVAL
+    }
+
+    fn is_retry_pending(&self, slot: Slot) -> bool {
+        self.redirected_slots.contains(&slot) && read_time() <= self.retry_deadline
+    }
+}
+
+/// What becomes of a request for which [`SessionState::find_route`] returned [`Route::Tunnel`].
+enum Decision {
+    /// With the length of the requests that the pipeline includes.
+    Forward(ForwardedPipeline, usize),
+    Redirect(CommandError),
+}
+
+pub(super) enum Route {
+    /// Execute the request here, or redirect it.
+    Local,
+    HandoffPending,
+    /// The slot's owner can execute the request, if the policy agrees.
+    Tunnel,
+}
+
+/// Whether the command has one reply, and leaves nothing in the session that executes it.
+fn is_forwardable(spec: &CommandSpec) -> bool {
+    use ServerCommand::*;
+    match spec.handler {
+        Handler::Data(_) => !spec.flags.contains(CommandFlags::BLOCKING),
+        Handler::Stateless(_) => false,
+        Handler::Server(command) => {
+            matches!(command, Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo | Spublish)
+        }
+    }
+}
+
+/// The specification, slot and length of each leading request of `input` that has a slot.
+fn iter_requests(mut input: &[u8]) -> impl Iterator<Item = (&'static CommandSpec, Slot, usize)> {
+    let mut parser = RequestParser::default();
+    std::iter::from_fn(move || {
+        let request = parser.parse(input).ok()??;
+        let spec =
+            request.arguments.first().and_then(|_| resolve_command(&request.arguments).ok())?;
+        let (slot, length) = (spec.get_slot(&request.arguments).ok()??, request.length);
+        drop(request);
+        input = &input[length..];
+        Some((spec, slot, length))
+    })
+}
+
+/// Whether `input` consists of complete requests, each with a slot that `is_accepted`.
+pub(super) fn has_only_slots(input: &[u8], is_accepted: impl Fn(Slot) -> bool) -> bool {
+    let accepted_requests = iter_requests(input).take_while(|request| is_accepted(request.1));
+    accepted_requests.map(|request| request.2).sum::<usize>() == input.len()
+}
+
+impl SessionState {
+    /// Returns `None` if no request may be forwarded now.
+    fn find_policy(&self) -> Option<Policy> {
+        let policy = match self.forwarding.hop_count {
+            0 => Policy::from_client(&self.client.details.lock())?,
+            1..MAX_HOP_COUNT => Policy::Temporary(Duration::MAX),
+            _ => return None,
+        };
+        // A node that was paused or cut off finds requests that their clients have long repeated
+        // elsewhere. They must not overwrite later writes.
+        let loss_time = self.node.slots.last_loss_time.load();
+        let is_current =
+            loss_time == Time(0) || self.client.creation_time > loss_time + ACCEPT_DURATION;
+        let is_stateless = self.watches.is_none()
+            && self.tracking.is_none()
+            && self.reply_mode == ReplyMode::On
+            && !self.is_no_touch;
+        (is_current && is_stateless).then_some(policy)
+    }
+
+    /// The policy for a slot that is not served here, unless it has expired.
+    fn find_slot_policy(&self, slot: Slot) -> Option<Policy> {
+        let policy = self.find_policy().filter(|_| !self.forwarding.is_retry_pending(slot))?;
+        let Policy::Temporary(duration) = policy else { return Some(policy) };
+        match self.node.slots.try_admit_without_lease(slot, Access::Read, Waker::noop()) {
+            Err(AdmissionError::NotServed { since: Some(since) })
+                if read_time().duration_since(since) > duration =>
+            {
+                None
+            }
+            _ => Some(policy),
+        }
+    }
+
+    /// Whether the commands of a transaction are queued although `slot` has moved.
+    pub fn may_forward_transaction(&self, slot: Slot) -> bool {
+        let policy = self.find_slot_policy(slot);
+        matches!(policy, Some(Policy::Transactions | Policy::Temporary(_)))
+    }
+
+    /// The slot of the open transaction, if a tunnel can carry it.
+    fn find_transaction_slot(&self) -> Option<Slot> {
+        let transaction = self.transaction.as_ref()?;
+        let slot = transaction.commands.first()?.slot?;
+        let is_forwardable = !transaction.has_error
+            && transaction.size_bytes <= MAX_INLINE_COST as u64
+            && !self.node.slots.is_served(slot)
+            && !self.refusals.contains(super::SlotScope::One(slot))
+            && (transaction.commands.iter())
+                .all(|command| command.slot == Some(slot) && is_forwardable(command.spec));
+        (is_forwardable && self.may_forward_transaction(slot)).then_some(slot)
+    }
+
+    /// Call for a valid request that is neither executed inline nor queued. The caller must not
+    /// hold a slot lock.
+    pub(super) fn find_route(
+        &mut self,
+        spec: &CommandSpec,
+        slot: Option<Slot>,
+        arrival: ClockReading,
+    ) -> Route {
+        let is_exec = matches!(spec.handler, Handler::Server(ServerCommand::Exec));
+        let slot = if is_exec { self.find_transaction_slot() } else { slot };
+        let Some(slot) = slot.filter(|&slot| !self.node.slots.is_served(slot)) else {
+            return Route::Local;
+        };
+        if self
+            .find_slot_policy(slot)
+            .is_none_or(|policy| policy == Policy::Transactions && !is_exec)
+        {
+            Route::Local
+        } else if !is_exec && !is_forwardable(spec) {
+            self.forwarding.record_redirect(slot);
+            Route::Local
+        } else if self.must_await_handoff(slot, arrival) {
+            Route::HandoffPending
+        } else if self.node.find_redirect(slot).is_some() {
+            Route::Tunnel
+        } else {
+            Route::Local
+        }
+    }
+
+    /// `input` starts with the request, whose length is `request_length`. `is_first` says that no
+    /// earlier request of its pipeline is known.
+    fn decide_forwarding(
+        &mut self,
+        input: &[u8],
+        request_length: usize,
+        is_first: bool,
+    ) -> Decision {
+        if self.transaction.is_some() {
+            return self.take_transaction_pipeline(request_length);
+        }
+        let (spec, slot, _) = iter_requests(input).next().expect("the request has a slot");
+        let (input, now) = (&input[..input.len().min(MAX_INLINE_COST)], read_time());
+        let is_forwarded = request_length <= input.len()
+            && match self.find_policy() {
+                Some(Policy::MultiSlotPipelines) => {
+                    let is_retried = is_first && has_only_slots(input, |other| other == slot);
+                    !is_retried && !self.forwarding.is_redirect_overdue(now)
+                }
+                Some(Policy::Pipelines) => !is_first || request_length < input.len(),
+                Some(Policy::AllWithSelfRedirects) => {
+                    let (request, later_input) = input.split_at(request_length);
+                    if spec.is_pure_read()
+                        && now > self.forwarding.last_redirect_time + REDIRECT_INTERVAL
+                        && has_only_slots(later_input, |other| other != slot)
+                        && let Some(redirect) = self.try_make_self_redirect(slot, request, now)
+                    {
+                        self.forwarding.last_redirect_time = now;
+                        return Decision::Redirect(redirect);
+                    }
+                    true
+                }
+                policy => policy.is_some(),
+            };
+        let decision = if is_forwarded { self.collect_pipeline(input) } else { None };
+        decision.unwrap_or_else(|| Decision::Redirect(self.redirect_slot(slot)))
+    }
+
+    /// Refuses the rest of the pipeline's commands for `slot`, and stops forwarding them.
+    pub(super) fn redirect_slot(&mut self, slot: Slot) -> CommandError {
+        self.forwarding.record_redirect(slot);
+        let redirect = self.node.find_redirect(slot);
+        self.refuse_slot(slot, redirect.unwrap_or_else(|| make_unserved_error(slot)))
+    }
+
+    /// Commands for this node's own slots go through a tunnel too if a forwarded one follows, so
+    /// that a mixed pipeline takes one round trip.
+    fn collect_pipeline(&self, input: &[u8]) -> Option<Decision> {
+        let (topology, own_id) = (self.node.controller.get_topology(), self.node.ownership.node_id);
+        // All commands for one slot must take one tunnel, even if the slot moves meanwhile.
+        let mut owners = HashMap::default();
+        let mut requests = Vec::new();
+        for (spec, slot, length) in iter_requests(input).take(MAX_COMMAND_COUNT) {
+            // A subscriber must be able to read what the publisher wrote before publishing.
+            let is_late_publish = spec.flags.contains(CommandFlags::PUBSUB) && !requests.is_empty();
+            let find_owner = || self.node.find_owner(&topology, slot);
+            match *owners.entry(slot).or_insert_with(find_owner) {
+                Some(owner)
+                    if is_forwardable(spec)
+                        && !is_late_publish
+                        && self.refusals.check_slot(slot).is_ok()
+                        && !self.forwarding.is_retry_pending(slot) =>
+                {
+                    requests.push((owner, slot, length))
+                }
+                _ => break,
+            }
+        }
+        requests.truncate(1 + requests.iter().rposition(|request| request.0 != own_id)?);
+        let (mut pipeline, mut offset) = (ForwardedPipeline::new(topology), 0);
+        for (owner, slot, length) in requests {
+            pipeline.add_command(owner, slot, 1).extend_from_slice(&input[offset..][..length]);
+            offset += length;
+        }
+        Some(Decision::Forward(pipeline, offset))
+    }
+
+    fn take_transaction_pipeline(&mut self, request_length: usize) -> Decision {
+        let commands = self.take_transaction().expect("MULTI is open").commands;
+        let slot = commands[0].slot.expect("`find_route` has checked the commands");
+        let topology = self.node.controller.get_topology();
+        let Some(owner) = self.node.find_owner(&topology, slot) else {
+            return Decision::Redirect(self.redirect_slot(slot));
+        };
+        let mut pipeline = ForwardedPipeline::new(topology);
+        let encoded = pipeline.add_command(owner, slot, commands.len() + 2);
+        encode_request(encoded, &["MULTI"]);
+        commands.iter().for_each(|command| encode_request(encoded, &command.get_arguments()));
+        encode_request(encoded, &["EXEC"]);
+        Decision::Forward(pipeline, request_length)
+    }
+}
+
+impl Session {
+    /// Forwards or redirects the first request of `input`, whose length is `request_length`.
+    /// Returns the length of the requests that it consumed.
+    #[cold]
+    pub(super) fn forward_requests(
+        &mut self,
+        spec: &CommandSpec,
+        input: &[u8],
+        request_length: usize,
+        is_first: bool,
+    ) -> usize {
+        let mut state = self.state.take().expect("no operation is running");
+        match state.decide_forwarding(input, request_length, is_first) {
+            Decision::Forward(pipeline, length) => {
+                (state.arrival, state.operation_scope) = (self.arrival, None);
+                self.memory_account.set_operation_bytes(length);
+                self.operation = Some(pipeline.start(state));
+                self.poll_operation();
+                length
+            }
+            Decision::Redirect(error) => {
+                let writer = &mut self.replies.get_writer(state.protocol);
+                state.write_rejection(Some(spec), &error, writer);
+                self.state = Some(state);
+                request_length
+            }
+        }
+    }
+
+    /// Makes a new session act for the client that another node has authenticated.
+    pub fn adopt_client(&mut self, request: &Request) {
+        let state = self.state.as_mut().expect("no operation is running");
+        // A deleted user has no permissions.
+        let user = state.metadata.users.find(request.user_name.as_bytes()).cloned();
+        state.set_user(user.unwrap_or_else(|| User::new(&request.user_name).into()), true);
+        state.set_protocol(if request.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 });
+        state.forwarding.hop_count = request.hop_count;
+        self.parser.set_limits(super::get_request_limits(state));
+    }
+
+    /// Whether every request has been executed, and its reply taken.
+    pub fn is_idle(&self) -> bool {
+        self.batch_end == BatchEnd::InputExhausted
+            && self.operation.is_none()
+            && self.replies.is_empty()
+    }
+}

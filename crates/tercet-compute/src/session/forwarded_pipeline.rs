@@ -1,0 +1,219 @@
+//! An operation that sends consecutive requests to their owners, and merges the replies.
+//!
+//! It starts when no earlier reply of the connection is pending, and later commands wait for it. One
+//! session of the owner gets all commands for a slot, in order, so I7 and I8 hold as they do there.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures_util::future::join_all;
+use tercet_cluster::{ComputeNode, Topology};
+use tercet_commands::CommandError;
+use tercet_log::{NodeId, Slot};
+use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
+use tokio::time::sleep;
+
+use super::SessionState;
+use super::operation::{Completion, Operation};
+use super::parking::RETRY_INTERVAL;
+use crate::execution::make_unserved_error;
+use crate::forwarding::{Request, Tunnel};
+
+/// Replies of this size are sent before more are received.
+const MAX_HELD_BYTES: usize = 128 << 10;
+
+struct Command {
+    owner: NodeId,
+    slot: Slot,
+    /// The client gets the last reply only. A transaction has several.
+    reply_count: usize,
+}
+
+pub(super) struct ForwardedPipeline {
+    topology: Arc<Topology>,
+    commands: Vec<Command>,
+    encoded_commands: BTreeMap<NodeId, Vec<u8>>,
+}
+
+/// The state of one owner's part of the pipeline.
+enum Exchange {
+    NotSent,
+    Sent { tunnel: Tunnel, input: BytesMut },
+    Failed(io::Error),
+}
+
+impl ForwardedPipeline {
+    pub fn new(topology: Arc<Topology>) -> Self {
+        Self { topology, commands: Vec::new(), encoded_commands: BTreeMap::new() }
+    }
+
+    /// Returns the buffer to which the caller must append the command.
+    pub fn add_command(&mut self, owner: NodeId, slot: Slot, reply_count: usize) -> &mut Vec<u8> {
+        self.commands.push(Command { owner, slot, reply_count });
+        self.encoded_commands.entry(owner).or_default()
+    }
+
+    pub fn start(self, mut state: Box<SessionState>) -> Operation {
+        Box::pin(async move {
+            let reply = self.execute(&mut state).await;
+            state.must_flush_messages = true;
+            Completion { state, reply, dependency: None, is_push: false }
+        })
+    }
+
+    /// Returns the replies that are not in the client's mailbox.
+    async fn execute(self, state: &mut SessionState) -> Vec<u8> {
+        let (node, peers) = (state.node, &self.topology.compute_nodes);
+        node.tunnels.forwarded_command_count.fetch_add(self.commands.len() as u64, Relaxed);
+        let sends = self.encoded_commands.into_iter().map(async |(owner, commands)| {
+            (owner, state.send_commands(owner, &peers[&owner], commands).await)
+        });
+        let mut exchanges = BTreeMap::from_iter(join_all(sends).await);
+        let mut replies = Vec::new();
+        for command in &self.commands {
+            state.limit_held_replies(&mut replies).await;
+            let exchange = exchanges.get_mut(&command.owner).expect("each owner has an exchange");
+            if let Exchange::Sent { tunnel, input } = exchange {
+                let receive = state.receive_replies(tunnel, input, command, &mut replies);
+                match state.await_peer(command.owner, &peers[&command.owner], receive).await {
+                    Ok(offset) => state.inspect_reply(command.slot, &replies[offset..]),
+                    Err(error) => *exchange = Exchange::Failed(error),
+                }
+            }
+            let error = match exchange {
+                Exchange::Sent { .. } => continue,
+                Exchange::NotSent => state.redirect_slot(command.slot),
+                Exchange::Failed(error) => {
+                    // The commands may still execute, so no later one of this connection may (I8).
+                    state.client.request_close();
+                    let message = format!("The command was forwarded to its slot's owner: {error}");
+                    CommandError::UnknownOutcome(message.into())
+                }
+            };
+            state.write_rejection(
+                None,
+                &error,
+                &mut ReplyWriter::new(&mut replies, state.protocol),
+            );
+        }
+        for exchange in exchanges.into_values() {
+            if let Exchange::Sent { tunnel, .. } = exchange {
+                node.tunnels.recycle(tunnel);
+            }
+        }
+        replies
+    }
+}
+
+/// Whether `reply` is an error of [`CommandError::is_retryable`].
+fn is_refusal(reply: &[u8]) -> bool {
+    ["-MOVED ", "-TRYAGAIN ", "-CLUSTERDOWN ", "-BUSY "]
+        .iter()
+        .any(|prefix| reply.starts_with(prefix.as_bytes()))
+}
+
+impl SessionState {
+    async fn send_commands(&self, id: NodeId, peer: &ComputeNode, commands: Vec<u8>) -> Exchange {
+        let open = self.node.tunnels.open(&self.node.network, peer);
+        let Ok(mut tunnel) = self.await_peer(id, peer, open).await else {
+            return Exchange::NotSent;
+        };
+        if self.check_connected_after_delay().is_err() {
+            return Exchange::NotSent;
+        }
+        let request = Request {
+            client_address: self.client.endpoints.remote,
+            user_name: self.user.name.clone(),
+            is_resp3: self.protocol == Protocol::Resp3,
+            hop_count: self.forwarding.hop_count + 1,
+            commands: commands.into(),
+        };
+        match self.await_peer(id, peer, tunnel.connection.send(&request)).await {
+            Ok(()) => Exchange::Sent { tunnel, input: BytesMut::new() },
+            Err(error) => Exchange::Failed(error),
+        }
+    }
+
+    /// Awaits `transfer`, unless the peer fails or the client's connection is closed first.
+    async fn await_peer<T>(
+        &self,
+        id: NodeId,
+        peer: &ComputeNode,
+        transfer: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let has_failed = |topology: &Arc<Topology>| {
+            let current = topology.compute_nodes.get(&id);
+            current.is_none_or(|current| current.is_down || current.incarnation != peer.incarnation)
+        };
+        let wait_for_failure = async {
+            _ = self.node.controller.watch_topology().wait_for(has_failed).await;
+        };
+        // A kill wakes the connection's task.
+        let wait_for_kill =
+            poll_fn(|_| if self.client.is_killed() { Poll::Ready(()) } else { Poll::Pending });
+        tokio::select! {
+            biased;
+            result = transfer => result,
+            () = wait_for_failure => Err(io::Error::other("the node is down")),
+            () = wait_for_kill => Err(io::ErrorKind::ConnectionAborted.into()),
+        }
+    }
+
+    /// Appends the client's reply for `command` to `replies` and returns its offset, or appends
+    /// nothing.
+    async fn receive_replies(
+        &self,
+        tunnel: &mut Tunnel,
+        input: &mut BytesMut,
+        command: &Command,
+        replies: &mut Vec<u8>,
+    ) -> io::Result<usize> {
+        let mut reply = BytesMut::new();
+        for _ in 0..command.reply_count {
+            let mut scanner = ReplyScanner::default();
+            let length = loop {
+                if let Some(length) = scanner.scan(input).map_err(io::Error::other)? {
+                    break length;
+                }
+                input.extend_from_slice(&tunnel.connection.receive::<Bytes>().await?);
+                let (held_bytes, limit) = (input.len(), self.node.client_memory.limit_bytes);
+                if !self.memory_account.try_reserve(held_bytes, limit) {
+                    self.client.kill_for_memory(held_bytes, "--max-client-memory");
+                    return Err(io::ErrorKind::OutOfMemory.into());
+                }
+            };
+            // The refusal of a queued command says more than EXECABORT.
+            match is_refusal(&reply) {
+                true => input.advance(length),
+                false => reply = input.split_to(length),
+            }
+        }
+        replies.extend_from_slice(&reply);
+        Ok(replies.len() - reply.len())
+    }
+
+    /// Applies what the owner's session has recorded with `reply` to the rest of this one.
+    fn inspect_reply(&mut self, slot: Slot, reply: &[u8]) {
+        self.has_unknown_outcome |= reply.starts_with(b"-UNKNOWNOUTCOME ");
+        if reply.starts_with(b"-MOVED ") {
+            self.redirect_slot(slot);
+        } else if is_refusal(reply) {
+            self.refuse_slot(slot, make_unserved_error(slot));
+        }
+    }
+
+    /// Passes `replies` to the session if they are large, and waits until it has room for more.
+    async fn limit_held_replies(&self, replies: &mut Vec<u8>) {
+        if replies.len() >= MAX_HELD_BYTES {
+            self.client.push_message(|writer| writer.write_raw(&std::mem::take(replies)));
+            while self.client.has_messages() && !self.client.is_close_requested() {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Ends the loop of a client that cannot reach the node that MOVED names.
+//!
+//! phpredis never reopens a connection that has failed. When that node owns slots again, it asks
+//! another one instead, without end. A MOVED that names the owner's replica looks like a failover,
+//! after which it loads the map and opens new connections.
+
+use std::time::Duration;
+
+use tercet_commands::{CommandError, CommandResult};
+use tercet_log::{Slot, Time};
+
+use super::SessionState;
+use crate::config::split_address;
+use crate::replication::read_time;
+
+/// This many consecutive redirects for one slot, each in a pipeline of its own, are a loop if they
+/// take less than [`LOOP_DURATION`].
+const LOOP_REDIRECT_COUNT: u8 = 16;
+const LOOP_DURATION: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct RepeatedRedirects {
+    slot: Slot,
+    count: u8,
+    deadline: Time,
+}
+
+impl SessionState {
+    /// Call before a command for `slot` becomes an operation.
+    #[inline]
+    pub(super) fn break_redirect_loop(&mut self, slot: Slot) -> CommandResult {
+        // phpredis does not name itself.
+        if self.node.slots.is_served(slot) || !self.client.details.lock().library_name.is_empty() {
+            return Ok(());
+        }
+        let (now, repeats) = (read_time(), &mut self.repeated_redirects);
+        if repeats.slot != slot || now > repeats.deadline || repeats.count == LOOP_REDIRECT_COUNT {
+            *repeats = RepeatedRedirects { slot, count: 0, deadline: now + LOOP_DURATION };
+        }
+        repeats.count += 1;
+        if repeats.count < LOOP_REDIRECT_COUNT {
+            return Ok(());
+        }
+        self.find_replica_redirect(slot).map_or(Ok(()), |error| Err(self.refuse_slot(slot, error)))
+    }
+
+    fn find_replica_redirect(&self, slot: Slot) -> Option<CommandError> {
+        let (node, topology) = (self.node, self.node.controller.get_topology());
+        let id = node.find_owner(&topology, slot).filter(|&id| id != node.ownership.node_id)?;
+        let owner = &topology.compute_nodes[&id];
+        let (host, port) = (split_address(&owner.address).0.into(), owner.replica_port?);
+        Some(CommandError::Moved { slot, host, port })
+    }
+}

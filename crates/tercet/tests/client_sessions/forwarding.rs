@@ -1,0 +1,148 @@
+//! A node executes commands on their owner for libraries that cannot follow MOVED.
+
+use std::time::{Duration, Instant};
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+
+use crate::support::{Client, drain_owner};
+
+/// Connects to the owner of `a`. In a three-node cluster, `b` and `c` have the other two owners.
+fn connect_as(cluster: &Cluster, library: &str, version: &str) -> Client {
+    Client::connect_to_owner(cluster, "a").set_library(library, version)
+}
+
+fn connect_as_jedis(cluster: &Cluster) -> Client {
+    connect_as(cluster, "jedis", "5.2.0")
+}
+
+#[test]
+fn each_library_is_redirected_only_where_it_follows() {
+    let cluster = Cluster::start();
+    let mut unknown = connect_as(&cluster, "unknown", "1");
+    unknown.assert_replies("INCR b\nINCR c", "-MOVED... | -MOVED...");
+
+    let mut jedis = connect_as_jedis(&cluster);
+    jedis.assert_replies(
+        "INCR a\nINCR b\nINCR a\nPING\nINCR c\nGET a",
+        "1 | 1 | 2 | +PONG | 1 | '2'",
+    );
+    jedis.assert_replies("EVAL 'return redis.call(\"INCR\", KEYS[1])' 1 c\nSPUBLISH b x", "2 | 0");
+    jedis.assert_replies("INCR b", "-MOVED...");
+    // A forwarded command would overtake the retry of the redirected one.
+    jedis.assert_replies("INCR c\nINCR b", "3 | -MOVED...");
+    jedis.assert_replies("BLPOP c 0\nINCR c", "-MOVED... | -MOVED...");
+
+    connect_as(&cluster, "ioredis", "6.2.0")
+        .assert_replies("INCR b\nGET b", "-MOVED... | -MOVED...");
+    connect_as(&cluster, "ioredis", "6.2.0").assert_replies("INCR b\nGET c", "2 | '3'");
+
+    let mut stack_exchange = connect_as(&cluster, "SE.Redis", "2.8.58");
+    stack_exchange
+        .assert_replies("MULTI\nINCR b\nGET b\nEXEC", "+OK | +QUEUED | +QUEUED | [3, '3']");
+    stack_exchange.assert_replies("INCR b\nINCR c", "-MOVED... | -MOVED...");
+    stack_exchange
+        .assert_replies("WATCH a\nMULTI\nINCR b\nEXEC", "+OK | +OK | -MOVED... | -EXECABORT...");
+
+    let own_address = &cluster.node(cluster.find_owner("a")).address;
+    let mut lettuce = connect_as(&cluster, "Lettuce", "6.3.2.RELEASE");
+    lettuce.assert_replies("INCR b", "4");
+    lettuce.assert_replies("GET b", &format!("-MOVED 3300 {own_address}"));
+    connect_as(&cluster, "Lettuce", "7.9.0.RELEASE").assert_replies("INCR b", "-MOVED...");
+}
+
+#[test]
+fn busy_ioredis_connection_is_still_redirected() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis", "6.2.0");
+    client.assert_replies("EXISTS a\nEXISTS b", "0 | 0");
+    wait_until("a command is redirected", DEFAULT_TIMEOUT, || {
+        client.assert_replies("EXISTS a\nEXISTS b", "0");
+        client.receive().as_error().is_some_and(|error| error.starts_with("MOVED"))
+    });
+}
+
+#[test]
+fn owner_applies_the_user_and_protocol_of_the_client() {
+    let cluster = Cluster::start();
+    let mut client = connect_as_jedis(&cluster);
+    client.assert_replies("ACL SETUSER limited on nopass ~a ~b +@all", "+OK");
+    Client::connect_to_owner(&cluster, "b").wait_for_reply("ACL USERS", "limited");
+    client.call("HELLO 3 AUTH limited password");
+    client.assert_replies(
+        "HSET b field 1\nHGETALL b\nSET c 1\nEVAL 'return redis.call(\"GET\", \"{b}x\")' 1 b",
+        "1 | %[('field', '1')] | -NOPERM... | -NOPERM...",
+    );
+}
+
+#[test]
+fn long_pipeline_with_large_replies_keeps_its_order() {
+    let cluster = Cluster::start();
+    let mut client = connect_as_jedis(&cluster);
+    client.assert_replies("SETRANGE b 299999 x\nPING", "300000 | +PONG");
+    let lines =
+        (0..3000).map(|index| if index % 100 == 0 { "GET b\n" } else { "INCR c\nINCR a\n" });
+    client.send(&(lines.collect::<String>() + "PING"));
+    for index in 0..3000 {
+        if index % 100 == 0 {
+            assert_eq!(client.receive().as_bytes().map(<[u8]>::len), Some(300_000));
+        } else {
+            client.assert_received(&format!("{0} | {0}", index - index / 100));
+        }
+    }
+    client.assert_received("+PONG");
+}
+
+#[test]
+fn silent_owner_gives_an_unknown_outcome_and_ends_the_connection() {
+    let cluster = Cluster::start();
+    let (mut client, owner) = (connect_as_jedis(&cluster), cluster.find_owner("b"));
+    client.assert_replies("SET b 1\nGET b", "+OK | '1'");
+    cluster.pause(owner);
+    client.assert_replies("SET b 2\nINCR c\nPING", "-UNKNOWNOUTCOME... | 1");
+    client.assert_closed();
+    cluster.connect().call_until_success(["SET", "b", "3"]);
+    cluster.resume(owner);
+    wait_until("the slot returns", DEFAULT_TIMEOUT, || cluster.find_owner("b") == owner);
+    Client::connect_to_owner(&cluster, "b").wait_for_reply("GET b", "\"3\"");
+}
+
+#[test]
+fn node_that_was_paused_forwards_no_request_that_it_finds() {
+    let cluster = Cluster::start();
+    let (mut client, owner) = (connect_as_jedis(&cluster), cluster.find_owner("a"));
+    let mut other_client = Client::connect_to_owner(&cluster, "b");
+    cluster.pause(owner);
+    other_client.wait_for_reply("CLUSTER NODES", "master,fail");
+    cluster.connect().call_until_success(["SET", "a", "current"]);
+    cluster.resume(owner);
+    // Retransmissions can deliver old requests at any time.
+    Client::connect(&cluster.node(owner).address).wait_for_reply("GET a", "MOVED");
+    client.assert_replies("SET a stale\nGET a", "-MOVED... | -MOVED...");
+}
+
+#[test]
+fn node_redis_is_notified_and_redirected_only_after_a_timeout() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "node-redis", "6.4.0");
+    client.call("HELLO 3");
+    client.assert_replies("CLIENT MAINT_NOTIFICATIONS ON", "+OK");
+    let start = Instant::now();
+    let requests = std::thread::spawn(move || {
+        let (mut push_count, mut expected_value) = (0, 1);
+        loop {
+            let mut reply = client.call("INCR a");
+            while format!("{reply:?}").contains("SMIGRATED") {
+                (push_count, reply) = (push_count + 1, client.receive());
+            }
+            match reply.as_error() {
+                Some(error) => return (error.to_owned(), push_count, start.elapsed()),
+                None => assert_eq!(reply.as_integer(), Some(expected_value)),
+            }
+            expected_value += 1;
+        }
+    });
+    drain_owner(&cluster, "a");
+    let (error, push_count, duration) = requests.join().unwrap();
+    assert!(error.starts_with("MOVED"), "{error}");
+    assert!(push_count >= 2 && duration > Duration::from_secs(2), "{push_count}, {duration:?}");
+}
