@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Compares `tercet import` with one Valkey that loads the same RDB file.
+# Compares `tercet import` with one Valkey that loads the same RDB file. With RESTORE=1, it also
+# restores a backup of the same keys.
 # Usage: benchmark.sh game [PRELOAD_FLAGS] | strings | hashes | sorted-sets | large-strings
 # Needs tercet, tercet-bench, valkey-server, valkey-cli and jq on PATH. Data is written to $TMPDIR,
 # and ports start at $PORT.
@@ -37,6 +38,16 @@ start_valkey() {
     --cluster-enabled yes --cluster-announce-ip 127.0.0.1 --save '' >valkey.log &
   wait_until grep 'Ready to accept' valkey.log
 }
+start_tercet() {
+  rm -rf tercet-data
+  tercet dev --port "$port" --compute-nodes 6 --storage-nodes 6 --threads 2 &>tercet.log &
+  wait_until test -f tercet-data/cluster.json
+}
+time_tercet() {
+  local TIMEFORMAT="$1: %1R s, %1U + %1S CPU-seconds."
+  time tercet --log-level warn "$@" >/dev/null
+  print_server_usage
+}
 # Includes the start of the cluster.
 print_server_usage() {
   for pid in $(jq '.processes[].pid' tercet-data/cluster.json); do cat "/proc/$pid"/{stat,io}; done |
@@ -58,11 +69,14 @@ for run in $(seq "${REPEAT:-3}"); do
   echo "Valkey: $(grep -o 'DB loaded from disk.*' valkey.log)"
   stop_last_job
 
-  tercet dev --port "$port" --compute-nodes 6 --storage-nodes 6 --threads 2 &>tercet.log &
-  wait_until test -f tercet-data/cluster.json
-  tercet import --rdb dump.rdb | tail -1
-  print_server_usage
+  start_tercet
+  time_tercet import --rdb dump.rdb
   ((run > 1)) || tercet import --verify --rdb dump.rdb | tail -1
+  if [[ -n ${RESTORE:-} ]]; then
+    [[ -d backup ]] || tercet --log-level warn backup backup >/dev/null
+    stop_last_job
+    start_tercet
+    time_tercet restore backup
+  fi
   stop_last_job
-  rm -r tercet-data
 done
