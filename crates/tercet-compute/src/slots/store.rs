@@ -8,9 +8,10 @@ use futures_util::future::BoxFuture;
 use tercet_cluster::KeyLoad;
 use tercet_data::SlotTable;
 use tercet_log::{LogPosition, Slot};
+use tercet_prefetch::prefetch_bytes;
 
 use super::lock::TaskLockGuard;
-use super::{Discriminant, OwnedSlot, SlotState, Slots};
+use super::{Discriminant, OwnedSlot, SlotCell, SlotState, Slots};
 use crate::replication::{SlotLog, read_clocks, read_time};
 use crate::slot_store::{SlotStore, SlotUsage};
 
@@ -102,7 +103,7 @@ impl SlotStore for Slots {
     }
 
     fn prefetch_slot(&self, slot: Slot) {
-        self.prefetch_slot(slot);
+        prefetch_bytes(std::ptr::from_ref(self.get_cell(slot)).cast(), size_of::<SlotCell>());
     }
 
     fn is_change_pending(&self, slot: Slot) -> bool {

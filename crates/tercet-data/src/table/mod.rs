@@ -252,13 +252,19 @@ impl SlotTable {
         self.entries.queue_bucket(key_hash, queue);
     }
 
-    /// Second prefetch step: reads the bucket and requests the entry.
+    /// Second prefetch step: reads the bucket and requests the entry, or what a fetch needs.
     #[inline]
     pub fn queue_entry(&self, key_hash: u64, queue: &mut PrefetchQueue) {
+        let mut has_candidate = false;
         self.entries.find(key_hash, |entry| {
             entry.queue_contents(queue);
+            has_candidate = true;
             false
         });
+        if let Some(unnamed) = self.unnamed.as_deref().filter(|_| !has_candidate) {
+            queue.push_value(unnamed);
+            queue.push_for_write(&self.fetches);
+        }
     }
 
     /// The later prefetch steps, which read the entry. Returns whether the next one has work.
