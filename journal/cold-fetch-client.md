@@ -17,6 +17,30 @@ and no function of Tercet has 1%. With one saturated event loop, a cold GET took
 **A lighter wait gained nothing that we could measure** ("Try a lighter wait for fetches"). It replaced the `watch` channel and `FuturesUnordered`, which were 7%
 of the profile. Alternating on a busy machine, the loop took 38 and 30 µs with it, and 33 and 26 without.
 
+## A miss without a task
+
+With four event loops a cold GET took 37 to 50 µs on compute, against 24 with one. The profile was flat, so we summed it by module. Of the loops' time, 41% was the kernel's. A quarter was
+machinery that fetches nothing: the operation's future and its copy of the arguments (9%), a spawned task with a `watch` channel, a `oneshot` and `FuturesUnordered` (9%), and the map of missing keys
+and the node-wide map of pending fetches (7%). Each miss also wrote five cache lines that all loops share: that map's lock, the manager's and the topology's reference counts, and two metrics.
+
+The earlier attempt had replaced one of these parts, which is why it gained nothing. Now they are all gone from the common case:
+
+- The inline path starts the fetch under the slot lock that it already holds, and leaves the request in the input. The response installs the key, and the request is dispatched again.
+- Pending fetches are in a table of the thread, found by their ticket. Two loops can now read one key at the same time. That costs one more read per loop for a hot key, once.
+- One task per thread installs a batch of responses, after prefetching their slots. A response gets a task of its own only if its slot is locked or its value is large.
+- A failed fetch records the slot's refusal, so the second dispatch rejects the request and the rest of its pipeline by the existing rule.
+
+A second miss of the same request, a transaction and a script take the general path, which shares these fetches.
+
+| Cold GETs, 4M keys, four loops, two alternating runs on a busy machine | Compute µs per GET | Share in user code |
+|---|---|---|
+| Before | 36, 39 | 59% |
+| Without a task | 35, 30 | 49% |
+| Also prefetching the table's record of unknown keys (another series: 34, 32 without) | 26, 31 | 43% |
+
+The prefetch by itself takes `tercet-data` from 10 to 8.5% of the loops' samples. What remains in the kernel is the reply's `send` (29% of the loop), the fetch messages (9%), and sleeping (9%), because
+storage is the limit and the loops are half idle. The reply costs more than for a resident key: after a wait behind 1,000 other requests, the socket is no longer in the cache.
+
 ## Which replica
 
 The one with the least estimate. That is the greatest of its recent latency, the age of its oldest request and its lease round trip, plus 0.3 ms in another zone. The age
