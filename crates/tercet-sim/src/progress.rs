@@ -4,10 +4,11 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadTarget};
-use tercet_log::{HashRange, NodeId, Slot};
+use tercet_log::{Epoch, HashRange, NodeId, Slot};
 use tercet_simdisk::SimulatedFileSystem;
 use tercet_storage::node::StorageNode;
 
+use crate::HostId;
 use crate::context::parse_address;
 use crate::simulation::Simulation;
 use crate::workload::{compute_digest, create_table};
@@ -82,15 +83,17 @@ impl Simulation {
         self.topology().slots.get(slot).expect("the cluster is bootstrapped").replicas
     }
 
-    /// Returns false if the replica is still catching up.
-    fn verify_replica(&mut self, slot: Slot, id: NodeId) -> bool {
-        let host = parse_address(&self.topology().storage_nodes[&id].address);
-        let Some(node) = self.storage_hosts[&host].get_node().filter(|node| node.id() == id) else {
-            return false;
-        };
+    /// Reads all that is committed of `slot` from the storage node on `host`, as the owner in
+    /// `owner_epoch` would, and checks it. Returns false if the node refuses.
+    pub fn verify_snapshot(
+        &mut self,
+        host: HostId,
+        slot: Slot,
+        owner_epoch: Option<Epoch>,
+    ) -> bool {
+        let Some(node) = self.storage_hosts[&host].get_node() else { return false };
         let checker = &mut self.context.checker;
-        let targets =
-            vec![ReadTarget { slot, owner_epoch: None, min_lsn: checker.get_commit_lsn(slot) }];
+        let targets = vec![ReadTarget { slot, owner_epoch, min_lsn: checker.get_commit_lsn(slot) }];
         let mut table = create_table();
         for item in read_items(
             node,
@@ -108,6 +111,19 @@ impl Simulation {
                 _ => return false,
             }
         }
+        true
+    }
+
+    /// Returns false if the replica is still catching up.
+    fn verify_replica(&mut self, slot: Slot, id: NodeId) -> bool {
+        let host = parse_address(&self.topology().storage_nodes[&id].address);
+        if self.storage_hosts[&host].get_node().is_none_or(|node| node.id() != id)
+            || !self.verify_snapshot(host, slot, None)
+        {
+            return false;
+        }
+        let node = self.storage_hosts[&host].get_node().expect("the node has answered");
+        let checker = &mut self.context.checker;
         let starts = vec![(slot, checker.get_commit_lsn(slot).saturating_sub(20) + 1)];
         for item in read_items(node, ReadOperation::ReadLog { starts, committed_only: true }) {
             if let ReadItem::Records(batch) = item {

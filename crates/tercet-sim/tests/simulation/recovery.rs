@@ -114,6 +114,25 @@ fn later_recovery_does_not_revive_discarded_tail() {
     });
 }
 
+/// A's tail is longer than the new owner's log. The owner's read overtakes its attachment.
+#[test]
+fn read_of_new_owner_does_not_commit_discarded_tail() {
+    run_script(|cluster, owner| {
+        block_links(cluster, &[owner], &[B, C], FOREVER);
+        for _ in 0..10 {
+            execute_write(cluster, owner);
+        }
+        block_links(cluster, &COMPUTE_HOSTS, &[A], FOREVER);
+        cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        cluster.wait_for_writes();
+        assert!(get_last_lsn(cluster, A) >= cluster.get_commit_lsn(SLOT));
+
+        let epoch = cluster.topology().slots.get(SLOT).unwrap().assigned_owner.epoch;
+        assert!(!cluster.verify_snapshot(A, SLOT, Some(epoch)));
+        assert!(cluster.verify_snapshot(B, SLOT, Some(epoch)));
+    });
+}
+
 #[test]
 fn owner_serves_nothing_until_tail_with_unknown_outcome_commits() {
     run_script(|cluster, owner| {
