@@ -89,6 +89,10 @@ impl OwnedCommand {
         self.spans.iter().map(take_argument).collect()
     }
 
+    pub fn count_arguments(&self) -> usize {
+        self.spans.len()
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         size_of::<Self>() + self.get_bytes().len() + size_of_val(&self.spans[..])
     }

@@ -18,6 +18,9 @@ pub struct Limits {
     pub max_argument_bytes: usize,
     pub max_inline_bytes: usize,
     pub max_request_bytes: usize,
+    /// Above this argument count, [`RequestParser::parse`] leaves the request to
+    /// [`RequestParser::scan`].
+    pub max_collected_count: usize,
 }
 
 impl Limits {
@@ -27,6 +30,7 @@ impl Limits {
         max_argument_bytes: 512 << 20,
         max_inline_bytes: 64 << 10,
         max_request_bytes: 1 << 30,
+        max_collected_count: usize::MAX,
     };
 
     /// The limits of a connection that must still authenticate.
@@ -55,6 +59,9 @@ pub enum ProtocolError {
     UnbalancedQuotes,
     #[error("Protocol error: request exceeds the limit of {0} bytes")]
     RequestTooLarge(usize),
+    /// See [`Limits::max_collected_count`]. The request may be valid.
+    #[error("Protocol error: too many arguments to collect")]
+    NotCollected,
 }
 
 /// One complete request.
@@ -75,6 +82,7 @@ pub struct RequestParser {
     limits: Limits,
     /// Where scanning of the incomplete request resumes; 0 at the start of a request.
     resume_offset: usize,
+    argument_count: usize,
     remaining_argument_count: usize,
     required_length: usize,
     inline: InlineArguments,
@@ -94,6 +102,33 @@ impl RequestParser {
         self.required_length
     }
 
+    /// Estimates the length of the incomplete request from its arguments so far.
+    pub fn estimate_length(&self) -> usize {
+        let seen_count = self.argument_count.saturating_sub(self.remaining_argument_count);
+        let mean_length = self.resume_offset.checked_div(seen_count).unwrap_or(0);
+        let rest_length = self.remaining_argument_count.saturating_sub(1) * mean_length;
+        (self.required_length + rest_length + rest_length / 2).min(self.limits.max_request_bytes)
+    }
+
+    /// Continues with up to `max_count` arguments of a request for which [`Self::parse`] returned
+    /// [`ProtocolError::NotCollected`]. Returns its length once it is complete, and keeps doing so.
+    pub fn scan(&mut self, input: &[u8], max_count: usize) -> Result<Option<usize>, ProtocolError> {
+        if self.resume_offset == 0 {
+            (self.argument_count, self.resume_offset) =
+                self.parse_count(input)?.expect("`parse` has read the header");
+            self.remaining_argument_count = self.argument_count;
+        }
+        let count = self.remaining_argument_count.min(max_count);
+        let later_count = self.remaining_argument_count - count;
+        self.required_length = input.len() + 1;
+        if let Some(end) = self.scan_arguments(input, self.resume_offset, count, |_| {})? {
+            (self.resume_offset, self.required_length) = (end, end);
+            self.remaining_argument_count = 0;
+        }
+        self.remaining_argument_count += later_count;
+        Ok((self.remaining_argument_count == 0).then_some(self.resume_offset))
+    }
+
     /// Parses the request at the start of `input`.
     ///
     /// After `Ok(None)`, the next call must pass the same bytes followed by more. After a complete
@@ -110,6 +145,10 @@ impl RequestParser {
 
     #[inline]
     fn parse_array<'a>(&mut self, input: &'a [u8]) -> Result<Option<Request<'a>>, ProtocolError> {
+        let Some((count, offset)) = self.parse_count(input)? else { return Ok(None) };
+        if count > self.limits.max_collected_count {
+            return Err(ProtocolError::NotCollected);
+        }
         if self.resume_offset != 0 {
             let (offset, count) = (self.resume_offset, self.remaining_argument_count);
             if self.scan_arguments(input, offset, count, |_| {})?.is_none() {
@@ -117,6 +156,18 @@ impl RequestParser {
             }
             self.resume_offset = 0;
         }
+        let mut arguments = Arguments::new();
+        let visit = |bytes| arguments.push(bytes);
+        let Some(length) = self.scan_arguments(input, offset, count, visit)? else {
+            self.argument_count = count;
+            return Ok(None);
+        };
+        Ok(Some(Request { arguments, length }))
+    }
+
+    /// Returns the argument count and the offset of the first argument.
+    #[inline]
+    fn parse_count(&self, input: &[u8]) -> Result<Option<(usize, usize)>, ProtocolError> {
         let Some((count, offset)) = parse_header(input, 0, ProtocolError::InvalidArgumentCount)?
         else {
             return Ok(None);
@@ -125,9 +176,7 @@ impl RequestParser {
         if count > self.limits.max_argument_count {
             return Err(ProtocolError::InvalidArgumentCount);
         }
-        let mut arguments = Arguments::new();
-        let length = self.scan_arguments(input, offset, count, |bytes| arguments.push(bytes))?;
-        Ok(length.map(|length| Request { arguments, length }))
+        Ok(Some((count, offset)))
     }
 
     /// Visits `count` bulk strings from `offset` and returns their end, or saves the progress.

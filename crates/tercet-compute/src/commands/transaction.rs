@@ -21,6 +21,7 @@ pub(crate) struct QueuedTransaction {
     pub scope: Option<SlotScope>,
     /// A command was rejected, so EXEC must fail.
     pub has_error: bool,
+    pub max_argument_count: usize,
 }
 
 #[derive(Default)]
@@ -67,6 +68,7 @@ pub(crate) fn queue_command(state: &mut SessionState, command: OwnedCommand) -> 
     }
     transaction.access = transaction.access.max(Access::from_command(command.spec));
     transaction.scope = transaction.scope.max(SlotScope::from_command(command.spec, command.slot));
+    transaction.max_argument_count = transaction.max_argument_count.max(command.count_arguments());
     transaction.commands.push(command);
     state.client.activity.transaction_length.add(1);
     state.client.activity.transaction_bytes.set(transaction.size_bytes);

@@ -58,6 +58,8 @@ pub(crate) struct Node {
     pub key_counts: KeyCounts,
     pub metadata: MetadataCache,
     pub statistics: Statistics,
+    /// Executes the requests that have very many arguments.
+    pub bulk_loop: tokio::runtime::Handle,
     /// Every command reads these two.
     pub pause: CachePadded<ClientPause>,
     pub monitors: CachePadded<Monitors>,
@@ -91,8 +93,9 @@ impl Node {
     ) -> anyhow::Result<&'static Self> {
         let metadata = MetadataCache::new(network.default_password(), &controller.get_topology())?;
         let node: &Self = Box::leak(Box::new(Self {
-            // The event loops and the maintenance thread.
-            statistics: Statistics::new(config.thread_count() + 1),
+            // The event loops, the maintenance thread and the bulk loop.
+            statistics: Statistics::new(config.thread_count() + 2),
+            bulk_loop: tercet_net::threads::spawn_runtime("bulk-loop".to_owned())?,
             slot_history: SlotHistory::new(
                 stored_history,
                 &controller.get_topology(),

@@ -1,11 +1,12 @@
 //! One connection's share of [`ClientMemory`].
 
-use std::cell::{Cell, RefCell};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll};
 
+use parking_lot::Mutex;
 use tokio::sync::{AcquireError, SemaphorePermit};
 
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
@@ -20,158 +21,166 @@ type Permit = SemaphorePermit<'static>;
 enum OvercommitPermit {
     #[default]
     None,
-    Requested(Pin<Box<dyn Future<Output = Result<Permit, AcquireError>>>>),
+    Requested(Pin<Box<dyn Future<Output = Result<Permit, AcquireError>> + Send>>),
     Held {
         _permit: Permit,
     },
 }
 
-/// Shared by a session and its operation, on one thread.
+/// What only a connection with more than [`UNCHARGED_BYTES`] uses.
+#[derive(Default)]
+struct Charge {
+    bytes: usize,
+    overcommit_permit: OvercommitPermit,
+    /// The overcommit permit was asked for since the last [`MemoryAccount::update`].
+    is_waiting: bool,
+}
+
+impl Charge {
+    fn has_overcommit_permit(&self) -> bool {
+        matches!(self.overcommit_permit, OvercommitPermit::Held { .. })
+    }
+}
+
+/// Shared by a session and its operation, which may be on the bulk loop.
 pub(crate) struct MemoryAccount {
     /// The connection is charged, or has or awaits the overcommit permit.
-    is_active: Cell<bool>,
-    /// The overcommit permit was asked for since the last [`Self::update`].
-    is_waiting: Cell<bool>,
+    is_active: AtomicBool,
     /// The current operation's request and reply.
-    operation_bytes: Cell<usize>,
-    session_bytes: Cell<usize>,
-    charged_bytes: Cell<usize>,
-    overcommit_permit: RefCell<OvercommitPermit>,
+    operation_bytes: AtomicUsize,
+    session_bytes: AtomicUsize,
+    charge: Mutex<Charge>,
     memory: &'static ClientMemory,
     client: Arc<Client>,
 }
 
 impl MemoryAccount {
     pub fn new(memory: &'static ClientMemory, client: Arc<Client>) -> Self {
-        let (
-            is_active,
-            is_waiting,
-            operation_bytes,
-            session_bytes,
-            charged_bytes,
-            overcommit_permit,
-        ) = Default::default();
-        Self {
-            is_active,
-            is_waiting,
-            operation_bytes,
-            session_bytes,
-            charged_bytes,
-            overcommit_permit,
-            memory,
-            client,
-        }
+        let (is_active, operation_bytes, session_bytes, charge) = Default::default();
+        Self { is_active, operation_bytes, session_bytes, charge, memory, client }
     }
 
-    fn has_overcommit_permit(&self) -> bool {
-        matches!(*self.overcommit_permit.borrow(), OvercommitPermit::Held { .. })
-    }
-
-    fn try_charge(&self, held_bytes: usize, max_used_bytes: usize) -> bool {
+    fn try_charge(&self, charge: &mut Charge, held_bytes: usize, max_used_bytes: usize) -> bool {
         let bytes = if held_bytes > UNCHARGED_BYTES { held_bytes } else { 0 };
-        let is_charged =
-            self.memory.try_replace_charge(self.charged_bytes.get(), bytes, max_used_bytes);
+        let is_charged = self.memory.try_replace_charge(charge.bytes, bytes, max_used_bytes);
         if is_charged {
-            self.charged_bytes.set(bytes);
-            self.is_active.set(true);
+            charge.bytes = bytes;
+            self.is_active.store(true, Relaxed);
         }
         is_charged
     }
 
     /// Returns whether the connection has the overcommit permit. Otherwise it is woken when it does.
-    fn poll_overcommit_permit(&self) -> bool {
-        let overcommit_permit = &mut *self.overcommit_permit.borrow_mut();
-        if let OvercommitPermit::None = overcommit_permit {
-            self.is_active.set(true);
-            *overcommit_permit =
+    fn poll_overcommit_permit(&self, charge: &mut Charge) -> bool {
+        if let OvercommitPermit::None = charge.overcommit_permit {
+            self.is_active.store(true, Relaxed);
+            charge.overcommit_permit =
                 OvercommitPermit::Requested(Box::pin(self.memory.overcommit_permit.acquire()));
         }
-        let OvercommitPermit::Requested(request) = overcommit_permit else { return true };
+        let OvercommitPermit::Requested(request) = &mut charge.overcommit_permit else {
+            return true;
+        };
         let result = request.as_mut().poll(&mut Context::from_waker(&self.client.waker));
-        self.is_waiting.set(result.is_pending());
+        charge.is_waiting = result.is_pending();
         self.client.activity.awaits_memory.store(result.is_pending(), Relaxed);
         let Poll::Ready(permit) = result else { return false };
-        *overcommit_permit =
+        charge.overcommit_permit =
             OvercommitPermit::Held { _permit: permit.expect("the semaphore is never closed") };
         self.client.activity.has_overcommit_permit.store(true, Relaxed);
-        self.memory.release_charge(self.charged_bytes.take());
+        self.memory.release_charge(std::mem::take(&mut charge.bytes));
         true
     }
 
     /// Whether a connection that holds more than [`UNCHARGED_BYTES`] may read more input.
     pub fn poll_input_space(&self) -> bool {
-        !self.memory.is_constrained() || self.poll_overcommit_permit()
+        !self.memory.is_constrained() || self.poll_overcommit_permit(&mut self.charge.lock())
     }
 
     /// Records the size of the request of an operation that starts, or 0 at its end.
     #[inline]
     pub fn set_operation_bytes(&self, bytes: usize) {
-        self.operation_bytes.set(bytes);
+        self.operation_bytes.store(bytes, Relaxed);
     }
 
     /// Raises the operation's share to `bytes`, if the node's usage stays within `max_used_bytes`.
     #[inline]
     pub fn try_reserve(&self, bytes: usize, max_used_bytes: usize) -> bool {
-        let is_reserved = bytes <= self.operation_bytes.get().max(UNCHARGED_BYTES)
-            || self.has_overcommit_permit()
-            || self.try_charge(self.session_bytes.get().saturating_add(bytes), max_used_bytes);
+        if bytes <= self.operation_bytes.load(Relaxed).max(UNCHARGED_BYTES) {
+            return true;
+        }
+        let charge = &mut *self.charge.lock();
+        let held_bytes = self.session_bytes.load(Relaxed).saturating_add(bytes);
+        let is_reserved =
+            charge.has_overcommit_permit() || self.try_charge(charge, held_bytes, max_used_bytes);
         if is_reserved {
-            self.operation_bytes.update(|old_bytes| old_bytes.max(bytes));
+            self.set_operation_bytes(bytes);
         }
         is_reserved
     }
 
     /// Like [`Self::try_reserve`], for `bytes` in addition to the operation's share.
     pub fn try_reserve_more(&self, bytes: usize, max_used_bytes: usize) -> bool {
-        self.try_reserve(self.operation_bytes.get() + bytes, max_used_bytes)
+        self.try_reserve(self.operation_bytes.load(Relaxed) + bytes, max_used_bytes)
     }
 
     /// Like [`Self::try_reserve`], and otherwise requests the overcommit permit.
     pub fn poll_reservation(&self, bytes: usize, max_used_bytes: usize) -> bool {
-        self.try_reserve(bytes, max_used_bytes)
-            || (self.poll_overcommit_permit() && self.try_reserve(bytes, 0))
+        if self.try_reserve(bytes, max_used_bytes) {
+            return true;
+        }
+        let charge = &mut *self.charge.lock();
+        let is_reserved = self.poll_overcommit_permit(charge);
+        if is_reserved {
+            self.set_operation_bytes(bytes);
+        }
+        is_reserved
     }
 
     /// Call at the end of each turn, with the size of the session's buffers. `is_reclaimable` says
     /// that no command is about to reduce it.
     #[inline]
     pub fn update(&self, session_bytes: usize, is_reclaimable: impl FnOnce() -> bool) {
-        let held_bytes = session_bytes + self.operation_bytes.get();
-        self.session_bytes.set(session_bytes);
-        if self.is_active.get() || held_bytes > UNCHARGED_BYTES {
-            self.update_charge(held_bytes, is_reclaimable());
+        self.session_bytes.store(session_bytes, Relaxed);
+        if self.is_active.load(Relaxed)
+            || session_bytes + self.operation_bytes.load(Relaxed) > UNCHARGED_BYTES
+        {
+            self.update_charge(session_bytes, is_reclaimable());
         }
     }
 
     #[cold]
-    fn update_charge(&self, held_bytes: usize, is_reclaimable: bool) {
-        let is_waiting = self.is_waiting.take();
-        let keeps_overcommit_permit = if self.has_overcommit_permit() {
+    fn update_charge(&self, session_bytes: usize, is_reclaimable: bool) {
+        let charge = &mut *self.charge.lock();
+        let held_bytes = session_bytes + self.operation_bytes.load(Relaxed);
+        let is_waiting = std::mem::take(&mut charge.is_waiting);
+        let keeps_overcommit_permit = if charge.has_overcommit_permit() {
             // Stalled connections are closed together, so none should keep the others waiting.
             let margin_bytes = if is_reclaimable { self.memory.limit_bytes / 4 } else { 0 };
-            !self.try_charge(held_bytes, self.memory.get_threshold_bytes() + margin_bytes)
+            !self.try_charge(charge, held_bytes, self.memory.get_threshold_bytes() + margin_bytes)
         } else {
-            // The length of some replies, such as a script's, is known only once they exist.
-            let is_expected = held_bytes <= self.charged_bytes.get() + MAX_UNRESERVED_BYTES;
+            // The length of some replies, such as that of CLIENT LIST, is known only once they exist.
+            let is_expected = held_bytes <= charge.bytes + MAX_UNRESERVED_BYTES;
             let max_used_bytes = if is_expected { usize::MAX } else { self.memory.limit_bytes };
-            if !self.try_charge(held_bytes, max_used_bytes) && !self.poll_overcommit_permit() {
+            if !self.try_charge(charge, held_bytes, max_used_bytes)
+                && !self.poll_overcommit_permit(charge)
+            {
                 self.client.kill_for_memory(held_bytes, "--max-client-memory");
             }
-            is_waiting || self.has_overcommit_permit()
+            is_waiting || charge.has_overcommit_permit()
         };
         let activity = &self.client.activity;
         if !keeps_overcommit_permit {
-            self.overcommit_permit.take();
+            charge.overcommit_permit = OvercommitPermit::None;
             activity.has_overcommit_permit.store(false, Relaxed);
             activity.awaits_memory.store(false, Relaxed);
         }
-        self.is_active.set(keeps_overcommit_permit || held_bytes > UNCHARGED_BYTES);
+        self.is_active.store(keeps_overcommit_permit || held_bytes > UNCHARGED_BYTES, Relaxed);
         activity.reclaimable_bytes.set(if is_reclaimable { held_bytes as u64 } else { 0 });
     }
 }
 
 impl Drop for MemoryAccount {
     fn drop(&mut self) {
-        self.memory.release_charge(self.charged_bytes.get());
+        self.memory.release_charge(self.charge.get_mut().bytes);
     }
 }

@@ -7,6 +7,7 @@
 //! out. No command waits for the commit of an earlier one; only its reply does.
 
 mod blocking;
+mod delegation;
 mod dispatch;
 mod forward;
 mod forwarded_pipeline;
@@ -27,8 +28,9 @@ use quanta::Instant;
 use tercet_commands::{Handler, MAX_INLINE_COST};
 use tercet_log::{Slot, Time};
 use tercet_prefetch::PrefetchQueue;
-use tercet_resp::{Limits, Protocol, ReplyWriter, RequestParser};
+use tercet_resp::{Limits, Protocol, ProtocolError, ReplyWriter, RequestParser};
 
+use self::delegation::MAX_INLINE_ARGUMENT_COUNT;
 use self::dispatch::{Batch, Dispatch};
 use self::memory_account::MemoryAccount;
 use self::operation::{Completion, Operation};
@@ -71,9 +73,11 @@ pub(crate) struct Session {
     /// `None` while `operation` owns it.
     state: Option<Box<SessionState>>,
     operation: Option<Operation>,
+    /// `operation` is a [`delegation`]. Push messages wait, since they must not overtake its reply.
+    is_delegating: bool,
     awaited_fetch: Option<Rc<KeyFetch>>,
     replies: ReplyQueue,
-    memory_account: Rc<MemoryAccount>,
+    memory_account: Arc<MemoryAccount>,
     sent_bytes: u64,
     parser: RequestParser,
     /// Input that was not executed in the turn that read it.
@@ -96,15 +100,20 @@ impl Session {
         let node = worker.node;
         let client = node.clients.register(&node.config, &node.client_memory, endpoints, waker);
         worker.statistics.add(Total::AcceptedConnections, 1);
-        let state = Box::new(SessionState::new(worker, client.clone()));
+        Self::from_state(Box::new(SessionState::new(worker, client)))
+    }
+
+    fn from_state(state: Box<SessionState>) -> Self {
+        let worker = state.worker;
         Self {
             worker,
-            client,
+            client: state.client.clone(),
             parser: RequestParser::new(get_request_limits(&state)),
             arrival: state.arrival,
             memory_account: state.memory_account.clone(),
             state: Some(state),
             operation: None,
+            is_delegating: false,
             awaited_fetch: None,
             replies: ReplyQueue::new(worker),
             sent_bytes: 0,
@@ -190,9 +199,11 @@ impl Session {
     fn execute_buffered_input(&mut self, received: &[u8], now: Option<ClockReading>) {
         let mut input = std::mem::take(&mut self.input);
         let required_length = self.input_offset + self.parser.get_required_length();
-        if required_length > MAX_INLINE_COST.max(input.capacity()) {
-            // Growing by steps would copy a large argument. Untouched pages take no memory.
-            input.reserve((required_length + READ_AHEAD_BYTES).saturating_sub(input.len()));
+        if required_length.max(input.len() + received.len()) > MAX_INLINE_COST.max(input.capacity())
+        {
+            // Growing by steps would copy a large request. Untouched pages take no memory.
+            let length = required_length.max(self.input_offset + self.parser.estimate_length());
+            input.reserve((length + READ_AHEAD_BYTES).saturating_sub(input.len()));
         }
         input.extend_from_slice(received);
         if input.len() <= MAX_INLINE_COST {
@@ -251,7 +262,7 @@ impl Session {
             max_cost,
             has_fetched,
         };
-        let mut offset = 0;
+        let (mut offset, mut parse_error) = (0, None);
         self.batch_end = loop {
             if offset == input.len() {
                 break BatchEnd::InputExhausted;
@@ -276,9 +287,7 @@ impl Session {
                 Ok(Some(request)) => request,
                 Ok(None) => break BatchEnd::InputExhausted,
                 Err(error) => {
-                    self.replies.get_writer(Protocol::Resp2).write_error(format!("ERR {error}"));
-                    self.worker.statistics.record_error(b"-ERR");
-                    self.client.request_close();
+                    parse_error = Some(error);
                     break BatchEnd::Interrupted;
                 }
             };
@@ -334,9 +343,33 @@ impl Session {
             self.scanned_length = self.scanned_length.saturating_sub(length);
             self.fetched_length = self.fetched_length.saturating_sub(length);
         };
+        if let Some(error) = parse_error {
+            batch.retained_slot = None;
+            offset += self.handle_parse_error(error, &input[offset..], shared_input);
+        }
         self.is_inside_pipeline = offset < input.len()
             && (self.is_inside_pipeline || self.operation.is_some() || !self.replies.is_empty());
         offset
+    }
+
+    /// Returns the length that it consumed.
+    #[cold]
+    fn handle_parse_error(
+        &mut self,
+        error: ProtocolError,
+        input: &[u8],
+        shared_input: Option<&Arc<SharedInput>>,
+    ) -> usize {
+        let result = match error {
+            ProtocolError::NotCollected => self.delegate_request(input, shared_input),
+            error => Err(error),
+        };
+        result.unwrap_or_else(|error| {
+            self.replies.get_writer(Protocol::Resp2).write_error(format!("ERR {error}"));
+            self.worker.statistics.record_error(b"-ERR");
+            self.client.request_close();
+            0
+        })
     }
 
     /// Starts the fetches of the requests that follow the first of `input`, which has `length`.
@@ -370,6 +403,9 @@ impl Session {
     fn finish_operation(&mut self, completion: Completion) {
         let Completion { mut state, mut reply, mut dependency, is_push } = completion;
         self.operation = None;
+        if self.is_delegating {
+            return self.finish_delegation(state, reply);
+        }
         if std::mem::take(&mut state.must_flush_messages) {
             self.replies.append_buffer(self.client.take_messages());
         }
@@ -561,6 +597,7 @@ impl Session {
     #[inline]
     fn can_take_messages(&self) -> bool {
         self.client.has_messages()
+            && !self.is_delegating
             && !self.replies.is_buffer_full()
             && !self.client.is_close_requested()
     }
@@ -577,5 +614,12 @@ fn is_unauthenticated_output_full(replies: &ReplyQueue) -> bool {
 
 fn get_request_limits(state: &SessionState) -> Limits {
     let limits = if state.is_authenticated { Limits::DEFAULT } else { Limits::UNAUTHENTICATED };
-    Limits { max_request_bytes: state.node.config.max_request_buffer.as_u64() as usize, ..limits }
+    // The EXEC of a transaction with such a command is delegated too.
+    let has_many_arguments = (state.transaction.as_ref())
+        .is_some_and(|transaction| transaction.max_argument_count > MAX_INLINE_ARGUMENT_COUNT);
+    Limits {
+        max_request_bytes: state.node.config.max_request_buffer.as_u64() as usize,
+        max_collected_count: if has_many_arguments { 0 } else { MAX_INLINE_ARGUMENT_COUNT },
+        ..limits
+    }
 }

@@ -114,6 +114,12 @@ impl ReplyQueue {
         self.worker.recycle_buffer(encoded);
     }
 
+    /// Returns all output, of which nothing may be sent or pending.
+    pub fn take_buffer(mut self) -> Vec<u8> {
+        debug_assert!(self.sent_length == 0 && self.pending.is_empty() && self.deferred.is_none());
+        std::mem::take(&mut self.buffer)
+    }
+
     /// Adds the reply of an operation.
     pub fn append_reply(
         &mut self,

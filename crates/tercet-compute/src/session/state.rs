@@ -1,6 +1,5 @@
 //! What a connection's commands can read and change.
 
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -37,9 +36,10 @@ pub(crate) enum ReplyMode {
     SkipCurrent,
 }
 
-pub(crate) struct SessionState {
+/// The type parameter lets [`super::delegation`] require that the other fields are `Send`.
+pub(crate) struct SessionState<W = &'static Worker> {
     pub node: &'static Node,
-    pub worker: &'static Worker,
+    pub worker: W,
     pub client: Arc<Client>,
     pub metadata: Arc<Metadata>,
     pub user: Arc<User>,
@@ -59,7 +59,7 @@ pub(crate) struct SessionState {
     pub arrival: ClockReading,
     pub(super) refusals: Refusals,
     pub operation_scope: Option<SlotScope>,
-    pub memory_account: Rc<MemoryAccount>,
+    pub memory_account: Arc<MemoryAccount>,
     /// Set if the operation stopped before any write, and can start over once this is reserved.
     pub awaited_reply_bytes: Option<usize>,
     /// When the current command was dispatched, an earlier reply was waiting for a commit.
@@ -86,7 +86,10 @@ impl SessionState {
         let mut state = Self {
             node: worker.node,
             worker,
-            memory_account: Rc::new(MemoryAccount::new(&worker.node.client_memory, client.clone())),
+            memory_account: Arc::new(MemoryAccount::new(
+                &worker.node.client_memory,
+                client.clone(),
+            )),
             awaited_reply_bytes: None,
             client,
             user: metadata.users.get_default().clone(),

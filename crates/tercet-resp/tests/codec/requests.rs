@@ -58,6 +58,34 @@ fn parses_a_large_request_that_arrives_byte_by_byte() {
 }
 
 #[test]
+fn scan_finds_the_length_that_parse_does_however_the_request_is_split() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    for _ in 0..2000 {
+        let arguments = (0..rng.random_range(3..40)).map(|_| vec![b'$'; rng.random_range(0..120)]);
+        let mut input = Vec::new();
+        encode_request(&mut input, &Vec::from_iter(arguments));
+        let expected = input.len();
+        input.extend(b"*1\r\n$1\r\na\r\n");
+        let mut parser = RequestParser::new(Limits { max_collected_count: 2, ..Limits::DEFAULT });
+        let (mut end, max_count) = (0, rng.random_range(1..50));
+        let mut advance = || {
+            if parser.get_required_length() > end {
+                end = input.len().min(end + rng.random_range(1..300));
+            }
+            match parser.parse(&input[..end]).map(|request| request.is_some()) {
+                Err(ProtocolError::NotCollected) => parser.scan(&input[..end], max_count).unwrap(),
+                result => {
+                    assert_eq!(result, Ok(false));
+                    None
+                }
+            }
+        };
+        assert_eq!((0..10_000).find_map(|_| advance()), Some(expected));
+        assert_eq!(advance(), Some(expected));
+    }
+}
+
+#[test]
 fn unescapes_inline_arguments() {
     let requests =
         parse_in_pieces(b"\r\n  SET \"a\\x41\\n b\" 'it\\'s' \"\"\r\n", 3, Limits::DEFAULT)
@@ -72,6 +100,7 @@ fn refuses_a_request_as_soon_as_its_header_is_invalid() {
         max_argument_bytes: 9,
         max_inline_bytes: 9,
         max_request_bytes: 25,
+        ..Limits::DEFAULT
     };
     for (input, expected) in [
         ("*4\r\n", ProtocolError::InvalidArgumentCount),

@@ -8,7 +8,7 @@ use crate::support::{Client, configure_single_node};
 use crate::uncommitted_writes::resume_storage;
 
 /// The CPU time of all event loops.
-fn read_event_loop_time(cluster: &Cluster) -> Duration {
+pub fn read_event_loop_time(cluster: &Cluster) -> Duration {
     let pid = cluster.node(cluster.find_nodes(Role::Compute)[0]).pid;
     let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
     let read_time = |thread: std::fs::DirEntry| {

@@ -9,6 +9,7 @@ mod forwarding_history;
 mod introspection;
 mod key_statistics;
 mod keyspace;
+mod many_arguments;
 mod map_reload;
 mod owner_change;
 mod protocol;
