@@ -47,10 +47,13 @@ pub(crate) struct Worker {
     pub node: &'static Node,
     pub statistics: &'static ThreadStatistics,
     /// A suspended script keeps its interpreter and stack, so a thread may need several.
-    pub idle_interpreters: RefCell<Vec<ScriptRunner>>,
+    #[expect(clippy::vec_box, reason = "each script moves its runner several times")]
+    pub idle_interpreters: RefCell<Vec<Box<ScriptRunner>>>,
     /// Held by the one suspended script that continues. Alternating between many after every time
     /// slice would evict their heaps from the cache.
     pub script_turn: tokio::sync::Mutex<()>,
+    /// Held while a script or library is compiled on another thread.
+    pub compilation_turn: tokio::sync::Mutex<()>,
     pub prefetcher: RefCell<Prefetcher>,
     /// The commands until the next sample of keys, and the weight of that sample.
     sampling: Cell<(u32, u32)>,
@@ -72,6 +75,7 @@ impl Worker {
             statistics: &node.statistics.threads[thread_index],
             idle_interpreters: RefCell::default(),
             script_turn: Default::default(),
+            compilation_turn: Default::default(),
             prefetcher: RefCell::default(),
             sampling: Cell::new((1, 1)),
             buffer_pool: RefCell::default(),

@@ -22,6 +22,8 @@ use crate::{
 
 /// The reply to EVALSHA with an unknown digest.
 pub const MISSING_SCRIPT_MESSAGE: &str = "NOSCRIPT No matching script. Please use EVAL.";
+/// Compiling this much takes about a millisecond.
+pub const MAX_INLINE_SOURCE_BYTES: usize = 64 << 10;
 /// The number of compiled scripts and libraries at which the state is replaced.
 const MAX_COMPILED_COUNT: usize = 4096;
 
@@ -111,6 +113,25 @@ impl Interpreter {
             scripts: HashMap::new(),
             libraries: HashMap::new(),
             next_registry_index: 1,
+        }
+    }
+
+    /// Whether [`Self::prepare`] may hash or compile a long source, or run a library's top-level code.
+    pub fn is_preparation_long(
+        &self,
+        invocation: Invocation,
+        target: &[u8],
+        cache: &ScriptCache,
+        libraries: &Libraries,
+    ) -> bool {
+        match invocation {
+            Invocation::Eval => target.len() > MAX_INLINE_SOURCE_BYTES,
+            Invocation::EvalSha => (parse_digest(target))
+                .filter(|digest| !self.scripts.contains_key(digest))
+                .and_then(|digest| cache.get_source(&digest))
+                .is_some_and(|source| source.len() > MAX_INLINE_SOURCE_BYTES),
+            Invocation::FunctionCall => (libraries.find_function(target))
+                .is_some_and(|(library, _)| !self.libraries.contains_key(library.get_digest())),
         }
     }
 

@@ -20,7 +20,8 @@ mod stdlib;
 pub use cache::{Digest, Retention, ScriptCache, compute_digest, parse_digest};
 pub use host::{Abort, ScriptHost};
 pub use interpreter::{
-    Interpreter, Invocation, MISSING_SCRIPT_MESSAGE, PreparedScript, is_flush_mode,
+    Interpreter, Invocation, MAX_INLINE_SOURCE_BYTES, MISSING_SCRIPT_MESSAGE, PreparedScript,
+    is_flush_mode,
 };
 pub use libraries::Libraries;
 pub use shebang::ScriptFlags;

@@ -16,6 +16,7 @@ mod keyspace;
 mod pause;
 mod pubsub;
 mod script_host;
+mod script_stack;
 mod scripting;
 mod side_effects;
 mod transaction;

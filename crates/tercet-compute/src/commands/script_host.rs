@@ -1,9 +1,8 @@
 //! Executes the commands of a running script, and decides when it suspends or aborts.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, Waker};
+use std::task::Waker;
 use std::time::Duration;
 
 use corosensei::Yielder;
@@ -13,6 +12,7 @@ use tercet_resp::ReplyWriter;
 use tercet_scripting::{Abort, PreparedScript, ScriptFlags, ScriptHost};
 use tokio::sync::MutexGuard;
 
+use super::script_stack::{block_on, run_on_thread};
 use super::{Origin, ServerContext};
 use crate::execution::{Execution, make_unserved_error};
 use crate::replication::SlotStatus;
@@ -270,25 +270,10 @@ impl ScriptHost for Host<'_> {
         self.raise_charge()
     }
 
-    /// Only a scoped thread can borrow from the script's stack. Starting it costs less than the step.
     fn offload_step(&mut self, step: &mut (dyn FnMut() + Send)) {
         self.execution.prepare_suspension();
         self.turn = None;
-        let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
-        let run_step = || {
-            step();
-            drop(sender);
-        };
-        let result = std::thread::scope(|scope| {
-            let builder = std::thread::Builder::new().name("script-step".to_owned());
-            builder.spawn_scoped(scope, run_step)?;
-            _ = block_on(&self.waker, receiver, || self.yielder.suspend(()));
-            std::io::Result::Ok(())
-        });
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot start a thread for a script's long step");
-            step();
-        }
+        run_on_thread(&self.waker, self.yielder, step);
     }
 
     fn is_permitted(&mut self, spec: &'static CommandSpec, arguments: &[&[u8]]) -> bool {
@@ -300,18 +285,6 @@ impl Drop for Host<'_> {
     fn drop(&mut self) {
         if let Some(script) = &self.registration {
             self.session.node.running_scripts.0.lock().retain(|other| !Arc::ptr_eq(other, script));
-        }
-    }
-}
-
-/// Polls `future` on the script's stack. The connection's task resumes the script on each wake-up.
-#[inline]
-fn block_on<F: Future>(waker: &Waker, future: F, mut suspend: impl FnMut()) -> F::Output {
-    let mut future = pin!(future);
-    loop {
-        match future.as_mut().poll(&mut Context::from_waker(waker)) {
-            Poll::Ready(output) => return output,
-            Poll::Pending => suspend(),
         }
     }
 }

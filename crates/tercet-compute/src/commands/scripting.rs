@@ -4,60 +4,77 @@
 //! thread's other connections run, or to wait for a key. Its slot stays locked meanwhile.
 
 use std::collections::HashSet;
-use std::future::poll_fn;
-use std::ops::DerefMut;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
 
+use corosensei::Yielder;
 use corosensei::stack::DefaultStack;
-use corosensei::{Coroutine, CoroutineResult, Yielder};
 use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand,
 };
 use tercet_resp::ReplyWriter;
 use tercet_scripting::{
-    DEFAULT_MEMORY_LIMIT_BYTES, Interpreter, Invocation, MISSING_SCRIPT_MESSAGE, PreparedScript,
-    REQUIRED_STACK_BYTES, ScriptFlags, compute_digest, is_flush_mode, parse_digest,
+    DEFAULT_MEMORY_LIMIT_BYTES, Interpreter, Invocation, MAX_INLINE_SOURCE_BYTES,
+    MISSING_SCRIPT_MESSAGE, PreparedScript, REQUIRED_STACK_BYTES, ScriptError, ScriptFlags,
+    compute_digest, is_flush_mode, parse_digest,
 };
 
 use super::script_host::Host;
+use super::script_stack::{run_on_stack, run_on_thread};
 use super::{Origin, ServerContext, make_abort_error, make_coded_error};
 use crate::metadata::{Metadata, MetadataKey};
 use crate::owned_command::OwnedCommand;
 use crate::script_memory::ScriptCharge;
-use crate::worker::ScriptRunner;
+use crate::worker::{ScriptRunner, Worker};
 
 const MAX_SUSPENDED_SCRIPTS: usize = 1024;
 const MAX_IDLE_INTERPRETERS: usize = 4;
 
+/// Returns the runner to its thread's pool when it is dropped.
+struct RunnerGuard {
+    runner: Option<Box<ScriptRunner>>,
+    worker: &'static Worker,
+}
+
+impl RunnerGuard {
+    fn get_runner(&mut self) -> &mut ScriptRunner {
+        self.runner.as_mut().expect("only `drop` takes it")
+    }
+}
+
+impl Drop for RunnerGuard {
+    fn drop(&mut self) {
+        let Some(mut runner) = self.runner.take() else { return };
+        let (node, mut pool) = (self.worker.node, self.worker.idle_interpreters.borrow_mut());
+        let charge = (runner.charge)
+            .get_or_insert_with(|| Box::new(ScriptCharge::new(&node.client_memory.scripts)));
+        if pool.len() < MAX_IDLE_INTERPRETERS
+            && charge.try_lower(runner.interpreter.get_heap_bytes())
+        {
+            pool.push(runner);
+        } else {
+            node.slots.deallocator.drop_in_background(runner);
+        }
+    }
+}
+
 impl ServerContext<'_> {
-    /// The guard returns the runner to the thread's pool.
-    fn take_runner(&self) -> CommandResult<impl DerefMut<Target = ScriptRunner> + use<>> {
-        let (node, pool) = (self.node, &self.session.worker.idle_interpreters);
-        let create_charge = || Box::new(ScriptCharge::new(&node.client_memory.scripts));
-        let runner = match pool.borrow_mut().pop() {
+    fn take_runner(&self) -> CommandResult<RunnerGuard> {
+        let (node, worker) = (self.node, self.session.worker);
+        let runner = match worker.idle_interpreters.borrow_mut().pop() {
             Some(runner) => runner,
             None if node.running_scripts.0.lock().len() >= MAX_SUSPENDED_SCRIPTS => {
                 let message = format!("{MAX_SUSPENDED_SCRIPTS} scripts are already running");
                 return Err(CommandError::Busy(message.into()));
             }
-            None => {
-                let stack = DefaultStack::new(REQUIRED_STACK_BYTES)
-                    .map_err(|error| format!("cannot allocate a stack for the script: {error}"))?;
-                let interpreter = Interpreter::new(DEFAULT_MEMORY_LIMIT_BYTES);
-                ScriptRunner { interpreter, stack, charge: Some(create_charge()) }
-            }
+            None => Box::new(ScriptRunner {
+                stack: DefaultStack::new(REQUIRED_STACK_BYTES)
+                    .map_err(|error| format!("cannot allocate a stack for the script: {error}"))?,
+                interpreter: Interpreter::new(DEFAULT_MEMORY_LIMIT_BYTES),
+                charge: Some(Box::new(ScriptCharge::new(&node.client_memory.scripts))),
+            }),
         };
-        Ok(scopeguard::guard(runner, move |mut runner| {
-            let (mut pool, heap_bytes) = (pool.borrow_mut(), runner.interpreter.get_heap_bytes());
-            let charge = runner.charge.get_or_insert_with(create_charge);
-            if pool.len() < MAX_IDLE_INTERPRETERS && charge.try_lower(heap_bytes) {
-                pool.push(runner);
-            } else {
-                node.slots.deallocator.drop_in_background(runner);
-            }
-        }))
+        Ok(RunnerGuard { runner: Some(runner), worker })
     }
 
     pub(super) async fn execute_script(
@@ -66,16 +83,14 @@ impl ServerContext<'_> {
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> CommandResult {
-        // The rest of a transaction must not execute without the script.
-        let mut runner = self.take_runner().inspect_err(|_| self.execution.roll_back())?;
-        let ScriptRunner { interpreter, stack, charge } = &mut *runner;
-        let script = self.prepare_script(interpreter, invocation, spec, arguments).await?;
+        let (mut runner, script) = self.prepare_script(invocation, spec, arguments).await?;
+        let ScriptRunner { interpreter, stack, charge } = runner.get_runner();
         // An earlier script of the transaction may have left the overcommit permit.
         if self.execution.script_charge.is_none() {
             self.execution.script_charge = charge.take();
         }
         let function_call = (invocation == Invocation::FunctionCall).then_some(arguments);
-        let body = |yielder: &Yielder<(), ()>, ()| {
+        let body = |yielder: &Yielder<(), ()>| {
             let offset = self.reply.get_offset();
             let mut host =
                 Host::new(self.session, self.execution, yielder, script, function_call, offset);
@@ -83,14 +98,7 @@ impl ServerContext<'_> {
             host.count_last_error(&self.reply.buffer[offset..]);
             result.map_err(|_| host.abort_error.take().expect("only the host aborts a script"))
         };
-        // SAFETY: `body` borrows only values that outlive this call, and the coroutine is resumed
-        // and dropped within it. If this future is leaked, the coroutine never runs again.
-        let mut coroutine = unsafe { Coroutine::with_stack_unchecked(stack, body) };
-        let completion = poll_fn(move |_| match coroutine.resume(()) {
-            CoroutineResult::Yield(()) => Poll::Pending,
-            CoroutineResult::Return(result) => Poll::Ready(result),
-        });
-        let result = completion.await;
+        let result = run_on_stack(stack, body).await;
         // A reply that the connection has no memory for yet keeps the script's charge.
         let (account, limit_bytes) =
             (&self.session.memory_account, self.node.client_memory.limit_bytes);
@@ -100,31 +108,66 @@ impl ServerContext<'_> {
         result.inspect_err(|_| self.execution.roll_back())
     }
 
-    async fn prepare_script(
+    /// Returns a runner that has compiled the script, or the reason why it cannot.
+    async fn compile_script(
         &mut self,
-        interpreter: &mut Interpreter,
         invocation: Invocation,
         spec: &CommandSpec,
         arguments: &[&[u8]],
-    ) -> CommandResult<PreparedScript> {
+    ) -> CommandResult<(RunnerGuard, Result<PreparedScript, ScriptError>)> {
         let is_read_only_form = spec.flags.contains(CommandFlags::READONLY);
-        let cache = &self.node.scripts.cache;
-        let mut prepare = |metadata: &Metadata| {
-            interpreter.prepare(
-                invocation,
-                is_read_only_form,
-                arguments,
-                cache,
-                &metadata.libraries,
-            )
-        };
-        let mut result = prepare(&self.session.metadata);
+        let (cache, libraries) = (&self.node.scripts.cache, &self.session.metadata.libraries);
+        let result = self.use_interpreter(
+            |interpreter| {
+                interpreter.is_preparation_long(invocation, arguments[1], cache, libraries)
+            },
+            |interpreter| {
+                interpreter.prepare(invocation, is_read_only_form, arguments, cache, libraries)
+            },
+        );
+        // The rest of a transaction must not execute without the script.
+        result.await.inspect_err(|_| self.execution.roll_back())
+    }
+
+    /// Calls `action` with an idle interpreter, on another thread if `is_long`.
+    #[inline]
+    async fn use_interpreter<R: Send>(
+        &self,
+        is_long: impl Fn(&Interpreter) -> bool,
+        mut action: impl FnMut(&mut Interpreter) -> R + Send,
+    ) -> CommandResult<(RunnerGuard, R)> {
+        let (mut runner, mut turn) = (self.take_runner()?, None);
+        while is_long(&runner.get_runner().interpreter) {
+            self.execution.prepare_suspension();
+            if turn.is_some() {
+                let ScriptRunner { interpreter, stack, .. } = runner.get_runner();
+                let (waker, mut result) = (&self.session.client.waker, None);
+                let step = &mut || result = Some(action(interpreter));
+                run_on_stack(stack, |yielder| run_on_thread(waker, yielder, step)).await;
+                return Ok((runner, result.expect("the step has run")));
+            }
+            // The previous holder of the turn may leave an interpreter that has compiled the code.
+            drop(runner);
+            turn = Some(self.session.worker.compilation_turn.lock().await);
+            runner = self.take_runner()?;
+        }
+        let result = action(&mut runner.get_runner().interpreter);
+        Ok((runner, result))
+    }
+
+    async fn prepare_script(
+        &mut self,
+        invocation: Invocation,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult<(RunnerGuard, PreparedScript)> {
+        let (mut runner, mut result) = self.compile_script(invocation, spec, arguments).await?;
+        let (cache, libraries) = (&self.node.scripts.cache, &self.session.metadata.libraries);
         let is_missing = result.is_err()
             && invocation != Invocation::Eval
-            && invocation
-                .find_flags(arguments[1], cache, &self.session.metadata.libraries)
-                .is_none();
+            && invocation.find_flags(arguments[1], cache, libraries).is_none();
         if is_missing {
+            drop(runner);
             if invocation == Invocation::EvalSha {
                 self.resolve_digest(arguments[1]);
             } else {
@@ -132,7 +175,7 @@ impl ServerContext<'_> {
                 Box::pin(self.node.synchronize_metadata()).await;
                 self.session.refresh_metadata();
             }
-            result = prepare(&self.session.metadata);
+            (runner, result) = Box::pin(self.compile_script(invocation, spec, arguments)).await?;
         }
         self.node.scripts.queue_script_changes();
         let script = result.map_err(make_coded_error)?;
@@ -142,7 +185,7 @@ impl ServerContext<'_> {
         if !script.flags.intersects(exempt_flags) && !self.execution.has_written() {
             self.session.check_memory()?;
         }
-        Ok(script)
+        Ok((runner, script))
     }
 
     fn resolve_digest(&self, digest: &[u8]) -> Option<Arc<[u8]>> {
@@ -208,7 +251,16 @@ impl ServerContext<'_> {
             operands.iter().for_each(|digest| _ = self.resolve_digest(digest));
         }
         let cache = &self.node.scripts.cache;
-        self.take_runner()?.interpreter.execute_script_command(cache, arguments, &mut self.reply);
+        let protocol = self.reply.protocol;
+        let is_long = matches!(operands, [source] if source.len() > MAX_INLINE_SOURCE_BYTES);
+        let execute = |interpreter: &mut Interpreter| {
+            let mut reply = Vec::new();
+            let writer = &mut ReplyWriter::new(&mut reply, protocol);
+            interpreter.execute_script_command(cache, arguments, writer);
+            reply
+        };
+        let (_, reply) = self.use_interpreter(|_| is_long, execute).await?;
+        self.reply.write_raw(&reply);
         self.node.scripts.queue_script_changes();
         // A transaction would hold its slot's lock while it waits.
         if self.origin == Origin::Client {

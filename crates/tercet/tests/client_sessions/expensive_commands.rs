@@ -7,16 +7,16 @@ use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 use crate::support::{Client, configure_single_node};
 use crate::uncommitted_writes::resume_storage;
 
-/// The CPU time of all event loops.
-pub fn read_event_loop_time(cluster: &Cluster) -> Duration {
+/// The CPU time of the compute node's threads whose names start with `prefix`.
+pub fn read_cpu_time(cluster: &Cluster, prefix: &str) -> Duration {
     let pid = cluster.node(cluster.find_nodes(Role::Compute)[0]).pid;
     let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
     let read_time = |thread: std::fs::DirEntry| {
         let read_file = |name| std::fs::read_to_string(thread.path().join(name)).ok();
-        read_file("comm").filter(|name| name.starts_with("event-loop"))?;
+        read_file("comm").filter(|name| name.starts_with(prefix))?;
         Some(Duration::from_nanos(read_file("schedstat")?.split(' ').next()?.parse().ok()?))
     };
-    threads.filter_map(read_time).reduce(|sum, time| sum + time).expect("there is an event loop")
+    threads.filter_map(read_time).reduce(|sum, time| sum + time).expect("a thread has the prefix")
 }
 
 fn run_expensive_commands(length: usize) {
@@ -40,12 +40,12 @@ fn run_expensive_commands(length: usize) {
         &format!("ZREMRANGEBYSCORE {{t}}z 0 {}", length / 10),
         "ZREMRANGEBYSCORE {t}z 0 99999999",
     ] {
-        let start_time = read_event_loop_time(&cluster);
+        let start_time = read_cpu_time(&cluster, "event-loop");
         // The reply is suppressed, because sending it takes many short turns.
         client.send(&format!("CLIENT REPLY SKIP\n{command}\nWAIT 1 0"));
         other.assert_replies("SET other 1\nGET other", "+OK | '1'");
         client.assert_received("1");
-        let duration = read_event_loop_time(&cluster) - start_time;
+        let duration = read_cpu_time(&cluster, "event-loop") - start_time;
         println!("{command}: {duration:?}");
         // This is the sum of all turns, including those that send the record.
         assert!(duration < Duration::from_nanos(25) * length as u32);
@@ -63,6 +63,27 @@ fn event_loop_stays_free_with_a_million_members() {
 #[ignore = "takes a minute and 3 GB of memory"]
 fn event_loop_stays_free_with_ten_million_members() {
     run_expensive_commands(10_000_000);
+}
+
+#[test]
+fn event_loop_compiles_no_long_script_and_loads_no_library() {
+    let cluster = configure_single_node().threads(1).start();
+    let mut client = Client::connect_to_first(&cluster);
+    let statements = format!("local x = 0 {}", "x = x + 1 ".repeat(300_000));
+    let library = format!(
+        "#!lua name=long\n{statements} redis.register_function('count', function() return x end)"
+    );
+    assert_eq!(client.0.call(["FUNCTION", "LOAD", &library]).as_str(), Some("long"));
+    let start_time = read_cpu_time(&cluster, "event-loop");
+    assert_eq!(client.0.call(["FCALL", "count", "0"]).as_integer(), Some(300_000));
+    let call_time = read_cpu_time(&cluster, "event-loop") - start_time;
+    assert!(call_time < Duration::from_millis(5), "{call_time:?}");
+
+    let script = format!("{statements} return x");
+    assert_eq!(client.0.call(["EVAL", &script, "0"]).as_integer(), Some(300_000));
+    let digest = client.0.call(["SCRIPT", "LOAD", &format!("{script} + 1")]);
+    let reply = client.0.call(["EVALSHA", digest.as_str().unwrap(), "0"]);
+    assert_eq!(reply.as_integer(), Some(300_001));
 }
 
 #[test]

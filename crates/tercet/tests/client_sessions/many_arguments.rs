@@ -1,12 +1,10 @@
 //! A request with very many arguments leaves its event loop, and behaves like any other.
 
-use std::time::Duration;
-
 use tercet_resp::encode_request;
 use tercet_testkit::{DEFAULT_TIMEOUT, Role, wait_until};
 
-use crate::expensive_commands::read_event_loop_time;
-use crate::support::{Client, configure_single_node, start_single_node};
+use crate::expensive_commands::read_cpu_time;
+use crate::support::{Client, start_single_node};
 
 const KEY_COUNT: usize = 20_000;
 
@@ -20,23 +18,19 @@ fn encode_command(command: &str, prefix: &str, count: usize) -> Vec<u8> {
 
 #[test]
 fn event_loop_only_receives_the_request() {
-    const ARGUMENT_COUNT: u32 = 2_000_000;
-    let cluster = configure_single_node().threads(1).start();
+    let cluster = start_single_node();
     let mut client = Client::connect_to_first(&cluster);
-    let mut measure_time = |request: &[u8]| {
-        let start_time = read_event_loop_time(&cluster);
-        client.0.send_raw(request).unwrap();
+    let request = encode_command("EXISTS", "{t}", 2_000_000);
+    let read_times = || ["event-loop", "bulk-loop"].map(|name| read_cpu_time(&cluster, name));
+    let start_times = read_times();
+    for _ in 0..3 {
+        client.0.send_raw(&request).unwrap();
         client.assert_received("0");
-        read_event_loop_time(&cluster) - start_time
-    };
-    let request = encode_command("EXISTS", "{t}", ARGUMENT_COUNT as usize);
-    let mut single_argument = Vec::new();
-    encode_request(&mut single_argument, &[&b"EXISTS"[..], &request]);
-    let [receive_time, duration] = [&single_argument, &request]
-        .map(|request| (0..3).map(|_| measure_time(request)).min().unwrap());
-    println!("{duration:?}, against {receive_time:?} for one argument of the same length");
-    // The arguments are scanned as they arrive.
-    assert!(duration < receive_time + Duration::from_nanos(20) * ARGUMENT_COUNT);
+    }
+    let [loop_time, bulk_time] = [0, 1].map(|index| read_times()[index] - start_times[index]);
+    println!("event loop {loop_time:?}, bulk loop {bulk_time:?}");
+    // The event loop scans the arguments once, in short turns as they arrive.
+    assert!(loop_time < 2 * bulk_time);
 }
 
 #[test]
