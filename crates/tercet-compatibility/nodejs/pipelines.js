@@ -31,9 +31,7 @@ const connectors = {
 
   // `execAsPipeline` follows no MOVED.
   async "node-redis-explicit"() {
-    const client = await createCluster({ rootNodes: [{ socket: address }] })
-      .on("error", console.log)
-      .connect();
+    const client = await createCluster({ rootNodes: [{ socket: address }] }).connect();
     return (numbers) => {
       const pipeline = client.multi(key);
       for (const number of numbers) pipeline.rPush(key, number);

@@ -15,7 +15,7 @@ use crate::clients::BlockState;
 use crate::event_loops::EventLoops;
 use crate::expiry::expire_keys;
 use crate::feed_manager::maintain_feeds;
-use crate::map_reload::announce_moves;
+use crate::map_reload::{announce_handoffs, announce_takeovers};
 use crate::node::Node;
 use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
@@ -48,7 +48,8 @@ pub(crate) fn spawn_tasks(
     spawn_local(follow_topology(node));
     let (node_id, incarnation) = (node.ownership.node_id, node.ownership.incarnation);
     spawn_local(node.slot_history.run_persistence(&node.controller, node_id, incarnation));
-    spawn_local(announce_moves(node));
+    spawn_local(announce_takeovers(node));
+    spawn_local(announce_handoffs(node));
     spawn_local(maintain_feeds(node));
     spawn_local(advertise_port(
         &node.controller,

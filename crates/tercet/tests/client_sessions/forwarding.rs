@@ -144,5 +144,5 @@ fn node_redis_is_notified_and_redirected_only_after_a_timeout() {
     drain_owner(&cluster, "a");
     let (error, push_count, duration) = requests.join().unwrap();
     assert!(error.starts_with("MOVED"), "{error}");
-    assert!(push_count >= 2 && duration > Duration::from_secs(2), "{push_count}, {duration:?}");
+    assert!(push_count > 0 && duration > Duration::from_secs(2), "{push_count}, {duration:?}");
 }

@@ -3,8 +3,9 @@
 //! A silent node neither redirects its clients nor closes their connections, so they keep sending to
 //! it. They also talk to this node. `journal/clients-silent-nodes.md` has the measurements.
 
+mod handoffs;
+
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_cluster::{Owner, Topology};
@@ -12,9 +13,9 @@ use tercet_log::{NodeId, SlotRange};
 use tercet_resp::{Protocol, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::handoffs::announce_handoffs;
 use crate::clients::Client;
 use crate::config::split_address;
-use crate::forwarding::Policy;
 use crate::node::Node;
 use crate::replication::read_time;
 
@@ -27,31 +28,29 @@ const STACK_EXCHANGE_CHANNEL: &[u8] = b"__Booksleeve_MasterChanged";
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 /// A client may ask any node for the map, so the others need time to receive the topology.
 const PROPAGATION_DELAY: Duration = Duration::from_millis(20);
-/// node-redis drops a notification while it connects to the same destination for another.
-const REPETITION_DELAY: Duration = Duration::from_millis(500);
 /// How long a connection waits for a read that can be redirected.
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// By source and destination.
 type Moves = BTreeMap<(NodeId, NodeId), Vec<SlotRange>>;
 
-pub(crate) async fn announce_moves(node: &'static Node) {
+pub(crate) async fn announce_takeovers(node: &'static Node) {
     let mut topologies = node.controller.watch_topology();
     let mut previous = topologies.borrow_and_update().clone();
-    let is_own = |owner: Owner| owner.node == node.ownership.node_id;
+    let find_takeovers = |previous: &Topology, current: &Topology| {
+        find_moves(previous, current, |owner| !current.is_owner_up(owner))
+    };
     while topologies.changed().await.is_ok() {
         let mut current = topologies.borrow_and_update().clone();
-        let is_reported = |owner| is_own(owner) || !current.is_owner_up(owner);
-        if !find_moves(&previous, &current, is_reported).is_empty() {
+        if !find_takeovers(&previous, &current).is_empty() {
             _ = timeout(CLAIM_TIMEOUT, topologies.wait_for(|new| new.is_fully_claimed())).await;
             sleep(PROPAGATION_DELAY).await;
             current = topologies.borrow_and_update().clone();
-            let takeovers = find_moves(&previous, &current, |owner| !current.is_owner_up(owner));
-            if let Some(push) = encode_push(0, &takeovers, &previous, &current) {
+            if let Some(push) =
+                encode_push(0, &find_takeovers(&previous, &current), &previous, &current)
+            {
                 report_takeovers(node, &push);
             }
-            tokio::spawn(report_handoffs(node, previous.clone(), current.clone()));
-            node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
         }
         previous = current;
     }
@@ -65,23 +64,26 @@ fn find_moves(
 ) -> Moves {
     let mut moves = Moves::new();
     for (range, placement) in previous.slots.ranges() {
-        let Some(source) = placement.advertised_owner.filter(|&owner| is_selected(owner)) else {
-            continue;
-        };
-        let owners =
-            range.iter().filter_map(|slot| Some((slot, current.get_advertised_node(slot)?.0)));
-        for (range, destination) in
-            SlotRange::coalesce(owners.filter(|entry| entry.1 != source.node))
-        {
-            moves.entry((source.node, destination)).or_default().push(range);
+        if let Some(source) = placement.advertised_owner.filter(|&owner| is_selected(owner)) {
+            add_moves(&mut moves, source.node, *range, current);
         }
     }
     moves
 }
 
+/// Adds the slots of `range` that `topology` advertises on another node than `source`.
+fn add_moves(moves: &mut Moves, source: NodeId, range: SlotRange, topology: &Topology) {
+    let owners =
+        range.iter().filter_map(|slot| Some((slot, topology.get_advertised_node(slot)?.0)));
+    for (range, destination) in SlotRange::coalesce(owners.filter(|entry| entry.1 != source)) {
+        moves.entry((source, destination)).or_default().push(range);
+    }
+}
+
 fn report_takeovers(node: &Node, push: &[u8]) {
     let redirect_deadline = read_time() + REDIRECT_TIMEOUT;
     node.self_redirects.clear();
+    node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
     for client in node.clients.collect_all() {
         let details = client.details.lock();
         // go-redis asks for the push, but by default does not act on it.
@@ -91,39 +93,6 @@ fn report_takeovers(node: &Node, push: &[u8]) {
         if details.accepts_maintenance_pushes {
             send_push(&client, push);
         }
-    }
-}
-
-/// Tells clients that would get no MOVED which slots have left this node since `previous`.
-async fn report_handoffs(node: &Node, previous: Arc<Topology>, mut current: Arc<Topology>) {
-    let own_id = node.ownership.node_id;
-    for is_repetition in [false, true] {
-        let moves = find_moves(&previous, &current, |owner| owner.node == own_id);
-        // Each node reports other moves, and none may have the number of the takeovers.
-        let source_number = (own_id.0 as u16) << 1 | u16::from(is_repetition);
-        let Some(push) = encode_push(source_number.max(1), &moves, &previous, &current) else {
-            return;
-        };
-        let is_draining = current.compute_nodes.get(&own_id).is_some_and(|entry| entry.is_draining);
-        for client in node.clients.collect_all() {
-            let details = client.details.lock();
-            let is_notified = match Policy::from_client(&details) {
-                Some(Policy::Temporary(_)) => true,
-                _ if is_repetition => false,
-                Some(_) => true,
-                // redis-py moves its shard channels only when it reloads the map.
-                None => {
-                    is_draining
-                        && details.has_used_shard_channels
-                        && details.get_library() == "redis-py"
-                }
-            };
-            if is_notified && details.accepts_maintenance_pushes {
-                send_push(&client, &push);
-            }
-        }
-        sleep(REPETITION_DELAY).await;
-        current = node.controller.get_topology();
     }
 }
 
