@@ -133,6 +133,13 @@ groups:
         annotations:
           summary: "The last restorable moment is {{ $value | humanizeDuration }} old"
           runbook: docs/runbook.md#the-backup-is-stale
+      - alert: TercetNoBackup
+        expr: max by (job) (tercet_controller_backup_restorable_timestamp_seconds) == 0
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup of this cluster has ever completed"
+          runbook: docs/runbook.md#the-backup-is-stale
       - alert: TercetBackupGap
         expr: delta(tercet_controller_backup_gaps[1h]) > 0
         labels: {severity: warning}

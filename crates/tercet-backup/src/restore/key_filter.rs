@@ -4,8 +4,13 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 
+use anyhow::{Result, ensure};
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use tercet_loader::quote_bytes;
 use tercet_log::Slot;
 use tercet_resp::{SLOT_COUNT, hash_slot};
+
+const KEY_FLAG: &str = "--key";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct KeyFilter {
@@ -14,8 +19,16 @@ pub struct KeyFilter {
     key: Vec<OsString>,
 
     /// Restore only the keys with this hash tag, given without its braces; may be repeated
-    #[arg(long, value_name = "TAG", conflicts_with = "users_and_settings")]
+    #[arg(long, value_name = "TAG", conflicts_with = "users_and_settings", value_parser = OsStringValueParser::new().try_map(check_hash_tag))]
     hash_tag: Vec<OsString>,
+}
+
+fn check_hash_tag(tag: OsString) -> Result<OsString> {
+    ensure!(
+        !tag.is_empty() && !tag.as_bytes().contains(&b'}'),
+        "expected the text between the braces"
+    );
+    Ok(tag)
 }
 
 fn find_hash_tag(key: &[u8]) -> Option<&[u8]> {
@@ -28,10 +41,25 @@ impl KeyFilter {
         self.key.is_empty() && self.hash_tag.is_empty()
     }
 
-    pub fn selects_key(&self, key: &[u8]) -> bool {
-        self.selects_all()
-            || self.key.iter().any(|selected| selected.as_bytes() == key)
-            || self.hash_tag.iter().any(|tag| find_hash_tag(key) == Some(tag.as_bytes()))
+    /// Returns each flag with its value.
+    fn iter_selectors(&self) -> impl Iterator<Item = (&'static str, &[u8])> {
+        let keys = self.key.iter().map(|key| (KEY_FLAG, key.as_bytes()));
+        keys.chain(self.hash_tag.iter().map(|tag| ("--hash-tag", tag.as_bytes())))
+    }
+
+    /// Returns the indexes of the selectors that match `key`.
+    pub fn find_matches(&self, key: &[u8]) -> impl Iterator<Item = usize> {
+        self.iter_selectors().enumerate().filter_map(move |(index, (flag, value))| {
+            let part = if flag == KEY_FLAG { Some(key) } else { find_hash_tag(key) };
+            (part == Some(value)).then_some(index)
+        })
+    }
+
+    pub fn describe_unmatched(&self, matched_indexes: &BTreeSet<usize>) -> String {
+        let selectors = self.iter_selectors().enumerate();
+        (selectors.filter(|(index, _)| !matched_indexes.contains(index)))
+            .map(|(_, (flag, value))| format!("\nNo key matched {flag} {}.", quote_bytes(value)))
+            .collect()
     }
 
     /// Returns the slots that can have selected keys.

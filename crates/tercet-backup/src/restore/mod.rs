@@ -85,7 +85,9 @@ pub struct ListBackupsArgs {
 }
 
 fn parse_time(text: &str) -> Result<u64> {
-    Ok(humantime::parse_rfc3339(text)?.duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
+    let time = humantime::parse_rfc3339(text).ok();
+    let time = time.context("expected a UTC time, such as 2027-01-08T12:30:00.250Z")?;
+    Ok(time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
 }
 
 fn parse_cluster_id(text: &str) -> Result<ClusterId> {
@@ -165,6 +167,7 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         backup,
         time_ms: args.time.unwrap_or(u64::MAX),
         filter: args.filter.clone(),
+        matched_selectors: Mutex::default(),
         slots,
         batches: Mutex::new(batches),
         queue: loader.get_queue(),
@@ -193,9 +196,11 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
 
     let time =
         args.time.map(|time_ms| format!(" as of {}", format_time(time_ms))).unwrap_or_default();
+    let matched_selectors = restore.matched_selectors.lock().expect("a panic aborts the process");
+    let unmatched = args.filter.describe_unmatched(&matched_selectors);
     Ok(writeln!(
         std::io::stdout(),
-        "Restored {} keys from backup {}{time}.",
+        "Restored {} keys from backup {}{time}.{unmatched}",
         restore.key_count.load(Ordering::Relaxed),
         restore.backup.name
     )?)
@@ -206,6 +211,7 @@ struct Restore {
     backup: Backup,
     time_ms: u64,
     filter: KeyFilter,
+    matched_selectors: Mutex<BTreeSet<usize>>,
     slots: BTreeSet<Slot>,
     batches: Mutex<Vec<RangeInclusive<SlotGroup>>>,
     queue: Arc<WriteQueue>,
@@ -221,10 +227,14 @@ impl Restore {
     fn queue_table(&self, table: SlotTable) -> Result<()> {
         let mut writer = ReplacementWriter::new(&self.queue);
         let queue_key = |key: &[u8], value: &RdbValue, deadline_ms| {
-            if self.filter.selects_key(key) {
-                writer.replace_key(key, value, deadline_ms);
-                self.key_count.fetch_add(1, Ordering::Relaxed);
+            let mut indexes = self.filter.find_matches(key).peekable();
+            if indexes.peek().is_some() {
+                self.matched_selectors.lock().expect("a panic aborts the process").extend(indexes);
+            } else if !self.filter.selects_all() {
+                return;
             }
+            writer.replace_key(key, value, deadline_ms);
+            self.key_count.fetch_add(1, Ordering::Relaxed);
         };
         visit_keys(table, queue_key).map(drop)
     }

@@ -93,9 +93,12 @@ fn restores_one_hash_tag_and_one_key_from_only_their_part_of_the_backup() {
         fs::write(entry.path(), contents).unwrap();
     }
     let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
-    let output =
-        cluster.run_command(&[&restore[..], &["--hash-tag", "player", "--key", "single"]].concat());
+    let selectors = ["--hash-tag", "player", "--key", "single", "--key", "{player}:typo"];
+    let output = cluster.run_command(&[&restore[..], &selectors].concat());
     assert!(output.starts_with("Restored 3 keys"), "{output}");
+    assert!(output.ends_with("Z.\nNo key matched --key \"{player}:typo\".\n"), "{output}");
+    let braces = cluster.build_command(&[&restore[..], &["--hash-tag", "{player}"]].concat());
+    assert_fails_with(braces, "expected the text between the braces");
     let expected = ["second", "second", "second", "third", "third", "third"].map(Value::from);
     assert_eq!(keys.map(|key| client.call_until_success(["GET", key])), expected);
 
