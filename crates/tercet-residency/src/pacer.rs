@@ -11,11 +11,14 @@ use tercet_log::message::READ_RESPONSE_BYTES;
 
 /// Rates are in bytes per second. This one is just high enough for every load to finish.
 const MIN_RATE: f64 = 16e6;
-const GROWTH_FACTOR: f64 = 1.5;
-const SHRINK_FACTOR: f64 = 0.7;
+/// Each sample multiplies the rate by the tolerated latency over the measured one, to this power.
+/// The steps are thus small near the link's capacity, where an overshoot builds a queue.
+const GAIN: f64 = 1.5;
+const MAX_FACTOR: f64 = 1.5;
+const MIN_FACTOR: f64 = 0.7;
 /// Twice the resolution of a timer.
 const MIN_LEAD: Duration = Duration::from_millis(2);
-/// The rate settles where half of the samples are this much above their base.
+/// The rate settles where the latencies are this much above their base.
 const MAX_LATENCY_RATIO: f64 = 1.15;
 /// For the latencies of [`LatencySample`], in order. A round trip is a single measurement, so it
 /// needs more room for noise.
@@ -145,24 +148,23 @@ impl Pacer {
         self.min_rate_sample_count = if is_minimum { self.min_rate_sample_count + 1 } else { 0 };
         let is_base = self.min_rate_sample_count > DRAIN_SAMPLE_COUNT;
         let latencies = [sample.commit, sample.fetch, sample.lease_renewal];
-        let mut is_congested = false;
+        let mut factor = MAX_FACTOR;
         for ((base, latency), allowance) in
             self.base_latencies.iter_mut().zip(latencies).zip(ALLOWANCES)
         {
             let Some(latency) = latency else { continue };
             let base = base.get_or_insert(latency);
             let threshold = base.mul_f64(MAX_LATENCY_RATIO) + allowance;
-            is_congested |= latency > threshold;
+            factor = threshold.div_duration_f64(latency).powf(GAIN).clamp(MIN_FACTOR, factor);
             if is_base {
-                *base = (*base * 3 + latency.min(threshold * 2)) / 4;
+                *base = (*base * 3 + latency.min(threshold.div_f64(MIN_FACTOR))) / 4;
             }
         }
         let old_rate = self.background.rate;
-        let rate = match is_congested {
-            true => old_rate.min(achieved_rate) * SHRINK_FACTOR,
+        let rate = match factor < 1.0 {
+            true => old_rate.min(achieved_rate) * factor,
             // A rate that nothing uses is untested, so it decays.
-            false => (achieved_rate * GROWTH_FACTOR)
-                .clamp(old_rate * SHRINK_FACTOR, old_rate * GROWTH_FACTOR),
+            false => (achieved_rate * MAX_FACTOR).clamp(old_rate * MIN_FACTOR, old_rate * factor),
         };
         if is_base || sample.commit.or(sample.fetch).is_none() {
             self.base_time = now;
@@ -176,7 +178,7 @@ impl Pacer {
             _ => self.suspended_rate.take().unwrap_or(rate).max(MIN_RATE),
         };
         if achieved_rate > 0.0 {
-            tracing::debug!(?sample, achieved_rate, rate, is_congested, "adapted the load rate");
+            tracing::debug!(?sample, achieved_rate, rate, factor, "adapted the load rate");
         }
     }
 }
