@@ -63,12 +63,10 @@ impl DegradationDetector {
         let nodes = &round.topology.compute_nodes;
         self.evacuating_nodes.retain(|id| nodes.get(id).is_some_and(|node| node.is_degraded));
 
-        let has_down_node = nodes.values().any(|node| node.is_down && !node.is_draining);
         let mut new_nodes = Vec::new();
         for (&zone, samples) in &latencies.zones {
             self.plan_recoveries(round, &latencies, samples);
-            let selected_nodes =
-                self.select_slow_nodes(now, &latencies, zone, samples, has_down_node);
+            let selected_nodes = self.select_slow_nodes(now, &latencies, zone, samples);
             // Each selection assumes that it is the only one.
             if selected_nodes.len() > new_nodes.len() {
                 new_nodes = selected_nodes;
@@ -126,7 +124,6 @@ impl DegradationDetector {
         latencies: &LatencyStatistics,
         zone: &str,
         samples: &[NodeSample],
-        has_down_node: bool,
     ) -> Vec<NodeId> {
         let is_candidate = |sample: &&NodeSample| {
             sample.is_renewing && !sample.node.is_degraded && !self.is_exempt(sample.id, now)
@@ -156,9 +153,9 @@ impl DegradationDetector {
             return Vec::new();
         }
         let selected = slowdowns.into_iter().find(|&(sample, duration)| {
-            // After a takeover the survivors have more load than their reports show yet.
-            let is_clear =
-                self.last_spike_time.is_none() && !has_down_node && !latencies.is_busiest(sample);
+            let is_clear = self.last_spike_time.is_none()
+                && !latencies.is_busiest(sample)
+                && !latencies.has_extra_slots(sample);
             !latencies.is_busy(sample)
                 && (is_clear || duration >= EXTENDED_DETECTION_DELAY)
                 && !latencies.has_slow_slots(sample)

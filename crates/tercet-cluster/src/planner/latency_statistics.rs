@@ -107,6 +107,17 @@ impl<'a> LatencyStatistics<'a> {
         sample.operation_rate > MIN_BUSY_OPERATION_RATE.max(self.max_operation_rate)
     }
 
+    /// Whether the node is assigned slots of an absent node. Its report may not show their load yet.
+    /// For slots of a degraded node, see [`Self::has_slow_slots`].
+    pub fn has_extra_slots(&self, sample: &NodeSample) -> bool {
+        self.topology.slots.ranges().iter().any(|(_, placement)| {
+            let source = placement.preferred_node;
+            placement.assigned_owner.node == sample.id
+                && source != sample.id
+                && !self.topology.compute_nodes[&source].is_degraded
+        })
+    }
+
     /// Whether something other than its own load explains why the node is slow.
     pub fn has_slow_path(&self, sample: &NodeSample) -> bool {
         sample.report.cross_zone_delay > self.threshold || !self.is_busy(sample)

@@ -156,6 +156,20 @@ fn evacuates_survivor_of_zone_loss_only_if_it_stays_slow() {
 }
 
 #[test]
+fn keeps_slow_survivor_of_zone_loss_while_the_others_are_overloaded() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
+    cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0);
+    cluster.nodes.values_mut().for_each(|node| node.is_saturated = true);
+    let id = cluster.get_owner(0);
+    cluster.get_node_mut(id).link_delay = 40 * MILLISECOND;
+    cluster.run_for(30 * SECOND);
+    assert!(find_degraded_nodes(&cluster).is_empty());
+    cluster.nodes.values_mut().for_each(|node| node.is_saturated = false);
+    assert!(cluster.run_until(|cluster| !find_degraded_nodes(cluster).is_empty()) < 2 * SECOND);
+}
+
+#[test]
 fn does_not_evacuate_node_with_recurring_spikes() {
     let mut cluster = MockCluster::start(6, 6);
     let id = cluster.get_owner(0);
