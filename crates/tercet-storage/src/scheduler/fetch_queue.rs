@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tercet_log::Time;
 
+use super::DiskScheduler;
+
 pub const MAX_READS_IN_FLIGHT: usize = 128;
 const MIN_READS_IN_FLIGHT: usize = 16;
 /// A WAL write waits behind the reads in flight. Their number settles where half of them take this
@@ -24,6 +26,7 @@ pub struct FetchQueue<T> {
     in_flight_count: usize,
     max_in_flight_count: usize,
     min_latency: Duration,
+    retry_delay: Option<Duration>,
     /// The last time at which reads were waiting, and whether they were afterwards.
     backlog_time: Time,
     has_backlog: bool,
@@ -40,6 +43,7 @@ impl<T> Default for FetchQueue<T> {
             in_flight_count: 0,
             max_in_flight_count: MAX_READS_IN_FLIGHT / 4,
             min_latency: Duration::from_secs(1),
+            retry_delay: None,
             backlog_time: Time(0),
             has_backlog: false,
             period_duration: Duration::ZERO,
@@ -54,11 +58,16 @@ impl<T> FetchQueue<T> {
         self.waiting.push_back(read);
     }
 
-    /// Returns the next read to start. Call it until it returns `None`, after every change.
-    pub fn poll_read(&mut self, now: Time) -> Option<T> {
+    /// Returns the next read to start. Call it until it returns `None`, after every change and
+    /// after [`Self::get_retry_delay`].
+    pub fn poll_read(&mut self, scheduler: &mut DiskScheduler, now: Time) -> Option<T> {
+        self.retry_delay = None;
         if self.in_flight_count < self.max_in_flight_count && !self.waiting.is_empty() {
-            self.in_flight_count += 1;
-            return self.waiting.pop_front();
+            self.retry_delay = scheduler.poll_fetch_read(now);
+            if self.retry_delay.is_none() {
+                self.in_flight_count += 1;
+                return self.waiting.pop_front();
+            }
         }
         let elapsed = now.duration_since(self.backlog_time);
         if self.has_backlog {
@@ -72,6 +81,11 @@ impl<T> FetchQueue<T> {
         }
         self.has_backlog = !self.waiting.is_empty();
         None
+    }
+
+    /// Set if the last `poll_read` returned `None` because of the disk's limit on operations.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        self.retry_delay
     }
 
     /// Returns the newest read, if its expected wait exceeds the bound.

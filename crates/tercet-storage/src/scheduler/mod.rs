@@ -4,13 +4,18 @@
 //! WAL writes and fetches are the *foreground*, and never wait for a bulk transfer to be scheduled.
 //! Bulk transfers share the *spare rate*, at which the foreground's latency stays near normal. It
 //! goes to the highest class that has work, and each flow has a floor so that it finishes.
+//!
+//! On a volume with a limit on operations, all three also share one rate below that limit. WAL writes
+//! then form larger batches, and fetches get the operations that are left.
 
 mod fetch_queue;
+mod operation_limit;
 mod spare_rate;
 
 use std::time::Duration;
 
 pub use fetch_queue::{FetchQueue, MAX_READS_IN_FLIGHT};
+use operation_limit::OperationLimit;
 pub use spare_rate::Foreground;
 use spare_rate::SpareRate;
 use tercet_log::Time;
@@ -21,6 +26,8 @@ const MEGABYTE: f64 = 1e6;
 const BURST_DURATION: Duration = Duration::from_millis(2);
 /// A waiting transfer is polled at least this often, since rates and competitors change.
 const MAX_WAIT: Duration = Duration::from_millis(10);
+/// Floors can exceed a shared rate, and must leave no longer debt than this.
+const MAX_DEBT: Duration = Duration::from_millis(20);
 /// A smaller transfer is a lookup, and does not displace lower classes. It uses as much of the spare
 /// rate as one of this size, since a disk also has a limit on operations.
 const MIN_BULK_BYTES: usize = 32 << 10;
@@ -30,6 +37,21 @@ const COPY_RATE_FACTOR: f64 = 3.0;
 /// Above this append rate, flushes and compaction are spread out, so that few WAL writes meet them.
 const MAX_IDLE_APPEND_RATE: f64 = 0.1 * MEGABYTE;
 const BUSY_RATE_DIVISOR: f64 = 8.0;
+const RECOVERY_FLOOR: f64 = 32.0 * MEGABYTE;
+/// While fetches are refused, only loading ends the overload: one transfer has the keys of about a
+/// thousand fetches. The floor is higher for this long after each refusal.
+const OVERLOAD_RECOVERY_FLOOR: f64 = 64.0 * MEGABYTE;
+const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+/// The write and the flush.
+const OPERATIONS_PER_WAL_WRITE: usize = 2;
+/// Cloud volumes count a larger transfer as several operations.
+const MAX_OPERATION_BYTES: usize = 256 << 10;
+/// How much further than bulk transfers each may run ahead of the operation rate. Fetches thus take
+/// the operations that WAL writes can save by batching.
+const WAL_WRITE_LEAD: Duration = Duration::from_millis(2);
+const FETCH_LEAD: Duration = Duration::from_millis(6);
+/// A WAL write waits no longer than this, whatever else uses the disk.
+const MAX_WAL_WAIT: Duration = Duration::from_millis(3);
 
 /// Bulk transfers that share their limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,8 +99,14 @@ impl RateClock {
         self.0.duration_since(now).saturating_sub(BURST_DURATION)
     }
 
-    fn charge_bytes(&mut self, byte_count: usize, rate: f64, now: Time) {
-        self.0 = self.0.max(now) + Duration::from_secs_f64(byte_count as f64 / rate);
+    fn charge_units(&mut self, count: usize, rate: f64, now: Time) {
+        self.0 = self.0.max(now) + Duration::from_secs_f64(count as f64 / rate);
+    }
+
+    /// For a rate that floors can exceed.
+    fn charge_shared_units(&mut self, count: usize, rate: f64, now: Time) {
+        self.charge_units(count, rate, now);
+        self.0 = self.0.min(now + MAX_DEBT);
     }
 }
 
@@ -87,6 +115,9 @@ pub struct DiskScheduler {
     append_rate: f64,
     spare_rate: SpareRate,
     spare_clock: RateClock,
+    operation_limit: OperationLimit,
+    operation_clock: RateClock,
+    overload_end_time: Time,
     /// By flow, the clocks of its floor and of its limit.
     flow_clocks: [[RateClock; 2]; Flow::COUNT],
     /// By class, until when it counts as having work.
@@ -100,6 +131,9 @@ impl DiskScheduler {
             append_rate: 0.0,
             spare_rate: SpareRate::new(now),
             spare_clock: RateClock::default(),
+            operation_limit: OperationLimit::new(),
+            operation_clock: RateClock::default(),
+            overload_end_time: Time(0),
             flow_clocks: Default::default(),
             active_deadlines: Default::default(),
         }
@@ -111,6 +145,39 @@ impl DiskScheduler {
 
     pub fn record_latency(&mut self, kind: Foreground, latency: Duration, now: Time) {
         self.spare_rate.record_latency(kind, latency, now);
+        // Counted at completion, because the number of reads in flight varies between stalls.
+        let Foreground::WalWrite = kind else { return self.operation_limit.record_operations(1) };
+        self.operation_limit.record_operations(OPERATIONS_PER_WAL_WRITE);
+        self.charge_operations(OPERATIONS_PER_WAL_WRITE, now);
+        if self.operation_limit.handle_wal_write(latency, now) {
+            // The reads that queued during the stall would empty the bucket again.
+            self.operation_clock.0 = now + latency.min(MAX_DEBT);
+        }
+    }
+
+    pub fn record_refusal(&mut self, now: Time) {
+        self.overload_end_time = now + OVERLOAD_DURATION;
+    }
+
+    fn charge_operations(&mut self, count: usize, now: Time) {
+        if let Some(rate) = self.operation_limit.get_rate(now) {
+            self.operation_clock.charge_shared_units(count, rate, now);
+        }
+    }
+
+    /// For how long the next batch gathers requests, after a WAL write that ended at `now`.
+    pub fn get_wal_wait(&self, now: Time) -> Duration {
+        self.operation_clock.get_wait(now + WAL_WRITE_LEAD).min(MAX_WAL_WAIT)
+    }
+
+    /// Admits one read of a fetch, or else returns the time after which to call again.
+    pub fn poll_fetch_read(&mut self, now: Time) -> Option<Duration> {
+        let wait = self.operation_clock.get_wait(now + FETCH_LEAD);
+        if !wait.is_zero() {
+            return Some(wait);
+        }
+        self.charge_operations(1, now);
+        None
     }
 
     /// The floor and the limit of `flow`, in bytes per second.
@@ -122,7 +189,7 @@ impl DiskScheduler {
             (self.limits.background / divisor).max(self.append_rate * COMPACTION_RATE_FACTOR);
         let (floor, limit) = match flow {
             Flow::Read(ReadClass::Demand) => (f64::INFINITY, f64::INFINITY),
-            Flow::Read(ReadClass::Recovery) => (copy_rate.max(32.0 * MEGABYTE), f64::INFINITY),
+            Flow::Read(ReadClass::Recovery) => (copy_rate.max(RECOVERY_FLOOR), f64::INFINITY),
             Flow::Read(ReadClass::Planned) => (copy_rate, f64::INFINITY),
             // A continuous backup must read the log as fast as it grows.
             Flow::Read(ReadClass::Maintenance) => (copy_rate / 2.0, f64::INFINITY),
@@ -136,7 +203,11 @@ impl DiskScheduler {
 
     /// Admits a transfer, or else returns the time after which to call again.
     pub fn poll_transfer(&mut self, flow: Flow, byte_count: usize, now: Time) -> Option<Duration> {
-        let ((index, class), (floor, limit)) = (flow.get_index_and_class(), self.get_rates(flow));
+        let ((index, class), (mut floor, limit)) =
+            (flow.get_index_and_class(), self.get_rates(flow));
+        if flow == Flow::Read(ReadClass::Recovery) && now < self.overload_end_time {
+            floor = floor.max(OVERLOAD_RECOVERY_FLOOR);
+        }
         let spare_rate = self.spare_rate.poll_rate(now);
         let [floor_clock, limit_clock] = &mut self.flow_clocks[index];
         let limit_wait = limit_clock.get_wait(now);
@@ -146,20 +217,22 @@ impl DiskScheduler {
         }
         let higher_deadlines = self.active_deadlines[..class as usize].iter();
         let spare_wait = (higher_deadlines.map(|deadline| deadline.duration_since(now)))
-            .fold(self.spare_clock.get_wait(now), Duration::max);
+            .fold(self.spare_clock.get_wait(now), Duration::max)
+            .max(self.operation_clock.get_wait(now));
         let floor_wait = floor_clock.get_wait(now);
         let wait = limit_wait.max(floor_wait.min(spare_wait));
         if !wait.is_zero() {
             return Some(wait.min(MAX_WAIT));
         }
         if floor_wait.is_zero() {
-            floor_clock.charge_bytes(byte_count, floor, now);
+            floor_clock.charge_units(byte_count, floor, now);
         }
-        limit_clock.charge_bytes(byte_count, limit, now);
+        limit_clock.charge_units(byte_count, limit, now);
         let byte_count = byte_count.max(MIN_BULK_BYTES);
-        self.spare_clock.charge_bytes(byte_count, spare_rate, now);
-        // Floors can exceed the spare rate, and must leave no lasting debt.
-        self.spare_clock.0 = self.spare_clock.0.min(now + 2 * MAX_WAIT);
+        self.spare_clock.charge_shared_units(byte_count, spare_rate, now);
+        let operation_count = byte_count.div_ceil(MAX_OPERATION_BYTES);
+        self.operation_limit.record_operations(operation_count);
+        self.charge_operations(operation_count, now);
         self.spare_rate.record_transfer(byte_count, !floor_wait.is_zero());
         None
     }

@@ -62,6 +62,10 @@ impl DiskModel {
     }
 }
 
+fn create_scheduler() -> DiskScheduler {
+    DiskScheduler::new(RateLimits { background: 200e6, catch_up: 50e6, scrub: 20e6 }, Time(0))
+}
+
 fn iterate_ticks(seconds: u64) -> impl Iterator<Item = Time> {
     (0..seconds * 1_000_000_000).step_by(TICK.as_nanos() as usize).map(Time)
 }
@@ -69,8 +73,7 @@ fn iterate_ticks(seconds: u64) -> impl Iterator<Item = Time> {
 /// Runs each of `flows` as a thread, for 20 s. Returns their rates in MB/s and the mean latency of
 /// the WAL writes in ms. The flows start after 1 s.
 fn run_flows(mut disk: DiskModel, has_writes: bool, flows: &[Flow]) -> (Vec<f64>, f64) {
-    let limits = RateLimits { background: 200e6, catch_up: 50e6, scrub: 20e6 };
-    let mut scheduler = DiskScheduler::new(limits, Time(0));
+    let mut scheduler = create_scheduler();
     let mut threads = vec![(Time(1_000_000_000), 0.0); flows.len()];
     let (mut write_time, mut latencies) = (Time(0), Vec::new());
     let mut random = ChaCha8Rng::seed_from_u64(1);
@@ -156,6 +159,7 @@ struct FetchResults {
 fn run_fetches(mut disk: DiskModel, rate: f64, stall: Duration) -> FetchResults {
     let (mut queue, mut in_flight) = (FetchQueue::default(), VecDeque::new());
     let (mut results, mut offered_count) = (FetchResults::default(), -1000.0);
+    let mut scheduler = create_scheduler();
     for now in iterate_ticks(3) {
         if now == Time(1_000_000_000) {
             disk.free_time = disk.free_time.max(now) + stall;
@@ -172,7 +176,7 @@ fn run_fetches(mut disk: DiskModel, rate: f64, stall: Duration) -> FetchResults 
                 results.max_disk_latency = results.max_disk_latency.max(now.duration_since(start));
             }
         }
-        while let Some(arrival) = queue.poll_read(now) {
+        while let Some(arrival) = queue.poll_read(&mut scheduler, now) {
             in_flight.push_back((arrival, now, disk.submit_request(4096, now)));
         }
         while queue.poll_refusal().is_some() {
@@ -200,4 +204,134 @@ fn overloaded_disk_stays_busy_with_a_short_queue() {
     assert!(results.served_count > 8800 && results.refused_count > 40_000, "{results:?}");
     assert!(results.max_wait < Duration::from_millis(25 + 6), "{results:?}");
     assert!(results.max_disk_latency < Duration::from_millis(6), "{results:?}");
+}
+
+const TOKEN_BUCKET_DISK: DiskModel = DiskModel {
+    bytes_per_second: 2e9,
+    latency: Duration::from_micros(200),
+    refill_period: Some(Duration::from_millis(100)),
+    ..SLOW_DISK
+};
+
+#[derive(Debug, Default)]
+struct MixedResults {
+    /// From the end of one WAL write to the end of the next, in ms and sorted.
+    commit_intervals: Vec<f64>,
+    fetch_rate: f64,
+    refusal_rate: f64,
+    scan_rate: f64,
+}
+
+/// Runs continuous WAL writes beside `fetch_rate` fetches per second and `scan_count` scans, for
+/// 30 s. The disk also stalls for 10 ms after each of `get_stall_interval`'s durations.
+fn run_mixed_load(
+    mut disk: DiskModel,
+    fetch_rate: f64,
+    scan_count: usize,
+    mut get_stall_interval: impl FnMut() -> Duration,
+) -> MixedResults {
+    const SECONDS: u64 = 30;
+    let (mut scheduler, mut results) = (create_scheduler(), MixedResults::default());
+    let (mut queue, mut in_flight) = (FetchQueue::default(), VecDeque::new());
+    let (mut scan_times, mut offered_count) = (vec![Time(0); scan_count], 0.0);
+    let (mut write, mut write_time, mut commit_time) = (None, Time(0), Time(0));
+    let (mut stall_time, increment) = (Time(0) + get_stall_interval(), 1.0 / SECONDS as f64);
+    for now in iterate_ticks(SECONDS) {
+        if now >= stall_time {
+            disk.free_time = disk.free_time.max(now) + Duration::from_millis(10);
+            stall_time = now + get_stall_interval();
+        }
+        if let Some((start, _)) = write.take_if(|(_, end)| *end <= now) {
+            scheduler.record_latency(Foreground::WalWrite, now.duration_since(start), now);
+            results.commit_intervals.push(now.duration_since(commit_time).as_secs_f64() * 1e3);
+            (commit_time, write_time) = (now, now + scheduler.get_wal_wait(now));
+        }
+        if write.is_none() && now >= write_time {
+            disk.submit_request(8192, now);
+            write = Some((now, disk.submit_request(0, now)));
+        }
+        while offered_count < fetch_rate * now.0 as f64 / 1e9 {
+            offered_count += 1.0;
+            queue.push_read(());
+        }
+        while let Some((start, _)) = in_flight.pop_front_if(|(_, end)| *end <= now) {
+            queue.handle_completion(now.duration_since(start));
+            scheduler.record_latency(Foreground::Fetch, now.duration_since(start), now);
+            results.fetch_rate += increment;
+        }
+        while queue.poll_read(&mut scheduler, now).is_some() {
+            in_flight.push_back((now, disk.submit_request(4096, now)));
+        }
+        while queue.poll_refusal().is_some() {
+            scheduler.record_refusal(now);
+            results.refusal_rate += increment;
+        }
+        for scan_time in scan_times.iter_mut().filter(|time| now >= **time) {
+            let wait =
+                scheduler.poll_transfer(Flow::Read(ReadClass::Recovery), TRANSFER_BYTES, now);
+            *scan_time = wait.map(|wait| now + wait).unwrap_or_else(|| {
+                results.scan_rate += increment * TRANSFER_BYTES as f64 / MEGABYTE;
+                disk.submit_request(TRANSFER_BYTES, now)
+            });
+        }
+    }
+    results.commit_intervals.sort_by(f64::total_cmp);
+    results
+}
+
+impl MixedResults {
+    /// The share of the time that lies in commit intervals above `milliseconds`.
+    fn compute_stalled_share(&self, milliseconds: f64) -> f64 {
+        let intervals = self.commit_intervals.iter();
+        intervals.clone().filter(|&&interval| interval > milliseconds).sum::<f64>()
+            / intervals.sum::<f64>()
+    }
+
+    fn summarize_rates(&self) -> String {
+        let Self { fetch_rate, refusal_rate, scan_rate, .. } = self;
+        let (write_rate, share) =
+            (self.commit_intervals.len() / 30, self.compute_stalled_share(15.0));
+        format!(
+            "{write_rate} writes/s, {share:.3} stalled, {fetch_rate:.0} fetches/s, \
+             {refusal_rate:.0} refusals/s, {scan_rate:.0} MB/s"
+        )
+    }
+}
+
+const NO_STALL: Duration = Duration::from_secs(3600);
+
+#[test]
+fn fetches_beyond_a_token_bucket_are_refused_and_do_not_stall_commits() {
+    for period_ms in [50, 100, 250] {
+        let refill_period = Some(Duration::from_millis(period_ms));
+        let disk = DiskModel { refill_period, ..TOKEN_BUCKET_DISK };
+        let results = run_mixed_load(disk, 10_000.0, 4, || NO_STALL);
+        let summary = results.summarize_rates();
+        println!("{period_ms} ms: {summary}");
+        assert!(results.compute_stalled_share(15.0) < 0.1, "{summary}");
+        assert!(results.fetch_rate > 1500.0 && results.scan_rate > 55.0, "{summary}");
+    }
+}
+
+#[test]
+fn wal_writes_batch_to_fit_a_token_bucket() {
+    for fetch_rate in [0.0, 1500.0] {
+        let results = run_mixed_load(TOKEN_BUCKET_DISK, fetch_rate, 0, || NO_STALL);
+        let summary = results.summarize_rates();
+        println!("{summary}");
+        assert!(results.compute_stalled_share(15.0) < 0.03, "{summary}");
+        assert!(results.refusal_rate <= 0.01 * fetch_rate, "{summary}");
+    }
+}
+
+#[test]
+fn stalls_with_another_cause_do_not_limit_a_fast_disk() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for interval_range_ms in [100..101, 1000..1001, 20..300] {
+        let get_interval = || Duration::from_millis(random.random_range(interval_range_ms.clone()));
+        let results = run_mixed_load(FAST_DISK, 20_000.0, 0, get_interval);
+        let summary = results.summarize_rates();
+        println!("{interval_range_ms:?} ms: {summary}");
+        assert!(results.refusal_rate < 1e-4 * results.fetch_rate, "{summary}");
+    }
 }

@@ -276,6 +276,10 @@ pub(super) async fn write_batches(server: Arc<Server>, mut writer: BatchWriter<L
             let duration = now.duration_since(start_time);
             server.metrics.wal_write_seconds.observe(duration.as_secs_f64());
             server.background.handle_wal_write(node.engine(), duration);
+            let wait = server.disk.lock_scheduler().get_wal_wait(now);
+            if !wait.is_zero() {
+                sleep(wait).await;
+            }
         }
 
         if state.take_request() {

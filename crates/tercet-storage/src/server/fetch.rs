@@ -17,6 +17,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{OwnedPermit, Sender, UnboundedReceiver};
+use tokio::time::sleep;
 
 use super::{Server, read_clock};
 use crate::scheduler::{FetchQueue, Foreground, MAX_READS_IN_FLIGHT};
@@ -91,6 +92,7 @@ pub(super) fn spawn_task(
     tokio::spawn(async move {
         let mut batch = Vec::new();
         loop {
+            let retry_delay = task.queue.get_retry_delay();
             tokio::select! {
                 biased;
                 Ok(mut readiness) = reads.readable_mut() => {
@@ -100,6 +102,7 @@ pub(super) fn spawn_task(
                 _ = jobs.recv_many(&mut batch, MAX_BATCH_LENGTH) => {
                     batch.drain(..).for_each(|job| task.start_fetch(job));
                 }
+                _ = async { sleep(retry_delay.unwrap_or_default()).await }, if retry_delay.is_some() => {}
             }
             task.submit_reads(reads.get_mut());
         }
@@ -152,7 +155,9 @@ impl FetchTask {
 
     fn submit_reads(&mut self, reads: &mut Reads) {
         let now = read_clock();
-        while let Some(id) = self.queue.poll_read(now) {
+        let poll_read =
+            |task: &mut Self| task.queue.poll_read(&mut task.server.disk.lock_scheduler(), now);
+        while let Some(id) = poll_read(self) {
             let PendingFetch { job, fetch } = &mut self.fetches[id.fetch_index];
             job.take_if(|job| job.responses.is_closed());
             if job.is_some() {
@@ -168,6 +173,7 @@ impl FetchTask {
         while let Some(id) = self.queue.poll_refusal() {
             if let Some(job) = self.fetches[id.fetch_index].job.take() {
                 self.server.metrics.refused_fetches.inc();
+                self.server.disk.lock_scheduler().record_refusal(now);
                 send_error(job, ReadError::Overloaded);
             }
             self.handle_read(id, None);
