@@ -95,7 +95,8 @@ pub struct ComputeReport {
     pub min_quorum_round_trip: Duration,
     /// See [`crate::RoundTripWindow::get_cross_zone_delay`].
     pub cross_zone_delay: Duration,
-    /// Requests have been queued on every event loop throughout the last half second.
+    /// Requests have been queued on every event loop throughout the last half second, or storage
+    /// has refused fetches since the last report. Either way the node cannot serve more cold slots.
     pub is_saturated: bool,
     /// The mean time from append to commit since the last report, if there were writes.
     pub commit_latency: Option<Duration>,

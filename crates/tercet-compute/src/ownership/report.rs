@@ -45,7 +45,7 @@ impl Reporter {
         let mut operation_counts = vec![0; SLOT_COUNT];
         let mut round_trips = RoundTripWindow::default();
         loop {
-            let start = Instant::now();
+            let (start, refused_count) = (Instant::now(), self.residency.get_refused_fetch_count());
             let latencies = self.sample_latencies(&mut round_trips).await;
             let elapsed_seconds = start.elapsed().as_secs_f64();
             let mut slots = Vec::new();
@@ -80,7 +80,8 @@ impl Reporter {
                 zone_round_trips: self.collect_zone_round_trips(),
                 min_quorum_round_trip: round_trips.get_minimum(),
                 cross_zone_delay: round_trips.get_cross_zone_delay(),
-                is_saturated: self.is_saturated.load(Relaxed),
+                is_saturated: self.is_saturated.load(Relaxed)
+                    || self.residency.get_refused_fetch_count() > refused_count,
                 commit_latency: compute_mean(&latencies),
                 commit_latency_p99: latencies.get(latencies.len() * 99 / 100).copied(),
                 is_clock_skewed: self.replicator.is_clock_skewed(),

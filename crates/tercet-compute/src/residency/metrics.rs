@@ -13,7 +13,7 @@ pub(super) struct Metrics {
     fetch_duration: Histogram,
     /// The sum and the count since the last [`Self::take_mean_fetch_latency`].
     recent_fetches: Mutex<(Duration, u32)>,
-    overloaded_fetches: Counter,
+    pub overloaded_fetches: Counter,
     pub loaded_bytes: Counter,
     pub evicted_bytes: Counter,
     pub loading_slots: Gauge,

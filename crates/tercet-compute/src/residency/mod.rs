@@ -170,6 +170,10 @@ impl ResidencyManager {
         self.metrics.followed_bytes.set(self.get_memory_status().followed_bytes as i64);
     }
 
+    pub(crate) fn get_refused_fetch_count(&self) -> u64 {
+        self.metrics.overloaded_fetches.get()
+    }
+
     pub(crate) fn get_status(&self) -> LoadStatus {
         LoadStatus {
             loading_slot_count: self.metrics.loading_slots.get() as u32,
