@@ -163,5 +163,11 @@ board after 34 s.
 
 With disks capped at 3,000 IOPS on separate machines, a survivor that was losing four cores to steal was evacuated 0.6 s after a zone
 was lost. Its 2,730 resident slots became cold on saturated disks, and 94,585 requests for them failed. The rule that a busy node must
-stay slow for 10 s did not apply, presumably because its report predated the takeover. That delay now also applies while a compute node
-is down. Waiting until nothing loads was rejected: on such disks that takes minutes. The fix is tested with mock nodes; the run was not repeated.
+stay slow for 10 s did not apply, presumably because its report predated the takeover. The first fix applied that delay while any compute node
+was down. It delayed unrelated nodes of a large cluster, and only postponed the harm: those disks were still overloaded after 10 s. Waiting until nothing loads was rejected, because on such disks that takes minutes.
+
+There are now two rules. The delay applies to a node that is assigned an absent node's slots. And a node whose fetches are refused reports itself as
+saturated, so the existing rule about overloaded targets blocks an evacuation, and reverts one that storage cannot serve.
+
+Estimating each node's request rate from its assigned slots would not have helped: all four survivors had the same rate, so three of them showed that it was possible without a slowdown.
+Applying the delay to any node with another's slots failed a test, in which three slow nodes are evacuated in turn and one first receives slots from another.
