@@ -76,15 +76,19 @@ In the model, 3,000 operations per second refilled every 100 ms, for 30 s includ
 
 | Offered | Before: stalled; fetches/s; scans, MB/s | After |
 |---|---|---|
-| WAL writes alone | 67%; 0; 0 | 1.2%; 0; 0 |
-| And 1,500 fetches/s | 74%; 604; 0 | 1.3%; 1,499; 0 |
-| And 10,000 fetches/s and four scans | 87%; 1,522; 36 | 2.2%; 1,714; 63 |
+| WAL writes alone | 67%; 0; 0 | 1.3%; 0; 0 |
+| And 1,500 fetches/s | 74%; 604; 0 | 1.5%; 1,499; 0 |
+| And 10,000 fetches/s and four scans | 87%; 1,522; 36 | 2.4%; 1,716; 63 |
 
 A fast disk with 20,000 fetches per second refuses none under 10 ms stalls at random intervals or every second, and 1 in 20,000 under stalls exactly every 100 ms.
 
 Two first attempts failed in the model. Counting reads when they start gave limits that were 6% too high, since the number in flight differs between stalls; they now count when they complete. And the reads that had queued during
 a stall emptied the next bucket, so the stalls went on at a rate below the limit, and the estimate was discarded. A stall now holds back further reads for its own length, up to 20 ms. Always holding them for 20 ms refused
 52 fetches a second on the fast disk with regular stalls.
+
+With Linux's throttle at 2,000 writes per second on one storage node, for 30 s on a heavily loaded machine, WAL writes above 32 ms fell from 314 to 17 (one run each). A first run, at 1,200, only halved them.
+Unrelated stalls of 5 to 15 ms presumably broke the series, and the limit was under the least that was then accepted; both were changed together. The measured limit moved between 1,330 and 1,920, presumably as a write cost three operations or two.
+Two further limits were logged, at least one of them falsely by an uncapped node; such a limit expires in 2 s.
 
 **Scans while fetches are refused.** Slow fetches held recovery scans at their floor of 32 MB/s on exactly the disks whose overload only loading can end. On the slice one transfer of 128 KiB removes 0.18 fetches
 per second, so it pays for its operation in 6 s. The floor is doubled while fetches are refused, which is what a compute node's link takes there.

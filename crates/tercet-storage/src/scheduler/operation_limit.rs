@@ -10,11 +10,13 @@ use tercet_log::Time;
 /// A WAL write is a stall if it takes this long, and `STALL_FACTOR` times as long as the fastest.
 const MIN_STALL: Duration = Duration::from_millis(5);
 const STALL_FACTOR: u32 = 4;
+/// For this long after a stall, one that is `STALL_FACTOR` times shorter is noise.
+const NOISE_MASK_DURATION: Duration = Duration::from_secs(1);
 /// A limit shows as this many intervals between stalls, equal within `TOLERANCE`.
 const INTERVAL_COUNT: u32 = 3;
 const TOLERANCE: f64 = 0.15;
 /// Regular stalls at a lower rate have another cause.
-const MIN_LIMIT: f64 = 1000.0;
+const MIN_LIMIT: f64 = 800.0;
 const INITIAL_SHARE: f64 = 0.9;
 /// The rate reaches the limit again after this time, and then exceeds it ever faster, because the
 /// limit may have been raised or mistaken. Each detection of the same limit lengthens the time.
@@ -47,6 +49,8 @@ struct Estimate {
 pub(super) struct OperationLimit {
     operation_count: u64,
     min_latency: Duration,
+    /// The end and the latency of the last stall.
+    last_stall: (Time, Duration),
     series: Option<StallSeries>,
     estimate: Option<Estimate>,
     suspension_end_time: Time,
@@ -57,6 +61,7 @@ impl OperationLimit {
         Self {
             operation_count: 0,
             min_latency: Duration::from_secs(1),
+            last_stall: Default::default(),
             series: None,
             estimate: None,
             suspension_end_time: Time(0),
@@ -78,11 +83,16 @@ impl OperationLimit {
     /// Returns whether the write, which ended at `now`, was a stall while a limit is known.
     pub fn handle_wal_write(&mut self, latency: Duration, now: Time) -> bool {
         self.min_latency = self.min_latency.min(latency);
-        let is_stall = latency >= MIN_STALL.max(self.min_latency * STALL_FACTOR);
-        if is_stall && now >= self.suspension_end_time {
-            self.record_stall(now);
+        let (stall_time, stall_latency) = self.last_stall;
+        if latency < MIN_STALL.max(self.min_latency * STALL_FACTOR)
+            || (now < stall_time + NOISE_MASK_DURATION && latency * STALL_FACTOR < stall_latency)
+            || now < self.suspension_end_time
+        {
+            return false;
         }
-        is_stall && self.get_rate(now).is_some()
+        self.last_stall = (now, latency);
+        self.record_stall(now);
+        self.get_rate(now).is_some()
     }
 
     fn record_stall(&mut self, now: Time) {
