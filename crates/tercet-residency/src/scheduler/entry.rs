@@ -129,7 +129,6 @@ impl Entry {
         let has_large_keys = self.listing.as_ref().is_some_and(|last| !last.large_keys.is_empty());
         self.get_follower().is_some()
             || has_large_keys
-            || self.goal == Goal::Owned && !self.is_loaded()
             || self.goal == Goal::LargeKeys && self.is_listing_stale
     }
 

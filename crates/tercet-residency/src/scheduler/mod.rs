@@ -56,6 +56,8 @@ pub(crate) struct LoadScheduler {
     entries: SlotArray<Entry>,
     /// Includes every entry that needs periodic work, so that the others cost an idle node nothing.
     active_slots: BTreeSet<Slot>,
+    /// Owned slots whose first loading has not finished.
+    loading_slots: BTreeSet<Slot>,
     queue: LoadQueue,
     /// Slots that may need a listing or a pass over their log now.
     due_slots: BTreeSet<Slot>,
@@ -75,6 +77,7 @@ impl LoadScheduler {
             hasher: KeyHasher::new(0),
             entries: SlotArray::new(),
             active_slots: BTreeSet::new(),
+            loading_slots: BTreeSet::new(),
             due_slots: BTreeSet::new(),
             follow_time: Time(0),
             listing_time: Time(0),
@@ -105,8 +108,17 @@ impl LoadScheduler {
         if let Goal::CatchUp { deadline, .. } = goal {
             self.catch_up_deadlines.insert(deadline);
         }
+        self.loading_slots.extend((goal == Goal::Owned).then_some(slot));
+        self.update_loading_slots(slot);
         self.active_slots.insert(slot);
         self.due_slots.insert(slot);
+    }
+
+    fn update_loading_slots(&mut self, slot: Slot) {
+        if self.entries.get(slot).is_none_or(|entry| entry.goal != Goal::Owned || entry.is_loaded())
+        {
+            self.loading_slots.remove(&slot);
+        }
     }
 
     fn iter_active_entries(&self) -> impl DoubleEndedIterator<Item = (Slot, &Entry)> {
@@ -127,6 +139,7 @@ impl LoadScheduler {
     }
 
     pub fn remove_slot(&mut self, slot: Slot) {
+        self.loading_slots.remove(&slot);
         if let Some(entry) = self.entries.remove(slot)
             && let Some(follower) = entry.get_follower().cloned()
         {
@@ -186,15 +199,11 @@ impl LoadScheduler {
     }
 
     pub fn get_status(&self) -> LoadStatus {
-        let mut status = LoadStatus::default();
-        for (_, entry) in self.iter_active_entries() {
-            match entry.goal {
-                Goal::Owned => status.loading_slot_count += u32::from(!entry.is_loaded()),
-                Goal::LargeKeys => status.cold_large_key_count += entry.count_loading_keys() as u32,
-                _ => {}
-            }
+        let successors = self.iter_active_entries().filter(|(_, e)| e.goal == Goal::LargeKeys);
+        LoadStatus {
+            loading_slot_count: self.loading_slots.len() as u32,
+            cold_large_key_count: successors.map(|(_, e)| e.count_loading_keys() as u32).sum(),
         }
-        status
     }
 
     /// The owned table of `slot` needs no loading but that of evicted keys.
@@ -202,6 +211,7 @@ impl LoadScheduler {
         if let Some(entry) = self.entries.get_mut(slot) {
             entry.listing = Some(Box::default());
         }
+        self.update_loading_slots(slot);
     }
 
     pub fn handle_outcome(&mut self, now: Time, outcome: Outcome) {
@@ -245,6 +255,7 @@ impl LoadScheduler {
             self.push_load(now, Load::new(Work::Apply, unapplied, load.priority));
         }
         self.plan_loads(now, &listed_slots);
+        load.destinations.iter().for_each(|next| self.update_loading_slots(next.slot));
         // It may hold the last reference to a table or to the parts of a key.
         if load.destinations.iter().any(|destination| destination.is_cancelled()) {
             self.garbage.push(Box::new(load));
