@@ -184,6 +184,8 @@ measure_catch_up() {
   run_small_load --duration 5s
   print_summary 'healthy (read/write ms)'
   create_gap
+  # The flushes of the gap, and the release of its buffers, must not count.
+  sleep 15
   run_small_load --duration 20s &
   sleep 3
   signal_storage_node CONT 0
