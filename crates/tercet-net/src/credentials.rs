@@ -119,11 +119,13 @@ pub struct CreateCredentialsArgs {
 /// The authority's key is not saved, so that no further certificate can be issued.
 pub fn create_credentials(directory: &Path) -> io::Result<()> {
     name_file_in_error(directory, || {
+        // The default of P-384 is slower, and a controller answers every node at once after a partition.
+        let generate_key = || KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256);
         let mut parameters = CertificateParams::default();
         parameters.distinguished_name.push(DnType::CommonName, "Tercet cluster authority");
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?;
-        let key = KeyPair::generate()?;
+        let authority = CertifiedIssuer::self_signed(parameters, generate_key()?)?;
+        let key = generate_key()?;
         let mut parameters = CertificateParams::new([NODE_NAME.to_owned()])?;
         parameters.distinguished_name.push(DnType::CommonName, NODE_NAME);
         let files = [
