@@ -200,6 +200,10 @@ impl Leader {
                 _ = receiver.recv_many(&mut proposals, MAX_BATCH_LENGTH) => {}
                 () = sleep_until(next_plan_time) => {}
             }
+            // In a large cluster a round is always due. If it kept completed claims waiting, they
+            // would time out, and their reassignments would keep the planner busy.
+            let free_count = MAX_BATCH_LENGTH - proposals.len();
+            proposals.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(free_count));
             let start_time = Instant::now();
             let mut commands = Vec::new();
             let mut replies = Vec::new();

@@ -121,9 +121,14 @@ impl ComputeHealth<'_> {
         self.closed_zones.is_quorum() && !self.is_connected && !self.is_renewing()
     }
 
-    /// Nobody hears from the process, and it has closed a connection, which no partition explains.
+    /// Neither a storage node nor the leader hears from the process.
+    pub fn is_unheard(&self) -> bool {
+        self.healthy_zones.0 == 0 && !self.is_connected
+    }
+
+    /// The process is unheard and has closed a connection, which no partition explains.
     pub fn may_have_exited(&self) -> bool {
-        self.closed_zones.0 != 0 && self.healthy_zones.0 == 0 && !self.is_connected
+        self.closed_zones.0 != 0 && self.is_unheard()
     }
 }
 

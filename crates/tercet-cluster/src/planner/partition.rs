@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tercet_log::{LEASE_DURATION, QUORUM_SIZE, SLOT_COUNT, SlotRange, Time};
+use tercet_log::{LEASE_DURATION, NodeId, QUORUM_SIZE, SLOT_COUNT, SlotRange, Time};
 
 use super::Round;
 use super::takeover::SUSPICION_TIMEOUT;
+use crate::Placement;
 
 /// How long silence that spans zones is tolerated. It leaves half of P5's 10 s for the takeover.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,6 +31,10 @@ impl<'a> Extent<'a> {
         self.0.values().sum()
     }
 
+    fn find_worst_zone(&self) -> Option<&'a str> {
+        self.0.iter().max_by_key(|&(_, slot_count)| slot_count).map(|(&zone, _)| zone)
+    }
+
     fn spans_zones(&self) -> bool {
         self.count_slots() - self.0.values().max().unwrap_or(&0) > MAX_INDEPENDENT_SLOT_COUNT
     }
@@ -39,6 +44,38 @@ impl<'a> Extent<'a> {
 struct Heal {
     start_time: Time,
     last_return_time: Time,
+    /// The owners that have been silent since `start_time`.
+    absent_owners: BTreeSet<NodeId>,
+}
+
+/// What one round's silence as a whole says about each silent owner.
+#[derive(Default)]
+pub struct Assessment<'a> {
+    /// Silence spans zones, and has not lasted long.
+    is_widespread: bool,
+    /// During a heal, the owners that have not returned yet.
+    absent_owners: Option<BTreeSet<NodeId>>,
+    /// The zone with the most slots whose owners are missing, or are being replaced.
+    worst_zone: Option<&'a str>,
+}
+
+impl Assessment<'_> {
+    /// Whether the silent `owner` keeps its slots for now.
+    pub fn is_owner_excused(&self, round: &Round, owner: NodeId) -> bool {
+        let health = round.liveness.get_compute_health(owner);
+        let is_excused = match &self.absent_owners {
+            Some(owners) => owners.contains(&owner) || !health.is_unheard(),
+            None => false,
+        };
+        (is_excused || self.is_widespread) && !health.may_have_exited()
+    }
+
+    /// Elsewhere an expired lease is weaker evidence: the work of replacing one zone's owners
+    /// delays the renewals of others.
+    pub fn is_in_worst_zone(&self, round: &Round, placement: &Placement) -> bool {
+        let zone = &round.topology.compute_nodes[&placement.assigned_owner.node].zone;
+        self.worst_zone == Some(zone)
+    }
 }
 
 /// Describes the current period in which some owner is silent.
@@ -78,12 +115,20 @@ impl PartitionDetector {
         BTreeSet::from_iter(compute_zones.chain(storage_zones)).len() > 1
     }
 
-    /// Call it in every round. Returns whether silent owners keep their slots for now.
-    pub fn detect_partition(&mut self, round: &Round) -> bool {
+    /// Call it in every round.
+    pub fn assess_silence<'a>(&mut self, round: &Round<'a>) -> Assessment<'a> {
         let Round { now, topology, liveness, .. } = *round;
         let episode = &mut self.episode;
-        let (mut silent, mut missing) = (Extent::default(), Extent::default());
+        let [mut silent, mut missing, mut impaired]: [Extent; 3] = Default::default();
+        let mut silent_owners = BTreeSet::new();
         for (range, placement) in topology.slots.ranges() {
+            let source =
+                placement.advertised_owner.map(|owner| &topology.compute_nodes[&owner.node]);
+            let replaced_node = source.filter(|node| {
+                (node.is_down && !placement.is_claimed())
+                    || (node.is_degraded && placement.handoff.is_some())
+            });
+            replaced_node.inspect(|node| impaired.add_range(*range, &node.zone));
             let owner = placement.assigned_owner.node;
             if liveness.get_compute_health(owner).may_have_exited() {
                 continue;
@@ -91,11 +136,15 @@ impl PartitionDetector {
             let zone = &topology.compute_nodes[&owner].zone;
             if liveness.is_owner_missing(placement) {
                 missing.add_range(*range, zone);
+                if replaced_node.is_none() {
+                    impaired.add_range(*range, zone);
+                }
             }
             if liveness.is_owner_renewing(placement) {
                 continue;
             }
             silent.add_range(*range, zone);
+            silent_owners.insert(owner);
             for (zone_index, &node) in placement.replicas.iter().enumerate() {
                 if liveness.get_storage_report(node).is_some_and(|report| report.has_rejoined) {
                     episode.rejoined_zones.insert(zone_index);
@@ -104,7 +153,7 @@ impl PartitionDetector {
         }
         if silent.count_slots() == 0 {
             *episode = Episode::default();
-            return false;
+            return Assessment::default();
         }
 
         let link_count = liveness.count_links();
@@ -121,18 +170,26 @@ impl PartitionDetector {
         if (is_outage_confirmed && has_link_returned)
             || (episode.heal.is_none() && episode.rejoined_zones.len() >= QUORUM_SIZE)
         {
-            episode.heal = Some(Heal { start_time: now, last_return_time: now });
+            let absent_owners = silent_owners.clone();
+            episode.heal = Some(Heal { start_time: now, last_return_time: now, absent_owners });
         }
         let spread_duration =
             measure_condition(&mut episode.spread_time, missing.spans_zones(), now);
-        match &mut episode.heal {
-            Some(heal) if now < heal.last_return_time + PARTITION_TIMEOUT => {
-                if has_link_returned {
-                    heal.last_return_time = now;
-                }
-                now < heal.start_time + MAX_HEAL_DURATION
+        let mut absent_owners = None;
+        if let Some(heal) = &mut episode.heal
+            && now < heal.last_return_time + PARTITION_TIMEOUT
+        {
+            if has_link_returned {
+                heal.last_return_time = now;
             }
-            _ => spread_duration.is_some_and(|duration| duration < PARTITION_TIMEOUT),
+            heal.absent_owners.retain(|owner| silent_owners.contains(owner));
+            absent_owners =
+                (now < heal.start_time + MAX_HEAL_DURATION).then(|| heal.absent_owners.clone());
+        }
+        Assessment {
+            is_widespread: spread_duration.is_some_and(|duration| duration < PARTITION_TIMEOUT),
+            absent_owners,
+            worst_zone: impaired.find_worst_zone(),
         }
     }
 }

@@ -7,7 +7,7 @@ use tercet_log::{Epoch, LEASE_DURATION, NodeId, SLOT_COUNT, SlotRange, Time};
 
 use super::Round;
 use super::liveness::Process;
-use super::partition::PartitionDetector;
+use super::partition::{Assessment, PartitionDetector};
 use super::recipients::{Fallback, select_recipients};
 use super::timers::ConditionTimers;
 use crate::{LeaderCommand, Placement, ReplicaSet};
@@ -16,6 +16,9 @@ use crate::{LeaderCommand, Placement, ReplicaSet};
 /// no connection to them, one of them does not report, or its quorum includes an unwritable one.
 pub const SUSPICION_TIMEOUT: Duration = LEASE_DURATION.saturating_mul(4);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+/// While other claims are still completing, a late one is more likely slow than stuck, and a new
+/// claimant would add connections and load. So for this long after each, the timeout is doubled.
+const CLAIM_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// A slot's backoff is reset after this long without a takeover.
 const BACKOFF_RESET_DELAY: Duration = Duration::from_secs(10);
 
@@ -56,6 +59,8 @@ pub struct TakeoverPlanner {
     partitions: PartitionDetector,
     suspicions: ConditionTimers<(Process, ReplicaSet)>,
     claims: ConditionTimers<(Epoch, ReplicaSet)>,
+    unclaimed_slot_count: usize,
+    claim_grace_deadline: Time,
     /// By slot. Empty until the first takeover.
     backoffs: Vec<Backoff>,
 }
@@ -85,16 +90,15 @@ impl TakeoverPlanner {
         if self.partitions.is_awaiting_reports(round) {
             return;
         }
-        let is_partitioned = self.partitions.detect_partition(round);
+        let assessment = self.partitions.assess_silence(round);
+        self.record_claim_progress(round);
         for &(range, ref placement) in round.topology.slots.ranges() {
             let source = (range, placement.assigned_owner.node);
-            match self.evaluate_range(round, range, placement) {
+            match self.evaluate_range(round, &assessment, range, placement) {
                 OwnerStatus::Keep => {}
                 OwnerStatus::Claiming => claiming_slot_count += range.slot_count(),
                 OwnerStatus::Exited => failed.push(source),
-                OwnerStatus::Silent
-                    if is_partitioned
-                        && !round.liveness.get_compute_health(source.1).may_have_exited() => {}
+                OwnerStatus::Silent if assessment.is_owner_excused(round, source.1) => {}
                 OwnerStatus::Silent => silent.push(source),
                 OwnerStatus::ClaimTimedOut => timed_out.push(source),
                 // A new epoch for the same owner makes all three replicas voters again.
@@ -123,9 +127,26 @@ impl TakeoverPlanner {
         }
     }
 
+    fn record_claim_progress(&mut self, round: &Round) {
+        let ranges = round.topology.slots.ranges().iter();
+        let unclaimed = ranges.filter(|(_, placement)| !placement.is_claimed());
+        let slot_count = unclaimed.map(|(range, _)| range.slot_count()).sum();
+        if slot_count < std::mem::replace(&mut self.unclaimed_slot_count, slot_count) {
+            self.claim_grace_deadline = round.now + CLAIM_GRACE_PERIOD;
+        }
+    }
+
+    fn get_claim_timeout(&self, range: SlotRange, now: Time) -> Duration {
+        if now < self.claim_grace_deadline {
+            return 2 * CLAIM_TIMEOUT;
+        }
+        self.get_backoff(range, now).get_claim_timeout()
+    }
+
     fn evaluate_range(
         &mut self,
         round: &Round,
+        assessment: &Assessment,
         range: SlotRange,
         placement: &Placement,
     ) -> OwnerStatus {
@@ -144,7 +165,9 @@ impl TakeoverPlanner {
             liveness.has_replica_quorum(placement, |report| !report.is_abstaining)
         };
         let key = ((owner.node, owner.incarnation), placement.replicas);
-        let is_lease_expired = is_suspected && liveness.is_owner_expired(placement);
+        let is_lease_expired = is_suspected
+            && liveness.is_owner_expired(placement)
+            && assessment.is_in_worst_zone(round, placement);
         if is_suspected
             && self.suspicions.observe_key(key, now)
                 >= self.get_backoff(range, now).get_suspicion_timeout(is_lease_expired)
@@ -165,9 +188,7 @@ impl TakeoverPlanner {
             return OwnerStatus::Keep;
         }
         match self.claims.observe_key(claim_key, now) {
-            age if age >= self.get_backoff(range, now).get_claim_timeout() => {
-                OwnerStatus::ClaimTimedOut
-            }
+            age if age >= self.get_claim_timeout(range, now) => OwnerStatus::ClaimTimedOut,
             age if age < CLAIM_TIMEOUT && placement.handoff.is_none() => OwnerStatus::Claiming,
             _ => OwnerStatus::Keep,
         }

@@ -52,6 +52,57 @@ fn does_not_take_scattered_failures_of_large_cluster_for_partition() {
 }
 
 #[test]
+fn tolerates_short_silence_in_other_zone_while_zone_is_being_replaced() {
+    let mut cluster = MockCluster::start(60, 30);
+    let node = find_compute_node(&cluster, "b");
+    cluster.iter_zone_mut("c").for_each(|node| node.is_stalled = true);
+    cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
+    cluster.run_for(600 * MILLISECOND);
+    let slot = (0..).find(|&slot| cluster.get_placement(slot).preferred_node == node).unwrap();
+    let is_assigned =
+        |cluster: &MockCluster| cluster.get_placement(slot).assigned_owner.node == node;
+    cluster.get_node_mut(node).state = ProcessState::Paused;
+    cluster.run_for(800 * MILLISECOND);
+    assert!(is_assigned(&cluster));
+    assert!(cluster.run_until(|cluster| !is_assigned(cluster)) < SECOND);
+}
+
+#[test]
+fn keeps_late_claims_while_others_complete_but_at_most_four_seconds() {
+    let mut cluster = MockCluster::start(60, 30);
+    let topology = cluster.get_topology();
+    let claimants = topology.compute_nodes.iter().filter(|(_, node)| node.zone == "b");
+    let claimants = Vec::from_iter(claimants.map(|(&id, _)| id));
+    let count_assigned_ranges = |cluster: &MockCluster| {
+        let ranges = cluster.get_topology().slots.project(|placement| {
+            (placement.assigned_owner.node == claimants[0]).then_some(placement.preferred_node)
+        });
+        ranges.len()
+    };
+    cluster.iter_zone_mut("b").for_each(|node| node.is_stalled = true);
+    cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
+    cluster.run_until(|cluster| count_assigned_ranges(cluster) == 2);
+    for (index, &node) in claimants[1..10].iter().enumerate() {
+        cluster.get_node_mut(node).is_stalled = false;
+        cluster.run_for(500 * MILLISECOND);
+        assert!(index > 6 || count_assigned_ranges(&cluster) == 2, "step {index}");
+    }
+    assert_eq!(count_assigned_ranges(&cluster), 1);
+}
+
+#[test]
+fn replaces_owner_that_fails_after_its_return_during_heal() {
+    let mut cluster = MockCluster::start(60, 30);
+    let [absent, failing] = ["a", "b"].map(|zone| find_compute_node(&cluster, zone));
+    cluster.get_node_mut(absent).state = ProcessState::Paused;
+    cluster.nodes.values_mut().for_each(|node| node.has_rejoined = true);
+    cluster.run_for(SECOND);
+    cluster.get_node_mut(failing).state = ProcessState::Paused;
+    assert!(cluster.run_until(|cluster| cluster.count_slots(failing) == 0) < 2 * SECOND);
+    assert!(cluster.count_slots(absent) > 0);
+}
+
+#[test]
 fn lets_owner_reconnect_only_if_two_replicas_have_rejoined() {
     for (rejoined_count, expected) in [(1, 0..1), (2, 5..6)] {
         let mut cluster = MockCluster::start(3, 3);
