@@ -162,5 +162,15 @@ To find these before copying, `INFO commandstats` shows what clients write now, 
 snapshot shows what they wrote earlier, so one is read first, but only from a source that can have such types.
 Files are now always read twice.
 
+That left two failures in mid-copy: an overlong key, and a cross-slot command from a standalone source. Every live source now gets the
+first snapshot, which costs a second fork. `SCAN` with a pattern of 4,097 `?` would avoid it, but needs another permission, runs on the source's main thread, and misses large streams.
+The check had also been too strict: a string may have a long key, and is now written with `SET`.
+
+| For cross-slot commands | Verdict |
+|---|---|
+| Refuse a source whose `INFO commandstats` shows `RENAME` or the like | It would refuse applications that already use hash tags |
+| Watch the stream for some seconds first | It misses the nightly `RENAME` of a leaderboard, which is the case that costs hours |
+| **Execute the command in the importer**, on copies of its keys | Chosen. One function covers every command, and it cannot fail in mid-copy. It waits for all earlier commits and copies whole keys, so it does not suit a busy queue |
+
 No `DUMP` of a hash with field deadlines suits both products: Valkey refuses Redis's type 24, and its own type
 22 has another layout in Redis. Tools send a plain `DUMP`, so the choice is a setting and not an option.

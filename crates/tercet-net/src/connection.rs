@@ -172,3 +172,21 @@ fn check_frame_length(length: usize) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sends_nothing_once_the_cluster_version_exceeds_that_of_the_peer() {
+        let (version, max_version) = (KnownVersion::default(), ClusterVersion::MAX);
+        let peer = Peer { socket_address: ([127, 0, 0, 1], 1).into(), max_version };
+        let streams = (tokio::io::empty(), tokio::io::sink());
+        let mut sender = Connection::new(streams, peer, version.clone()).sender;
+        version.raise_to(max_version);
+        sender.enqueue(&1u8).unwrap();
+        version.raise_to(ClusterVersion(max_version.0 + 1));
+        assert_eq!(sender.enqueue(&2u8).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        assert_eq!(sender.buffer, [1, 0, 0, 0, 1]);
+    }
+}
