@@ -23,4 +23,3 @@ pub use credentials::{
 pub use handshake::{Preamble, Service};
 pub use network::{Listener, Network};
 pub use tokio_rustls;
-pub use network::CHOSEN;

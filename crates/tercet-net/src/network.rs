@@ -249,15 +249,7 @@ async fn answer_handshake(
     let preamble = Preamble::read_body(&mut stream).await?;
     version.get_range().check_overlap(peer_versions)?;
     let peer = Peer { socket_address: stream.peer_addr()?, max_version: peer_versions.max };
-    let all: Vec<_> = runtimes.iter().filter(|(service, _)| *service == preamble.service).collect();
-    let mut index = 0;
-    if preamble.service == Service::UrgentRead {
-        let mut chosen = CHOSEN.lock().unwrap();
-        chosen.0 += 1;
-        index = chosen.0 % all.len();
-        chosen.1.push_back(index);
-    }
-    if let Some((_, runtime)) = all.get(index) {
+    if let Some((_, runtime)) = runtimes.iter().find(|(service, _)| *service == preamble.service) {
         let _guard = runtime.enter();
         stream = TcpStream::from_std(stream.into_std()?)?;
     }
@@ -299,4 +291,3 @@ pub(crate) async fn bind_socket(address: &str) -> io::Result<TcpListener> {
 fn add_context(error: io::Error, action: &str, address: &str) -> io::Error {
     io::Error::new(error.kind(), format!("cannot {action} {address}: {error}"))
 }
-pub static CHOSEN: std::sync::Mutex<(usize, std::collections::VecDeque<usize>)> = std::sync::Mutex::new((0, std::collections::VecDeque::new()));

@@ -75,10 +75,9 @@ type Reads = ReadQueue<(ReadId, Time)>;
 
 pub(super) fn spawn_task(
     server: &Arc<Server>,
-    index: usize,
     mut jobs: UnboundedReceiver<FetchJob>,
 ) -> io::Result<()> {
-    let _context = server.urgent_read_runtime[index].enter();
+    let _context = server.urgent_read_runtime.enter();
     let reads = Reads::new(MAX_READS_IN_FLIGHT)?;
     #[allow(unsafe_code)]
     // SAFETY: the queue owns one descriptor until it is dropped, and is never replaced.
@@ -92,13 +91,8 @@ pub(super) fn spawn_task(
     };
     tokio::spawn(async move {
         let mut batch = Vec::new();
-        super::INDEX.set(index);
-        let spin = Duration::from_micros(super::knob("X_SPIN"));
-        let idle = Duration::from_micros(super::knob("X_IDLE"));
-        let mut last = std::time::Instant::now();
         loop {
             let retry_delay = task.queue.get_retry_delay();
-            let is_polling = last.elapsed() < if reads.get_ref().get_incomplete_count() > 0 { spin } else { idle };
             tokio::select! {
                 biased;
                 Ok(mut readiness) = reads.readable_mut() => {
@@ -109,10 +103,8 @@ pub(super) fn spawn_task(
                     batch.drain(..).for_each(|job| task.start_fetch(job));
                 }
                 _ = async { sleep(retry_delay.unwrap_or_default()).await }, if retry_delay.is_some() => {}
-                _ = tokio::task::yield_now(), if is_polling => continue,
             }
             task.submit_reads(reads.get_mut());
-            last = std::time::Instant::now();
         }
     });
     Ok(())

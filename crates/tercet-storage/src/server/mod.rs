@@ -58,9 +58,9 @@ struct Server {
     metrics: Arc<Metrics>,
     append_runtime: Handle,
     read_runtime: Handle,
-    urgent_read_runtime: Vec<Handle>,
+    urgent_read_runtime: Handle,
     copy_runtime: Handle,
-    fetch_jobs: Vec<mpsc::UnboundedSender<fetch::FetchJob>>,
+    fetch_jobs: mpsc::UnboundedSender<fetch::FetchJob>,
     append: AppendState,
     background: BackgroundState,
     disk: Arc<Disk>,
@@ -116,8 +116,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     let (node, writer) = StorageNode::start(disk, id, &controller.get_topology(), read_clock());
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
-    let n = knob("X_THREADS").max(1);
-    let (fetch_jobs, fetch_job_receiver): (Vec<_>, Vec<_>) = (0..n).map(|_| mpsc::unbounded_channel()).unzip();
+    let (fetch_jobs, fetch_job_receiver) = mpsc::unbounded_channel();
     let disk = Arc::new(Disk::new(&config));
     let server = Arc::new(Server {
         node,
@@ -126,7 +125,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         metrics,
         append_runtime: spawn_runtime("append")?,
         read_runtime: spawn_runtime("read")?,
-        urgent_read_runtime: (0..n).map(|_| spawn_runtime("fetch").unwrap()).collect(),
+        urgent_read_runtime: spawn_runtime("fetch")?,
         copy_runtime: spawn_runtime("copy")?,
         fetch_jobs,
         append: AppendState::new(&config),
@@ -140,10 +139,11 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     listener.set_runtime(Service::Append, server.append_runtime.clone());
     listener.set_runtime(Service::Copy, server.copy_runtime.clone());
     listener.set_runtime(Service::Read, server.read_runtime.clone());
-    for r in &server.urgent_read_runtime { listener.set_runtime(Service::UrgentRead, r.clone()); }
+    listener.set_runtime(Service::UrgentRead, server.urgent_read_runtime.clone());
     listener.set_runtime(Service::StorageControl, server.read_runtime.clone());
     background::spawn_threads(&server)?;
-    for (i, r) in fetch_job_receiver.into_iter().enumerate() { fetch::spawn_task(&server, i, r)?; }
+    fetch::spawn_task(&server, fetch_job_receiver)
+        .context("cannot set up asynchronous reads; check the sysctl fs.aio-max-nr")?;
     server.append_runtime.spawn(append::write_batches(server.clone(), writer));
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
@@ -200,7 +200,7 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
         let runtime = match preamble.service {
             Service::Append => server.append_runtime.clone(),
             Service::Read | Service::StorageControl => server.read_runtime.clone(),
-            Service::UrgentRead => server.urgent_read_runtime[tercet_net::CHOSEN.lock().unwrap().1.pop_front().unwrap()].clone(),
+            Service::UrgentRead => server.urgent_read_runtime.clone(),
             Service::Copy => server.copy_runtime.clone(),
             _ => Handle::current(),
         };
@@ -241,5 +241,3 @@ async fn follow_topology(server: Arc<Server>) {
         }
     }
 }
-fn knob(n: &str) -> u64 { std::env::var(n).map_or(0, |v| v.parse().unwrap()) }
-thread_local!(static INDEX: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });

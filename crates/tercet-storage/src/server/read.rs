@@ -60,7 +60,7 @@ async fn receive_requests(
         } else if request.operation.is_bounded_fetch() {
             let responses = fetch_responses.clone();
             let permit = responses.clone().reserve_owned().await.map_err(io::Error::other)?;
-            _ = server.fetch_jobs[super::INDEX.get()].send(FetchJob { request, permit, responses });
+            _ = server.fetch_jobs.send(FetchJob { request, permit, responses });
         } else {
             let permit = stream_permits.clone().acquire_owned().await;
             let (server, responses) = (server.clone(), stream_responses.clone());
