@@ -18,6 +18,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{OwnedPermit, Sender, UnboundedReceiver};
 use tokio::time::sleep;
+use tokio::task::yield_now;
 
 use super::{Server, read_clock};
 use crate::scheduler::{FetchQueue, Foreground, MAX_READS_IN_FLIGHT};
@@ -31,6 +32,9 @@ const MAX_BLOCKING_COUNT: usize = 8;
 /// and wake-ups on both nodes, while the others keep the disk busy.
 const COALESCING_DIVISOR: usize = 4;
 const MAX_COALESCING_WAIT: Duration = Duration::from_micros(500);
+/// While reads complete within this time, the task polls for them. Sleeping and waking the thread
+/// would take almost as long as such a read (`journal/storage-cold-reads.md`).
+const MAX_POLLED_LATENCY: Duration = Duration::from_micros(300);
 
 pub(super) struct FetchJob {
     pub request: ReadRequest,
@@ -68,6 +72,9 @@ struct FetchTask {
     queue: FetchQueue<ReadId>,
     blocking_permits: Arc<Semaphore>,
     scratch: Vec<u8>,
+    /// The latency of the last completed read.
+    last_latency: Duration,
+    last_submission_time: Time,
 }
 
 /// Each tag has the time of the read's submission.
@@ -88,11 +95,14 @@ pub(super) fn spawn_task(
         queue: FetchQueue::default(),
         blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_COUNT)),
         scratch: Vec::new(),
+        last_latency: Duration::MAX,
+        last_submission_time: Time(0),
     };
     tokio::spawn(async move {
         let mut batch = Vec::new();
         loop {
             let retry_delay = task.queue.get_retry_delay();
+            let is_polling = task.expects_completion_soon(reads.get_ref());
             tokio::select! {
                 biased;
                 Ok(mut readiness) = reads.readable_mut() => {
@@ -103,6 +113,8 @@ pub(super) fn spawn_task(
                     batch.drain(..).for_each(|job| task.start_fetch(job));
                 }
                 _ = async { sleep(retry_delay.unwrap_or_default()).await }, if retry_delay.is_some() => {}
+                // The runtime checks its descriptors without sleeping before it resumes this task.
+                _ = yield_now(), if is_polling => continue,
             }
             task.submit_reads(reads.get_mut());
         }
@@ -111,6 +123,12 @@ pub(super) fn spawn_task(
 }
 
 impl FetchTask {
+    fn expects_completion_soon(&self, reads: &Reads) -> bool {
+        reads.get_incomplete_count() > 0
+            && self.last_latency < MAX_POLLED_LATENCY
+            && read_clock() < self.last_submission_time + MAX_POLLED_LATENCY
+    }
+
     fn start_fetch(&mut self, job: FetchJob) {
         match self.server.node.start_fetch(&job.request) {
             Ok(Some(fetch)) => {
@@ -147,6 +165,7 @@ impl FetchTask {
         reads.visit_completions(min_count, MAX_COALESCING_WAIT, |(id, start_time), bytes| {
             let now = *time.get_or_insert_with(read_clock);
             let latency = now.duration_since(start_time);
+            self.last_latency = latency;
             self.queue.handle_completion(latency);
             self.server.disk.lock_scheduler().record_latency(Foreground::Fetch, latency, now);
             self.handle_read(id, bytes);
@@ -163,6 +182,7 @@ impl FetchTask {
             if job.is_some() {
                 let (file, range) = fetch.get_read(id.read_id);
                 reads.push_read(file, range, (id, now));
+                self.last_submission_time = now;
                 self.server.metrics.fetch_reads.inc();
             } else {
                 self.queue.cancel_read();
