@@ -14,6 +14,7 @@ use chunk::Chunk;
 pub use chunk::split_records;
 pub use sort::SortedEffects;
 use tercet_log::Lsn;
+use tercet_prefetch::PrefetchQueue;
 
 /// A fetch searches every chunk, so their size grows with the memtable, within these limits.
 const MIN_CHUNK_BYTES: usize = 256 << 10;
@@ -115,6 +116,14 @@ impl Memtable {
         }
         self.base_lsn = flushed_lsn;
         MemtableSnapshot { chunks }
+    }
+
+    /// Queues what [`Self::create_snapshot`] copies.
+    #[inline]
+    pub fn queue_open_chunk(&self, queue: &mut PrefetchQueue) {
+        if (1..=MAX_SEARCHED_BYTES).contains(&self.open.len()) {
+            queue.push_value(&self.open[..]);
+        }
     }
 
     pub fn create_snapshot(&mut self) -> MemtableSnapshot {

@@ -113,7 +113,6 @@ fn plan_parts<F: FileSystem>(
         true => FilterEntry::for_member(key_hash, member_range.first),
         false => update,
     };
-    sections.iter().for_each(|section| section.prefetch_filter(replacement));
     let mut parts = Parts::new();
     for section in sections.iter().rev() {
         let may_contain = |entry| section.may_contain(key_hash, entry);

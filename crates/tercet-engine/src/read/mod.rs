@@ -4,6 +4,7 @@ mod fetch;
 mod large_keys;
 mod log;
 mod output;
+mod prefetch;
 mod prepare;
 mod scan;
 mod wal_index;

@@ -22,6 +22,7 @@ use index::Fences;
 pub use index::LargeKey;
 use serde::{Deserialize, Serialize};
 use tercet_log::{HashRange, Lsn, Slot};
+use tercet_prefetch::PrefetchQueue;
 pub use writer::RunWriter;
 
 use crate::fs::FileSystem;
@@ -136,9 +137,19 @@ impl<F: FileSystem> Section<F> {
     }
 
     #[inline]
-    pub fn prefetch_filter(&self, entry: FilterEntry) {
-        let block = entry.find_block(self.run.get_index_bytes(&self.filter));
-        block.into_iter().for_each(tercet_prefetch::prefetch_value);
+    pub fn queue_filter(&self, entry: FilterEntry, queue: &mut PrefetchQueue) {
+        if let Some(block) = entry.find_block(self.run.get_index_bytes(&self.filter)) {
+            queue.push_value(block);
+        }
+    }
+
+    /// Queues the fences around the position that a uniform distribution gives `key_hash`.
+    #[inline]
+    pub fn queue_fence(&self, key_hash: u64, queue: &mut PrefetchQueue) {
+        const RADIUS: usize = 16;
+        let fences = self.get_fences().0;
+        let index = (((key_hash >> 32) * fences.len() as u64) >> 32) as usize;
+        queue.push_value(&fences[index.saturating_sub(RADIUS)..fences.len().min(index + RADIUS)]);
     }
 
     pub fn may_contain_key(&self, key_hash: u64) -> bool {

@@ -9,6 +9,7 @@ use tercet_log::message::{
     READ_RESPONSE_BYTES, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
     RejectionReason,
 };
+use tercet_log::replica::Replica;
 use tercet_log::{Lsn, NodeId, Slot};
 
 use super::StorageNode;
@@ -65,7 +66,7 @@ impl<F: FileSystem> StorageNode<F> {
         request: &ReadRequest,
         send: &mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
     ) {
-        if let Ok(Some(mut fetch)) = self.start_fetch(request) {
+        if let Some(Ok(Some(mut fetch))) = self.start_fetches([request]).pop() {
             fetch.read_blocking();
             if let Some(items) = fetch.finish() {
                 _ = send(ReadResponse { request_id: request.request_id, items, is_last: true });
@@ -75,16 +76,31 @@ impl<F: FileSystem> StorageNode<F> {
         self.serve_paced_read(request, Pacer::default(), send);
     }
 
-    /// Starts a fetch without I/O. Returns `None` if `request` needs [`Self::serve_paced_read`].
-    pub fn start_fetch(&self, request: &ReadRequest) -> Result<Option<Fetch<F>>, ReadError> {
-        let ReadOperation::Fetch { ref target, ref key, member_range, max_key_bytes } =
-            request.operation
-        else {
-            return Ok(None);
+    /// Starts fetches without I/O. A result is `None` if its request needs
+    /// [`Self::serve_paced_read`].
+    pub fn start_fetches<'a>(
+        &self,
+        requests: impl IntoIterator<Item = &'a ReadRequest>,
+    ) -> Vec<Result<Option<Fetch<F>>, ReadError>> {
+        let mut keys = Vec::new();
+        let mut replica = self.lock_replica();
+        let admit_fetch = |request: &'a ReadRequest| {
+            let ReadOperation::Fetch { ref target, ref key, member_range, max_key_bytes } =
+                request.operation
+            else {
+                return Ok(None);
+            };
+            let key_hash = self.hasher.hash_key(key);
+            let selection = Selection::Key { key_hash, key, member_range };
+            let scan = self.admit_scan(&mut replica, request.storage_node, target, selection)?;
+            keys.push((target.slot, key_hash));
+            Ok(Some(ScanRequest { max_key_bytes, ..scan }))
         };
-        let selection = Selection::Key { key_hash: self.hasher.hash_key(key), key, member_range };
-        let scan = self.admit_scan(request.storage_node, target, selection)?;
-        Ok(self.engine.start_fetch(ScanRequest { max_key_bytes, ..scan }))
+        let scans = Vec::from_iter(requests.into_iter().map(admit_fetch));
+        drop(replica);
+        self.engine.prefetch_keys(&keys);
+        let start_fetch = |scan: Option<_>| self.engine.start_fetch(scan?);
+        scans.into_iter().map(|scan| scan.map(start_fetch)).collect()
     }
 
     /// Like `serve_read`. `pacer` can delay or cancel the work between two responses.
@@ -105,7 +121,9 @@ impl<F: FileSystem> StorageNode<F> {
         let mut scanner = self.engine.create_scanner(pacer.clone());
         let mut read_slots = |targets: &[ReadTarget], selection, read_slot: &ReadSlot<F>| {
             for target in targets {
-                let result = self.admit_scan(storage_node, target, selection).and_then(|scan| {
+                let scan =
+                    self.admit_scan(&mut self.lock_replica(), storage_node, target, selection);
+                let result = scan.and_then(|scan| {
                     read_slot(&mut scanner, scan, &mut |item| writer.add_item(item)).map_err(
                         |error| {
                             writer.is_cancelled |= matches!(error, EngineError::Cancelled);
@@ -153,12 +171,13 @@ impl<F: FileSystem> StorageNode<F> {
 
     fn admit_scan<'a>(
         &self,
+        replica: &mut Replica,
         storage_node: NodeId,
         target: &ReadTarget,
         selection: Selection<'a>,
     ) -> Result<ScanRequest<'a>, ReadError> {
         self.check_node(storage_node)?;
-        let commit_lsn = self.lock_replica().admit_read(target)?;
+        let commit_lsn = replica.admit_read(target)?;
         // Requiring `commit_lsn` detects a slot that was dropped since the admission.
         let min_lsn = target.min_lsn.max(commit_lsn);
         Ok(ScanRequest { slot: target.slot, commit_lsn, min_lsn, selection, max_key_bytes: None })

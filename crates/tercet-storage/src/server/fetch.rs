@@ -17,8 +17,8 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{OwnedPermit, Sender, UnboundedReceiver};
-use tokio::time::sleep;
 use tokio::task::yield_now;
+use tokio::time::sleep;
 
 use super::{Server, read_clock};
 use crate::scheduler::{FetchQueue, Foreground, MAX_READS_IN_FLIGHT};
@@ -109,9 +109,7 @@ pub(super) fn spawn_task(
                     readiness.clear_ready();
                     task.handle_completions(readiness.get_inner_mut());
                 }
-                _ = jobs.recv_many(&mut batch, MAX_BATCH_LENGTH) => {
-                    batch.drain(..).for_each(|job| task.start_fetch(job));
-                }
+                _ = jobs.recv_many(&mut batch, MAX_BATCH_LENGTH) => task.start_fetches(&mut batch),
                 _ = async { sleep(retry_delay.unwrap_or_default()).await }, if retry_delay.is_some() => {}
                 // The runtime checks its descriptors without sleeping before it resumes this task.
                 _ = yield_now(), if is_polling => continue,
@@ -129,14 +127,17 @@ impl FetchTask {
             && read_clock() < self.last_submission_time + MAX_POLLED_LATENCY
     }
 
-    fn start_fetch(&mut self, job: FetchJob) {
-        match self.server.node.start_fetch(&job.request) {
-            Ok(Some(fetch)) => {
-                let index = self.fetches.insert(PendingFetch { job: Some(job), fetch });
-                self.advance_fetch(index);
+    fn start_fetches(&mut self, jobs: &mut Vec<FetchJob>) {
+        let results = self.server.node.start_fetches(jobs.iter().map(|job| &job.request));
+        for (job, result) in jobs.drain(..).zip(results) {
+            match result {
+                Ok(Some(fetch)) => {
+                    let index = self.fetches.insert(PendingFetch { job: Some(job), fetch });
+                    self.advance_fetch(index);
+                }
+                Ok(None) => self.spawn_blocking_fetch(job),
+                Err(error) => send_error(job, error),
             }
-            Ok(None) => self.spawn_blocking_fetch(job),
-            Err(error) => send_error(job, error),
         }
     }
 
