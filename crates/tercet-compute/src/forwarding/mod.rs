@@ -24,9 +24,15 @@ use tokio::time::timeout;
 
 pub(crate) use self::policy::Policy;
 
-/// Limits the tunnels in use, and separately the idle ones. Together they take half of the file
+/// A slot can move again while its commands are in a tunnel.
+pub(crate) const MAX_HOP_COUNT: u8 = 3;
+/// Limits the idle tunnels, and those in use for each hop. Together they take half of the file
 /// descriptors that clients cannot.
-const MAX_TUNNEL_COUNT: usize = 128;
+const MAX_TUNNEL_COUNT: usize = 64;
+/// While a node has no reply to send, it sends empty messages this often.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// For a silent node that the controller cannot report, or that is silent only towards this one.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +53,8 @@ pub(crate) struct Tunnel {
 }
 
 pub(crate) struct Tunnels {
-    permits: Semaphore,
+    /// By hop, so that no command waits for a tunnel that its own earlier hop holds.
+    permits: [Semaphore; MAX_HOP_COUNT as usize],
     /// In the order of their last use.
     idle: Mutex<VecDeque<(Incarnation, Connection)>>,
     pub forwarded_command_count: AtomicU64,
@@ -56,14 +63,24 @@ pub(crate) struct Tunnels {
 impl Default for Tunnels {
     fn default() -> Self {
         let (idle, forwarded_command_count) = Default::default();
-        Self { permits: Semaphore::new(MAX_TUNNEL_COUNT), idle, forwarded_command_count }
+        let permits = std::array::from_fn(|_| Semaphore::new(MAX_TUNNEL_COUNT));
+        Self { permits, idle, forwarded_command_count }
     }
 }
 
 impl Tunnels {
-    pub async fn open(&'static self, network: &Network, peer: &ComputeNode) -> io::Result<Tunnel> {
+    /// `hop_count` is the number of tunnels that the commands have already passed.
+    pub async fn open(
+        &'static self,
+        network: &Network,
+        peer: &ComputeNode,
+        hop_count: u8,
+    ) -> io::Result<Tunnel> {
         let open = async {
-            let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
+            let _permit = self.permits[usize::from(hop_count)]
+                .acquire()
+                .await
+                .expect("the semaphore is never closed");
             let connection = match self.take_idle_connection(peer.incarnation) {
                 Some(connection) => connection,
                 None => network.connect(&peer.bus_address, Service::Forward).await?,

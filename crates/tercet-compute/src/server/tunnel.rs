@@ -8,11 +8,12 @@ use std::task::Poll;
 use bytes::Bytes;
 use tercet_net::{Connection, Listener, Service};
 use tokio::task::spawn_local;
+use tokio::time::sleep;
 
 use super::connection::MAX_WRITE_BYTES;
 use crate::clients::Endpoints;
 use crate::event_loops::EventLoops;
-use crate::forwarding::Request;
+use crate::forwarding::{HEARTBEAT_INTERVAL, Request};
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
 use crate::session::Session;
@@ -77,6 +78,10 @@ async fn execute_commands(
             // The sender has given up, so commands that are still waiting must not execute.
             _ = connection.receiver.receive::<()>() => return Err(io::ErrorKind::BrokenPipe.into()),
             () = wait_for_output => {}
+            () = sleep(HEARTBEAT_INTERVAL) => {
+                connection.send(&Bytes::new()).await?;
+                continue;
+            }
         }
         let output = session.get_output();
         if output.is_empty() || session.is_killed() {

@@ -15,12 +15,10 @@ use super::forwarded_pipeline::ForwardedPipeline;
 use super::{BatchEnd, ReplyMode, Session, SessionState};
 use crate::acl::User;
 use crate::execution::make_unserved_error;
-use crate::forwarding::{Policy, Request};
+use crate::forwarding::{MAX_HOP_COUNT, Policy, Request};
 use crate::replication::{ClockReading, read_time};
 use crate::slots::{Access, AdmissionError};
 
-/// A slot can move again while its commands are in a tunnel.
-const MAX_HOP_COUNT: u8 = 3;
 /// Bounds the time that parsing ahead takes.
 const MAX_COMMAND_COUNT: usize = 1024;
 /// A client has repeated a redirected command within this time.

@@ -16,13 +16,13 @@ use tercet_cluster::{ComputeNode, Topology};
 use tercet_commands::CommandError;
 use tercet_log::{NodeId, Slot};
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::SessionState;
 use super::operation::{Completion, Operation};
 use super::parking::RETRY_INTERVAL;
 use crate::execution::make_unserved_error;
-use crate::forwarding::{Request, Tunnel};
+use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
 
 /// Replies of this size are sent before more are received.
 const MAX_HELD_BYTES: usize = 128 << 10;
@@ -119,7 +119,7 @@ fn is_refusal(reply: &[u8]) -> bool {
 
 impl SessionState {
     async fn send_commands(&self, id: NodeId, peer: &ComputeNode, commands: Vec<u8>) -> Exchange {
-        let open = self.node.tunnels.open(&self.node.network, peer);
+        let open = self.node.tunnels.open(&self.node.network, peer, self.forwarding.hop_count);
         let Ok(mut tunnel) = self.await_peer(id, peer, open).await else {
             return Exchange::NotSent;
         };
@@ -133,7 +133,8 @@ impl SessionState {
             hop_count: self.forwarding.hop_count + 1,
             commands: commands.into(),
         };
-        match self.await_peer(id, peer, tunnel.connection.send(&request)).await {
+        let send = async { timeout(SILENCE_TIMEOUT, tunnel.connection.send(&request)).await? };
+        match self.await_peer(id, peer, send).await {
             Ok(()) => Exchange::Sent { tunnel, input: BytesMut::new() },
             Err(error) => Exchange::Failed(error),
         }
@@ -180,7 +181,10 @@ impl SessionState {
                 if let Some(length) = scanner.scan(input).map_err(io::Error::other)? {
                     break length;
                 }
-                input.extend_from_slice(&tunnel.connection.receive::<Bytes>().await?);
+                let receiver = &mut tunnel.connection.receiver;
+                input.extend_from_slice(
+                    &receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT).await?,
+                );
                 let (held_bytes, limit) = (input.len(), self.node.client_memory.limit_bytes);
                 if !self.memory_account.try_reserve(held_bytes, limit) {
                     self.client.kill_for_memory(held_bytes, "--max-client-memory");

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::support::{Client, drain_owner};
 
@@ -78,15 +78,15 @@ fn owner_applies_the_user_and_protocol_of_the_client() {
 fn long_pipeline_with_large_replies_keeps_its_order() {
     let cluster = Cluster::start();
     let mut client = connect_as_jedis(&cluster);
-    client.assert_replies("SETRANGE b 299999 x\nPING", "300000 | +PONG");
+    client.assert_replies("SETRANGE b 2999999 x\nPING", "3000000 | +PONG");
     let lines =
-        (0..3000).map(|index| if index % 100 == 0 { "GET b\n" } else { "INCR c\nINCR a\n" });
+        (0..3000).map(|index| if index % 500 == 0 { "GET b\n" } else { "INCR c\nINCR a\n" });
     client.send(&(lines.collect::<String>() + "PING"));
     for index in 0..3000 {
-        if index % 100 == 0 {
-            assert_eq!(client.receive().as_bytes().map(<[u8]>::len), Some(300_000));
+        if index % 500 == 0 {
+            assert_eq!(client.receive().as_bytes().map(<[u8]>::len), Some(3_000_000));
         } else {
-            client.assert_received(&format!("{0} | {0}", index - index / 100));
+            client.assert_received(&format!("{0} | {0}", index - index / 500));
         }
     }
     client.assert_received("+PONG");
@@ -104,6 +104,18 @@ fn silent_owner_gives_an_unknown_outcome_and_ends_the_connection() {
     cluster.resume(owner);
     wait_until("the slot returns", DEFAULT_TIMEOUT, || cluster.find_owner("b") == owner);
     Client::connect_to_owner(&cluster, "b").wait_for_reply("GET b", "\"3\"");
+}
+
+#[test]
+fn slow_owner_is_awaited_and_a_silent_one_is_not_even_without_controllers() {
+    let cluster = Cluster::start();
+    let (mut client, owner) = (connect_as_jedis(&cluster), cluster.find_owner("b"));
+    Client::connect_to_owner(&cluster, "b").assert_replies("CLIENT PAUSE 4000 WRITE", "+OK");
+    client.assert_replies("SET b 1\nGET b", "+OK | '1'");
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    cluster.pause(owner);
+    client.assert_replies("SET b 2\nGET b", "-UNKNOWNOUTCOME... | -UNKNOWNOUTCOME...");
+    client.assert_closed();
 }
 
 #[test]
