@@ -6,6 +6,9 @@ use crate::clients::ClientDetails;
 
 /// Covers the delay of SMIGRATED, and the client's reaction to it.
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// ioredis gets no MOVED until the pipelines that it queued during a handoff have been sent, and the
+/// slot map is no longer delayed. It would reject the former, and use up its retries on the latter.
+const SETTLING_DURATION: Duration = Duration::from_millis(500);
 
 /// A forwarded request teaches the client nothing, so each policy leaves it a way to the new map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +42,17 @@ impl Policy {
                 Some(Self::AllWithSelfRedirects)
             }
             _ => None,
+        }
+    }
+
+    /// The policy for a slot that this node last served `absence` ago.
+    pub fn apply_absence(self, absence: Duration) -> Option<Self> {
+        match self {
+            Self::Temporary(duration) if absence > duration => None,
+            Self::MultiSlotPipelines if absence <= SETTLING_DURATION => {
+                Some(Self::Temporary(SETTLING_DURATION))
+            }
+            _ => Some(self),
         }
     }
 }

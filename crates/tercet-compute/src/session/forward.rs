@@ -129,18 +129,17 @@ impl SessionState {
         (is_current && is_stateless).then_some(policy)
     }
 
-    /// The policy for a slot that is not served here, unless it has expired.
+    /// The policy for a slot that is not served here.
     fn find_slot_policy(&self, slot: Slot) -> Option<Policy> {
         let policy = self.find_policy().filter(|_| !self.forwarding.is_retry_pending(slot))?;
-        let Policy::Temporary(duration) = policy else { return Some(policy) };
-        match self.node.slots.try_admit_without_lease(slot, Access::Read, Waker::noop()) {
-            Err(AdmissionError::NotServed { since: Some(since) })
-                if read_time().duration_since(since) > duration =>
-            {
-                None
-            }
-            _ => Some(policy),
-        }
+        let absence =
+            match self.node.slots.try_admit_without_lease(slot, Access::Read, Waker::noop()) {
+                Err(AdmissionError::NotServed { since: Some(since) }) => {
+                    read_time().duration_since(since)
+                }
+                _ => Duration::ZERO,
+            };
+        policy.apply_absence(absence)
     }
 
     /// Whether the commands of a transaction are queued although `slot` has moved.
@@ -206,7 +205,7 @@ impl SessionState {
         let (spec, slot, _) = iter_requests(input).next().expect("the request has a slot");
         let (input, now) = (&input[..input.len().min(MAX_INLINE_COST)], read_time());
         let is_forwarded = request_length <= input.len()
-            && match self.find_policy() {
+            && match self.find_slot_policy(slot) {
                 Some(Policy::MultiSlotPipelines) => {
                     let is_retried = is_first && has_only_slots(input, |other| other == slot);
                     !is_retried && !self.forwarding.is_redirect_overdue(now)

@@ -90,7 +90,7 @@ pub(crate) struct Session {
     /// A clock reading taken after all of `input` arrived.
     arrival: ClockReading,
     batch_end: BatchEnd,
-    /// The next request arrived before the reply to an earlier one was sent, or has been delayed.
+    /// The next request arrived before the reply to an earlier one was sent.
     is_inside_pipeline: bool,
 }
 
@@ -299,8 +299,6 @@ impl Session {
                 Dispatch::CommitsPending => break BatchEnd::CommitsPending,
                 Dispatch::HandoffPending => {
                     self.client.wake_after(parking::RETRY_INTERVAL);
-                    // ioredis has queued a pipeline meanwhile, which a MOVED would make it reject.
-                    self.is_inside_pipeline = true;
                     break BatchEnd::HandoffPending;
                 }
                 Dispatch::FetchPending(fetch) => {

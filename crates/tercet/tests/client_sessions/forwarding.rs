@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Node, Role, wait_until};
 
 use crate::support::{Client, drain_owner};
 
@@ -13,6 +13,14 @@ fn connect_as(cluster: &Cluster, library: &str, version: &str) -> Client {
 
 fn connect_as_jedis(cluster: &Cluster) -> Client {
     connect_as(cluster, "jedis", "5.2.0")
+}
+
+pub fn count_forwarded_commands(node: &Node) -> u64 {
+    let metrics = node.fetch_path("/metrics");
+    let mut lines = metrics.lines();
+    let count =
+        lines.find_map(|line| line.strip_prefix("tercet_compute_forwarded_commands_total "));
+    count.unwrap().parse().unwrap()
 }
 
 #[test]
@@ -59,6 +67,25 @@ fn busy_ioredis_connection_is_still_redirected() {
         client.assert_replies("EXISTS a\nEXISTS b", "0");
         client.receive().as_error().is_some_and(|error| error.starts_with("MOVED"))
     });
+}
+
+#[test]
+fn ioredis_gets_no_redirect_just_after_a_handoff() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis", "5.11.1");
+    let start = Instant::now();
+    let requests = std::thread::spawn(move || {
+        loop {
+            client.assert_replies("MULTI\nINCR a\nEXEC", "+OK");
+            if [(); 2].map(|()| client.receive())[0].as_error().is_some() {
+                return start.elapsed();
+            }
+        }
+    });
+    let owner = cluster.find_owner("a");
+    drain_owner(&cluster, "a");
+    assert!(requests.join().unwrap() > Duration::from_millis(500));
+    assert_ne!(count_forwarded_commands(cluster.node(owner)), 0);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
 
+use crate::forwarding::count_forwarded_commands;
 use crate::support::Client;
 
 const KEYS: [&str; 6] = ["a", "b", "c", "d", "f", "g"];
@@ -157,7 +158,5 @@ fn forwarded_pipelines_are_linearizable_and_keep_their_order() {
     histories.iter().for_each(|history| check_client(history, &indexes));
     let operations = Vec::from_iter(histories.iter().flatten());
     KEYS.iter().for_each(|key| check_real_time_order(&operations, &indexes, key));
-    let metrics = cluster.node(entry).fetch_path("/metrics");
-    assert!(!metrics.contains("tercet_compute_forwarded_commands_total 0\n"));
-    assert!(metrics.contains("tercet_compute_forwarded_commands_total "));
+    assert_ne!(count_forwarded_commands(cluster.node(entry)), 0);
 }
