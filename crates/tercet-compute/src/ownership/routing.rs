@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use tercet_cluster::{Owner, Placement};
 use tercet_log::{Epoch, SLOT_COUNT, Slot, SlotRange};
 
-/// By slot, the last epoch that this node or a handoff's target is known to have served. The notice
-/// arrives before the controller advertises that epoch, which takes a Raft commit.
+/// By slot, the last epoch that this node or its handoff target has served. Both know that before
+/// the controller advertises it, which takes a Raft commit.
 pub(crate) struct ServedEpochs(Box<[AtomicU32]>);
 
 impl Default for ServedEpochs {

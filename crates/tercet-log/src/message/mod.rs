@@ -66,8 +66,7 @@ pub enum WriterMessage {
     /// All three replicas hold the `EpochStart` record of these epochs, which is therefore
     /// committed, and the history before it is no longer needed.
     PruneHistory(Vec<(SlotRange, Epoch)>),
-    /// Passes `notice` to the append connections of `recipient`, if it has any. A `Serving` notice
-    /// goes to all append connections.
+    /// Passes `notice` to the append connections of `recipient`, if it has any.
     Relay {
         recipient: Incarnation,
         notice: HandoffNotice,

@@ -6,8 +6,8 @@ use super::slot::Stream;
 use super::{ConnectionId, DiskSpace, Replica};
 use crate::durable::{LogState, LogWrite};
 use crate::message::{
-    Attachment, Hello, NoticeKind, Promise, Rejection, RejectionReason, ReplicaMessage,
-    SlotProgress, Trust, WriterMessage,
+    Attachment, Hello, Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, Trust,
+    WriterMessage,
 };
 use crate::{
     Epoch, Incarnation, LogPosition, Lsn, NodeId, Record, RecordError, RecordKind, SLOT_COUNT,
@@ -114,12 +114,9 @@ impl Replica {
                 }
             }
             WriterMessage::Relay { recipient, notice } => {
-                // A redirected client may ask any node for the slot map, so each should know first.
-                let is_broadcast = notice.kind == NoticeKind::Serving;
-                for (&id, other) in &self.connections {
-                    if is_broadcast || other.incarnation == recipient {
-                        self.messages.push_back((id, ReplicaMessage::Relayed(notice)));
-                    }
+                let connections = self.connections.iter();
+                for (&id, _) in connections.filter(|(_, other)| other.incarnation == recipient) {
+                    self.messages.push_back((id, ReplicaMessage::Relayed(notice)));
                 }
             }
         }

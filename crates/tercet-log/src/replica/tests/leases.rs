@@ -127,15 +127,3 @@ fn release_notice_reaches_only_its_recipient() {
     }
     assert_eq!(harness.sync().notices, [(target.connection, notice)]);
 }
-
-#[test]
-fn serving_notice_reaches_every_node() {
-    let (mut harness, source) = Harness::with_records(1);
-    let other = harness.connect(&[(1, 1), (2, 2)]);
-    let notice = HandoffNotice { slots: RANGE, epoch: source.epoch(), kind: NoticeKind::Serving };
-    harness.send(source, WriterMessage::Relay { recipient: Incarnation(99), notice });
-    let notices = harness.sync().notices;
-    for node in [source, other] {
-        assert!(notices.contains(&(node.connection, notice)));
-    }
-}
