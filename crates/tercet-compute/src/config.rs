@@ -22,7 +22,7 @@ pub struct ComputeConfig {
     #[command(flatten)]
     pub ownership: OwnershipConfig,
 
-    /// Address for Pub/Sub between compute nodes [default: a free port on the host of --listen]
+    /// Address for Pub/Sub and forwarded commands between compute nodes [default: a free port on the host of --listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub bus_listen: Option<String>,
 

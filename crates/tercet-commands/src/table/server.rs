@@ -155,7 +155,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_server("client|info", 2, "noscript loading stale @connection", ClientInfo).with_tips("nondeterministic_output"),
                 define_server("client|kill", -3, "admin noscript loading stale @connection", ClientKill),
                 define_server("client|list", -2, "admin noscript loading stale @connection", ClientList).with_tips("nondeterministic_output").with_difference("The fields qbuf-free, argv-mem, rbs, rbp, obl and oll are 0, because those buffers do not exist."),
-                define_server("client|maint_notifications", -3, "noscript loading stale @connection", ClientMaintNotifications).with_difference("Sends only SMIGRATED: after a takeover, and to redis-py's shard subscribers after any move. Options are ignored."),
+                define_server("client|maint_notifications", -3, "noscript loading stale @connection", ClientMaintNotifications).with_difference("Sends only SMIGRATED: after a takeover, and to some libraries after a handoff. Options are ignored."),
                 define_server("client|no-evict", 3, "admin noscript loading stale @connection", ClientNoEvict).with_difference("Accepted without effect."),
                 define_server("client|no-touch", 3, "noscript loading stale @connection", ClientNoTouch),
                 define_server("client|pause", -3, "admin noscript loading stale @connection", ClientPause).with_difference("A read still deletes a key whose deadline has passed."),

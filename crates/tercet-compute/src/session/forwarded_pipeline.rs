@@ -13,7 +13,6 @@ use std::task::Poll;
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::join_all;
 use tercet_cluster::{ComputeNode, Topology};
-use tercet_commands::CommandError;
 use tercet_log::{NodeId, Slot};
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
 use tokio::time::{sleep, timeout};
@@ -85,21 +84,21 @@ impl ForwardedPipeline {
                     Err(error) => *exchange = Exchange::Failed(error),
                 }
             }
-            let error = match exchange {
-                Exchange::Sent { .. } => continue,
-                Exchange::NotSent => state.redirect_slot(command.slot),
-                Exchange::Failed(error) => {
-                    // The commands may still execute, so no later one of this connection may (I8).
-                    state.client.request_close();
-                    let message = format!("The command was forwarded to its slot's owner: {error}");
-                    CommandError::UnknownOutcome(message.into())
+            match exchange {
+                Exchange::Sent { .. } => {}
+                Exchange::NotSent => {
+                    let error = state.redirect_slot(command.slot);
+                    let writer = &mut ReplyWriter::new(&mut replies, state.protocol);
+                    state.write_rejection(None, &error, writer);
                 }
-            };
-            state.write_rejection(
-                None,
-                &error,
-                &mut ReplyWriter::new(&mut replies, state.protocol),
-            );
+                // The command may execute at any later time. UNKNOWNOUTCOME would promise that the
+                // next read is final, and a later command could overtake it (I8).
+                Exchange::Failed(error) => {
+                    tracing::debug!(%error, "closing a connection whose forwarded command has no reply");
+                    state.client.request_close();
+                    return replies;
+                }
+            }
         }
         for exchange in exchanges.into_values() {
             if let Exchange::Sent { tunnel, .. } = exchange {
@@ -110,7 +109,7 @@ impl ForwardedPipeline {
     }
 }
 
-/// Whether `reply` is an error of [`CommandError::is_retryable`].
+/// Whether `reply` is an error of [`tercet_commands::CommandError::is_retryable`].
 fn is_refusal(reply: &[u8]) -> bool {
     ["-MOVED ", "-TRYAGAIN ", "-CLUSTERDOWN ", "-BUSY "]
         .iter()

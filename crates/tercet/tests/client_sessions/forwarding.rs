@@ -120,12 +120,12 @@ fn long_pipeline_with_large_replies_keeps_its_order() {
 }
 
 #[test]
-fn silent_owner_gives_an_unknown_outcome_and_ends_the_connection() {
+fn silent_owner_closes_the_connection_and_executes_nothing_later() {
     let cluster = Cluster::start();
     let (mut client, owner) = (connect_as_jedis(&cluster), cluster.find_owner("b"));
     client.assert_replies("SET b 1\nGET b", "+OK | '1'");
     cluster.pause(owner);
-    client.assert_replies("SET b 2\nINCR c\nPING", "-UNKNOWNOUTCOME... | 1");
+    client.assert_replies("INCR c\nSET b 2\nPING", "1");
     client.assert_closed();
     cluster.connect().call_until_success(["SET", "b", "3"]);
     cluster.resume(owner);
@@ -141,7 +141,7 @@ fn slow_owner_is_awaited_and_a_silent_one_is_not_even_without_controllers() {
     client.assert_replies("SET b 1\nGET b", "+OK | '1'");
     cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
     cluster.pause(owner);
-    client.assert_replies("SET b 2\nGET b", "-UNKNOWNOUTCOME... | -UNKNOWNOUTCOME...");
+    client.send("SET b 2\nGET b");
     client.assert_closed();
 }
 
