@@ -41,5 +41,34 @@ Growth of the peak RSS in MiB, with a limit of 64 MiB, 200 connections and a val
 - The test's first bound counted the limit once, plus the exemption. A buffer that grows by doubling leaves as much again in freed
   pages, which the subscribers' case showed, so the documented bound counts the limit twice.
 
-Replies of commands that use no single slot (KEYS, a script's result) are charged after they are built. If one of over 1 MiB does not
-fit then, its connection is closed.
+## Key lists
+
+KEYS and SCAN were charged only once their reply existed. They now reserve as they collect, and wait between slots.
+
+The first version reserved after each batch of 512 keys. With 200 clients and names of 2 KB, every client held 1 MB before it first
+waited, and the RSS grew by 312 MiB. A batch that does not fit is now only measured, and repeated after the wait: 92 MiB. The keys are
+also kept in chunks, since one buffer was copied whole on the event loop each time that it doubled.
+
+SORT could copy one value once for each element of a list, through `BY` or `GET`, without limit. The copies are now limited in
+proportion to the slot. HGETEX and XCLAIM, which can repeat an element, reserve for each repetition.
+
+## Scripts
+
+Each of 1,024 suspended scripts could hold a heap of 256 MiB, a reply of any size, and 1 GiB of changes. Each idle interpreter could keep 64 MiB.
+
+| Option | Outcome |
+|---|---|
+| A lower heap limit | Breaks scripts that work, and 1,024 times any useful limit is still no bound |
+| Charge the connection | Not built. A script waits with its slot locked, and the connections' permit may belong to a large request for that slot: a deadlock until a timeout. It would also make slots wait for clients that do not read |
+| Undo the script, wait, and start again | Not built. Undoing more than 64 KiB reloads the slot |
+| **A budget of their own, with one exempt script** | Chosen. The exempt script already has its slot, so it finishes |
+
+The allocator asks the host before the heap outgrows its reservation, and the script's stack lets it wait there. The encoders' buffers, the
+reply of each `redis.call` and the pending effects and messages count too. A result keeps the script's charge until the connection has memory for
+it, after the slot is unlocked; before, the connection was closed if it had none.
+
+Forty concurrent scripts with a heap and a result of 20 MB each, which is 1.6 GB in all, complete with a limit of 64 MiB, and the peak RSS grows by
+190 to 200 MiB (three runs of `concurrent_scripts_with_large_heaps_and_results_all_complete`).
+
+Not counted: the touched part of a script's 4 MiB stack, which only deep recursion through C functions makes large, and the
+intermediate results of commands such as SUNION, which are proportional to their keys and limited to eight per event loop.

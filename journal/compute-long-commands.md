@@ -54,8 +54,7 @@ elements does not show needed their own answer.
 | A hash whose fields expire together | The estimate counts them, without changing the table | The old estimate's own lookup, which expired them |
 | A read of the committed version of a key that was just deleted | The larger version is measured | |
 
-A command of the wrong type, such as GET, on a hash with expired fields still deletes them on the event loop. Parsing is still
-linear in a request's argument count, and a script still copies a large string into Lua there.
+That left three holes, which `compute-event-loop-holes.md` closes: expired fields, very many arguments, and Lua's long steps.
 
 One offload thread for each loop was not enough: a second expensive command waited behind the first with its own slot locked.
 Each loop now starts up to eight. A large request is shared with that thread instead of being copied twice, and a large reply

@@ -20,8 +20,16 @@ The rate is scaled down when commits take longer than 100 ms. Otherwise one slow
 at once, would grow the window at any latency.
 
 A slot with a large record, or whose records the replicas have but do not acknowledge, leaves the window. It is charged at most
-8 MiB of a second budget, and its own writes wait beyond that. The size of a record is unknown at admission, so the ninth
-concurrent record of 8 MiB or more in one set does make other slots wait. Some bound on memory has to.
+8 MiB of a second budget, and its own writes wait beyond that. The size of a record is unknown at admission, so at first the ninth
+concurrent record of 8 MiB or more filled that budget, and made all slots of the set wait.
+
+A record above 512 KiB now takes a permit from half of that budget before it is logged, and waits for one with its slot locked. The
+waiting record counts as its connection's memory. If it does not fit there, it is logged at once, and the old limit is the backstop. With twelve records of
+8 MiB on links of 4 MiB/s, a small write took over 3 s before (`many_large_records_do_not_delay_the_other_slots_of_their_replica_set`). The
+price is that reads of a waiting record's slot wait too, which happens only with over 32 MiB of large records in flight.
+
+Taking the permit before the slot's lock would spare those reads, but only a plain SET knows its size then. It also deadlocks beside the later wait: requests that
+hold every permit can be queued for the lock of a RENAME that needs one.
 
 ## When a record times out
 

@@ -40,6 +40,17 @@ Not built. Effects are sorted and reduced by key hash, and a member's hash is se
 | The flush rewrites the key | The flush reads runs, and takes as long as it does now. Until then readers still need the special case. |
 | Collections are stored under an ID, and the name maps to the ID | No special case: a rename logs two small effects. But a cold fetch needs two dependent reads, a scan in hash order no longer yields a key with its members, a deleted name must free its ID, and every stored collection needs a migration. |
 
+Two more were considered later:
+
+| Design | Cost |
+|---|---|
+| Log a small `Rename` record, and let each replica expand it into the full effects before it appends | Only network bytes are saved. Each replica must read the whole key from its disk before it acknowledges, successors and backups need the same expansion, and a replica with a gap cannot do it. |
+| Keep the members under the old name, and store a pointer at the new one | The third design, for renamed keys only: every reader follows pointers, and a new key with the old name needs another generation. |
+
+In memory, too, a rename rehashes every member, because the index is in the storage's order. So any design that keeps the key's hash as the seed is linear
+on the owner and on its successors. The argument is therefore general: either members are addressed by something other than their key's name, which is the third design
+or a special case of it, or a rename rewrites them.
+
 Only the third is clean, and it would slow every cold read of a collection to speed up a command that runs once a season. It could be limited
 to large collections, at the price of two representations. So `RENAME` stays linear, and the work above keeps its cost to its own slot.
 

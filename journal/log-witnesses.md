@@ -40,6 +40,21 @@ rollback of B leaves the hole on A alone, as it is without witnesses.
 The model (`docs/model-checking.md`) found no counterexample in 45 million states with replica changes and rollbacks, and one for each of six removed rules. Without a limit on the
 number of witness acknowledgements, even its smallest configuration did not finish in two minutes.
 
+## What still waits for the copy
+
+| Case | Finding |
+|---|---|
+| The switch of a replica change | It does not wait. The planner postpones it while a retained replica reports a lagging slot (`crates/tercet-cluster/tests/controller/replica_change.rs`), and a switch that meets a new gap is cancelled after the claim timeout |
+| The lagging replica is stale or full | Inherent. It cannot be a second copy of anything, so with the failed replica two zones are faulty |
+| The partner fails, and the other peer returns | Three failures within one catch-up, and no replica has the whole log. The returning peer could complete its own log from the witness log, which is short. But the witness log would then be served to peers, and claims would have to rank it: the design that was rejected above. Not built |
+| A claim after both peers were partners | Follows from accumulating partners, whose replacement the wrong guesses above show to be unsafe |
+| A write above 16 MiB | A few lines would remove it, since a session already copies the records that it does not hold. But the witness log is written by the append thread, so every slot would wait for that write, and a write of over 3 s gets the only remaining replica beside the partner recorded as down. It needs record files in the witness log first. Now only its own slot waits |
+
+`tercet_storage_witness_slots` counts the obligations.
+
+`remove_guards` was run whole after these changes. It found 12 of 13 removals: new faults had changed every seed's schedule, and no seed of 2,000 still sent a
+read to a replica with a discarded tail. That case is now a script, and all 13 are found.
+
 ## Copies that make progress
 
 A copy had 5 s for each response. A peer now reports progress twice a second, and the receiver counts any byte, so one record of 400 MB on a slow link does not time

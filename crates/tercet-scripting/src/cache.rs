@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,9 @@ pub fn compute_digest(bytes: &[u8]) -> Digest {
 }
 
 pub fn parse_digest(text: &[u8]) -> Option<Digest> {
-    Digest::try_from(text).ok().map(|digest| digest.map(|byte| byte.to_ascii_lowercase()))
+    let mut digest = Digest::try_from(text).ok()?;
+    digest.make_ascii_lowercase();
+    Some(digest)
 }
 
 /// How a script is known. Scripts of a lower retention are evicted first.
@@ -42,6 +44,7 @@ pub struct ScriptCache {
     /// Changes when a script is removed, so interpreters validate compiled code without the lock.
     generation: AtomicU64,
     has_changes: AtomicBool,
+    max_source_bytes: AtomicUsize,
 }
 
 #[derive(Debug, Default)]
@@ -73,6 +76,11 @@ impl ScriptCache {
         self.generation.load(Ordering::Acquire)
     }
 
+    /// The length of the longest source that was ever inserted.
+    pub(crate) fn get_max_source_bytes(&self) -> usize {
+        self.max_source_bytes.load(Ordering::Relaxed)
+    }
+
     /// The script is not evicted while the result exists.
     pub fn get_source(&self, digest: &Digest) -> Option<Arc<[u8]>> {
         self.entries.read().scripts.get(digest).map(|entry| Arc::clone(&entry.source))
@@ -89,6 +97,7 @@ impl ScriptCache {
             }
             entries.size_bytes += source.len() + ENTRY_OVERHEAD_BYTES;
             entries.queues[retention as usize].push_back(digest);
+            self.max_source_bytes.fetch_max(source.len(), Ordering::Relaxed);
         }
         let entry = (entries.scripts.entry(digest))
             .or_insert_with(|| Entry { source: source.into(), retention });

@@ -126,6 +126,7 @@ impl Interpreter {
     ) -> bool {
         match invocation {
             Invocation::Eval => target.len() > MAX_INLINE_SOURCE_BYTES,
+            Invocation::EvalSha if cache.get_max_source_bytes() <= MAX_INLINE_SOURCE_BYTES => false,
             Invocation::EvalSha => (parse_digest(target))
                 .filter(|digest| !self.scripts.contains_key(digest))
                 .and_then(|digest| cache.get_source(&digest))
