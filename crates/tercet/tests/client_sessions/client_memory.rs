@@ -121,6 +121,28 @@ fn concurrent_scripts_with_large_heaps_and_results_all_complete() {
 }
 
 #[test]
+fn script_that_gets_no_memory_is_undone_while_small_ones_run() {
+    let mut node = Node::start();
+    let allocation = "local text = string.rep(\"x\", 3e7)";
+    let mut clients = [(); 3].map(|()| Client::connect_to_first(&node.cluster));
+    let [holder, allocator, reader] = &mut clients;
+    node.client.assert_replies("SETRANGE {r}large 30000000 x", "30000001");
+    holder.send(&format!("EVAL '{allocation} redis.call(\"ECHO\", 1) while true do end' 0"));
+    node.client.wait_for_reply("INFO commandstats", "cmdstat_echo");
+    let write = "redis.call(\"SET\", KEYS[1], 1)";
+    allocator.send(&format!("EVAL '{write} pcall(function() {allocation} end)' 1 a"));
+    reader.send(&format!("EVAL '{write} redis.pcall(\"GET\", \"{{r}}large\")' 1 r"));
+    node.client.assert_replies("EVAL 'return #string.rep(\"x\", 2e5)' 0", "200000");
+    for (client, key) in [(allocator, "a"), (reader, "r")] {
+        client.assert_received("-OOM no memory for the script...");
+        client.assert_replies(&format!("EXISTS {key}"), "0");
+    }
+    node.client.assert_replies("SCRIPT KILL", "+OK");
+    holder.assert_received("-ERR Script killed...");
+    node.client.assert_replies(&format!("EVAL '{allocation} return #text' 0"), "30000000");
+}
+
+#[test]
 fn clients_that_do_not_finish_their_requests() {
     let mut node = Node::start();
     let mut request = Vec::new();
