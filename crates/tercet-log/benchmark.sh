@@ -38,9 +38,13 @@ get_process_field() {
 signal_storage_node() {
   kill "-$1" "$(get_process_field storage "$2" pid)"
 }
-get_copied_megabytes() {
+# Prints the counter $1 of the lagging replica, divided by $2.
+read_counter() {
   curl -s "http://$(get_process_field storage 0 'argv | .[index("--metrics-listen") + 1]')/metrics" |
-    awk '/^tercet_storage_copied_bytes_total/ { print int($2 / 1e6) }'
+    awk -v name="tercet_storage_$1_total" -v divisor="${2:-1}" '$1 == name { print int($2 / divisor) }'
+}
+get_copied_megabytes() {
+  read_counter copied_bytes 1000000
 }
 
 # Sends the inline commands on standard input to compute node $1, and prints the replies.
@@ -177,6 +181,8 @@ measure_overload() {
 # Makes one replica miss $GAP_MB, and leaves it paused.
 create_gap() {
   signal_storage_node STOP 0
+  # The peers retain their WAL once the node is recorded as down.
+  sleep 5
   preload --keys "$((${GAP_MB:-250} * 1000))" --value-size 1000 --setup 'SET key:<key> <random>'
   sleep 5
 }
@@ -185,7 +191,7 @@ measure_catch_up() {
   print_summary 'healthy (read/write ms)'
   create_gap
   # The flushes of the gap, and the release of its buffers, must not count.
-  sleep 15
+  sleep 10
   run_small_load --duration 20s &
   sleep 3
   signal_storage_node CONT 0
@@ -197,7 +203,7 @@ measure_catch_up() {
   wait $!
   tercet-bench --json report.json merge report.json --phase paused@0s --phase copy@3s --phase "after@$((end - 1))s" >/dev/null
   print_summary paused '.phases[0].all'
-  print_summary "copy of $copied_megabytes MB in $((end - 4)) s" '.phases[1].all'
+  print_summary "copy of $copied_megabytes MB, $(read_counter installed_snapshots) snapshots, in $((end - 4)) s" '.phases[1].all'
   print_summary after '.phases[2].all'
   jq -r '"write p99 by second: \([.[0].series[].all.write.p99_ms * 10 | round / 10] | join(" "))"' report.json
 }
@@ -206,7 +212,7 @@ measure_second_failure() {
   signal_storage_node CONT 0
   signal_storage_node KILL 1
   run_small_load --duration "${DURATION:-5s}"
-  print_summary "outage $(jq '.[0].max_unavailability_seconds * 1000 | round' report.json) ms, copied $(get_copied_megabytes) MB"
+  print_summary "outage $(jq '.[0].max_unavailability_seconds * 1000 | round' report.json) ms, $(read_counter installed_snapshots) snapshots so far"
 }
 
 for name in "$@"; do
