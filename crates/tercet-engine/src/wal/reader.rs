@@ -8,6 +8,8 @@ use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
 use crate::pacer::Pacer;
 
 const MAX_IDLE_READ_LENGTH: usize = 2 << 20;
+/// A fast disk completes several reads between two writes even of a busy WAL.
+const MIN_IDLE_READ_COUNT: usize = 64;
 
 pub struct Batch {
     /// The position of the first frame.
@@ -27,6 +29,8 @@ pub struct WalReader<'a, F: FileSystem> {
     read_length: usize,
     /// The WAL's durable position at the previous read.
     observed_position: u64,
+    /// The reads since that position changed.
+    idle_read_count: usize,
     buffer: AlignedBuffer,
     /// The prefix of the open segment that `buffer` holds.
     buffered_length: usize,
@@ -43,6 +47,7 @@ impl<'a, F: FileSystem> WalReader<'a, F> {
             pacer: Pacer::default(),
             read_length: 0,
             observed_position: 0,
+            idle_read_count: 0,
             buffer,
             buffered_length: 0,
             open_segment: None,
@@ -115,6 +120,10 @@ impl<'a, F: FileSystem> WalReader<'a, F> {
             let durable_position = self.wal.durable_position.get();
             if std::mem::replace(&mut self.observed_position, durable_position) != durable_position
             {
+                self.idle_read_count = 0;
+            }
+            self.idle_read_count += 1;
+            if self.idle_read_count < MIN_IDLE_READ_COUNT {
                 self.read_length = 0;
             }
             self.read_length =
