@@ -161,6 +161,10 @@ impl TakeoverPlanner {
             liveness.is_owner_blocked(placement) && can_other_node_commit(round, placement)
         } else if liveness.get_compute_health(owner.node).has_exited() {
             return OwnerStatus::Exited;
+        } else if !placement.is_claimed() && liveness.get_compute_health(owner.node).is_available()
+        {
+            // The claimant may not have connected to these replicas yet. The claim's timeout applies.
+            liveness.is_owner_expired(placement)
         } else {
             liveness.has_replica_quorum(placement, |report| !report.is_abstaining)
         };

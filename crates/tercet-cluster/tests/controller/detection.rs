@@ -2,7 +2,8 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tercet_log::NodeId;
+use tercet_cluster::{LeaderCommand, Owner, Placement};
+use tercet_log::{NodeId, SlotRange};
 
 use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
 
@@ -88,6 +89,17 @@ fn keeps_late_claims_while_others_complete_but_at_most_four_seconds() {
         assert!(index > 6 || count_assigned_ranges(&cluster) == 2, "step {index}");
     }
     assert_eq!(count_assigned_ranges(&cluster), 1);
+}
+
+#[test]
+fn gives_claimant_without_connections_to_replicas_its_whole_timeout() {
+    let mut cluster = MockCluster::start(60, 30);
+    let Placement { assigned_owner: Owner { epoch, .. }, .. } = cluster.get_placement(0);
+    let (range, node) = (SlotRange::new(0, 0), cluster.get_owner(8000));
+    cluster.get_node_mut(node).is_stalled = true;
+    cluster.apply_decision(LeaderCommand::Assign { range, epoch, node });
+    let elapsed = cluster.run_until(|cluster| cluster.get_placement(0).assigned_owner.node != node);
+    assert!((2 * SECOND..3 * SECOND).contains(&elapsed), "{elapsed:?}");
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub struct MockNode {
     pub address: String,
     pub state: ProcessState,
     pub incarnation: Incarnation,
-    /// A compute node completes no claim, release or preload; a storage node completes no copy.
+    /// A compute node completes no connection, claim, release or preload; a storage node completes no copy.
     pub is_stalled: bool,
     pub is_partitioned_from_leader: bool,
     pub is_abstaining: bool,
@@ -346,9 +346,9 @@ impl MockCluster {
         let mut grantors: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
         for (range, placement) in topology.slots.ranges() {
             let successors = &topology.compute_nodes[&placement.preferred_node].successors;
-            for &node in
-                [placement.assigned_owner.node, placement.preferred_node].iter().chain(successors)
-            {
+            let owner = Some(placement.assigned_owner.node)
+                .filter(|node| placement.is_claimed() || !self.nodes[node].is_stalled);
+            for &node in owner.iter().chain([&placement.preferred_node]).chain(successors) {
                 grantors.entry(node).or_default().extend(placement.replicas);
             }
             if let Some(learner) =
