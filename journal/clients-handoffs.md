@@ -4,7 +4,8 @@
 
 Client libraries are tested against failovers, in which a listed replica takes over a whole shard and keeps it. On Tercet several
 lost subscriptions or reported errors in planned moves, and those set to demand a replica failed in a healthy cluster.
-The method is that of `clients-silent-nodes.md`. `docs/clients.md` has the results for single commands.
+The method is that of `clients-silent-nodes.md`. `docs/clients.md` has the results. `clients-forwarding.md` and
+`clients-shard-feeds.md` continue this entry.
 
 ## The two placements
 

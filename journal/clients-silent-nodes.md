@@ -30,6 +30,20 @@ there and holds every request meanwhile, so the redirect turned an outage of a s
 
 Pipelines and transactions are never redirected, so an ioredis or go-redis application that sends nothing else gains nothing.
 
+## go-redis's slow runs
+
+`loadState` shuffles the addresses and asks one at a time, and reloads are coalesced, so a second redirect does nothing. A silent address
+costs five connection attempts of 5 s. The server controls neither the choice nor the timeouts. With 36 clients in each of three runs:
+
+| | Clients that took 26 to 31 s | Silent addresses | The other clients |
+|---|---|---|---|
+| Tercet | 11 of 108 | 2 of 12 | 0.4 to 5.2 s |
+| Valkey | 6 of 108 | 1 of 12 | 5.0 to 5.2 s |
+
+So Valkey has the same tail, and would have it as often if the silent machine also held a replica. Unlisting the replica port changes
+nothing: 1 of 6. The 36 clients sent identical requests from one host, so the guard below redirected each request once per 200 ms, which
+caused Tercet's gaps of 1 to 5 s.
+
 ## Wrong guesses
 
 - go-redis acts on a push only if the sending node is one of its sources. Adding a move from the healthy node to itself changed

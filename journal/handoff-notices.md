@@ -97,8 +97,12 @@ time the leader was in the slow zone, and in its first 10 s, when it does not tr
 | Delay `CLUSTER SLOTS` while a handoff is in progress | Works at any size, but delays the commands behind it on shared connections. [Built too](clients-handoffs.md), for at most 100 ms |
 | Name the target from its assignment | A client would reach it before it knows of the slot. Not built |
 | Transfer leadership without the 10 s wait | Hides only this case. Not built |
-| Replicas pass the `Serving` notice to every compute node that is connected to them | Kept |
+| Replicas pass the `Serving` notice to every compute node that is connected to them | Built, and later removed |
 
 In a large cluster, a node that shares no storage node with the slot still learns from the controller.
 
 With the notice alone, 15 of 15 runs passed.
+
+The wait was built at the same time, and alone passed 80 of 80 runs, five at once on a machine with a load average of 50 to 70. It
+also works in a cluster of any size, so the broadcast was removed in "Relay a Serving notice only to its recipient". A leader whose
+commits take over 100 ms would show the difference.
