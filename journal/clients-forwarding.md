@@ -72,6 +72,8 @@ Errors in a rolling restart of six nodes, before and after. The method is that o
 - **Forwarding only ioredis's pipelines of several slots.** For an unknown node, ioredis 5 tries random ones until its reload ends,
   16 times at most, and the reload can wait 100 ms for a handoff. 20 clients had 6 errors in three rolling restarts. With no `MOVED` in
   the first 0.5 s, they had none.
+- **Forwarding only StackExchange.Redis's transactions.** It fails a command whose `MOVED` names a node that it has not connected to:
+  4 errors among 36 clients in three scale-outs. With no `MOVED` in the 2 s after its notification, there were none.
 - **One pool of tunnels for all hops** could deadlock until a timeout, when every tunnel waited for a second hop. Found by reading.
 
 ## What no server behaviour fixes

@@ -30,6 +30,9 @@ there and holds every request meanwhile, so the redirect turned an outage of a s
 
 Pipelines and transactions are never redirected, so an ioredis or go-redis application that sends nothing else gains nothing.
 
+Two more were added later. StackExchange.Redis subscribes to `__Booksleeve_MasterChanged` on every node and reloads on any message:
+0.3 s instead of over 20 s. Jedis 8.1 handles the push: 0.3 s, where version 5.2 takes 4.3 s.
+
 ## go-redis's slow runs
 
 `loadState` shuffles the addresses and asks one at a time, and reloads are coalesced, so a second redirect does nothing. A silent address

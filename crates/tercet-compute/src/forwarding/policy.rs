@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::clients::ClientDetails;
 
-/// Covers the delay of SMIGRATED, and the client's reaction to it.
+/// Covers the delay of a notification, and the client's reaction to it.
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// ioredis gets no MOVED until the pipelines that it queued during a handoff have been sent, and the
 /// slot map is no longer delayed. It would reject the former, and use up its retries on the latter.
@@ -51,6 +51,10 @@ impl Policy {
             Self::Temporary(duration) if absence > duration => None,
             Self::MultiSlotPipelines if absence <= SETTLING_DURATION => {
                 Some(Self::Temporary(SETTLING_DURATION))
+            }
+            // It also fails a command that is redirected to a node to which it is not connected yet.
+            Self::Transactions if absence <= NOTIFICATION_TIMEOUT => {
+                Some(Self::Temporary(NOTIFICATION_TIMEOUT))
             }
             _ => Some(self),
         }

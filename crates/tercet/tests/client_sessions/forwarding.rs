@@ -70,21 +70,20 @@ fn busy_ioredis_connection_is_still_redirected() {
 }
 
 #[test]
-fn ioredis_gets_no_redirect_just_after_a_handoff() {
+fn ioredis_and_stack_exchange_get_no_redirect_just_after_a_handoff() {
     let cluster = Cluster::start();
-    let mut client = connect_as(&cluster, "ioredis", "5.11.1");
     let start = Instant::now();
-    let requests = std::thread::spawn(move || {
-        loop {
-            client.assert_replies("MULTI\nINCR a\nEXEC", "+OK");
-            if [(); 2].map(|()| client.receive())[0].as_error().is_some() {
-                return start.elapsed();
-            }
-        }
+    let libraries = [("ioredis", "5.11.1", 500), ("SE.Redis", "2.8.58", 2000)];
+    let threads = libraries.map(|(library, version, min_duration_ms)| {
+        let mut client = connect_as(&cluster, library, version);
+        std::thread::spawn(move || {
+            while client.call("INCR a").as_integer().is_some() {}
+            assert!(start.elapsed() > Duration::from_millis(min_duration_ms), "{library}");
+        })
     });
     let owner = cluster.find_owner("a");
     drain_owner(&cluster, "a");
-    assert!(requests.join().unwrap() > Duration::from_millis(500));
+    threads.into_iter().for_each(|thread| thread.join().unwrap());
     assert_ne!(count_forwarded_commands(cluster.node(owner)), 0);
 }
 
