@@ -29,7 +29,7 @@ pub struct BalancePlanner {
     pending_nodes: ConditionTimers<BTreeSet<NodeId>>,
     is_strict_balance_requested: bool,
     next_balance_time: Time,
-    /// Since when the load has been outside the tolerance.
+    /// Since when the load has been outside the tolerance, with every slot on its preferred node.
     imbalance_time: Option<Time>,
     /// Nodes that are still receiving their first share of the slots.
     joining_nodes: BTreeSet<NodeId>,
@@ -131,7 +131,7 @@ impl BalancePlanner {
         let imbalance_time = self.imbalance_time.take().unwrap_or(now);
         let is_due = is_requested || (is_settled && now >= imbalance_time + IMBALANCE_DELAY);
         if !transfers.is_empty() && !is_due {
-            self.imbalance_time = Some(imbalance_time);
+            self.imbalance_time = is_settled.then_some(imbalance_time);
             return;
         }
         // A node that is only absent for a while must not count as new when it returns.

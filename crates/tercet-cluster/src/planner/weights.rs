@@ -4,6 +4,7 @@
 //! that capacity rather than against the cluster's totals, so a lightly used cluster is balanced
 //! by slot count and its slots do not move with the traffic.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tercet_log::{SLOT_COUNT, SlotRange, Time};
@@ -15,6 +16,8 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The weight of an even share of the slots when they are empty and idle.
 const IDLE_NODE_WEIGHT: f64 = 0.25;
 const OPERATIONS_PER_THREAD_SECOND: f64 = 100_000.0;
+/// A node above this fraction of its memory limit is taken to evict.
+const FULL_MEMORY_FRACTION: f64 = 0.8;
 /// Per update, which gives a time constant of 15 s.
 const RATE_SMOOTHING_FACTOR: f64 = 1.0 / 15.0;
 
@@ -83,14 +86,31 @@ impl LoadTracker {
             compute_capacity(reports.iter().map(|report| report.max_memory_bytes));
         let node_count = topology.compute_nodes.values().filter(|node| !node.is_down).count();
         let idle_weight = IDLE_NODE_WEIGHT * node_count.max(1) as f64 / SLOT_COUNT as f64;
+        let min_memory_bytes = estimate_min_slot_bytes(topology, liveness);
         let sums = self.usage.iter().scan(0.0, |sum, usage| {
             *sum += idle_weight
                 + usage.operations_per_second / operation_capacity
-                + usage.memory_bytes / memory_capacity;
+                + usage.memory_bytes.max(min_memory_bytes) / memory_capacity;
             Some(*sum)
         });
         self.weights.prefix_sums = [0.0].into_iter().chain(sums).collect();
     }
+}
+
+/// If the data exceeds the cluster's memory, a slot with few resident bytes is cold and not small.
+/// Counting it as small would give its owner more slots, which would be cold too. So if most owners
+/// are full, every slot has at least an even share of their memory.
+fn estimate_min_slot_bytes(topology: &Topology, liveness: &Liveness) -> f64 {
+    let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
+    let owners = BTreeSet::from_iter(placements.map(|placement| placement.assigned_owner.node));
+    let reports = owners.iter().filter_map(|&node| liveness.get_compute_health(node).report);
+    let full_reports = reports.clone().filter(|report| {
+        report.used_memory_bytes as f64 >= report.max_memory_bytes as f64 * FULL_MEMORY_FRACTION
+    });
+    if 2 * full_reports.count() <= owners.len() {
+        return 0.0;
+    }
+    reports.map(|report| report.max_memory_bytes as f64).sum::<f64>() / SLOT_COUNT as f64
 }
 
 /// The mean of `limits`, in which 0 means unlimited or unknown.

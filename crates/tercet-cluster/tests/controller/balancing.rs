@@ -150,6 +150,33 @@ fn spreads_memory_of_full_node_only_if_weighted_by_load() {
 }
 
 #[test]
+fn does_not_take_cold_slots_for_small_ones_if_most_nodes_are_full() {
+    let mut cluster = MockCluster::start(6, 6);
+    let cold_node = cluster.get_owner(0);
+    for slot in SlotRange::ALL.iter() {
+        let node_bytes = if cluster.get_owner(slot) == cold_node { 1 << 27 } else { 1 << 30 };
+        set_slot_load(&mut cluster, slot, 0, node_bytes * 6 / SLOT_COUNT as u64);
+    }
+    cluster.assert_no_slot_moves(70 * SECOND);
+}
+
+#[test]
+fn does_not_count_imbalance_during_failure() {
+    let mut cluster = MockCluster::start(6, 6);
+    let (busy_node, failed_node) = (cluster.get_owner(0), cluster.get_owner(8000));
+    (0..100).for_each(|slot| set_slot_load(&mut cluster, slot, 1000, 0));
+    cluster.get_node_mut(failed_node).state = ProcessState::Paused;
+    cluster.run_for(70 * SECOND);
+    cluster.get_node_mut(failed_node).state = ProcessState::Running;
+    cluster.run_until_stable();
+    let slot_count = cluster.count_slots(busy_node);
+    assert!((2730..=2731).contains(&slot_count), "{slot_count}");
+    cluster.assert_no_slot_moves(50 * SECOND);
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.count_slots(busy_node) < slot_count);
+}
+
+#[test]
 fn balances_once_membership_settles() {
     let mut cluster = MockCluster::start(12, 6);
     let added_nodes = ZONES.repeat(2).into_iter().map(|zone| {

@@ -317,10 +317,12 @@ impl MockCluster {
                     )
                 });
                 node.round_trip_window.add_sample(&sample);
+                let slots = loads.remove(&id).unwrap_or_default();
                 let report = ComputeReport {
+                    used_memory_bytes: slots.iter().map(|load| load.memory_bytes).sum(),
                     thread_count: 1,
                     max_memory_bytes: 1 << 30,
-                    slots: loads.remove(&id).unwrap_or_default(),
+                    slots,
                     zone_round_trips: sample.into(),
                     min_quorum_round_trip: node.round_trip_window.get_minimum(),
                     cross_zone_delay: node.round_trip_window.get_cross_zone_delay(),
