@@ -54,9 +54,9 @@ send_commands() {
   cat - <(echo QUIT) >&3
   wait $!
 }
-# Prints the index of the compute node that owns the hash tag {large}.
+# Prints the index of the compute node that owns the hash tag {b}, and with it the small load's slots.
 find_owner() {
-  send_commands 0 <<<'EXISTS {large}' | awk -F: -v port="$port" 'NR == 1 { print /^-MOVED/ ? $2 - port : 0 }'
+  send_commands 0 <<<'EXISTS {b}' | awk -F: -v port="$port" 'NR == 1 { print /^-MOVED/ ? $2 - port : 0 }'
 }
 
 # Reads replies, and prints the first error.
@@ -69,11 +69,15 @@ preload() {
   tercet-bench preload --addresses "127.0.0.1:$port" --threads 4 --command 'GET key:<key>' "$@" >/dev/null
 }
 run_load() {
-  taskset -c "$load_cores" tercet-bench --json report.json run --addresses "127.0.0.1:$port" --timeout 300s "$@" >/dev/null
+  taskset -c "$load_cores" tercet-bench --json "${REPORT:-report.json}" run --addresses "127.0.0.1:$port" --timeout 300s "$@" >/dev/null
 }
+# Reads have their own connections, so that they do not wait in the client behind writes.
 run_small_load() {
-  run_load --command '80 GET {<tag>}<key>' --command '20 SET {<tag>}<key> <value>' --tag-slots 1000 \
-    --rate 20000 --connections 300 --threads 2 --warmup 0s "$@"
+  local flags=(--tag-slots 1000 --connections 450 --threads 1 --warmup 0s "$@")
+  REPORT=writes.json run_load --command 'SET {<tag>}<key> <value>' --rate 4000 "${flags[@]}" &
+  REPORT=reads.json run_load --command 'GET {<tag>}<key>' --rate 16000 "${flags[@]}"
+  wait $!
+  tercet-bench --json report.json merge reads.json writes.json >/dev/null
 }
 # Prints one line for the summary at the jq path $2 of report.json, with the label $1.
 print_summary() {
@@ -82,23 +86,23 @@ print_summary() {
     \"failed \(.failure_count) steal \(\$steal)\"" report.json
 }
 
-# Repeats the commands $2... on the owner of {large} beside the small load. $1 is the label.
+# Repeats the commands $2... on the owner of {b} beside the small load. $1 is the label.
 measure_beside_commands() {
   rm -f stopped
   until [[ -e stopped ]]; do
-    printf '%s\n' "${@:2}" | sed 's/@/{large}/g' | send_commands "$owner" | print_first_error
+    printf '%s\n' "${@:2}" | sed 's/@/{b}/g' | send_commands "$owner" | print_first_error
   done &
-  run_small_load --duration "${DURATION:-4s}" --affected-nodes "127.0.0.1:$((port + owner))"
+  local loop_pid=$!
+  run_small_load --duration "${DURATION:-4s}"
   touch stopped
-  wait $!
-  tercet-bench --json report.json merge report.json --phase all@0s >/dev/null
-  echo "$(print_summary "$1") other nodes $(jq '.[0].phases[0].unaffected.read.p99_ms' report.json)"
+  wait "$loop_pid"
+  print_summary "$1"
 }
 measure_long_commands() {
   owner=$(find_owner)
-  preload --keys 1 --members "$member_count" --setup 'ZADD {large}z [ <index> <member> ]' \
-    --setup 'HSET {large}h [ <member> 1 ]' --setup 'SADD {large}t [ <member> ]' --setup 'RPUSH {large}l [ <member> ]'
-  send_commands "$owner" <<<"SETRANGE {large}s $((member_count * 20)) x" >/dev/null
+  preload --keys 1 --members "$member_count" --setup 'ZADD {b}z [ <index> <member> ]' \
+    --setup 'HSET {b}h [ <member> 1 ]' --setup 'SADD {b}t [ <member> ]' --setup 'RPUSH {b}l [ <member> ]'
+  send_commands "$owner" <<<"SETRANGE {b}s $((member_count * 20)) x" >/dev/null
   sleep 10
   run_small_load --duration 4s
   print_summary 'idle (read/write ms)'
@@ -135,24 +139,24 @@ measure_replay() {
   # Each key has 4 to 8 MB, and its history is several times larger or visits all of it each time.
   awk 'BEGIN {
     value = sprintf("%0100d", 0)
-    print "XGROUP CREATE {large}stream group 0 MKSTREAM"
-    print "SETRANGE {large}string 8000000 x"
+    print "XGROUP CREATE {b}stream group 0 MKSTREAM"
+    print "SETRANGE {b}string 8000000 x"
     for (count = 0; count < 400000; count++) {
       member = value (count * 7919 % 40000)
-      if (count < 44000) print "RPUSH {large}list " member
-      if (count >= 40000 && count < 44000) print "LREM {large}list -1 " value (count * 31 % 40000)
-      print "HSETEX {large}hash EX 9999 FIELDS 1 " member " " count
-      print "ZINCRBY {large}zset 1 " member
-      print "SADD {large}set " value count "\nSREM {large}set " value (count - 40000)
-      print "SETRANGE {large}string " (count * 7919 % 8000000) " " value
-      print "XADD {large}stream MAXLEN 40000 " (count + 1) "-1 field " value
-      print "XREADGROUP GROUP group consumer STREAMS {large}stream >\nXACK {large}stream group " (count - 99 > 0 ? count - 99 : 1) "-1"
+      if (count < 44000) print "RPUSH {b}list " member
+      if (count >= 40000 && count < 44000) print "LREM {b}list -1 " value (count * 31 % 40000)
+      print "HSETEX {b}hash EX 9999 FIELDS 1 " member " " count
+      print "ZINCRBY {b}zset 1 " member
+      print "SADD {b}set " value count "\nSREM {b}set " value (count - 40000)
+      print "SETRANGE {b}string " (count * 7919 % 8000000) " " value
+      print "XADD {b}stream MAXLEN 40000 " (count + 1) "-1 field " value
+      print "XREADGROUP GROUP group consumer STREAMS {b}stream >\nXACK {b}stream group " (count - 99 > 0 ? count - 99 : 1) "-1"
     }
   }' | send_commands "$owner" | print_first_error
   kill -KILL "$(get_process_field compute "$owner" pid)"
   # COPY and DUMP would add their own cost. These need the whole key, and return one line.
-  local commands=('SET {large}slot 1' 'LPOS {large}list absent' 'MEMORY USAGE {large}hash' 'ZCOUNT {large}zset 0 1'
-    'SINTERCARD 1 {large}set' 'BITCOUNT {large}string' 'XACK {large}stream group 1-1') pids=()
+  local commands=('SET {b}slot 1' 'LPOS {b}list absent' 'MEMORY USAGE {b}hash' 'ZCOUNT {b}zset 0 1'
+    'SINTERCARD 1 {b}set' 'BITCOUNT {b}string' 'XACK {b}stream group 1-1') pids=()
   for index in "${!commands[@]}"; do
     wait_for_answer "${commands[index]}" >"time-$index" &
     pids+=($!)
