@@ -53,3 +53,5 @@ upgrade test that this release opens the next one's.
 put the demonstration in the product's files, and a patch would conflict with every variant that somebody appends.
 
 On a machine with a load average of 80, the build took 53 s and the cluster 52 s: 31 restarts of single nodes under three clients that check every reply.
+
+With the gate of the new command removed, the test fails: the first upgraded node never becomes ready, because the old leader closes its session.
