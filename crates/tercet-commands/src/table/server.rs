@@ -8,8 +8,7 @@ use crate::keys::KeyLocator::{Counted, Migrate, Range};
 
 const USE_REBALANCE: &str = "The controller assigns slots: use `tercet rebalance`.";
 const USE_DRAIN: &str = "Use `tercet drain` to move a node's slots, and a signal to stop it.";
-const NO_REPLICAS: &str =
-    "Storage nodes replicate every write. Use `tercet import` or `tercet backup` to copy data.";
+const NO_REPLICAS: &str = "Storage nodes replicate every write. Use `tercet export`, `tercet import` or `tercet backup` to copy data.";
 const ALREADY_DURABLE: &str =
     "Every acknowledged change is already durable. Use `tercet backup` for a snapshot.";
 const NO_MODULES: &str = "Use Lua scripts or functions instead of modules.";
