@@ -10,15 +10,10 @@ use tercet_log::{NodeId, Slot, SlotRange};
 
 use crate::{ComputeNode, Placement, Topology, push_range};
 
-/// An experiment: four groups, with two successors in each other zone.
-pub(crate) static GROUP_COUNT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    if std::env::var("EXPERIMENT").is_ok_and(|name| name == "four") { 4 } else { 2 }
-});
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Group {
     pub preferred_node: NodeId,
-    index: usize,
+    is_second: bool,
 }
 
 impl Topology {
@@ -45,28 +40,26 @@ impl Topology {
 
     /// The ranges of the slot map, split where two groups meet.
     pub(crate) fn list_group_ranges(&self) -> Vec<(SlotRange, &Placement, Group)> {
-        let mut slot_counts = BTreeMap::<NodeId, (usize, usize)>::new();
+        let mut first_group_sizes = BTreeMap::<NodeId, usize>::new();
         for (range, placement) in self.slots.ranges() {
-            slot_counts.entry(placement.preferred_node).or_default().1 += range.slot_count();
+            *first_group_sizes.entry(placement.preferred_node).or_default() += range.slot_count();
         }
+        first_group_sizes.values_mut().for_each(|slot_count| *slot_count /= 2);
+
         let mut ranges = Vec::new();
         for (range, placement) in self.slots.ranges() {
             let preferred_node = placement.preferred_node;
-            let (listed_count, slot_count) = slot_counts.entry(preferred_node).or_default();
-            let mut first = range.first;
-            for index in 0..*GROUP_COUNT {
-                let end_count = *slot_count * (index + 1) / *GROUP_COUNT;
-                let count = end_count.saturating_sub(*listed_count);
-                let count = count.min(usize::from(range.last + 1 - first));
-                if count > 0 {
-                    let group = Group { preferred_node, index };
-                    ranges.push((
-                        SlotRange::new(first, first + count as Slot - 1),
-                        placement,
-                        group,
-                    ));
+            let remaining_count = first_group_sizes.entry(preferred_node).or_default();
+            let slot_count = range.slot_count().min(*remaining_count);
+            *remaining_count -= slot_count;
+            let boundary = range.first + slot_count as Slot;
+            for (first, end, is_second) in
+                [(range.first, boundary, false), (boundary, range.last + 1, true)]
+            {
+                if first < end {
+                    let group = Group { preferred_node, is_second };
+                    ranges.push((SlotRange::new(first, end - 1), placement, group));
                 }
-                (first, *listed_count) = (first + count as Slot, *listed_count + count);
             }
         }
         ranges
@@ -78,7 +71,8 @@ impl Topology {
         group: Group,
     ) -> impl Iterator<Item = (NodeId, &ComputeNode)> {
         let successors = &self.compute_nodes[&group.preferred_node].successors;
-        let successors = successors.iter().cycle().skip(group.index).take(successors.len());
+        let successors =
+            successors.iter().cycle().skip(group.is_second.into()).take(successors.len());
         ([group.preferred_node].into_iter().chain(successors.copied()))
             .filter_map(|id| Some((id, &**self.compute_nodes.get(&id)?)))
     }

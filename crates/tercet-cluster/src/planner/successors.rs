@@ -30,13 +30,6 @@ impl SuccessorPlanner {
                 }
             }
         }
-        for nodes in successors.values_mut().filter(|_| *crate::groups::GROUP_COUNT == 4) {
-            for successor in nodes.clone() {
-                let zone = &zones[topology.compute_nodes[&successor].zone.as_str()];
-                let mut others = zone.iter().cycle().skip_while(|&&node| node != successor);
-                nodes.extend(others.nth(1).filter(|&&node| node != successor));
-            }
-        }
         for (&node, entry) in &topology.compute_nodes {
             let successors = successors.remove(&node).unwrap_or_default();
             if successors != entry.successors {

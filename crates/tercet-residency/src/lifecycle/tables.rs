@@ -11,10 +11,6 @@ use super::{ClaimStep, Lifecycle, OwnedTable, Phase, Preload, SlotState, TableOp
 use crate::MemoryStatus;
 use crate::scheduler::{CATCH_UP_TIMEOUT, Goal};
 
-/// An experiment: successors follow all keys, which bounds the gain of following the hottest ones.
-static HAS_FULL_SUCCESSORS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("EXPERIMENT").is_ok_and(|name| name == "full"));
-
 impl Lifecycle {
     pub(super) fn queue_operation(&mut self, slot: Slot, operation: TableOperation) {
         self.get_changed_state(slot).pending_operation_count += 1;
@@ -145,7 +141,6 @@ impl Lifecycle {
             {
                 Some(Goal::Retained)
             }
-            _ if state.is_successor && *HAS_FULL_SUCCESSORS => Some(Goal::AllKeys),
             _ if state.is_successor => Some(Goal::LargeKeys),
             _ => None,
         };

@@ -38,13 +38,6 @@ impl LoadQueue {
         if matches!(load.work, Work::Scan(_) | Work::MemberRange(..)) {
             load.replica_offset = self.sequence_number as usize;
         }
-        // An experiment: scans wait 3 s, which bounds the gain of any way to yield to commands.
-        if load.priority == Priority::OwnedScan
-            && std::env::var("EXPERIMENT").is_ok_and(|name| name == "delay")
-        {
-            self.delayed.insert((now + Duration::from_secs(3), self.sequence_number), load);
-            return;
-        }
         self.enqueue(self.sequence_number, load);
     }
 
