@@ -35,7 +35,7 @@ about 12,000 warm claims and 1,400 reverted tables (extrapolated from 888 and 10
 
 **Which slots to follow.** Following every slot would learn of a large key at its creation, with no load at all. It would also add a
 fourth copy of every write, which we estimated at 15% of a pipelined SET and did not build. Successors therefore follow only slots in
-which a listing has found a large key. For the same reason they keep no hot small keys.
+which a listing has found a large key. For the same reason they keep no hot small keys; `takeover-backlog.md` has a later measurement.
 
 Two wrong guesses, both found with three boards of 5M members, written in 12 s, at `--max-load-rate 1MB`:
 

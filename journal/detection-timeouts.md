@@ -33,7 +33,17 @@ machine whose load average was 45 to 70 on 32 cores. Offered 300,000 ops/s on an
 no takeover, and no read that waited for a lease among 22.6M commands. Client connections lost packets too, which limited
 that run to 180,000 ops/s.
 
-`TCP_RTO_MIN_US` would remove the cause, but needs Linux 6.15 and `unsafe`.
+That limit was the generator's. With one request in flight, 2% of the requests hold their connection for 200 ms, which is 4 ms on average, and 1,000
+connections then carry under 250,000 a second. `--packet-loss` drops packets only between nodes, and all 300,000 are served.
+
+That run also showed commits stalling for 200 ms without any pause. Nine append links had 93 retransmission timeouts in 20 s, so two of a slot's three often
+overlapped. Connections between nodes now set `TCP_RTO_MIN_US` to 20 ms, which takes effect from Linux 6.15. One timeout then makes no request late.
+No other value was tried. One run of 20 s each at 300,000 ops/s, with 1% loss and 100 ms pauses:
+
+| Least timeout | Pauses | Late windows, s | Read p99, ms | Write p99, ms | Takeovers, failures, lease waits |
+|---|---|---|---|---|---|
+| 200 ms | 15 | 6.55 | 129 | 142 | 0 |
+| **20 ms** | 19 | 0.95 | 17 | 22 | 0 |
 
 ## Elections
 
@@ -107,5 +117,6 @@ the queued requests. That part was not profiled. The crash's figure is dominated
 With the cluster and eight busy loops on four cores, and more load than it could serve, no lease expired in 65 s except that of
 the one node that was then paused. Its `Assign` came after 237 ms.
 
-Idle, in a development build, a compute node uses 1.8% of a core, of which 0.4% is the lease thread. A storage node uses
+Idle, in a release build of the reference cluster, a compute node uses 1.25% of a core (at most 1.31), a storage node 0.67% and the leader 1.4%.
+In a development build, a compute node uses 1.8% of a core, of which 0.4% is the lease thread. A storage node uses
 0.7%, the leader 1.3% and a follower 0.5%.
