@@ -54,7 +54,9 @@ Miss rates in a simulation of the policy alone: 2M keys of equal size, memory fo
 The second row is free: an entry without an access time has not been used. It also keeps a bulk write from displacing the working set.
 A second bit would save another 5% of the misses, but the entry's header has none left.
 
-Large values follow the same rule as small ones now. At 120% of the limit, eviction ignores the bit, and `OOM` needs one such pass.
+Large values follow the same rule as small ones now. At 120% of the limit, eviction first ignored the bit at once. But loading one leaderboard of 230 MB takes a full node of 645 MB there,
+and the pass then evicts keys in use, possibly that leaderboard. In a test with 10 MB and one value of 7 MB, 25 to 28 of 1,000 keys in use were lost; now none is. The bit is ignored only
+after two ordinary passes have left the memory exhausted, and `OOM` needs a third. A round's share of a slot was also rounded up, so a slot's only key aged 16 times as fast as others.
 
 ## Under load
 

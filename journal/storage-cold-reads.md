@@ -36,7 +36,6 @@ A slot has up to about 40 sections, so a fetch must exclude nearly all of them f
 |---|---|
 | 4 KiB blocks with a 9-byte fence each | 0.22% of the data. The old entry had 28 bytes. A fence holds 31 bits of hash, so equal prefixes only widen a read |
 | A bit that says whether the next block starts with the same prefix | Without it, the last key of each block would need two blocks |
-| Reads aligned to the device's sector, not to pages | 4,210 bytes per fetch, measured. Page alignment would read about 7 KB, and padding blocks to pages does not work with compression |
 | No filter for a slot's oldest section | It would be most of the memory, and spare a read only for absent keys. An absent key or member therefore costs one read |
 | 20 bits per entry in the other sections, in one cache line | At the old 10 bits, 20 sections would add 0.2 wasted reads to each fetch. Measured: 655,808 reads for 656,101 fetches, of which some were unflushed |
 | Separate entries for replacements, updates, deltas and members | A fetch stops at the newest probable replacement, and reads the parts before it in parallel. A leaderboard has updates in every section, so without member entries one member would cost one read in each |
@@ -83,6 +82,51 @@ connections, on a machine with other load, in alternating runs:
 One run with an eighth stalled for 4.5 s without a failure. Eight more runs with a quarter did not repeat that, and gave 39 to 77
 thousand beside other users of the disk. Its cause was not found. Prefetching the filters' cache lines, which were 8.5% of the
 profile, was not measured by itself.
+
+## Fewer bytes were slower
+
+Reads were first aligned to the sector, which took 4.4 KB per fetch where pages take 7.8. That was a wrong guess. `cold-get` and the
+warm-up of `quarter-memory` both stopped at about 80,000 reads per second with idle cores, so the disk was the limit, far below its rate in `fio`.
+Thousand reads per second from run files, at depth 128, as the median of six alternating runs of one second on a busy machine:
+
+| Read | Buffer of small pages | Buffer in a huge page |
+|---|---|---|
+| One aligned page, like `fio` | 119 | |
+| 3,500 bytes, widened to sectors | 94 | 85 |
+| 3,500 bytes, widened to pages | 105 | **124** |
+| 1,800 bytes, widened to pages | | 114 |
+
+Single runs differed by up to 40%, so the two changes' own gains are rough. In a huge page, a read is one DMA segment and not two. With both changes, on an idle machine,
+`cold-get` rose from 83,000 to 107,000 per second, and the warm-up of `quarter-memory` from 78,000 to 95,000 reads.
+
+Blocks that never cross a page were not built. Padding them would take an estimated tenth more disk, because a block's compressed size is known only afterwards. Cutting them
+at page boundaries instead would take two thirds more fences. The table shows no gain from one page over two contiguous ones, and a volume with a limit on operations would gain nothing.
+
+## Threads and polling
+
+At 20,000 fetches per second, a fetch costs the thread 60 µs and not 8. Its caches are cold after each sleep, a wake-up takes 40 µs, and submitting a read exits
+the virtual machine. So the thread is most of the way to saturation, and fetches queue for it. Uniform `game` on one cold node with four event loops, 3M players and 25,000 operations per
+second, in two alternating runs of 5 s on an idle machine ("Try several fetch threads, and polling when idle"):
+
+| Fetch threads | Polls | Read p50, ms | p99, ms | Cores of all fetch threads |
+|---|---|---|---|---|
+| 1 | Never | 0.58, 0.51 | 3.0, 3.0 | 1.26, 1.22 |
+| 2 | Never | 0.51, 0.59 | 2.7, 50 (1.6% steal) | 1.36, 1.45 |
+| 4 | Never | 0.48, 0.54 | 2.2, 2.6 | 1.42, 1.47 |
+| **1** | **While reads are in flight** | 0.45, 0.44 | 29 (0.4% steal), 2.5 | 1.44, 1.46 |
+| 1 | Also for 0.1 ms when idle | 0.43, 0.38 | 3.1, 2.8 | 1.62, 1.75 |
+| 2 | While reads are in flight | 0.40, 0.40 | 2.4, 4.3 | 1.58, 1.59 |
+| 4 | While reads are in flight | 0.42, 0.43 | 3.1, 2.5 | 1.88, 2.00 |
+
+Polling for reads in flight gains the most for its CPU time. It stops when the last read took over 0.3 ms, so a network volume or a saturated disk costs nothing. A second thread
+would gain 0.04 ms more, but the disk's queue and its overload rule would have to be shared between threads. No variant moved p99.
+
+## Cache misses
+
+At saturation, a quarter of the thread's samples were on eight dependent loads: the replica's slot and history, the engine's slot, its sections, filters, directory entry and fences, and the
+memtable. A batch is now admitted under one lock, and prefetches one level at a time. The loads in the engine's index fell from 16% of the samples to 8%. In six alternating pairs of runs on a busy
+machine, a fetch took a median of 13.7 µs before and 12.6 after; one pair was the other way round, with 13.5 and 16.1. Prefetching the whole open chunk of the memtable was added afterwards, and not measured by itself.
+What remains is 37% in `io_submit`, which `fio` pays too, and 12% in the socket calls.
 
 ## Unflushed data
 
