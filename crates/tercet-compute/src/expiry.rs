@@ -36,14 +36,17 @@ pub(crate) async fn expire_keys(worker: &'static Worker) {
         let mut time_slice = TimeSlice::start();
         let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
         for slot in node.slots.find_expiring_slots(read_clocks().wall_clock_ms.min(max_clock_ms)) {
+            let is_reading = reading_slots.borrow().contains(&slot);
             let step = run_step(worker, slot, |execution| {
                 let count = execution
                     .with_transaction(|transaction| transaction.expire_due(EXPIRY_BATCH_SIZE));
-                (count >= EXPIRY_BATCH_SIZE, find_due_names(worker, execution).is_some())
+                let has_due_names = !is_reading && find_due_names(worker, execution).is_some();
+                (count >= EXPIRY_BATCH_SIZE, has_due_names)
             });
             let (has_due_keys, has_due_names) = step.unwrap_or_default();
             has_backlog |= has_due_keys;
-            if has_due_names && reading_slots.borrow_mut().insert(slot) {
+            if has_due_names {
+                reading_slots.borrow_mut().insert(slot);
                 let (reading_slots, permits) = (reading_slots.clone(), permits.clone());
                 spawn_local(async move {
                     read_due_names(worker, slot, &permits).await;
