@@ -59,9 +59,9 @@ find_owner() {
   send_commands 0 <<<'EXISTS {b}' | awk -F: -v port="$port" 'NR == 1 { print /^-MOVED/ ? $2 - port : 0 }'
 }
 
-# Reads replies, and prints the first error.
+# Reads replies, and prints the first error in their first $1 bytes. grep would buffer a long value.
 print_first_error() {
-  grep -a -m 1 -o -E '^-[A-Z]{3,} [ -~]{9,99}' || true
+  head -c "$1" | grep -a -m 1 -o -E '^-[A-Z]{3,} [ -~]{9,99}' || true
   cat >/dev/null
 }
 
@@ -90,7 +90,7 @@ print_summary() {
 measure_beside_commands() {
   rm -f stopped
   until [[ -e stopped ]]; do
-    printf '%s\n' "${@:2}" | sed 's/@/{b}/g' | send_commands "$owner" | print_first_error
+    printf '%s\n' "${@:2}" | sed 's/@/{b}/g' | send_commands "$owner" | print_first_error 1000
   done &
   local loop_pid=$!
   run_small_load --duration "${DURATION:-4s}"
@@ -152,7 +152,7 @@ measure_replay() {
       print "XADD {b}stream MAXLEN 40000 " (count + 1) "-1 field " value
       print "XREADGROUP GROUP group consumer STREAMS {b}stream >\nXACK {b}stream group " (count - 99 > 0 ? count - 99 : 1) "-1"
     }
-  }' | send_commands "$owner" | print_first_error
+  }' | send_commands "$owner" | print_first_error 1G
   kill -KILL "$(get_process_field compute "$owner" pid)"
   # COPY and DUMP would add their own cost. These need the whole key, and return one line.
   local commands=('SET {b}slot 1' 'LPOS {b}list absent' 'MEMORY USAGE {b}hash' 'ZCOUNT {b}zset 0 1'
