@@ -104,3 +104,44 @@ took `stall-disk-with-partitioned-leader` from 7.6 to 9.7 s. The wait now applie
 
 On 100 machines a zone's slots were reassigned 2.4 s after the cut: 1.3 s for the election, and then a full second
 of suspicion. A new leader now credits 0.6 s if the owner's whole zone is silent. The next run took 1.75 s.
+
+## Slot histories
+
+Each compute node stored its SCAN history as a metadata entry. A change of metadata wakes every session, goes to every node and
+outlived its node. By calculation, a zone loss among 2,000 nodes and its return write 2,700 entries of about 45 bytes: 120 KB for
+each node, against 8 KB for the moves themselves. It was removed before any run with thousands of processes, so its harm was not measured.
+
+| Option | Verdict |
+|---|---|
+| Not urgent, and removed with the node | Not built: the bytes remain, and 360 MB take the leader over 2 s |
+| A restarted node assumes its predecessors' slots, and stores only others | Not built: more duplicates after each restart, and a scale-out still writes all |
+| In the reports, as soft state | Not built: lost with the leader |
+| **Replicated state outside the topology, read by address before registering** | No version and no broadcast. It needs controller format 3 |
+
+Converting a snapshot leaves the old entries alone. Each controller's snapshot is at another log index, so removing them would make the
+replays diverge.
+
+## Handshakes
+
+Server CPU time per internal connection on loopback, three alternating runs of 1,000 on a busy machine:
+
+| | µs |
+|---|---|
+| Without TLS | 77 to 95 |
+| P-384 keys, the certificate library's default | 1,030 to 1,095 |
+| **P-256 keys** | 597 to 670 |
+| A resumed session | 380 to 442 |
+
+Resumption was the plan. It was not built: the library's tickets last 12 or 24 hours, and the connections that a partition breaks are
+usually older, so it would have helped only in tests. Existing credentials keep their keys.
+
+With 3,015 real processes, the leader's worst second of a heal was 0.60 cores in one run and 1.33 in the other. In the second it lost its
+quorum for a moment, which closes the sessions that had just connected. Sessions and handshakes have a thread each, and only pacing the handshakes would
+hold one core. That would delay the heal.
+
+## Starved proposals
+
+The leader's loop preferred a planner round to the queue of proposals. With 3,000 sessions some report always requests a round during
+the pause after a version, and in a failure each round has a command. So `Serving` waited for seconds, and finished claims timed out, which made more
+commands. Mock nodes had not shown it, because their reports never change by themselves. Each batch now takes the queued proposals first.
+No test reproduces it; [scale-rehearsals.md](scale-rehearsals.md#short-leases-and-groups-at-3000-processes) has the runs.

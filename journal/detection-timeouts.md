@@ -93,6 +93,14 @@ The simulator and the mock cluster found three wrong guesses, and the test with 
 
 With real processes, all 63 links between zones were cut for 8 s and restored at random times over 10 s. No slot moved.
 
+Three rules changed once hundreds of real processes had run ([scale-rehearsals.md](scale-rehearsals.md#short-leases-and-groups-at-3000-processes)):
+
+- Any two silent owners in different zones counted as a partition, so pausing 9 of 198 nodes cost 5.3 s. Silence now spans zones only if a
+  sixteenth of the slots is affected outside the worst zone, which one node of nine exceeds.
+- That alone made every stall of an overloaded machine a takeover. So outside the worst zone an expired owner gets 1 s.
+- A heal protected every silent owner for up to 12 s, and a burst of session timeouts looks like a heal. Seven nodes that were killed during one kept
+  their slots for 9 s. It now protects only owners that have not returned, or that somebody still hears.
+
 ## Results
 
 Reference cluster, `tercet-bench suite recovery --systems tercet --cases CASE -- --duration 9s --rounds 5`. Milliseconds after

@@ -155,3 +155,94 @@ Presumably it held a 5M-member leaderboard, which is loaded before the handoff.
 
 The first Pub/Sub groups were blocks of 64 node IDs. The last block could be small, and its members then relayed
 for every publisher. Groups are now residues of the ID; the 450-node figures above are from before that change.
+
+## Short leases and groups at 3,000 processes
+
+The same fault sequence, after leases went to 250 ms and slots moved in groups. The load now ends on a signal, after the heal, whose links
+return in five steps over 10 to 13 s. Probes no longer wait for a client's next pipeline, so a gap includes about 0.5 s of probing. One run each:
+
+| | First | Second | Third |
+|---|---|---|---|
+| Machines, processes | 109, 3,015 | 109, 3,015 | 103, 303 |
+| Compute processes per core | 14 | 14 | 4, as planned for 1,000 machines |
+| Busiest compute phase, median machine | 2.4 of 3 cores, and 0.4 stolen | The same | 0.3 of 1 core |
+| Successful operations; wrong answers | 13.6M; 0 | 13.9M; 0 | 1.1M; 0 |
+| Longest gap: kill, pause | **10.0**, 3.2 s | 2.0, 2.3 s | Under 1 s |
+| Slow zone, zone cut | **11.1**, **16.8** s | 9.3, 9.2 s | Under 1 s, 2.25 s |
+| After the last link has returned | 3.4 s | 3.5 s | Under 1 s |
+| Healthy owners replaced (of these, from the heal on) | 72 (6) | 56 (12) | 0 |
+| Running claimants replaced | 1,604 | 162 | 2, whose links had not all returned |
+| Leader's cores: busiest phase (worst second) | 0.51 (0.69) | 0.75 (1.33) | 0.17 (0.26) |
+| Slowest propagation outside partitions | 10.6 s | 4.0 s | 0.62 s |
+
+The third run did not cut off the leader's zone. Its slowest propagation during the heal was 1.2 s.
+
+**The first run broke P5 in 232 gaps.**
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The leader starved proposals ([controller-scale.md](controller-scale.md#starved-proposals)) | Most claims served within 1.2 s, and 1,261 claimants were replaced at 2 s all the same | Proposals go first |
+| The claim timeout ignored load | Each replacement went to a node without connections, on the same busy machines | 4 s while other claims complete |
+| The leader's two-core machine was saturated by 21,000 packets/s | Every session timed out when a script started there. Reconnecting took 12 s, and 2,219 nodes were recorded as down | Four cores in the test |
+| That looked like a heal | The 10 s gap after the kill ended 12 s after the reports had returned | [detection-timeouts.md](detection-timeouts.md#partitions) |
+
+These were changed together. **In the second run**, the long gaps were slots that went from claimant to claimant about once a second. A claimant
+that is no successor first needs the topology and six handshakes, and after 1 s it counted as silent. It now has the claim's timeout. That change has run only
+in the third setting.
+
+None of the second run's 56 healthy owners was on the ten least busy of 51 compute machines, and the third run had none. The limit is CPU: at 14 processes
+per core, idle nodes alone take a third of it. The 1.5 s timeouts of the older design hid that. So a dense rehearsal finds cascades, but does
+not predict the gaps on 1,000 machines; and the third has only a tenth of their sessions.
+
+## A tenth of the customer's size
+
+Six compute nodes (4 cores, 2 event loops, `--max-memory 8GB`) with 40M players or 33.6 GB each, and 33 one-core storage nodes. `game` at Zipf 0.99,
+150,000 operations per second, pipeline depth 8, with 10 to 16% steal on the generators. The server predates that day's work on fetches and the load pacer.
+One run each, in this order, without a wrong answer. Times are seconds.
+
+| Case | Fault | First answer | Recovery | Collateral | Failed |
+|---|---|---|---|---|---|
+| Healthy: reads 16/57 ms, writes p99 62 | | 0.2 | | 0.35 in 55 | 0 |
+| Crash, with 2 GB of new keys in one slot | 30 | 1.4 | **27** | 15 | 0.4% |
+| Pause | 15 | 1.5 | **18** | 18 | 2.2% |
+| The leader's zone silent | 40 | 2.6 | **All** | All | 3.3% |
+| One zone 40 ms slower, while the last case's slots still loaded | 30 | 1.25 | All | 28 | 2.1% |
+| One zone's disks at 10 IOPS, likewise | 30 | 2.1 | 14 | 23 | 0.5% |
+
+The 2 GB slot answered within 1.7 s with the right values. Its replicas took checkpoints while it was written, so it may not have been a pure log tail.
+
+**Recovery is limited by capacity.** A closed loop afterwards, with a quarter of the slots still loading, reached only 169,000 operations per second. A third of the healthy
+requests miss, which is 1,450 disk reads a second and two thirds of a core on each storage machine, of which the server has 0.28 and the tunnel 0.16. They reached about 1,900.
+Cold slots miss more and a lost zone takes a third of the machines, so fetches were refused as overloaded: 707,000 TRYAGAIN replies in the zone loss.
+Meanwhile the claimants scanned their new slots at up to 100 MB/s, to keep only fingerprints. These machines serve the customer's rate, but have no reserve for a failure.
+
+**Balancing made it worse.** A slot's weight counted its resident bytes, so a node whose slots had just returned cold looked light, and got more, also cold. The
+minute of imbalance had run during the failure, and slots moved at once after three of the five faults. Now that minute starts when all slots are back, and if most
+owners are full, each slot weighs at least an even share of the memory. Reporting evicted bytes would be exact, but a node does not know them for a slot it has not scanned.
+Only mock nodes have run this.
+
+**Doubling** the nodes, on the same machines, spread the traffic in 6 s, but with 403,000 TRYAGAIN replies and 2,396 timeouts. On one idle machine, with 3M players at
+150,000 operations per second and depth 1, it took 4 s and gave only MOVED, with a p99 of 1.1 s over the 17 s run. At a load average of 50 on its 32 cores, one of two generators got 5,100 TRYAGAIN
+replies. So "only MOVED" holds only while storage has capacity for the cold half.
+
+**Preload.** Each compute machine wrote its own node's slots (`--preload-slots`), which keeps requests out of the tunnel. That took 18 to 27 minutes,
+depending on the processor, with the event loops as the limit, and no failure. Balancing gave the slowest node more slots, so moves should be frozen meanwhile.
+The generator had needed 16 bytes for each player, or 38 GB at full size.
+
+**Disk.** For 18.3 GB of live data, a storage node held about 18 GB of runs. No sample had less than 4.9 GB of its 25.7 GB free, with `--max-retained-wal 256MiB` and the 2 GB slot.
+It had written 24 GB of WAL and 58 GB of runs.
+
+## 60 compute nodes on one machine
+
+| Storage nodes | 30 | 330 |
+|---|---|---|
+| Replicas with which a compute node renews, its predecessors' included | 3 | About 20 |
+| Sockets of a compute node; of a storage node | 25; 36 | 73; 24 to 33 |
+| Idle CPU of a compute node, beside little other work (at a load average of 160) | 1.05% (1.34%) | 1.95% (2.45%) |
+| Of a storage node | 0.94% (0.96%) | 0.55% (0.61%) |
+| Records per WAL write at 50,000 operations per second, all on one disk | 1.5 | 1.6, with eight times longer writes |
+
+The difference is the lease thread's 400 renewals a second. Renewing less often where a node is only a successor was not built: the replica would
+take the long intervals for jitter, and detect that node's own failure later after each takeover. On separate machines a storage node had 2.7 records per write.
+
+When 10,000 connections of a node with one event loop sent `CLUSTER SLOTS` at once, none failed. That cost about 30 µs each, and delayed its other requests by up to 0.17 to 0.28 s.

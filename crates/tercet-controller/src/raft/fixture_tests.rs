@@ -52,7 +52,17 @@ async fn replay_log(store: &mut LogStore) -> ClusterState {
 
 #[tokio::test]
 async fn opens_format_1() {
-    let mut bytes = zstd::decode_all(&include_bytes!("fixtures/format-1.redb.zst")[..]).unwrap();
+    check_fixture(include_bytes!("fixtures/format-1.redb.zst")).await;
+}
+
+/// The same file, after a program of format 2 has opened it.
+#[tokio::test]
+async fn opens_format_2() {
+    check_fixture(include_bytes!("fixtures/format-2.redb.zst")).await;
+}
+
+async fn check_fixture(compressed_bytes: &[u8]) {
+    let mut bytes = zstd::decode_all(compressed_bytes).unwrap();
     // The second pass opens the file that the first has written.
     for _ in 0..2 {
         let directory = TempDir::new().unwrap();
