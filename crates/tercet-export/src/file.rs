@@ -1,7 +1,7 @@
 //! `tercet export --rdb`.
 
 use std::fs::File;
-use std::io::BufWriter;
+use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,9 +19,39 @@ use tokio::task::block_in_place;
 
 use crate::snapshot::SnapshotBuilder;
 
+/// One sync of a whole file would stall the WAL of a storage node that shares the disk.
+const SYNC_INTERVAL_BYTES: usize = 2 << 20;
+
+struct SyncedFile {
+    file: File,
+    unsynced_bytes: usize,
+}
+
+impl Write for SyncedFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unsynced_bytes >= SYNC_INTERVAL_BYTES {
+            self.file.sync_data()?;
+            self.unsynced_bytes = 0;
+        }
+        let length = self.file.write(&bytes[..bytes.len().min(SYNC_INTERVAL_BYTES)])?;
+        self.unsynced_bytes += length;
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl io::Seek for SyncedFile {
+    fn seek(&mut self, position: io::SeekFrom) -> io::Result<u64> {
+        self.file.seek(position)
+    }
+}
+
 struct Output {
     dialect: Dialect,
-    writer: Mutex<FileWriter<BufWriter<File>>>,
+    writer: Mutex<FileWriter<BufWriter<SyncedFile>>>,
     slot_count: AtomicU64,
     key_count: AtomicU64,
 }
@@ -69,7 +99,8 @@ pub async fn export_file(
     let directory = absolute_path.parent().with_context(describe_failure)?;
     let mut stop_signals = StopSignals::listen()?;
     let file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
-    let mut writer = FileWriter::new(BufWriter::new(file.as_file().try_clone()?))?;
+    let synced_file = SyncedFile { file: file.as_file().try_clone()?, unsynced_bytes: 0 };
+    let mut writer = FileWriter::new(BufWriter::new(synced_file))?;
     let mut libraries = EncodedEntries::new(dialect);
     Libraries::read_from(client).await?.iter_sources().for_each(|code| libraries.add_library(code));
     writer.write_entries(&libraries)?;
