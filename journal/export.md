@@ -63,3 +63,20 @@ the end, and the checksum covers the header, so the two checksums are combined.
 Round trips by hand with Redis 7.4, 8.8 and 8.12 and Valkey 9.2 found one false difference. The comparison allows
 Redis to have counted more deliveries of a stream entry, since it does not replicate them all. Swapping the
 sides for an export had moved that allowance to Tercet.
+
+## The effect on clients
+
+`benchmark.sh` runs `game` at 100,000 operations per second with 1M players, and gives the exporter and one Valkey their own cores. In the round without steal:
+
+| p99 in ms | Reads | Writes |
+|---|---|---|
+| Alone | 0.39 | 1.81 |
+| Copying to Valkey, at 140,000 keys per second | 0.33 | 1.71 |
+| Following | 0.37 | 1.78 |
+| Writing files | 153 | 197 |
+
+Another round, with up to 3% steal, agreed; the third had 57% and shows nothing. The cut-over took 285 to 332 ms.
+
+We suspected the unthrottled scans, but the stall disappeared when the file was on tmpfs. It was the one `fsync` of the whole file, on the disk of the storage nodes' WAL.
+The exporter now syncs every 2 MiB. That left stalls of 16 to 73 ms, which came from the benchmark itself: each export replaced the previous file.
+With new names, at 20,000 operations per second on a busy machine, the write p99 was 117, 139 and 126 ms before the change, and 3.2, 2.6 and 5.3 after it, against 1.2 to 3.9 alone.

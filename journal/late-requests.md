@@ -60,3 +60,22 @@ same keys, which now also reads its file twice, took 2.6 in place of 1.7. That i
 
 A mistake that a test found: the first version restored the users before it deleted its markers, and so
 deleted the user that it needed for that.
+
+## Winning the CPU time back
+
+The profile of both tools is flat: `sendto` has 10 to 18%, page faults 10%, `memmove` 8%, and no function of Tercet more than 8%. Each slot takes one transaction, so a small
+data set mostly pays for 16,384 times two round trips, and for the fences. We made these changes:
+
+- The final fence covers only slots with an unfinished transaction. A finished one has modified its marker, which already aborts its earlier attempts. That removes a third of the transactions.
+- A single request is no longer copied into a 64 KiB buffer, and the restore reuses its buffer for each key.
+- The restore queues a slot's keys at once. We expected fewer transactions, but there already was one per slot. It saves the queue's lock: 3 to 9% of the CPU time in three alternating runs.
+
+The first two were measured only together. For 1.2M keys, on a host with steal in unknown rounds, against release 0.1.0:
+
+| Three runs each | CPU-seconds of the tool | Release 0.1.0 | Seconds | Release 0.1.0 |
+|---|---|---|---|---|
+| Import | 3.5, 4.8, 4.7 | 3.4, 3.6, 3.9 | 2.3, 2.8, 2.8 | 2.1, 2.1, 2.3 |
+| Restore | 19.4, 13.3, 9.6 | 7.3, 7.3, 7.9 | 7.9, 4.6, 3.6 | 3.9, 4.6, 4.8 |
+
+What remains is the price of the guarantee. A transaction cannot be sent before the reply to its `WATCH`, so a restore has two round trips for each slot where it had a pipeline, and an
+import reads its file twice.

@@ -43,10 +43,12 @@ for _ in $(seq "${REPEAT:-3}"); do
   measure_latency alone
 
   touch is-measuring
-  while [[ -e is-measuring ]]; do tercet export --rdb dump.rdb --format valkey >/dev/null; done &
+  # Replacing a large file would stall the disk, which the cluster shares.
+  while [[ -e is-measuring ]]; do tercet export --rdb "$(date +%s%N).rdb" --format valkey >/dev/null; done &
   measure_latency file
   rm is-measuring
   wait $!
+  rm ./*.rdb
 
   call_valkey FLUSHALL >/dev/null
   tercet export --target 127.0.0.1:$valkey_port >export.log &

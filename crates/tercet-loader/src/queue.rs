@@ -100,6 +100,15 @@ impl WriteQueue {
         }
     }
 
+    /// Blocks the thread while the queue is full.
+    pub(crate) fn push_batch(&self, slot: u16, batch: Batch) {
+        let mut state = self.state.lock();
+        self.space_available.wait_while(&mut state, |state| state.size_bytes > self.capacity_bytes);
+        state.size_bytes += batch.get_size_bytes();
+        state.slots[usize::from(slot)].batches.push_back(batch);
+        self.update_readiness(&mut state, slot);
+    }
+
     /// Queues the deletion of every key in `slot`.
     pub fn push_clear(&self, slot: u16) {
         let mut state = self.state.lock();

@@ -236,7 +236,9 @@ impl Restore {
             writer.replace_key(key, value, deadline_ms);
             self.key_count.fetch_add(1, Ordering::Relaxed);
         };
-        visit_keys(table, queue_key).map(drop)
+        visit_keys(table, queue_key)?;
+        writer.flush_batch();
+        Ok(())
     }
 
     async fn run_job(self: Arc<Self>) -> Result<()> {

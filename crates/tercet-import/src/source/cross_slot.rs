@@ -55,5 +55,6 @@ pub fn queue_cross_slot_command(arguments: &[&[u8]], sink: &Sink) -> Result<()> 
             None => writer.delete_key(key),
         }
     }
+    writer.flush_batch();
     Ok(())
 }
