@@ -92,3 +92,12 @@ Two further limits were logged, at least one of them falsely by an uncapped node
 
 **Scans while fetches are refused.** Slow fetches held recovery scans at their floor of 32 MB/s on exactly the disks whose overload only loading can end. On the slice one transfer of 128 KiB removes 0.18 fetches
 per second, so it pays for its operation in 6 s. The floor is doubled while fetches are refused, which is what a compute node's link takes there.
+
+## False limits on a saturated disk
+
+On a disk with no cap, the detector reported 18 limits in 65 s on three nodes, of 815 to 15,000 operations per second. When a disk is saturated, every WAL write takes over 5 ms, so consecutive
+writes end at equal intervals and look like the refills of a token bucket. A false limit throttles WAL writes and fetches just when they are needed. The preload of 15M players took 142 s with the
+detector, against 114 and 121 s before it (one run each), which may be this.
+
+A series now counts only if its stalls are at least 40 ms apart. Of 29 series in one run of 50 s, one remains. In the model, random stalls every 15 to 40 ms had refused 90 of 20,000 fetches a second, and
+now refuse none. The price is that a volume which refills more often than that is not detected.

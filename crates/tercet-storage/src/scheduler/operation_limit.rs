@@ -17,6 +17,8 @@ const INTERVAL_COUNT: u32 = 3;
 const TOLERANCE: f64 = 0.15;
 /// Regular stalls at a lower rate have another cause.
 const MIN_LIMIT: f64 = 800.0;
+/// Shorter intervals are equal by chance, or because every write to a saturated disk is a stall.
+const MIN_INTERVAL_SECONDS: f64 = 0.04;
 const INITIAL_SHARE: f64 = 0.9;
 /// The rate reaches the limit again after this time, and then exceeds it ever faster, because the
 /// limit may have been raised or mistaken. Each detection of the same limit lengthens the time.
@@ -115,7 +117,7 @@ impl OperationLimit {
         }
         let seconds = now.duration_since(series.first.0).as_secs_f64();
         let limit = (self.operation_count - series.first.1) as f64 / seconds;
-        if limit >= MIN_LIMIT {
+        if limit >= MIN_LIMIT && seconds >= MIN_INTERVAL_SECONDS * f64::from(INTERVAL_COUNT) {
             self.update_estimate(limit, now);
         }
     }

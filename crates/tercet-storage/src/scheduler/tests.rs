@@ -327,7 +327,7 @@ fn wal_writes_batch_to_fit_a_token_bucket() {
 #[test]
 fn stalls_with_another_cause_do_not_limit_a_fast_disk() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    for interval_range_ms in [100..101, 1000..1001, 20..300] {
+    for interval_range_ms in [100..101, 1000..1001, 20..300, 15..40] {
         let get_interval = || Duration::from_millis(random.random_range(interval_range_ms.clone()));
         let results = run_mixed_load(FAST_DISK, 20_000.0, 0, get_interval);
         let summary = results.summarize_rates();
