@@ -60,6 +60,10 @@ pub enum Guard {
     RetainEarlierPartners,
     /// A hole covers only committed records, so a witness copies a claimant's adopted tail.
     WitnessAdoptedTail,
+    /// A witness is released only after both its peers have acknowledged.
+    ReleaseAfterBothPeers,
+    /// It keeps its obligation if it has witnessed later records than they have acknowledged.
+    ReleaseOnlyAcknowledgedRecords,
     /// A switching epoch has no witnesses.
     CompleteRetainedReplicas,
     /// A claimant waits for the lease barriers of its promises (I5).

@@ -116,6 +116,9 @@ struct Writer {
     acknowledged_lengths: [u8; REPLICA_COUNT],
     /// The partner and the length of each witness's last acknowledgement.
     witnessed_lengths: [(ReplicaIndex, u8); REPLICA_COUNT],
+    /// For each replica, the most that both its peers have ever acknowledged at the same time. A
+    /// release with that length can arrive at any later step.
+    released_lengths: [u8; REPLICA_COUNT],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -170,6 +173,7 @@ pub enum Action {
         replica: ReplicaIndex,
         partner: ReplicaIndex,
     },
+    ReleaseWitness(Epoch, ReplicaIndex),
     /// Without an owner, the replica appends the next record of its obligation.
     FillHole(ReplicaIndex),
     RollBack {
@@ -232,6 +236,18 @@ impl LogModel {
             writer.committed_length = writer.committed_length.max(length.min(partner_length));
             if !self.0.has_guard(Guard::PairWitnessWithPartner) {
                 lengths[voter as usize] = lengths[voter as usize].max(length);
+            }
+        }
+        if self.0.witness_count > 0 && voters.len() > QUORUM_SIZE {
+            for &voter in voters {
+                let peers = voters.iter().filter(|&&peer| peer != voter);
+                let peer_lengths = peers.map(|&peer| writer.acknowledged_lengths[peer as usize]);
+                let length = match self.0.has_guard(Guard::ReleaseAfterBothPeers) {
+                    true => peer_lengths.min(),
+                    false => peer_lengths.max(),
+                };
+                let released_length = &mut writer.released_lengths[voter as usize];
+                *released_length = length.unwrap_or(0).max(*released_length);
             }
         }
         lengths.sort_unstable();
@@ -310,6 +326,7 @@ impl Model for LogModel {
                     replica,
                     partner,
                 }));
+                actions.push(Action::ReleaseWitness(epoch, replica));
                 actions.extend(match state.get_writer(epoch) {
                     None => [false, true].map(|is_reply_lost| Action::Fence {
                         epoch,
@@ -406,6 +423,18 @@ impl Model for LogModel {
             Action::Witness { epoch, replica, partner } => {
                 self.acknowledge_as_witness(&mut next, epoch, replica, partner)?;
                 next.witness_count += 1;
+            }
+            Action::ReleaseWitness(epoch, index) => {
+                let length = state.get_writer(epoch)?.released_lengths[index as usize];
+                let replica = &mut next.replicas[index as usize];
+                let is_covered = replica.obligation.get_last_epoch()? < epoch
+                    || replica.obligation.length <= length
+                    || !self.0.has_guard(Guard::ReleaseOnlyAcknowledgedRecords);
+                let is_attached =
+                    replica.attached_epoch == Some(epoch) && replica.promised_epoch == epoch;
+                (length > 0 && is_attached && is_covered).then_some(())?;
+                (replica.obligation, replica.partners, replica.witnessed_epochs) =
+                    Default::default();
             }
             Action::FillHole(replica) => {
                 let replica = &mut next.replicas[replica as usize];

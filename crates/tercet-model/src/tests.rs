@@ -111,6 +111,8 @@ fn log_needs_each_guard() {
         (Guard::RequireVerifiedPartner, build_parameters(2, 0, &[Lag, Restart])),
         (Guard::RetainEarlierPartners, build_parameters(2, 0, &[Lag, Lag])),
         (Guard::WitnessAdoptedTail, build_parameters(2, 0, &[Lag])),
+        (Guard::ReleaseAfterBothPeers, build_parameters(2, 0, &[Lag])),
+        (Guard::ReleaseOnlyAcknowledgedRecords, build_parameters(2, 1, &[Lag])),
         (Guard::CompleteRetainedReplicas, build_parameters(2, 0, &[Lag, ReplicaChange])),
     ] {
         check_log(Parameters { removed_guard: Some(guard), ..parameters });

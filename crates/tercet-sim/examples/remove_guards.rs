@@ -106,6 +106,13 @@ const MUTATIONS: &[Mutation] = &[
         replacement: "|_| true",
     },
     Mutation {
+        name: "both peers required for a witness's release",
+        scenario: None,
+        path: "tercet-log/src/writer/witness.rs",
+        original: "get_lsn(peer.node)).min()?",
+        replacement: "get_lsn(peer.node)).max()?",
+    },
+    Mutation {
         name: "obligations restored after a restart",
         scenario: None,
         path: "tercet-log/src/replica/witness.rs",

@@ -53,6 +53,7 @@ define_statistics!(
     installed_snapshots,
     repaired_slots,
     witness_sessions,
+    released_obligations,
     witness_log_reads,
     flushes,
     compactions,

@@ -71,6 +71,9 @@ pub enum WriterMessage {
         recipient: Incarnation,
         notice: HandoffNotice,
     },
+    /// Both other replicas have acknowledged each slot up to `lsn`, so the recipient stops acting as
+    /// a witness. If it has witnessed later records, it answers with `Obligated`.
+    ReleaseWitness(Vec<SlotProgress>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -163,6 +166,8 @@ pub enum ReplicaMessage {
     FragmentProcessed(FragmentReceipt),
     /// The replica works, but delays records until its flush or compaction has progressed.
     Throttled,
+    /// The replica's promises for these slots still count only together with its partners'.
+    Obligated(Vec<(Slot, Epoch)>),
 }
 
 /// A replica's durable log at the time of a fence.

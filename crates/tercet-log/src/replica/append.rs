@@ -80,9 +80,11 @@ impl Replica {
                 }
             }
             WriterMessage::Attach(attachments) => {
+                let slots = Vec::from_iter(attachments.iter().map(|attachment| attachment.slot));
                 for attachment in attachments {
                     self.handle_attachment(connection, attachment)?;
                 }
+                self.report_obligations(connection, slots);
             }
             WriterMessage::Append { records, commits } => {
                 self.get_connection(connection).received_bytes += records.0.len() as u64;
@@ -107,6 +109,14 @@ impl Replica {
                         self.handle_witness_request(request);
                     }
                 }
+            }
+            WriterMessage::ReleaseWitness(releases) => {
+                for &release in &releases {
+                    if self.check_stream(connection, release.slot, release.epoch) == Ok(true) {
+                        self.handle_witness_release(release);
+                    }
+                }
+                self.report_obligations(connection, releases.iter().map(|release| release.slot));
             }
             WriterMessage::PruneHistory(ranges) => {
                 for (slot, epoch) in expand_ranges(&ranges)? {

@@ -104,6 +104,7 @@ pub struct ReplicaCounters {
     pub installed_snapshots: u64,
     pub repaired_slots: u64,
     pub witness_sessions: u64,
+    pub released_obligations: u64,
 }
 
 /// The replicas of one storage node.

@@ -6,7 +6,7 @@
 //!
 //! A witness's acknowledgement commits a record only together with its partner's, so its promise
 //! counts only together with its partners' promises. That [`Obligation`] ends once its own log has
-//! all that it acknowledged. If the partner is lost, it gets there without an owner, from its other
+//! all that it acknowledged, or both its peers have. If the partner is lost, it gets there without an owner, from its other
 //! peer and its witness log. `journal/log-witnesses.md` has the argument and the alternatives.
 
 use std::collections::BTreeSet;
@@ -121,6 +121,39 @@ impl Replica {
             self.catch_up.schedule_adopted_records(slot);
         } else {
             self.activate_session(slot);
+        }
+    }
+
+    /// The slot is attached in the release's epoch. Both peers' logs have that epoch's start, so they
+    /// have every record of an earlier epoch that can commit.
+    pub(super) fn handle_witness_release(
+        &mut self,
+        SlotProgress { slot, epoch, lsn }: SlotProgress,
+    ) {
+        let state = self.slots.get_mut(slot).expect("an attached slot is hosted");
+        state.stream.as_mut().expect("the slot is attached").witness_session = None;
+        let is_released = |obligation: &mut Box<Obligation>| {
+            obligation.history.last_epoch() < epoch || obligation.last_lsn <= lsn
+        };
+        self.counters.released_obligations +=
+            u64::from(state.obligation.take_if(is_released).is_some());
+        state.mark_changed(&mut self.queue);
+    }
+
+    /// Tells the owner on `connection` which of its `slots` have an obligation.
+    pub(super) fn report_obligations(
+        &mut self,
+        connection: ConnectionId,
+        slots: impl IntoIterator<Item = Slot>,
+    ) {
+        let find_obligated = |slot| {
+            let state = self.slots.get(slot).filter(|state| state.get_obligation().is_some())?;
+            let stream = state.stream.as_ref().filter(|stream| stream.connection == connection)?;
+            Some((slot, stream.start.epoch))
+        };
+        let slots = Vec::from_iter(slots.into_iter().filter_map(find_obligated));
+        if !slots.is_empty() {
+            self.messages.push_back((connection, ReplicaMessage::Obligated(slots)));
         }
     }
 

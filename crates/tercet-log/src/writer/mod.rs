@@ -262,6 +262,7 @@ impl Writer {
                 }
             }
             ReplicaMessage::Witnessed(slots) => self.handle_witnessed(node, slots, now),
+            ReplicaMessage::Obligated(slots) => self.handle_obligated(node, slots),
             ReplicaMessage::Throttled => outbox.delivery.progress_time = now,
             ReplicaMessage::Promised { promises, mark } => {
                 link.witnessed_mark = link.witnessed_mark.max(mark);
@@ -310,6 +311,7 @@ impl Writer {
             self.update_replica_sets(now);
             self.check_isolated_slots(now);
             self.request_witnesses(now);
+            self.release_witnesses(now);
             self.update_replica_sets(now);
         }
     }

@@ -26,6 +26,7 @@ pub(super) enum Entry {
     Relay(Incarnation, HandoffNotice),
     CancelFragments(Slot),
     Witness(WitnessRequest),
+    ReleaseWitness(SlotProgress),
 }
 
 impl Entry {
@@ -35,7 +36,7 @@ impl Entry {
             Self::PruneHistory(slot, _) => Some(*slot),
             Self::Attach(attachment) => Some(attachment.slot),
             Self::Records(records) => Some(records.peek_records().next()?.0.slot),
-            Self::Commit(progress) => Some(progress.slot),
+            Self::Commit(progress) | Self::ReleaseWitness(progress) => Some(progress.slot),
             Self::Witness(request) => Some(request.slot),
             Self::Fence(..) | Self::Relay(..) | Self::CancelFragments(_) => None,
         }
@@ -155,6 +156,12 @@ impl Outbox {
                 Entry::Witness(request) => Some(*request),
                 _ => None,
             }),
+            Entry::ReleaseWitness(_) => {
+                merge_prefix(queue, WriterMessage::ReleaseWitness, |entry| match entry {
+                    Entry::ReleaseWitness(progress) => Some(*progress),
+                    _ => None,
+                })
+            }
             Entry::Fence(..) => merge_prefix(
                 queue,
                 |slots| WriterMessage::Fence(SlotRange::coalesce(slots)),

@@ -1,7 +1,7 @@
 //! The owner's side of [`crate::replica`]'s witnesses: lagging replicas that acknowledge records
 //! behind their gap, each together with a partner that has the whole log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::links::Links;
@@ -11,8 +11,11 @@ use super::{TICK_INTERVAL, Writer};
 use crate::message::{SlotProgress, WitnessRequest};
 use crate::{Epoch, Lsn, NodeId, Slot, Time};
 
-/// How often the slots beside a waiting one are searched for lagging replicas.
+/// How often the slots beside a waiting one are searched for lagging replicas, and witnesses for
+/// those that are no longer needed.
 const REPLICA_SET_SCAN_INTERVAL: Duration = Duration::from_millis(500);
+/// A replica that takes longer to process its messages may be the reason for a witness.
+const MAX_DELIVERY_DELAY: Duration = TICK_INTERVAL.saturating_mul(3);
 
 /// The last acknowledgement of a witness.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +31,9 @@ pub(super) struct WitnessSchedule {
     pub starting_slots: Vec<(Slot, Epoch, Time)>,
     next_request_time: Time,
     next_scan_time: Time,
+    /// The replicas that may have an obligation, and have not been released since.
+    obligated_replicas: BTreeMap<(Slot, NodeId), Epoch>,
+    next_release_time: Time,
 }
 
 impl SlotWriter {
@@ -56,6 +62,14 @@ impl SlotWriter {
             self.record_catch_up(witnessed.node, witnessed.lsn);
             self.advance_commit_lsn(links);
         }
+    }
+
+    /// The last record that both peers of `node` have acknowledged, if they need no witness.
+    fn find_released_lsn(&self, node: NodeId, responsive_nodes: &BTreeSet<NodeId>) -> Option<Lsn> {
+        let peers = self.replicas.iter().filter(|replica| replica.node != node);
+        let get_lsn = |peer| responsive_nodes.get(&peer).map_or(0, |_| self.get_durable_lsn(peer));
+        let lsn = peers.map(|peer| get_lsn(peer.node)).min()?;
+        (lsn > 0 && !self.is_isolated).then_some(lsn)
     }
 
     /// The replica that has the first uncommitted record.
@@ -102,7 +116,42 @@ impl Writer {
             self.update_commit_lsn(slot, now, |writer, links| {
                 writer.handle_witnessed(Witnessed { node, partner, lsn }, links);
             });
+            self.witness_schedule.obligated_replicas.insert((slot, node), epoch);
         }
+    }
+
+    pub(super) fn handle_obligated(&mut self, node: NodeId, slots: Vec<(Slot, Epoch)>) {
+        for (slot, epoch) in slots {
+            if self.slots.find(slot, epoch).is_some() {
+                self.witness_schedule.obligated_replicas.insert((slot, node), epoch);
+            }
+        }
+    }
+
+    /// Releases the witnesses whose peers form a quorum again. Until then, the loss of a witness's
+    /// partner would make claims wait for its whole catch-up.
+    pub(super) fn release_witnesses(&mut self, now: Time) {
+        let schedule = &mut self.witness_schedule;
+        if schedule.obligated_replicas.is_empty() || now < schedule.next_release_time {
+            return;
+        }
+        schedule.next_release_time = now + REPLICA_SET_SCAN_INTERVAL;
+        let is_responsive = |&node: &NodeId| {
+            let outbox = self.links.get_outbox(node);
+            outbox.is_some_and(|outbox| now <= outbox.delivery.delivered_time + MAX_DELIVERY_DELAY)
+        };
+        let responsive_nodes = self.links.by_node.keys().copied().filter(is_responsive).collect();
+        schedule.obligated_replicas.retain(|&(slot, node), &mut epoch| {
+            // A replica reports its obligation again when it is attached.
+            let Some(writer) = self.slots.find(slot, epoch) else { return false };
+            if !writer.find_replica(node).is_some_and(|replica| replica.is_attached) {
+                return false;
+            }
+            let Some(lsn) = writer.find_released_lsn(node, &responsive_nodes) else { return true };
+            writer.witnesses.retain(|witnessed| witnessed.node != node);
+            self.links.enqueue(node, Entry::ReleaseWitness(SlotProgress { slot, epoch, lsn }));
+            false
+        });
     }
 
     /// Asks for witnesses where a commit has waited for a tick. A witness makes claims depend on its

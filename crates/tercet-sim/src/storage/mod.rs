@@ -90,6 +90,7 @@ impl StorageHost {
         statistics.copied_records += counters.copied_records;
         statistics.installed_snapshots += counters.installed_snapshots;
         statistics.witness_sessions += counters.witness_sessions;
+        statistics.released_obligations += counters.released_obligations;
         statistics.repaired_slots += counters.repaired_slots;
         statistics.flushes += engine.flush_count;
         statistics.compactions += engine.merge_count + engine.checkpoint_count;

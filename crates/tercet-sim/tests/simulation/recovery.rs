@@ -351,6 +351,48 @@ fn lagging_replica_commits_writes_and_takeovers_as_a_witness() {
     });
 }
 
+/// B is A's witness while C is down. Then C returns and catches up, while B goes on lagging.
+fn run_script_after_witness(script: impl Fn(&mut Simulation, HostId)) {
+    for loses_sessions in [false, true] {
+        run_script(|cluster, owner| {
+            let lsn = commit_with_witness(cluster, owner, 60 * SECOND, 5 * SECOND);
+            if loses_sessions {
+                cluster.inject_fault(owner, Fault::Kill, FOREVER);
+                cluster.inject_fault(B, Fault::Kill, SHORT);
+            }
+            cluster.run_for(12 * SECOND);
+            cluster.wait_for_writes();
+            cluster.run_for(2 * SECOND);
+            script(cluster, cluster.find_owner(SLOT).unwrap());
+            assert!(get_last_lsn(cluster, B) < lsn);
+        });
+    }
+}
+
+#[test]
+fn claim_needs_no_earlier_partner_once_the_other_peer_has_caught_up() {
+    run_script_after_witness(|cluster, owner| {
+        let lsn = cluster.get_commit_lsn(SLOT);
+        cluster.inject_fault(owner, Fault::PowerLoss, FOREVER);
+        cluster.inject_fault(A, Fault::PowerLoss, FOREVER);
+        // B reaches no peer here, so it could not copy the start of an epoch that times out.
+        assert!(
+            cluster.run_until(TAKEOVER_TIMEOUT, |cluster| get_epoch_start_lsn(cluster, C) > lsn)
+        );
+    });
+}
+
+#[test]
+fn witness_of_each_peer_in_turn_commits_a_takeover() {
+    run_script_after_witness(|cluster, owner| {
+        cluster.inject_fault(A, Fault::PowerLoss, FOREVER);
+        cluster.wait_for_writes();
+        cluster.run_for(3 * SECOND);
+        cluster.inject_fault(owner, Fault::PowerLoss, FOREVER);
+        cluster.wait_for_writes();
+    });
+}
+
 #[test]
 fn witnessed_record_survives_the_loss_of_the_partner_and_a_restart() {
     run_script(|cluster, owner| {
