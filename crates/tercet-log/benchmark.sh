@@ -73,7 +73,7 @@ run_load() {
 }
 # Reads have their own connections, so that they do not wait in the client behind writes.
 run_small_load() {
-  local flags=(--tag-slots 1000 --connections 450 --threads 1 --warmup 0s "$@")
+  local flags=(--tag-slots "$(seq -s, 0 "${last_slot:-16383}")" --connections 450 --threads 1 --warmup 0s "$@")
   REPORT=writes.json run_load --command 'SET {<tag>}<key> <value>' --rate 4000 "${flags[@]}" &
   REPORT=reads.json run_load --command 'GET {<tag>}<key>' --rate 16000 "${flags[@]}"
   wait $!
@@ -99,6 +99,7 @@ measure_beside_commands() {
   print_summary "$1"
 }
 measure_long_commands() {
+  local last_slot=999
   owner=$(find_owner)
   preload --keys 1 --members "$member_count" --setup 'ZADD {b}z [ <index> <member> ]' \
     --setup 'HSET {b}h [ <member> 1 ]' --setup 'SADD {b}t [ <member> ]' --setup 'RPUSH {b}l [ <member> ]'
