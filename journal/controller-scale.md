@@ -144,4 +144,5 @@ hold one core. That would delay the heal.
 The leader's loop preferred a planner round to the queue of proposals. With 3,000 sessions some report always requests a round during
 the pause after a version, and in a failure each round has a command. So `Serving` waited for seconds, and finished claims timed out, which made more
 commands. Mock nodes had not shown it, because their reports never change by themselves. Each batch now takes the queued proposals first.
-No test reproduces it; [scale-rehearsals.md](scale-rehearsals.md#short-leases-and-groups-at-3000-processes) has the runs.
+A unit test requires a queued proposal to share the entry of a requested round;
+[scale-rehearsals.md](scale-rehearsals.md#short-leases-and-groups-at-3000-processes) has the runs.

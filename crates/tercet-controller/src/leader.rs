@@ -119,20 +119,8 @@ async fn lead_cluster(
     }
 
     let (proposals, receiver) = mpsc::channel(PROPOSAL_QUEUE_CAPACITY);
-    let leader = Arc::new(Leader {
-        term,
-        metrics: LeaderMetrics {
-            takeover_slot_count: Counter::default(),
-            handoff_slot_count: Counter::default(),
-            commit_durations: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
-        },
-        planner: Mutex::new(Planner::new(controller.config.to_planner_config(), read_time())),
-        plan_request: Notify::new(),
-        operator_request_count: AtomicU64::new(0),
-        proposals,
-        node: controller.node.clone(),
-        raft: raft.clone(),
-    });
+    let planner = Planner::new(controller.config.to_planner_config(), read_time());
+    let leader = Arc::new(Leader::new(term, planner, proposals, controller.node.clone(), raft));
     controller.leader.send_replace(Some(leader.clone()));
     tracing::info!(term, "elected leader");
     leader.commit_batches(receiver, &controller.session_runtime).await
@@ -183,6 +171,29 @@ fn log_takeovers(topology: &Topology, commands: &[Command]) {
 }
 
 impl Leader {
+    fn new(
+        term: u64,
+        planner: Planner,
+        proposals: mpsc::Sender<Proposal>,
+        node: Arc<RaftNode>,
+        raft: &Raft,
+    ) -> Self {
+        Self {
+            term,
+            metrics: LeaderMetrics {
+                takeover_slot_count: Counter::default(),
+                handoff_slot_count: Counter::default(),
+                commit_durations: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
+            },
+            planner: Mutex::new(planner),
+            plan_request: Notify::new(),
+            operator_request_count: AtomicU64::new(0),
+            proposals,
+            node,
+            raft: raft.clone(),
+        }
+    }
+
     /// One entry is in flight at a time. So the planner always sees the effect of its previous
     /// commands, and the proposals that arrive meanwhile share the next entry.
     async fn commit_batches(
@@ -347,5 +358,55 @@ impl Leader {
             voters.iter().map(|address| compute_member_id(address)).collect();
         self.raft.change_membership(voter_ids, false).await?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+    use tercet_cluster::planner::PlannerConfig;
+    use tercet_net::{Network, NetworkConfig, NodeConfig};
+
+    use super::*;
+
+    /// Commits an empty batch and returns its log index.
+    async fn append_empty_entry(raft: &Raft) -> u64 {
+        raft.client_write(CommandBatch::default()).await.unwrap().log_id.index
+    }
+
+    /// In a large cluster a round is always requested, so a proposal that waits for an entry without
+    /// a round starves.
+    #[tokio::test]
+    async fn commits_queued_proposal_in_same_entry_as_requested_round() {
+        // The only member neither listens nor connects.
+        let address = "127.0.0.1:0".to_owned();
+        let network = NetworkConfig { controllers: vec![address.clone()], ..Default::default() };
+        let config = NodeConfig { listen: address.clone(), network, ..Default::default() };
+        let directory = TempDir::new().unwrap();
+        let node = Arc::new(RaftNode::open(&config, directory.path(), Network::default()).unwrap());
+        let raft = node.start_raft().await.unwrap();
+        let election_timeout = Some(Duration::from_secs(30));
+        raft.wait(election_timeout).state(ServerState::Leader, "election").await.unwrap();
+        let command = LeaderCommand::CreateCluster { cluster_id: ClusterId(1), hash_seed: 1 };
+        write_commands(&raft, vec![Command::Leader(command)]).await.unwrap();
+        let start_index = append_empty_entry(&raft).await;
+
+        let (proposals, receiver) = mpsc::channel(1);
+        let planner = Planner::new(PlannerConfig::default(), read_time());
+        let leader = Leader::new(1, planner, proposals, node.clone(), &raft);
+        let (reply, result) = oneshot::channel();
+        let command = Some(Command::Client(ClientCommand::SetMovesFrozen(true)));
+        assert!(leader.proposals.try_send(Proposal { command, reply }).is_ok());
+        leader.plan_request.notify_one();
+        let runtime = Handle::current();
+        tokio::select! {
+            Err(error) = leader.commit_batches(receiver, &runtime) => panic!("{error}"),
+            result = result => assert!(result.unwrap().is_ok()),
+        }
+
+        // The first round's command is `SetControllerAddresses`.
+        assert_eq!(node.history.borrow().topology.controller_addresses, [address]);
+        let entry_count = append_empty_entry(&raft).await - start_index - 1;
+        assert_eq!(entry_count, 1, "the proposal waited for a later entry than the round's");
     }
 }
