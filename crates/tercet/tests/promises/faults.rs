@@ -178,6 +178,12 @@ fn request_readiness(address: &str) -> io::Result<[u8; 12]> {
     io::Read::read_exact(&mut stream, &mut status).map(|()| status)
 }
 
+pub fn read_metric(cluster: &Cluster, index: NodeIndex, name: &str) -> u64 {
+    let metrics = cluster.node(index).fetch_path("/metrics");
+    let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.unwrap_or_else(|| panic!("{name} is not a metric")).parse().unwrap()
+}
+
 pub fn get_error_code(reply: &Value) -> Option<&str> {
     reply.as_error()?.split(' ').next()
 }

@@ -5,6 +5,7 @@ mod faults;
 mod interruptions;
 mod listing;
 mod loading;
+mod pipelines;
 mod replay;
 mod sequences;
 mod uncommitted_writes;

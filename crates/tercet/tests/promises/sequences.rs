@@ -8,7 +8,8 @@ use rand_chacha::ChaCha8Rng;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until};
 
 use crate::faults::{
-    read_variable, restart_nodes, run_schedule, shuffle_nodes, wait_until_ready, with_paused_nodes,
+    read_metric, read_variable, restart_nodes, run_schedule, shuffle_nodes, wait_until_ready,
+    with_paused_nodes,
 };
 use crate::interruptions::assert_writes_resume;
 
@@ -147,6 +148,8 @@ enum WitnessFault {
     /// The witness log is then the only reachable copy of the latest acknowledged writes.
     ReplacePartnerWithPeer,
     ReplacePartnerWithPeerAndRestartAll,
+    /// The peer catches up first, which ends the witness's obligation to its partner.
+    ReleaseThenKillPartnerAndOwner,
 }
 
 pub fn inject_witness_faults(cluster: &mut Cluster, generator: &mut ChaCha8Rng, keys: &[String]) {
@@ -157,6 +160,7 @@ pub fn inject_witness_faults(cluster: &mut Cluster, generator: &mut ChaCha8Rng, 
         RestartPartnerAndOwner,
         ReplacePartnerWithPeer,
         ReplacePartnerWithPeerAndRestartAll,
+        ReleaseThenKillPartnerAndOwner,
     ];
     run_sampled_schedule(cluster, generator, faults, |cluster, fault, generator| {
         let [compute, storage] = shuffle_nodes(cluster, generator);
@@ -170,9 +174,16 @@ pub fn inject_witness_faults(cluster: &mut Cluster, generator: &mut ChaCha8Rng, 
         }
         create_witness(cluster, witness, peer, keys);
         sleep_randomly(generator, 500);
+        let is_released = matches!(fault, ReleaseThenKillPartnerAndOwner);
+        if is_released {
+            cluster.restart(peer);
+            wait_until("the witness has no obligation", DEFAULT_TIMEOUT, || {
+                read_metric(cluster, witness, "tercet_storage_witness_slots") == 0
+            });
+        }
         let owner = cluster.find_owner(keys.choose(generator).unwrap());
         let restarted_nodes = match fault {
-            KillOwner => vec![owner],
+            KillOwner | ReleaseThenKillPartnerAndOwner => vec![owner],
             RestartWitnessAndOwner => vec![witness, owner],
             RestartPartnerAndOwner => vec![partner, owner],
             ReplacePartnerWithPeer => vec![],
@@ -180,7 +191,7 @@ pub fn inject_witness_faults(cluster: &mut Cluster, generator: &mut ChaCha8Rng, 
         };
         let is_partner_replaced =
             matches!(fault, ReplacePartnerWithPeer | ReplacePartnerWithPeerAndRestartAll);
-        if is_partner_replaced {
+        if is_partner_replaced || is_released {
             cluster.kill(partner);
         }
         restart_nodes(cluster, &restarted_nodes, Duration::ZERO);
@@ -189,7 +200,7 @@ pub fn inject_witness_faults(cluster: &mut Cluster, generator: &mut ChaCha8Rng, 
         }
         assert_writes_resume(cluster, keys);
         sleep_randomly(generator, 500);
-        cluster.restart(if is_partner_replaced { partner } else { peer });
+        cluster.restart(if is_partner_replaced || is_released { partner } else { peer });
         cluster.node_mut(witness).set_flag("--catch-up-rate", FAST_CATCH_UP_RATE);
         cluster.restart(witness);
     });
