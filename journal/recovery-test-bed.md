@@ -7,7 +7,7 @@ The layout is the slice of `docs/performance.md`. Latencies are milliseconds, as
 
 ## The connection count
 
-Reconnections and refreshes are not the cause: the slowdown lasts for as long as the zone is evacuated, with no timeout and no redirection. It is the packet rate.
+Reconnections and refreshes are not the cause: the slowdown lasts for as long as the zone is evacuated, while no connection is opened and no request is redirected. It is the packet rate.
 At 90,000 requests per second, each of 10,800 connections is idle for 120 ms, which exceeds Linux's 40 ms for a delayed acknowledgement. So each reply costs a separate acknowledgement, and a generator sends 30,000
 packets for 15,000 requests. On 3,600 connections it sends 15,000 to 19,000. A survivor then passes 90,000 packets a second through one tunnel thread, of which replication and fetches are under a quarter.
 
@@ -31,12 +31,12 @@ One slow-zone run of 106 s on 10,800 connections, with the load rate switched by
 | Phase | Loading, MB/s | Write p99 | Other zones' write p99 | Their read p99 | Tunnel, cores |
 |---|---|---|---|---|---|
 | Healthy | 0 | 30 | 28 | 18 | 0.69 |
-| Evacuated, paced | 62 | 77 | 60 | 47 | 0.90 |
-| Loading off, slots cold | 1 | 48 | 40 | 24 | 0.86 |
-| Not paced | 109 | 85 | 70 | 58 | 0.89 |
-| All resident, WAL writes 4 ms apart | 0 | 39 | 39 | 22 | 0.82 |
+| Evacuated, paced | 62 | 74 | 60 | 46 | 0.90 |
+| Loading off, slots cold | 1 | 48 | 40 | 26 | 0.86 |
+| Not paced | 109 | 85 | 77 | 60 | 0.89 |
+| All resident, WAL writes 4 ms apart | 0 | 41 | 41 | 24 | 0.82 |
 
-So two survivors per zone with 1.5 times their load are already 1.4 times slower, with nothing cold and nothing loading. The target of 1.25 times is below this test bed's floor. Loading then doubled the tail, although the mean
+So two survivors per zone with 1.5 times their load are already 1.3 to 1.5 times slower, with nothing cold and nothing loading. The target of 1.25 times is below this test bed's floor. Loading then nearly doubled the read tail, although the mean
 commit rose by only a quarter. That led to the proportional steps of `cold-load-scheduler.md`.
 
 ## Capped disks
