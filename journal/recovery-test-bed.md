@@ -37,7 +37,16 @@ One slow-zone run of 106 s on 10,800 connections, with the load rate switched by
 | All resident, WAL writes 4 ms apart | 0 | 41 | 41 | 24 | 0.82 |
 
 So two survivors per zone with 1.5 times their load are already 1.3 to 1.5 times slower, with nothing cold and nothing loading. The target of 1.25 times is below this test bed's floor. Loading then nearly doubled the read tail, although the mean
-commit rose by only a quarter. That led to the proportional steps of `cold-load-scheduler.md`.
+commit rose by only a quarter. That led to two changes of the pacer (`cold-load-scheduler.md`), and to a run that interleaved them in blocks of 8 s, on other machines with almost no steal:
+
+| Rule | Loading, MB/s | Other zones' read p99 in three blocks | UDP echo p99 |
+|---|---|---|---|
+| Healthy | 0 | 12 | 10 |
+| Paced | 56 to 72 | 69, 79, 15 | 76, 82, 15 |
+| With a ceiling on the commit latency | 35 | 30, 61, 28 | 24, 79, 17 |
+| Fixed | 16 | 80, 32, 18 | 105, 22, 22 |
+
+The rule does not matter here. The tail falls with time, as fewer fetches leave the tunnel some room. So the first run overstated what loading adds, and the ceiling was dropped.
 
 ## Capped disks
 
@@ -47,3 +56,6 @@ a volume with one bucket, which `storage-disk-scheduler.md` now handles.
 The lost zone's slots cannot recover at once. Four fifths of them lie on two replica sets, so two disks of 3,000 reads a second face a demand of 10,000. Refused requests are retried until their
 timeout, which nearly doubles a survivor's requests. In one run before any change, other slots had 10,950 failures, all in the first 12 s, while one survivor lost 2.1 to 3.0 of its 8 cores to steal. They ended when its steal fell to 1.5.
 WAL writes were spaced 4 ms apart in the same second, so the two causes were not separated.
+
+A later run, after the changes, met a documented exception. One storage node was still copying after the preload, and had become a witness for 603 slots when another zone was silent 30 s before. The second silent zone held their partner, so those slots
+could not be claimed until their snapshots had arrived, which took from 17 s to over 60 s. The obligation outlasts the first fault by the whole catch-up. Other slots had 90 failures in that run. Later runs waited for every catch-up.
