@@ -44,7 +44,7 @@ commit rose by only a quarter. That led to two changes of the pacer (`cold-load-
 | Healthy | 0 | 12 | 10 |
 | Paced | 56 to 72 | 69, 79, 15 | 76, 82, 15 |
 | With a ceiling on the commit latency | 35 | 30, 61, 28 | 24, 79, 17 |
-| Fixed | 16 | 80, 32, 18 | 105, 22, 22 |
+| Fixed | 16 | 80, 32, 18 | 105, 22, 17 |
 
 The rule does not matter here. The tail falls with time, as fewer fetches leave the tunnel some room. So the first run overstated what loading adds, and the ceiling was dropped.
 
