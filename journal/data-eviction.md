@@ -77,3 +77,32 @@ sustain 300,000 ops/s, so it says nothing about latency.
 The RAM target of a fifth is met, and the read p99 of 2 ms is not. The healthy run began with a backlog of 2.9 s from its warm-up, which took 10 s to clear. Its seconds
 then had a p99 of 2.6 to 110 ms, with a median of 7. The warm-up starts with the wrong keys resident, and a miss costs five times a hit on event
 loops that are already three quarters busy. That is the likely cause; the run was not profiled.
+
+### The limit is the shared disk
+
+The guess above was wrong, and so was a second one, that evicted leaderboards were being reloaded: nothing was loaded during the run. With `--warmup 0s --duration 40s`, the disk's
+counters show the cause. At first half of the operations miss, because the preload leaves the last keys resident and not the popular ones. That needs 150,000 reads per second from the one disk
+that all six storage nodes share, and it supplied 78,000 while the cluster used 11 of 32 cores. Later an operation causes 0.18 reads, or 55,000 per second, beside 14,000 writes.
+
+| Run, one each | Disk reads per second in the backlog | Backlog gone after, s | Read p99, ms |
+|---|---|---|---|
+| Before | 78,000 | 24 to 27 | 3.1 to 5.1 in four later seconds |
+| [Whole pages](storage-cold-reads.md#fewer-bytes-were-slower) | 95,000 | 11 to 13 | 26 in seconds 20 to 40; 2.6 to 11 in five of them |
+| The same, with one zone's disks stalled | | | 7.1 before, 6.2 during and 6.0 after the stall |
+
+RAM was 6.4 and 6.6 GB in the last two. The second had a dip to 72% of the rate from second 17 to 20, which sets its p99. Its cause was not found; that build could
+[mistake a saturated disk for a capped one](storage-disk-scheduler.md). The third had 888,000 timeouts, which its p99.9 of 17 ms places in the warm-up, and none during or after the stall.
+A run that started while compaction still used over a core, on a noisy host, never cleared its backlog. The benchmark waits up to a minute for compaction, and the last two runs used all of it.
+
+So the target of 2 ms is missed at full size. With the same load and data for each compute node, but fewer of them on the disk:
+
+| Compute nodes; players | Read p99 healthy, ms | While one zone's disks stall | Steal |
+|---|---|---|---|
+| 2; 5M | 1.46; about 0.7 in most seconds | 7.7 | 3.4% over the run |
+| 1; 2M | 0.90 | 0.53 | 0 |
+
+These are one run each, without a failure. The steal of the first was not recorded by second, so it may or may not explain the 7.7 ms. In both, the zone that stalls is on a loop device, and most of its reads
+did not reach the disk, which favours the healthy column.
+
+What could still lower the reads was not built. Names are read for about 6% of them, after a SET without a fetch, and a second reference bit would save 5%. Neither affects the first accesses of a warm-up. The evictor uses
+3% of a core, and an event loop's profile shows no function of eviction or fetching above 1%.

@@ -25,7 +25,7 @@ Through a compute node (`tercet-bench suite cold`; the earlier figures are from 
 | Its CPU time, all roles (resident: 10 µs) | 123 µs | 54 µs | 35 µs |
 | `cold-node`, two rounds: read p50/p99 | 3.97/5.95 ms | 0.56/3.62 ms | 0.4/2 ms |
 
-All three targets are missed. On a busy machine, storage's share of a cold GET at saturation was 13 to 16 µs, and the compute node's 37 to 50 µs.
+That first version missed all three targets; [the final figures](#result) are below. On a busy machine, storage's share of a cold GET at saturation was 13 to 16 µs, and the compute node's 37 to 50 µs.
 At low rates the cost is in sleeping and waking: one fetch at a time costs twelve times as much as one of many.
 
 ## Index
@@ -127,6 +127,23 @@ At saturation, a quarter of the thread's samples were on eight dependent loads: 
 memtable. A batch is now admitted under one lock, and prefetches one level at a time. The loads in the engine's index fell from 16% of the samples to 8%. In six alternating pairs of runs on a busy
 machine, a fetch took a median of 13.7 µs before and 12.6 after; one pair was the other way round, with 13.5 and 16.1. Prefetching the whole open chunk of the memtable was added afterwards, and not measured by itself.
 What remains is 37% in `io_submit`, which `fio` pays too, and 12% in the socket calls.
+
+## Result
+
+`tercet-bench suite cold --cases=cold-node,cold-get -- --rounds 3` on an idle machine, as the median (worst) round. The compute side changed meanwhile too.
+
+| Case | Figure | Steal, % | Target |
+|---|---|---|---|
+| `cold-node`: read p50/p99, ms | 0.40/1.33 (0.66/3.84) | 0.2 (11) | 0.4/2 |
+| `cold-get`, before polling and prefetching | 107,000 (105,000) per second, 36.6 µs; resident 10.7 µs | 0 (0.1) | 80% of `fio`; 25 µs more |
+| `cold-get`, final | 99,000 (86,000) per second, 39.0 (44.2) µs | 1.8 (1.9) | |
+
+`cold-node` meets its target, with no margin in p50. On a machine that ran other tests, four runs of 7 s with 1.5M players had about the same p50, but a p99 of 2.7 to 5.7 ms in the median second.
+Page faults of the growing heap were a suspect for that tail, but a memory limit of 40 MB, which stops the growth, left it at 2.2 to 3.1 ms.
+
+`cold-get` misses both. `fio` read 145,000 single pages per second on such a machine that day, so the two runs reached 74% and 68%. The four event loops are 60% busy and the three fetch threads 50%, so the
+limit is the one virtual disk that the three nodes share, at 8 KB per read. The CPU time is 26 and 28 µs above a resident GET. Storage's part is 13.7 and 14.4 µs, of which `fio` needs 4.5, so these
+runs do not confirm the gain of prefetching. The stall of 4.5 s did not recur in about 40 runs. The longest pauses, 0.2 to 0.5 s, were all on a machine with other load.
 
 ## Unflushed data
 
