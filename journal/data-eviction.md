@@ -101,8 +101,8 @@ So the target of 2 ms is missed at full size. With the same load and data for ea
 | 2; 5M | 1.46; about 0.7 in most seconds | 7.7 | 3.4% over the run |
 | 1; 2M | 0.90 | 0.53 | 0 |
 
-These are one run each, without a failure. The steal of the first was not recorded by second, so it may or may not explain the 7.7 ms. In both, the zone that stalls is on a loop device, and most of its reads
-did not reach the disk, which favours the healthy column.
+These are one run each, without a failure. The steal of the first was not recorded by second, so it may or may not explain the 7.7 ms. In both, the zone that stalls is on a loop device, whose page cache
+seems to have served its reads (the second run had 0.05 disk reads per operation), which favours the healthy column.
 
 What could still lower the reads was not built. Names are read for about 6% of them, after a SET without a fetch, and a second reference bit would save 5%. Neither affects the first accesses of a warm-up. The evictor uses
 3% of a core, and an event loop's profile shows no function of eviction or fetching above 1%.

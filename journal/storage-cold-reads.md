@@ -143,7 +143,7 @@ Page faults of the growing heap were a suspect for that tail, but a memory limit
 
 `cold-get` misses both. `fio` read 145,000 single pages per second on such a machine that day, so the two runs reached 74% and 68%. The four event loops are 60% busy and the three fetch threads 50%, so the
 limit is the one virtual disk that the three nodes share, at 8 KB per read. The CPU time is 26 and 28 µs above a resident GET. Storage's part is 13.7 and 14.4 µs, of which `fio` needs 4.5, so these
-runs do not confirm the gain of prefetching. The stall of 4.5 s did not recur in about 40 runs. The longest pauses, 0.2 to 0.5 s, were all on a machine with other load.
+runs do not confirm the gain of prefetching. The stall of 4.5 s did not recur in these six rounds of `cold-get`, and its cause is still unknown.
 
 ## Unflushed data
 
