@@ -35,8 +35,9 @@ owner's. The rest is order:
 3. Later commands wait for the last reply, and a refusal from the owner refuses them too.
 4. If a tunnel fails after the send, the connection closes, so there is no later command.
 5. A slot that got `MOVED` is not forwarded for 1 s on that connection, or a command in flight would overtake the retry.
-6. A node that has lost a slot without a handoff forwards nothing for older connections. After a pause, their sockets hold requests
-   that clients have long repeated elsewhere.
+6. A node that was paused or cut off forwards nothing until as much time again, plus 1 s, has passed. Its sockets hold requests that
+   clients have long repeated elsewhere. After it has lost a slot without a handoff, it forwards nothing for older connections.
+7. If the owner rejects a forwarded `MULTI`, the transaction aborts there.
 
 A connection with a watch, tracking or `CLIENT REPLY`, and a blocking command, are never forwarded. Neither is a request over 512 KiB.
 
@@ -75,6 +76,17 @@ Errors in a rolling restart of six nodes, before and after. The method is that o
 - **Forwarding only StackExchange.Redis's transactions.** It fails a command whose `MOVED` names a node that it has not connected to:
   4 errors among 36 clients in three scale-outs. With no `MOVED` in the 2 s after its notification, there were none.
 - **One pool of tunnels for all hops** could deadlock until a timeout, when every tunnel waited for a second hop. Found by reading.
+
+## What the independent check found
+
+| Fault | Cause | Change |
+|---|---|---|
+| A write sent to a paused node overwrote a later one, in 3 of 4 rounds | Rule 6 first used only the loss of a slot. A resumed node reads its sockets before it learns of that, and a drained one has no slot to lose | A permission that expires unless the node runs and hears from the cluster (`forwarding/continuity.rs`) |
+| The second segment of a pipeline was forwarded ahead of the retry of its first | Rule 5 recorded only the redirects that forwarding itself decided, not those of a parked command or a late refusal | Every refusal passes one function, which records a `MOVED` |
+| A transaction applied singly when its user lost `MULTI` before `EXEC` | The owner executed the commands after its rejection | Rule 7 |
+
+One remains. If a forwarded pipeline has `EVAL` and then `EVALSHA` of the same new script for another owner, the second gets `NOSCRIPT` until the
+controllers have copied the script, which takes one commit of theirs. Nothing is executed, and before forwarding the command got `MOVED`.
 
 ## What no server behaviour fixes
 

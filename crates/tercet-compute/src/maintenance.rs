@@ -30,6 +30,8 @@ const MAX_FAILED_LEASE_CHECKS: u32 = count_checks(LEASE_CHECK_INTERVAL);
 const CONTACT_CHECK_INTERVAL: Duration = LEASE_DURATION;
 /// Checks are counted instead of time, so that a pause of this process is not taken for isolation.
 const MAX_FAILED_CONTACT_CHECKS: u32 = count_checks(CONTACT_CHECK_INTERVAL);
+/// A node without slots hears only the controller leader's heartbeats.
+const MAX_CHECKS_PER_HEARTBEAT: u32 = 2;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 const fn count_checks(interval: Duration) -> u32 {
@@ -141,6 +143,9 @@ async fn detect_isolation(node: &'static Node, isolation_sender: watch::Sender<b
         || node.ownership.replicator.count_lease_grants() + node.controller.count_leader_messages();
     let (mut message_count, mut failed_check_count) = (0, 0_u32);
     loop {
+        if failed_check_count <= MAX_CHECKS_PER_HEARTBEAT {
+            node.continuity.record_contact(read_time(), 2 * CONTACT_CHECK_INTERVAL);
+        }
         sleep(CONTACT_CHECK_INTERVAL).await;
         let previous_count = std::mem::replace(&mut message_count, count_messages());
         failed_check_count =

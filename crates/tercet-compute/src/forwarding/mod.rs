@@ -4,6 +4,7 @@
 //! time, which that node executes in a session of its own, and then the encoded replies.
 //! `journal/clients-forwarding.md` has the reasons, and the argument for I7 and I8.
 
+mod continuity;
 mod policy;
 
 use std::collections::VecDeque;
@@ -22,6 +23,7 @@ use tercet_net::{Connection, Network, Service};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+pub(crate) use self::continuity::{BACKLOG_DURATION, Continuity};
 pub(crate) use self::policy::Policy;
 
 /// A slot can move again while its commands are in a tunnel.

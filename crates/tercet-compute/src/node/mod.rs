@@ -20,7 +20,7 @@ use crate::clients::{Clients, SelfRedirects};
 use crate::config::ComputeConfig;
 use crate::config::split_address;
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
-use crate::forwarding::Tunnels;
+use crate::forwarding::{Continuity, Tunnels};
 use crate::key_counts::KeyCounts;
 use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
@@ -72,6 +72,7 @@ pub(crate) struct Node {
     pub bus: Bus,
     pub network: Network,
     pub tunnels: Tunnels,
+    pub continuity: Continuity,
     pub outbox: Outbox,
     pub scripts: ScriptStore,
     pub running_scripts: RunningScripts,
@@ -121,6 +122,7 @@ impl Node {
             clients: Clients::default(),
             is_exiting: AtomicBool::new(false),
             network,
+            continuity: Continuity::default(),
             tunnels: Tunnels::default(),
             outbox: Outbox::default(),
             running_scripts: RunningScripts::default(),

@@ -179,7 +179,7 @@ impl Batch {
         if let Err(error) = check_node_state(state, spec, slot) {
             let queued_scope = state.transaction.as_ref().and_then(|transaction| transaction.scope);
             if let Some(scope) = SlotScope::from_command(spec, slot).or(queued_scope) {
-                state.refusals.record_error(scope, &error);
+                state.record_refusal(scope, &error);
             }
             return Err(error);
         }
@@ -326,7 +326,14 @@ pub(super) fn reject_request(
     if name.eq_ignore_ascii_case(b"post") || name.eq_ignore_ascii_case(b"host:") {
         return state.client.request_close();
     }
-    if spec.is_some_and(|spec| matches!(spec.handler, Handler::Server(ServerCommand::Exec))) {
+    let is_command = |command| {
+        spec.is_some_and(|spec| matches!(spec.handler, Handler::Server(other) if other == command))
+    };
+    // The client has had OK for a forwarded MULTI, so its commands must not execute singly (P4).
+    if is_command(ServerCommand::Multi) && state.forwarding.hop_count > 0 {
+        state.begin_transaction();
+    }
+    if is_command(ServerCommand::Exec) {
         error = make_abort_error(&error);
         state.take_transaction();
         if let Some(watches) = state.watches.take() {

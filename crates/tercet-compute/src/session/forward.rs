@@ -15,7 +15,7 @@ use super::forwarded_pipeline::ForwardedPipeline;
 use super::{BatchEnd, ReplyMode, Session, SessionState};
 use crate::acl::User;
 use crate::execution::make_unserved_error;
-use crate::forwarding::{MAX_HOP_COUNT, Policy, Request};
+use crate::forwarding::{BACKLOG_DURATION, MAX_HOP_COUNT, Policy, Request};
 use crate::replication::{ClockReading, read_time};
 use crate::slots::{Access, AdmissionError};
 
@@ -24,8 +24,6 @@ const MAX_COMMAND_COUNT: usize = 1024;
 /// A client has repeated a redirected command within this time.
 const RETRY_DURATION: Duration = Duration::from_secs(1);
 const REDIRECT_INTERVAL: Duration = Duration::from_secs(1);
-/// A node that resumes accepts the connections that were opened during its pause within this time.
-const ACCEPT_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Forwarding {
@@ -40,7 +38,7 @@ pub(super) struct Forwarding {
 }
 
 impl Forwarding {
-    fn record_redirect(&mut self, slot: Slot) {
+    pub fn record_redirect(&mut self, slot: Slot) {
         let now = read_time();
         if now > self.retry_deadline {
             self.redirected_slots = HashSet::default();
@@ -117,11 +115,10 @@ impl SessionState {
             1..MAX_HOP_COUNT => Policy::Temporary(Duration::MAX),
             _ => return None,
         };
-        // A node that was paused or cut off finds requests that their clients have long repeated
-        // elsewhere. They must not overwrite later writes.
+        // Commands that waited for a slot until it was lost have held up later ones.
         let loss_time = self.node.slots.last_loss_time.load();
-        let is_current =
-            loss_time == Time(0) || self.client.creation_time > loss_time + ACCEPT_DURATION;
+        let is_current = self.node.continuity.are_requests_recent(read_time())
+            && (loss_time == Time(0) || self.client.creation_time > loss_time + BACKLOG_DURATION);
         let is_stateless = self.watches.is_none()
             && self.tracking.is_none()
             && self.reply_mode == ReplyMode::On

@@ -111,8 +111,16 @@ impl Refusals {
 impl SessionState {
     /// Refuses the rest of the pipeline's commands for `slot` with `error`, which it returns.
     pub fn refuse_slot(&mut self, slot: Slot, error: CommandError) -> CommandError {
-        self.refusals.record_error(SlotScope::One(slot), &error);
+        self.record_refusal(SlotScope::One(slot), &error);
         error
+    }
+
+    /// MOVED also suspends forwarding, because more of the pipeline may arrive after the refusal ends.
+    pub(super) fn record_refusal(&mut self, scope: SlotScope, error: &CommandError) {
+        self.refusals.record_error(scope, error);
+        if let CommandError::Moved { slot, .. } = *error {
+            self.forwarding.record_redirect(slot);
+        }
     }
 
     /// The scope of a request, which for EXEC is that of the queued commands.
@@ -126,7 +134,7 @@ impl SessionState {
     /// Call for each error that becomes the reply to the current operation.
     pub fn record_operation_error(&mut self, error: &CommandError) {
         if let Some(scope) = self.operation_scope {
-            self.refusals.record_error(scope, error);
+            self.record_refusal(scope, error);
         }
     }
 }

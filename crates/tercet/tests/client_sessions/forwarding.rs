@@ -184,3 +184,48 @@ fn node_redis_is_notified_and_redirected_only_after_a_timeout() {
     assert!(error.starts_with("MOVED"), "{error}");
     assert!(push_count > 0 && duration > Duration::from_secs(2), "{push_count}, {duration:?}");
 }
+
+#[test]
+fn paused_node_without_slots_does_not_forward_an_abandoned_write() {
+    let cluster = Cluster::start();
+    let (index, mut client) = (cluster.find_owner("a"), connect_as(&cluster, "Lettuce", "6.3.2"));
+    drain_owner(&cluster, "a");
+    client.assert_replies("SET a first", "+OK");
+    cluster.pause(index);
+    client.send("SET a stale");
+    Client::connect_to_owner(&cluster, "a").assert_replies("SET a current", "+OK");
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.resume(index);
+    client.assert_received("-MOVED...");
+    Client::connect_to_owner(&cluster, "a").assert_replies("GET a", "'current'");
+}
+
+#[test]
+fn later_part_of_a_pipeline_does_not_overtake_a_redirected_command() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "SE.Redis", "2.8.58");
+    client.assert_replies("RPUSH b 1", "-MOVED...");
+    client.assert_replies("MULTI\nRPUSH b 2\nEXEC", "+OK | -MOVED... | -EXECABORT...");
+
+    let mut client = connect_as(&cluster, "Lettuce", "6.3.2");
+    let mut admin = Client::connect_to_owner(&cluster, "a");
+    admin.assert_replies("CLIENT PAUSE 60000 WRITE", "+OK");
+    client.send("RPUSH a 1");
+    admin.wait_for_blocked_clients(1);
+    drain_owner(&cluster, "a");
+    admin.assert_replies("CLIENT UNPAUSE", "+OK");
+    client.assert_received("-MOVED...");
+    client.assert_replies("RPUSH a 2", "-MOVED...");
+}
+
+#[test]
+fn forwarded_transaction_executes_nothing_if_the_owner_rejects_multi() {
+    let cluster = Cluster::start();
+    let (mut client, mut owner) =
+        (connect_as(&cluster, "SE.Redis", "2.8.58"), Client::connect_to_owner(&cluster, "c"));
+    client.assert_replies("ACL SETUSER app on nopass ~* +@all", "+OK");
+    client.assert_replies("AUTH app x\nMULTI\nINCR c\nINCR c", "+OK | +OK | +QUEUED | +QUEUED");
+    owner.assert_replies("ACL SETUSER app -multi", "+OK");
+    client.assert_replies("EXEC", "-EXECABORT...");
+    owner.assert_replies("EXISTS c", "0");
+}

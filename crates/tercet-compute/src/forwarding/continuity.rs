@@ -1,0 +1,53 @@
+//! Whether the requests in this node's sockets are recent.
+//!
+//! A node that was paused or cut off finds requests that their clients have long repeated elsewhere.
+//! Forwarding them would overwrite later writes.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tercet_log::Time;
+
+/// A node that resumes has read the requests and connections of its pause within this time.
+pub(crate) const BACKLOG_DURATION: Duration = Duration::from_secs(1);
+
+/// The times between which requests count as recent. `None` before the first contact.
+#[derive(Default)]
+pub(crate) struct Continuity(Mutex<Option<(Time, Time)>>);
+
+impl Continuity {
+    /// Records that the node runs and reaches the cluster, and will do so again within `timeout`.
+    pub fn record_contact(&self, now: Time, timeout: Duration) {
+        let period = &mut *self.0.lock();
+        let start = match *period {
+            // TCP's backoff can delay a request by as long again as the interruption lasted.
+            Some((_, end)) if now > end => now + now.duration_since(end) + BACKLOG_DURATION,
+            Some((start, _)) => start,
+            None => Time(0),
+        };
+        *period = Some((start, now + timeout));
+    }
+
+    pub fn are_requests_recent(&self, now: Time) -> bool {
+        self.0.lock().is_some_and(|(start, end)| (start..=end).contains(&now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_are_old_from_an_interruption_until_its_backlog_has_passed() {
+        let (continuity, timeout) = (Continuity::default(), Duration::from_millis(500));
+        let time = |milliseconds| Time(0) + Duration::from_millis(milliseconds);
+        continuity.record_contact(time(0), timeout);
+        assert!(continuity.are_requests_recent(time(500)));
+        // A resumed event loop can run before the task that records contacts.
+        assert!(!continuity.are_requests_recent(time(2500)));
+        for milliseconds in (2500..6000).step_by(250) {
+            continuity.record_contact(time(milliseconds), timeout);
+            assert_eq!(continuity.are_requests_recent(time(milliseconds)), milliseconds >= 5500);
+        }
+    }
+}
