@@ -79,3 +79,6 @@ The first two were measured only together. For 1.2M keys, on a host with steal i
 
 What remains is the price of the guarantee. A transaction cannot be sent before the reply to its `WATCH`, so a restore has two round trips for each slot where it had a pipeline, and an
 import reads its file twice.
+
+Other files, two runs each without steal, in a build without LTO: 1M players (716 MiB) took 5.6 and 4.9 s against Valkey's 7.0 and 4.1, and 24,000 strings of 20 KB
+took 1.7 and 2.3 s against 0.7 and 0.6.
