@@ -56,3 +56,16 @@ one place that reading had missed, the growth of `struct.pack`'s buffer (30 ms).
 Left: `tonumber` of a string of many megabytes of digits, and `cjson.decode` of as much white space. The heap limit bounds both.
 
 The first version of offloaded compilation would have given every waiting FCALL a new interpreter, and each would have loaded the library again. They now wait for the turn without one.
+
+## Cost for cheap commands
+
+Instructions per operation in the reactor's turns, by Callgrind, with and without all of these changes and those of `client-memory.md`. Single runs, which vary by about 2%.
+
+| Case | Without | With |
+|---|---|---|
+| GET, depth 16 | 4,180 | 4,150 |
+| GET, depth 1 | 5,713 | 5,653 |
+| SET, depth 16 | 9,800 | 9,733 |
+| EVALSHA with two calls, depth 16, two runs | 10,775 and 7,372 | 11,445 and 8,402 |
+
+About 400 of EVALSHA's were a second parse and lookup of the digest, which is now skipped unless a long script is cached. That was not measured again.

@@ -54,3 +54,6 @@ no record takes 0.5 s, and none times out.
 three times that, no write failed, and the backlog drained at about 26,700 and 24,000 writes/s: 78% and 94%, against a target of 80%. Those rates are the offered
 writes divided by the time until the p99.9 request was answered. The cause of the lower run was not profiled; its 8 s maximum may include less compaction.
 A third run was cut off by the benchmark's time limit. The earlier design was not run beside it.
+
+The benchmark now counts the replies while the load is offered, and starts both loads on an empty cluster. One run on 32 idle cores: a maximum of 23,561 writes/s, and at three times that a
+goodput of 86%, without a failure.

@@ -40,20 +40,37 @@ rollback of B leaves the hole on A alone, as it is without witnesses.
 The model (`docs/model-checking.md`) found no counterexample in 45 million states with replica changes and rollbacks, and one for each of six removed rules. Without a limit on the
 number of witness acknowledgements, even its smallest configuration did not finish in two minutes.
 
+## Releasing a witness
+
+At first an obligation ended only when the witness had copied its whole gap. On separate machines, two zones were silenced in turn, 21 s apart, while a storage node lagged. It was
+still a witness for 603 slots, although the first zone had returned, and those slots had no owner for 17 to over 60 s.
+
+| Option | Outcome |
+|---|---|
+| Let a claim count the witness with any peer whose log covers the obligation | Not built. The promise would carry the obligation's position, and it helps only where no write has followed: an active session goes on extending the obligation |
+| Replace the partner | Unsafe, see above |
+| **The owner releases the witness once both its peers have acknowledged** | Chosen. Those records are then committed as if there had been no witness, so nothing new is trusted |
+
+The release ends the session, and ends the obligation if it covers all witnessed records. Otherwise the witness says so, and is released again. It also says so when it is attached, so a new
+owner, or a restart, needs no state. A release is therefore not written to disk. Idle slots of a silent peer look acknowledged, so the owner also requires both peers' links to be current.
+
+The model lets a release arrive at any later step. Its seven configurations with witnesses pass, with up to 39 million states, and each of the two rules has a counterexample without it. 100,000
+seeds pass, with 36,330 releases. With real processes, a gap of 1 GB, and the second zone paused together with a compute node 6 s after the first had returned, the longest outage
+fell from 4.6 s to 0.26 s (one run each, on a busy machine).
+
 ## What still waits for the copy
 
 | Case | Finding |
 |---|---|
 | The switch of a replica change | It does not wait. The planner postpones it while a retained replica reports a lagging slot (`crates/tercet-cluster/tests/controller/replica_change.rs`), and a switch that meets a new gap is cancelled after the claim timeout |
 | The lagging replica is stale or full | Inherent. It cannot be a second copy of anything, so with the failed replica two zones are faulty |
-| The partner fails, and the other peer returns | Three failures within one catch-up, and no replica has the whole log. The returning peer could complete its own log from the witness log, which is short. But the witness log would then be served to peers, and claims would have to rank it: the design that was rejected above. Not built |
-| A claim after both peers were partners | Follows from accumulating partners, whose replacement the wrong guesses above show to be unsafe |
+| The partner fails before the other peer has caught up | No replica that answers has the whole log. The returning peer could complete its own log from the witness log, which is short. But the witness log would then be served to peers, and claims would have to rank it: the design that was rejected above. Not built |
 | A write above 16 MiB | A few lines would remove it, since a session already copies the records that it does not hold. But the witness log is written by the append thread, so every slot would wait for that write, and a write of over 3 s gets the only remaining replica beside the partner recorded as down. It needs record files in the witness log first. Now only its own slot waits |
 
 `tercet_storage_witness_slots` counts the obligations.
 
-`remove_guards` was run whole after these changes. It found 12 of 13 removals: new faults had changed every seed's schedule, and no seed of 2,000 still sent a
-read to a replica with a discarded tail. That case is now a script, and all 13 are found.
+A whole run of `remove_guards` found 12 of 13 removals: new faults had changed every seed's schedule, and no seed of 2,000 still sent a
+read to a replica with a discarded tail. That case is now a script, and all are found, including one for the release.
 
 ## Copies that make progress
 
@@ -66,6 +83,8 @@ A list with 12,000 `LREM` and `RPUSH` pairs did not reproduce the endless rebuil
 ## Results
 
 `GAP_MB=2000 DURATION=5s crates/tercet-log/benchmark.sh second-failure`, three runs on 32 idle cores: the longest outage of a slot was 0.21, 0.23 and 0.26 s, and no request failed.
+
+That load used a single slot, because `--tag-slots` is a list and not a count. With all slots, on a busy machine, the outage was 0.25 and 0.28 s for a gap of 250 MB, and 0.24 s for 2 GB of snapshots.
 
 ## A catch-up that never asked the right peer
 
