@@ -48,7 +48,8 @@ The write p99 in ms, with a gap of 1 GB unless stated.
 | Records, the receiver on tmpfs | 1.7 | 4.3 | 3.4 | 2.1 |
 | Records, another machine | 1.0 | 1.5 | 4.0 | 3.8 |
 | Records, with 11% steal | 1.5 | 10 | 10 | 7 |
-| Records, all slots, 100 MB/s achieved | 1.06 | 1.55 | 3.3 | 3.1 |
+| Records, all slots, idle machine | 1.7 | 2.3 | 4.6 | 2.8 |
+| Records, all slots, another machine, 100 MB/s achieved | 1.06 | 1.55 | 3.3 | 3.1 |
 | The same with `--catch-up-rate 32MB` | 0.93 | 1.8 | 1.3 | 1.4 |
 
 The target is met at 32 MB/s and missed at the default rate. The default stays, since a third of the rate triples the time with only two complete replicas. There are two reasons for the miss.

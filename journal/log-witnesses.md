@@ -84,7 +84,7 @@ A list with 12,000 `LREM` and `RPUSH` pairs did not reproduce the endless rebuil
 
 `GAP_MB=2000 DURATION=5s crates/tercet-log/benchmark.sh second-failure`, three runs on 32 idle cores: the longest outage of a slot was 0.21, 0.23 and 0.26 s, and no request failed.
 
-That load used a single slot, because `--tag-slots` is a list and not a count. With all slots, on a busy machine, the outage was 0.25 and 0.28 s for a gap of 250 MB, and 0.24 s for 2 GB of snapshots.
+That load used a single slot, because `--tag-slots` is a list and not a count. With all slots, on a busy machine, the outage was 0.25 and 0.28 s for a gap of 250 MB, and 0.24 s for 2 GB of snapshots. On an idle one it was 0.28 and 0.27 s.
 
 ## A catch-up that never asked the right peer
 
