@@ -30,7 +30,7 @@ show in the profile.
 
 **Wrong guess: loading.** It reaches three cores a second later, when p99 is already back at 0.3 ms. Loaders that yield to the event loops
 would therefore not touch the bad second. With loading limited to 1 MB/s that second still had 0.5, 4.0 and 16 ms (another seed, and 3 to 4% steal in the last two).
-Delaying all scans by 3 s was built, but got no run on a quiet machine.
+Delaying all scans by 3 s gave 13 to 30 ms in that second, against 0.4 to 20, in four rounds each beside other load: no sign of a gain.
 
 ## What was kept
 
@@ -84,3 +84,27 @@ The three designs are in "Try full successors, delayed scans and four groups".
 
 `--cpu-contention` runs a thread at the highest priority on each core, in bursts of up to 2 ms. At 15% it is milder than real steal of the same share:
 recovery was 0.30 to 0.45 s, where 18% of real steal gave 1.65. Presumably a hypervisor's pauses are longer, and also hit the threads that emulate the disk.
+
+## Result
+
+`tercet-bench suite recovery --systems tercet --cases CASE`, five runs each unless stated, as the median (worst). Times are seconds, and steps are from the fault.
+No run had a `TRYAGAIN`, or a failure on other slots.
+
+| Case, and time after the fault | Steal, % | Recovery | First answer | Collateral | Other slots' read p99, ms | Elected, assigned, claiming, served |
+|---|---|---|---|---|---|---|
+| `crash`, 5 s | 0.3 (0.6) | 0.25 (0.30) | 0.44 (0.49) | 0 | 0.55 (0.91) | none, 0.01, 0.01, 0.23 |
+| `size-1GB`, 5 s, three runs | 0.1 | 0.25 (0.25) | 0.44 (0.46) | 0 | 0.50 (2.2) | none, 0.01, 0.02, 0.22 |
+| `size-8GB`, likewise | 0.2 | 0.25 (0.30) | 0.40 (0.41) | 0 | 0.34 (0.37) | none, 0.01, 0.01, 0.24 |
+| `size-33GB`, likewise | 0.1 (0.3) | 0.25 (0.30) | 0.26 (0.40) | 0 | 0.31 (0.77) | none, 0.01, 0.01, 0.23 |
+| `silent-machine`, 5 s | 0.1 (0.5) | 0.30 (0.30) | 0.48 (0.48) | 0 | 0.60 (0.76) | none, 0.24, 0.24, 0.26 |
+| `silent-zone`, 60 s, one run | 0.1 | 0.45 | 0.50 | 0.10 | 0.34 | 0.25, 0.25, 0.26, 0.28 |
+| `silent-zone`, 5 s | 0 (0.1) | 0.40 (0.55) | 0.46 (0.50) | 0 (0.20) | 16 (45) | 0.24, 0.26, 0.27, 0.28 |
+| `silent-zone`, 30 s | 5.4 (19) | 0.60 (1.15) | 0.53 (0.60) | 0.25 (0.70) | 12 (78) | 0.23, 0.33, 0.33, 0.35 |
+| `board-owner`, 3 s | 1.2 (28) | 0.30 (1.05) | 0.48 (0.51) | 0 (0.70) | 1.1 (67) | none, 0.01, 0.01, 0.24 |
+
+The workload does not read the data that the `size` cases add.
+
+**The zone loss misses 1 ms** over 5 s. It meets it over 60 s only by dilution: the fault's second had 37 ms. The five short quiet rounds had 0.24 to 45 ms, and two had collateral. The limit is the event loops'
+CPU time while the backlog drains. The rounds share a seed, and the leader's zone changes between them, so the share of hot keys that it holds probably decides.
+
+In one quiet round, and in at least three with steal, the last `Assign` came about 0.1 s after the election. That was not explained. Six rounds at a light load did not show it.
