@@ -25,8 +25,11 @@ impl<H: Host> Run<'_, H> {
     pub(super) async fn follow_logs(&mut self) {
         let destinations = self.load.destinations.iter().filter(|next| !next.is_cancelled());
         let mut followed = Followed::from_iter(destinations.map(|next| (next.slot, next.clone())));
-        // Falling behind would cost a reload, so a successor's reads are not maintenance.
-        let set_class = |request| StreamRequest { class: ReadClass::Planned, ..request };
+        // Falling behind would cost a reload, so a successor's reads are not maintenance. A handoff's
+        // must not wait behind the scans of the interim owner, which it makes unnecessary.
+        let is_handoff = self.load.priority != crate::Priority::SuccessorKey;
+        let class = if is_handoff { ReadClass::Recovery } else { ReadClass::Planned };
+        let set_class = |request| StreamRequest { class, ..request };
         let complete_slots = self.read_logs(&mut followed, set_class).await;
         for destination in complete_slots.iter().filter_map(|slot| followed.remove(slot)) {
             let has_records = get_follower(&destination).has_records();
