@@ -223,3 +223,19 @@ Resident throughput fell. Thousand `game` operations per CPU-second in three alt
 A profile of `tercet dev` at 600,000 operations per second and depth 16 found no single cause. In the one pair of runs without steal, the new build had
 3% more samples: half in the event loops, and a third in the threads that follow logs for successors. The cost estimate of each command is the largest new function.
 A first comparison showed 18%, because only the old build had LTO.
+
+### Looking for the lost 5%
+
+A run's seed decides which slots are hot, so pairs with different seeds differed by up to 25%. With one seed per pair, `game` at depth 1 gave 47.6, 46.1, 43.2 and 43.8 thousand
+operations per CPU-second, against the previous release's 49.6, 47.5, 48.1 and 46.6. That is 3 to 10% less. At depth 16, with different seeds, it was 160 to 169 against 176 to 180.
+
+User code grew from 30 to 33% of an event loop's samples. No function gained more than 0.3%: the cost estimate, the limit on replies, the memory account and key sampling each add a little. The
+threads for leases, followers and reports add about 2% at 250,000 operations per second. We guessed at one large cause, such as an extra system call, and the counts by call show none.
+
+| Tried | Result |
+|---|---|
+| A command name's digest from two overlapping loads, without a loop | Worse: `resolve_command` went from 1.2 to 1.4% of the samples. Reverted |
+| Always inlining the request parser, so that its arguments are not copied | No change in the parser or in `memmove`. Reverted |
+| Profile-optimized builds of both releases | Still slower in five pairs of five, by 1 to 21%, but beside other load, so the size is unknown |
+
+Not tried: one allocation for a connection's four objects, with the fields of a turn first. Their prefetches and misses are about 1% of the loop.
