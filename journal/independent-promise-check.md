@@ -337,3 +337,74 @@ A fault of `promises` is a whole sequence. Writes resumed within 3.05 s in every
 Record files and witness logs met process kills here, and power loss only in the soak and the simulator. No recorded run combines a
 witness with a replica change. The run format, the disk scheduler, elections, client memory and the `unsafe` code were not read. TLS, clock
 faults, client libraries, data of b3146ed and clusters of over six compute nodes were not run.
+
+## Repeat at 24d6923
+
+This covers the changes since 1137bd0. The manual now also promises the following.
+
+| Promise | Check |
+|---|---|
+| A forwarded command has the usual guarantees, and runs as its client's user | `pipelines`, and single cases |
+| A command that waits for a fetch, or executes on the bulk loop, keeps its order | `pipelines` with two event loops, eviction and disconnections. Seven pipelines of 17,000 arguments were compared with Valkey |
+| A feed delivers shard messages at most once and in order | Three subscribers through six drains, a pause and a kill: 444,758 messages |
+| No command sees an expired field | 42 commands on 20,000 expired fields, with and without a live one, compared with a hash from which they were deleted |
+| A script that waits for memory is atomic | 24 clients with scripts of 12 MB and a budget of 8 MB, under the ten faults. None reached the 10 s timeout |
+| A released witness needs no partner, and loses nothing | A new witness sequence, in which the witness still lags when its partner and the owner are killed |
+| SCAN is complete across restarts | 1,000 of 1,000 keys after a return, a scale-out, and a restart of the controllers |
+| Data of b3146ed opens | 4,801 reads were unchanged after SIGTERM and after SIGKILL of the old cluster, and after another SIGKILL |
+| A rolling upgrade and its rollback give no error | Only the authors' test was read and run |
+
+`replay` could not check forwarding: each of its pipelines has one slot, and only transactions and scripts write. `pipelines` uses one list per
+slot instead, so the reply to a plain RPUSH or LLEN is its position. It detected both defects that were planted: a `MOVED` for a command whose
+tunnel failed after the send, and a refusal that does not cover the rest of its pipeline.
+
+### Findings
+
+The recorded runs found no violation. All findings came from reading, and were then reproduced. `pipelines` cannot see the first, which the
+guarantees allow, or the second, because it sends each pipeline in one write.
+
+| Finding | Evidence | State |
+|---|---|---|
+| A resumed node forwarded a write whose client had closed the connection 1 s earlier, over a later write | 3 of 4 pauses of 3 s. Afterwards 0 of 8, of 0.7 to 5 s | Fixed in 6dc61bf |
+| After a `MOVED` for a parked command, the next segment of its pipeline was forwarded and overtook the retry (I8) | One forced interleaving for Lettuce, and one for StackExchange.Redis | Fixed in 6dc61bf |
+| If the owner rejected a forwarded MULTI, the commands executed singly and EXEC failed (P4) | `ACL SETUSER -multi` before EXEC | Fixed in 6dc61bf |
+| The first finding, with a pause of under 0.5 s | 2 of 2 pauses of 350 ms. docs/clients.md recommends timeouts of 300 ms | Open. A write without a reply may take effect later |
+| Since the fix, each `MOVED` extends the 1 s without forwarding, so a slot that a connection uses more often is never forwarded again | Jedis pipelines every 400 ms got `MOVED` throughout 3.2 s | Open. It keeps the order, but a client that never reloads its map gets errors. Lettuce streams got no first `MOVED` in 48 drains |
+| EVALSHA gets `NOSCRIPT` right after a forwarded EVAL of its script, if it goes to another node | One pipeline for three owners | Open. Nothing is executed |
+
+Wrong guesses: forwarded replies of 50 MB pass through the mailbox without reaching `--max-push-buffer`. `get_values` can return a hash with expired
+fields, but its callers only reject the type. A backup omits the cluster version, so a restore cannot raise it.
+
+### Recorded runs
+
+Development builds, with data on tmpfs, at a load average of about 60 on 32 cores. 0ed832b differs from 24d6923 in the class of a handoff's log reads.
+
+| Run | Product | Faults | Checked | Violations |
+|---|---|---|---|---|
+| `promises`, 25 tests, `PROMISES_ROUNDS=1` | 0ed832b | 132 | 773,857 reads, 284,934 writes, 537,188 application operations, 172,421 pipelined commands, 613 listings | 0 |
+| The same | 24d6923 | 132 | 714,913 reads, 264,891 writes, 251,956 application operations, 195,935 pipelined commands, 412 listings | 0 |
+| `tercet-chaos soak --seed 93000 --runs 4`; longest gap 3.08 s | 0ed832b | 108 | 1,871,724 operations | 0 |
+| `tercet-chaos soak --seed 94000 --runs 4`; longest gap 3.64 s | 24d6923 | 109 | 2,113,624 operations | 0 |
+| `tercet-sim --seed 9300000 --count 30000`; longest recovery 2.90 s | 0ed832b | 1,794,082 | 43,507 witness sessions, 10,825 releases | 0 |
+| `tercet-sim --seed 9400000 --count 30000`; longest recovery 2.80 s | 24d6923 | 1,780,920 | 43,217 witness sessions, 10,862 releases | 0 |
+
+Writes resumed within 2.30 s in every sequence that times them. The single cases of the first table ran before 24d6923.
+
+### Changes to tests
+
+None was weakened.
+
+| Change | As strict as before? |
+|---|---|
+| A stalled mock claimant makes no connection, and mocks report used memory | Yes. All 98 planner tests also pass if the claimant connects |
+| A distributed recorder probes between pipelines | Yes. The gap's definition and limit are the same, and so is the load of a single recorder |
+| `serving_notice_reaches_every_node` | Removed with the broadcast. `release_notice_reaches_only_its_recipient` covers the relay |
+| `active_field_expiry_is_bounded` keeps a live field | Stricter: it checks each batch. Another test covers a hash without one |
+| `exists e` counts as a cheap command | Stricter |
+| The import's failure is provoked with MOVE, not RENAME | By design: RENAME across slots is now followed. The exit status and the secrecy of the password are still checked |
+| The simulator's `verify_snapshot`; `rolling_restart`; the controller's fixtures; the restore's selectors; the disk scheduler's tests | Yes. They were refactored or extended |
+
+### Not checked
+
+Forwarding met signals only: no partition, TLS or real client library. Takeovers and heals in large clusters were only read, since no run had more than six compute
+nodes. Controller data of format 2 was not opened. The patches to Lua, the `unsafe` code, the disk scheduler, the engine's read path, and the changes to import and export were not read.
