@@ -194,6 +194,35 @@ None of the second run's 56 healthy owners was on the ten least busy of 51 compu
 per core, idle nodes alone take a third of it. The 1.5 s timeouts of the older design hid that. So a dense rehearsal finds cascades, but does
 not predict the gaps on 1,000 machines; and the third has only a tenth of their sessions.
 
+## 1,000 machines with short leases, commit 63496df
+
+One run of the same fault sequence: 2,184 compute nodes (4 per machine) and 822 storage nodes (2 per machine) on 957 one-core machines, three controllers with four cores each,
+and 40 recorders, of which 39 had one core. The idle round trip from a recorder to 30 compute machines was 2.0 to 4.9 ms, median 2.7; a first connection took 30 to 51 ms.
+Bandwidth was not measured. The median server machine used at most 0.26 of its core, and steal reached 41%.
+
+The load ran for 470 s, the last 260 s after the heal. Of 47M operations, 38M succeeded, and the check found **no violation**. Most of the others were the 7.7M CLUSTERDOWN replies.
+
+| Fault | Longest gap | Owners taken over | Leader's cores, mean (worst second) | Slowest propagation |
+|---|---|---|---|---|
+| None | Under 1 s | 0 | 0.32 (0.41) | 0.45 s |
+| 109 nodes killed | Under 1 s | Those 109 | 0.31 (0.39) | 0.53 s |
+| 109 paused, and resumed | 1.28 s | Those 109 | 0.31 (0.41) | 0.57 s |
+| One zone slow, and restored | 1.07 s | 0; its 686 running nodes were evacuated | 0.39 (0.70) | **2.16 s** |
+| The leader's zone cut off | 1.48 s | Its 695 running nodes | 0.29 (0.49) | 0.61 s in the other zones |
+| All zones separated, then healed | Under 1 s after the heal | 0, but **16 fenced in handoffs** | 0.39 (**1.10**) | **3.17 s** |
+
+The first links returned 6.7 s before the last were confirmed, and the check excuses that interval. So a slot was back at most 7.7 s after the first link. No topology change followed the heal, and the map
+ended with 2,929 ranges. The gaps meet the aim of 3 s, where the dense rehearsal had 9.3 s. Four things missed, and none is fixed:
+
+| Miss | Evidence | Cause |
+|---|---|---|
+| Propagation in the heal | 178 machines of one zone and 35 of another had the new leader's first version after more than 1 s. From 2.8 s after the election, every version took under 1 s | Links were still returning, and their individual times are unknown. Reconnecting adds to it: the four processes of one machine acted up to 1.3 s apart, which fits the 1.8 s attempt timeout and the 1.9 s between SYNs |
+| 16 running nodes of that zone lost 58 slots without releasing them | Handoffs back to the cut-off zone began 1.1 s after the election. The release timeout of 1 s expired, and the targets fenced the sources. In the one range traced, that cost 0.27 s | The sources' machines were among the late ones, and `return_slots` does not require a source to have a session. The log of takeovers omits this case, since the target is already the assigned owner; only the nodes' logs showed it |
+| The leader used 1.10 cores for one second | 1 to 2 s after that election, at 46,000 packets/s. A controller that had just lost the leadership reached 1.06 | Presumably the TLS handshakes, as before; not profiled |
+| Propagation in the slow zone | Six machines had one version after up to 2.16 s. It was the evacuation's batch of 2,200 commands, and 1 s later the healthy leader had lost its quorum. Leadership went to the slow zone for 10 s; after its return two machines there took up to 1.09 s | The leader's machine went from 21,000 to 45,000 packets/s, with 55% steal and its tunnel at 74 to 93% of a core. Raft shares that tunnel, and presumably waited behind the broadcast for the 0.9 s of the quorum timeout |
+
+Not tried: starting a return only when its source has a session, TLS session resumption, and splitting a large batch over several versions.
+
 ## A tenth of the customer's size
 
 Six compute nodes (4 cores, 2 event loops, `--max-memory 8GB`) with 40M players or 33.6 GB each, and 33 one-core storage nodes. `game` at Zipf 0.99,
