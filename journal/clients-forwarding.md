@@ -95,3 +95,13 @@ controllers have copied the script, which takes one commit of theirs. Nothing is
 | Jedis 5 with only pipelines, and Lettuce 6 without refresh, once a node exits | No reply or connection error makes them reload. Valkey is the same | Forwarding delays the outage by 35 s |
 | phpredis transactions | `cluster_send_command` throws on any redirect in `MULTI`, before it updates the map. It sends no library name | Forwarding for unnamed clients would change what every raw client sees, and the node's exit would still fail one transaction |
 | ioredis auto-pipelining, when a node's slots split in a crash; version 5 also in a handoff, if pipelines have several slots | `Pipeline.exec` rejects queued keys that now belong to two nodes. Nothing has been sent by then | Listing each group with its own set of replicas would keep the queues apart, but would reject explicit pipelines for one node. Refusing a whole pipeline with `CLUSTERDOWN` reloads, after 100 ms, and meets the same check |
+
+## The matrix after those changes
+
+One run at 24d6923, on an otherwise idle machine. The Python, JavaScript and Rust clients went through a crash, a return, a drain, a rolling restart and a scale-out. The Go, Java,
+.NET and PHP clients completed only the scale-out, with the same errors as before.
+
+One planned-move cell gained errors: node-redis's `execAsPipeline` had two `MOVED` in the rolling restart, where it had none. The cause was not found. The stricter rules 5 and 6 are the
+first suspects, since either turns a forwarded command into a redirect.
+
+The gaps of 0.2 to 0.3 s that single commands had in planned moves fell to 0.1 s, as on Valkey, so they had come from the machine's other load.

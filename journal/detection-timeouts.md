@@ -128,3 +128,15 @@ the one node that was then paused. Its `Assign` came after 237 ms.
 Idle, in a release build of the reference cluster, a compute node uses 1.25% of a core (at most 1.31), a storage node 0.67% and the leader 1.4%.
 In a development build, a compute node uses 1.8% of a core, of which 0.4% is the lease thread. A storage node uses
 0.7%, the leader 1.3% and a follower 0.5%.
+
+## Thirty minutes at peak load
+
+`tercet-bench suite recovery --cases random-pauses` at 0ed832b: 300,000 operations per second, 1% loss between nodes, and a 100 ms pause of a random process about once a second. These are three runs of 10 minutes, not one of 30.
+
+| Steal | Pauses | Takeovers, elections, lease waits | Timeouts | Read p99, ms |
+|---|---|---|---|---|
+| 16% | 538 | 0 | 9,879,329 | 259 |
+| 0 | 523 | 0 | 0 | 6.5 |
+| 0 | 538 | 0 | 0 | 2.5 |
+
+The first run served only 284,000 operations per second. Even so no lease expired at any replica.
