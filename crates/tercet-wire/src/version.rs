@@ -14,7 +14,7 @@ impl ClusterVersion {
     /// The lowest version that this build can write: `MAX` of the previous release.
     pub const MIN: Self = Self(4);
     /// The highest version that this build can read and write.
-    pub const MAX: Self = Self(4);
+    pub const MAX: Self = Self(5);
 
     /// Fails if this build cannot run in a cluster of this version.
     pub fn check_support(self) -> Result<(), VersionError> {
