@@ -85,7 +85,11 @@ struct ClusterFile {
 }
 
 /// Returns the `tercet` binary in the target directory of the running test, example or tool.
+/// `TEST_BINARY` selects another, to see a test fail on an earlier build.
 pub fn find_tercet_binary() -> PathBuf {
+    if let Some(path) = std::env::var_os("TEST_BINARY") {
+        return path.into();
+    }
     let executable = std::env::current_exe().expect("cannot find the current executable");
     let binary = executable
         .ancestors()

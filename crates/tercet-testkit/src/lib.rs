@@ -15,6 +15,7 @@
 
 mod client;
 mod cluster;
+mod known_failure;
 mod process_group;
 mod reference_server;
 mod reservation;
@@ -22,6 +23,7 @@ mod wait;
 
 pub use client::{ClusterClient, Connection, SlotOwner};
 pub use cluster::{Cluster, ClusterBuilder, Node, NodeIndex, Role, find_tercet_binary};
+pub use known_failure::{allow_known_failure, expect_known_failure};
 pub use process_group::ProcessGroup;
 pub use reference_server::ReferenceServer;
 pub use reservation::PortBlock;
