@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tercet_cluster::Topology;
 use tercet_cluster::message::{ClientMessage, Hello, ServerMessage};
+use tercet_net::exit::exit_process;
 use tercet_net::{Connection, Network, Service};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -187,6 +188,12 @@ impl Probe {
                 }
                 ServerMessage::WrongCluster(cluster_id) => {
                     let message = format!("its cluster is {cluster_id}, expected {expected}");
+                    // A node keeps serving, since the controllers may only lack their disks.
+                    if self.network.is_admin_command() {
+                        exit_process(format!(
+                            "the controller at {address} was replaced: {message}"
+                        ));
+                    }
                     return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
                 }
                 _ => return Err(io::Error::other("expected Welcome or Members")),

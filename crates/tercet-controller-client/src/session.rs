@@ -254,6 +254,7 @@ impl SessionDriver {
         if !matches!(self.identity, Identity::Unregistered) {
             tracing::info!(version = topology.version, "topology updated");
         }
+        self.network.adopt_cluster_id(topology.cluster_id.0);
         self.network.adopt_cluster_version(topology.get_cluster_version());
         self.discovery.set_members(&topology.controller_addresses);
         self.topology.send_replace(Arc::new(topology));

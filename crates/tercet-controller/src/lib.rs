@@ -91,7 +91,7 @@ async fn accept_connections(
             let _guard = controller.node.peer_versions.track_connection(address, peer);
             let result = match preamble.service {
                 Service::Controller => session::serve_client(&controller, connection).await,
-                Service::Raft => controller.node.serve_peer(connection).await,
+                Service::Raft => controller.node.serve_peer(&preamble, connection).await,
                 service => Err(anyhow::anyhow!("a controller does not offer service {service:?}")),
             };
             if let Err(error) = result {

@@ -46,6 +46,8 @@ pub struct Preamble {
     pub service: Service,
     pub zone: String,
     pub address: String,
+    /// 0 if the caller does not know its cluster yet.
+    pub cluster_id: u64,
 }
 
 impl Preamble {

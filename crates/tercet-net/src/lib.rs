@@ -7,6 +7,8 @@ mod config;
 mod connection;
 mod credentials;
 pub mod data_directory;
+mod dialer;
+pub mod exit;
 mod handshake;
 pub mod monitoring;
 mod network;

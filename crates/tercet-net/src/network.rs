@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tercet_wire::{ClusterVersion, VersionError};
@@ -19,13 +21,13 @@ use tokio::time::{sleep, timeout};
 use crate::clock::read_wall_clock_ms;
 use crate::connection::make_invalid_data_error;
 use crate::credentials::{Credentials, NODE_NAME};
+use crate::dialer::Dialer;
+use crate::exit::exit_process;
 use crate::handshake::{encode_version_header, read_version_header};
-use crate::version::{KnownVersion, VersionRange, exit_process};
+use crate::version::{KnownVersion, VersionRange};
 use crate::{Connection, NetworkConfig, NodeConfig, Peer, Preamble, Service};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The kernel repeats a SYN after 1 s and then backs off, so this sends one about every second.
-const TCP_CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(1900);
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// The unauthenticated connections of one port get at most one in this many of the open files.
 const FILES_PER_UNAUTHENTICATED_CONNECTION: u64 = 8;
@@ -36,6 +38,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// After a long partition, a new connection works sooner than TCP's retransmission backoff allows.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL_MS: u64 = 10_000;
+/// Binaries that do not support this version send no cluster ID.
+const CLUSTER_ID_VERSION: ClusterVersion = ClusterVersion(5);
 
 /// This process's identity on the internal network. Cheap to clone.
 #[derive(Clone, Default)]
@@ -47,6 +51,8 @@ pub struct Network {
     reload_directory: Option<Arc<Path>>,
     last_warning_period: Arc<AtomicU64>,
     version: KnownVersion,
+    cluster_id: Arc<AtomicU64>,
+    dialer: Dialer,
 }
 
 impl Network {
@@ -87,6 +93,47 @@ impl Network {
         self.version.raise_to(version);
     }
 
+    /// 0 until the process knows its cluster.
+    pub fn get_cluster_id(&self) -> u64 {
+        self.cluster_id.load(Ordering::Relaxed)
+    }
+
+    /// A process belongs to one cluster for life, so only the first ID other than 0 has an effect.
+    pub fn adopt_cluster_id(&self, cluster_id: u64) {
+        _ = self.cluster_id.compare_exchange(0, cluster_id, Ordering::Relaxed, Ordering::Relaxed);
+    }
+
+    pub fn is_admin_command(&self) -> bool {
+        self.address.is_empty()
+    }
+
+    /// A cluster that replaces another can have the same addresses, credentials and node IDs.
+    fn check_caller_cluster(&self, preamble: &Preamble) -> io::Result<()> {
+        let (expected, actual) = (self.get_cluster_id(), preamble.cluster_id);
+        let is_exempt = match preamble.service {
+            // The leader compares the IDs, so that the caller gets an authenticated refusal.
+            Service::Controller => true,
+            // A controller with an empty disk learns the ID from its peers.
+            Service::Raft => expected == 0 || actual == 0,
+            _ => actual == 0 && self.get_cluster_version() < CLUSTER_ID_VERSION,
+        };
+        if actual == expected || is_exempt {
+            return Ok(());
+        }
+        Err(make_invalid_data_error(format!(
+            "refused a connection from {:?}: its cluster is {actual:016x}, expected {expected:016x}",
+            preamble.address
+        )))
+    }
+
+    /// Returns once one of `addresses` has been resolved, or all lookups have failed. Call it before
+    /// starting a short timeout: a first lookup takes 5 s if a name server is silent.
+    pub async fn wait_for_name_resolution(&self, addresses: &[String]) {
+        let lookups = addresses.iter().map(|address| self.dialer.resolve_address(address));
+        let mut lookups = FuturesUnordered::from_iter(lookups);
+        while let Some(Err(_)) = lookups.next().await {}
+    }
+
     /// While the files are absent or half replaced, the credentials of the start remain in use.
     fn get_current_credentials(&self) -> Option<Arc<Credentials>> {
         let reload = |directory| {
@@ -116,16 +163,14 @@ impl Network {
 
     /// Fails after 5 s. Callers that must fail over sooner add their own timeout.
     pub async fn connect(&self, address: &str, service: Service) -> io::Result<Connection> {
-        let preamble =
-            Preamble { service, zone: self.zone.to_string(), address: self.address.to_string() };
+        let preamble = Preamble {
+            service,
+            zone: self.zone.to_string(),
+            address: self.address.to_string(),
+            cluster_id: self.get_cluster_id(),
+        };
         let handshake = async {
-            let socket_addresses = Vec::from_iter(lookup_host(address).await?);
-            let mut stream = loop {
-                let attempt = TcpStream::connect(&socket_addresses[..]);
-                if let Ok(result) = timeout(TCP_CONNECT_RETRY_INTERVAL, attempt).await {
-                    break result?;
-                }
-            };
+            let mut stream = self.dialer.open_stream(address).await?;
             configure_socket(&stream)?;
             SockRef::from(&stream).set_tcp_user_timeout(Some(DELIVERY_TIMEOUT))?;
             stream.write_all(&preamble.encode_with_versions(self.version.get_range())).await?;
@@ -156,7 +201,7 @@ impl Network {
     fn check_listener_versions(&self, service: Service, peer: VersionRange) -> io::Result<()> {
         if peer.min > ClusterVersion::MAX
             && matches!(service, Service::Controller | Service::Raft)
-            && (self.address.is_empty() || self.version.is_unknown())
+            && (self.is_admin_command() || self.version.is_unknown())
         {
             exit_process(VersionError::TooHigh(peer.min));
         }
@@ -176,8 +221,7 @@ impl Network {
     pub async fn bind(&self, address: &str) -> io::Result<Listener> {
         self.check_listen_address(address)?;
         Ok(Listener {
-            credentials: self.credentials.clone(),
-            version: self.version.clone(),
+            network: self.clone(),
             socket: bind_socket(address).await?,
             handshakes: JoinSet::new(),
             max_handshake_count: compute_connection_limit(MAX_PENDING_HANDSHAKES),
@@ -188,8 +232,7 @@ impl Network {
 
 pub struct Listener {
     socket: TcpListener,
-    credentials: Option<Arc<Credentials>>,
-    version: KnownVersion,
+    network: Network,
     handshakes: JoinSet<io::Result<(Preamble, Connection)>>,
     max_handshake_count: usize,
     runtimes: Vec<(Service, Handle)>,
@@ -213,8 +256,7 @@ impl Listener {
                 accepted = self.socket.accept(), if self.handshakes.len() < self.max_handshake_count => {
                     match accepted {
                         Ok((stream, _)) => {
-                            let (credentials, version) = (self.credentials.clone(), self.version.clone());
-                            let handshake = answer_handshake(stream, credentials, version, self.runtimes.clone());
+                            let handshake = answer_handshake(stream, self.network.clone(), self.runtimes.clone());
                             let handshake = timeout(HANDSHAKE_TIMEOUT, handshake);
                             self.handshakes.spawn(async { handshake.await? });
                         }
@@ -237,17 +279,20 @@ impl Listener {
 
 async fn answer_handshake(
     mut stream: TcpStream,
-    credentials: Option<Arc<Credentials>>,
-    version: KnownVersion,
+    network: Network,
     runtimes: Vec<(Service, Handle)>,
 ) -> io::Result<(Preamble, Connection)> {
     configure_socket(&stream)?;
+    let (credentials, version) = (network.credentials.clone(), network.version.clone());
     let header = encode_version_header(version.get_range());
     stream.write_all(&[&header[..], &[credentials.is_some().into()]].concat()).await?;
     let peer_versions = read_version_header(&mut stream).await?;
     // Closing with unread input resets the connection, which can discard the answer.
     let preamble = Preamble::read_body(&mut stream).await?;
     version.get_range().check_overlap(peer_versions)?;
+    network
+        .check_caller_cluster(&preamble)
+        .inspect_err(|error| network.warn_if_incompatible(error))?;
     let peer = Peer { socket_address: stream.peer_addr()?, max_version: peer_versions.max };
     if let Some((_, runtime)) = runtimes.iter().find(|(service, _)| *service == preamble.service) {
         let _guard = runtime.enter();

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
-use tercet_wire::{ClusterVersion, VersionError};
+use tercet_wire::ClusterVersion;
 
 use crate::connection::make_invalid_data_error;
 
@@ -45,10 +45,4 @@ impl KnownVersion {
     pub fn raise_to(&self, version: ClusterVersion) {
         self.0.fetch_max(version.0, Ordering::Relaxed);
     }
-}
-
-/// Every role and command survives being killed at any point, and none can continue after `error`.
-pub(crate) fn exit_process(error: VersionError) -> ! {
-    eprintln!("error: {error}");
-    std::process::exit(1)
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use tempfile::TempDir;
 use tercet_net::{Network, NetworkConfig, NodeConfig, Preamble, Service, create_credentials};
+use tercet_wire::ClusterVersion;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -57,6 +58,25 @@ async fn rejects_peers_without_the_same_credentials() {
     }
 }
 
+#[tokio::test]
+async fn rejects_callers_of_another_cluster() {
+    for (server_id, version, client_id, expected) in [
+        (1, 5, 1, true),
+        (1, 5, 2, false),
+        (1, 5, 0, false),
+        (1, 4, 2, false),
+        (1, 4, 0, true),
+        (0, 4, 2, false),
+    ] {
+        let (server, client) = (Network::default(), Network::default());
+        server.adopt_cluster_id(server_id);
+        server.adopt_cluster_version(ClusterVersion(version));
+        client.adopt_cluster_id(client_id);
+        let is_accepted = echo_message(&server, &client, b"x").await.is_ok();
+        assert_eq!(is_accepted, expected, "{client_id} to {server_id} at version {version}");
+    }
+}
+
 #[test]
 fn refuses_public_address_without_credentials() {
     let error = create_network("0.0.0.0:0", None).err().unwrap();
@@ -68,7 +88,12 @@ fn refuses_public_address_without_credentials() {
 async fn rejects_oversized_frame_before_reading_it() {
     let mut listener = Network::default().bind("127.0.0.1:0").await.unwrap();
     let mut stream = TcpStream::connect(listener.local_address().unwrap()).await.unwrap();
-    let preamble = Preamble { service: Service::Append, zone: "a".into(), address: String::new() };
+    let preamble = Preamble {
+        service: Service::Append,
+        zone: "a".into(),
+        address: String::new(),
+        cluster_id: 0,
+    };
     stream.write_all(&[preamble.encode(), vec![0xff; 4]].concat()).await.unwrap();
     let error = listener.accept().await.1.receive::<()>().await.unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::InvalidData);

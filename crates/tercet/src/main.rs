@@ -16,6 +16,7 @@ use rustix::process::{
     DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit, umask,
 };
 use tercet_controller::admin;
+use tercet_net::exit::start_exit_timer;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -76,6 +77,8 @@ enum Command {
 fn main() -> ExitCode {
     abort_on_panic();
     let result = run_command();
+    let exit_code = i32::from(result.is_err());
+    start_exit_timer(move || std::process::exit(exit_code));
     logging::flush_logs();
     match result {
         Ok(()) => ExitCode::SUCCESS,
@@ -121,6 +124,7 @@ fn run_command() -> anyhow::Result<()> {
 fn abort_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        start_exit_timer(|| std::process::abort());
         print_panic(panic);
         logging::flush_logs();
         std::process::abort();

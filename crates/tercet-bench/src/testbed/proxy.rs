@@ -379,9 +379,13 @@ mod tests {
         };
         let proxy = Proxy::start(&nodes, &config).unwrap();
         let mut caller = std::net::TcpStream::connect(&nodes[1].address).unwrap();
-        let mut preamble =
-            Preamble { service: Service::Append, zone: "a".into(), address: "caller".into() }
-                .encode();
+        let mut preamble = Preamble {
+            service: Service::Append,
+            zone: "a".into(),
+            address: "caller".into(),
+            cluster_id: 0,
+        }
+        .encode();
         caller.write_all(&preamble).unwrap();
         let mut callee = listener.accept().unwrap().0;
         callee.read_exact(&mut preamble).unwrap();

@@ -197,6 +197,7 @@ fn run_command(
 ) -> anyhow::Result<()> {
     let network = Network::for_admin(&args.network)?;
     let output = crate::build_runtime()?.block_on(async {
+        network.wait_for_name_resolution(&args.network.controllers).await;
         let client = ControllerClient::spawn(network, args.network.controllers.clone());
         command(&AdminClient { client, args }).await
     })?;

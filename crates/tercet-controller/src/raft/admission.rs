@@ -6,13 +6,14 @@
 //! no candidate, itself included, whose log is older than the newest of theirs. It then behaves as
 //! if it had lost nothing, and need not find out whether it has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use openraft::entry::RaftEntry;
 use openraft::{BasicNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
+use tercet_cluster::ClusterId;
 use tokio::time::{Instant, sleep};
 
 use super::rpc::PeerRequest;
@@ -30,6 +31,8 @@ pub struct LogSummary {
     pub vote: Option<Vote>,
     /// The newest log ID that the member holds or may have acknowledged.
     pub last_log_id: Option<LogId>,
+    /// The default value if the log has no committed ID.
+    pub cluster_id: ClusterId,
 }
 
 /// Returns the least log ID of a candidate that this member may support.
@@ -61,6 +64,7 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
     };
 
     let summaries = || peers.iter().flatten().chain([&local]);
+    summaries().for_each(|summary| node.pool.network.adopt_cluster_id(summary.cluster_id.0));
     let last_log_id = summaries().filter_map(|summary| summary.last_log_id).max();
     let votes = summaries().filter_map(|summary| summary.vote);
     let initial_leader_id = Vote::new(0, 0).leader_id;
@@ -89,6 +93,10 @@ fn is_initial(last_log_id: &Option<LogId>) -> bool {
 
 /// An element of `peers` is `None` if that peer did not answer.
 pub fn is_admissible(local: &LogSummary, peers: &[Option<LogSummary>], elapsed: Duration) -> bool {
+    let cluster_ids = peers.iter().flatten().chain([local]).map(|summary| summary.cluster_id.0);
+    if BTreeSet::from_iter(cluster_ids.filter(|&id| id != 0)).len() > 1 {
+        return false;
+    }
     let has_all_answers = peers.iter().all(Option::is_some);
     let witness_count = peers.iter().flatten().filter(|peer| peer.vote.is_some()).count();
     if local.vote.is_some() {

@@ -15,6 +15,7 @@ use redb::{Database, DatabaseError, ReadableTable, StorageError, Table, TableDef
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ClientCommand, ClusterState, Command, Format1State, Format2State};
+use tercet_net::exit::exit_process;
 use tercet_wire::{ClusterVersion, VersionError};
 
 use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote};
@@ -84,8 +85,7 @@ impl DatabaseWriter {
                 sync_times.lock().current_start_time = Some(start_time);
                 if let Err(error) = commit_writes(&database, writes.into_iter().flatten()) {
                     // After a failed sync the file's contents are unknown.
-                    eprintln!("error: cannot write {FILE_NAME}: {error:#}");
-                    std::process::exit(1);
+                    exit_process(format!("cannot write {FILE_NAME}: {error:#}"));
                 }
                 *sync_times.lock() =
                     SyncTimes { current_start_time: None, last_duration: start_time.elapsed() };
@@ -115,7 +115,7 @@ fn open_database(path: &Path) -> anyhow::Result<Database> {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_SIZE_BYTES).set_check_integrity_on_open(true);
     match builder.create(path) {
-        Err(DatabaseError::Storage(error)) if is_corruption(&error) => {
+        Err(error) if is_corruption(&error) => {
             let suffix = format!("corrupt-{}", tercet_net::clock::read_wall_clock_ms());
             let renamed_path = path.with_extension(suffix);
             tracing::error!(%error, ?renamed_path, "the Raft log is corrupt and will be copied from the peers");
@@ -126,10 +126,13 @@ fn open_database(path: &Path) -> anyhow::Result<Database> {
     }
 }
 
-fn is_corruption(error: &StorageError) -> bool {
+fn is_corruption(error: &DatabaseError) -> bool {
     match error {
-        StorageError::Corrupted(_) => true,
-        StorageError::Io(error) => {
+        // No release has written an earlier redb format, so its version byte is damaged.
+        DatabaseError::UpgradeRequired(_) | DatabaseError::Storage(StorageError::Corrupted(_)) => {
+            true
+        }
+        DatabaseError::Storage(StorageError::Io(error)) => {
             matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
         }
         _ => false,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
+use tercet_cluster::{ClusterId, Command, LeaderCommand};
 use tokio::sync::oneshot;
 
 use super::admission::LogSummary;
@@ -30,6 +31,24 @@ impl Contents {
             .or(self.hard_state.last_purged_log_id.as_ref())
             .cloned()
     }
+
+    /// The ID in the first `CreateCluster`, once that is known to be committed. Each leader starts
+    /// with such a command, and appends other commands only after it has committed.
+    fn find_cluster_id(&self) -> Option<ClusterId> {
+        let snapshot_id = self.snapshot.as_ref().map(|(_, state)| state.topology().cluster_id);
+        let mut logged_ids = self.entries.values().filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(batch) => Some(match batch.0.first() {
+                Some(&Command::Leader(LeaderCommand::CreateCluster { cluster_id, .. })) => {
+                    Some(cluster_id)
+                }
+                _ => None,
+            }),
+            _ => None,
+        });
+        snapshot_id
+            .filter(|&id| id != ClusterId::default())
+            .or_else(|| logged_ids.next()?.filter(|_| logged_ids.any(|id| id.is_none())))
+    }
 }
 
 impl LogStore {
@@ -45,6 +64,7 @@ impl LogStore {
         LogSummary {
             vote,
             last_log_id: contents.get_last_log_id().max(snapshot_log_id).max(lost_log_id),
+            cluster_id: contents.find_cluster_id().unwrap_or_default(),
         }
     }
 

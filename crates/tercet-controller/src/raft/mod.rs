@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{Command, CommandResult};
 use tercet_log::{LEASE_DURATION, LEASE_RENEWAL_INTERVAL};
-use tercet_net::{Connection, Network, NodeConfig};
+use tercet_net::{Connection, Network, NodeConfig, Preamble};
 use tokio::sync::watch;
 
 use self::election::LeaderContact;
@@ -95,6 +95,7 @@ struct Member {
 impl RaftNode {
     pub fn open(config: &NodeConfig, directory: &Path, network: Network) -> anyhow::Result<Self> {
         let store = LogStore::open(directory)?;
+        network.adopt_cluster_id(store.get_summary().cluster_id.0);
         Ok(Self {
             address: config.advertised_address().to_owned(),
             zone: config.zone.clone(),
@@ -162,10 +163,16 @@ impl RaftNode {
     }
 
     /// Answers another controller. An error closes the connection, which the caller retries.
-    pub async fn serve_peer(&self, mut connection: Connection) -> anyhow::Result<()> {
+    pub async fn serve_peer(
+        &self,
+        caller: &Preamble,
+        mut connection: Connection,
+    ) -> anyhow::Result<()> {
         connection.send(&self.address).await?;
         loop {
-            match connection.receive().await? {
+            let request = connection.receive().await?;
+            self.check_caller(caller, &request)?;
+            match request {
                 PeerRequest::GetLogSummary => {
                     let summary = self.store.get_summary();
                     // The caller waits for this log ID, so it must not be lost in a crash.
@@ -206,6 +213,21 @@ impl RaftNode {
                 }
             }
         }
+    }
+
+    /// Runs for each request, because this controller can have learnt its ID since the handshake.
+    /// While either ID is unknown, only a member may affect the log or the elections.
+    fn check_caller(&self, caller: &Preamble, request: &PeerRequest) -> anyhow::Result<()> {
+        let (expected, actual) = (self.pool.network.get_cluster_id(), caller.cluster_id);
+        let is_permitted_without_id = || {
+            matches!(request, PeerRequest::GetLogSummary | PeerRequest::GetHealth)
+                || self.get_members().contains(&caller.address)
+        };
+        ensure!(
+            actual == expected || ((actual == 0 || expected == 0) && is_permitted_without_id()),
+            "the caller's cluster is {actual:016x}, expected {expected:016x}"
+        );
+        Ok(())
     }
 
     fn get_member(&self) -> anyhow::Result<&Member> {

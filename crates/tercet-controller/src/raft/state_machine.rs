@@ -96,6 +96,7 @@ impl StateMachine {
     fn publish_topology(&self) {
         // A restart applies the log again, from a snapshot that can have an earlier version.
         let version = self.state.topology().get_cluster_version().max(ClusterVersion::MIN);
+        self.network.adopt_cluster_id(self.state.topology().cluster_id.0);
         self.network.adopt_cluster_version(version);
         self.history.send_if_modified(|history| history.record_topology(self.state.topology()));
     }

@@ -7,6 +7,7 @@ use openraft::storage::RaftLogStorage;
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{RaftLogReader, StorageError};
 use tempfile::TempDir;
+use tercet_cluster::ClusterId;
 use tercet_net::{NetworkConfig, NodeConfig};
 
 use super::admission::{LogSummary, is_admissible};
@@ -34,6 +35,14 @@ async fn passes_openraft_storage_suite() {
 
 fn create_log_id(index: u64) -> LogId {
     LogId::new(Vote::new(1, 1).leader_id, index)
+}
+
+fn create_summary(vote: Vote, last_index: u64) -> LogSummary {
+    LogSummary {
+        vote: Some(vote),
+        last_log_id: Some(create_log_id(last_index)),
+        ..Default::default()
+    }
 }
 
 /// Returns the file as a crash would leave it, with the entries 3 to 7.
@@ -77,6 +86,16 @@ async fn opens_damaged_file_as_intact_rolled_back_or_empty() {
     }
 }
 
+#[tokio::test]
+async fn opens_file_with_damaged_version_byte_as_empty() {
+    let original = create_database_file().await;
+    for (offset, version) in [(64, 1), (64, 2), (192, 1), (192, 2)] {
+        let mut bytes = original.clone();
+        bytes[offset] = version;
+        assert_eq!(read_database_file(&bytes).await, (None, Vec::new()), "offset {offset}");
+    }
+}
+
 #[test]
 fn refuses_unknown_format_and_second_process() {
     let directory = TempDir::new().unwrap();
@@ -99,8 +118,9 @@ fn refuses_unknown_format_and_second_process() {
 #[test]
 fn admits_member_only_with_enough_witnesses() {
     let empty = LogSummary::default();
-    let initial = LogSummary { vote: Some(Vote::new(0, 0)), last_log_id: Some(create_log_id(0)) };
-    let used = LogSummary { vote: Some(Vote::new(1, 1)), last_log_id: Some(create_log_id(9)) };
+    let initial = create_summary(Vote::new(0, 0), 0);
+    let used = create_summary(Vote::new(1, 1), 9);
+    let [own, foreign] = [1, 2].map(|id| LogSummary { cluster_id: ClusterId(id), ..used.clone() });
     // The expected results are those before and after the timeout.
     for (local, peers, expected) in [
         (&empty, [Some(&empty), Some(&initial)], [true, true]),
@@ -111,6 +131,7 @@ fn admits_member_only_with_enough_witnesses() {
         (&used, [Some(&used), Some(&empty)], [true, true]),
         (&used, [Some(&used), None], [false, true]),
         (&used, [Some(&empty), None], [false, false]),
+        (&empty, [Some(&own), Some(&foreign)], [false, false]),
         (&used, [None, None], [false, false]),
     ] {
         let peers = peers.map(|peer| peer.cloned());
@@ -154,8 +175,7 @@ async fn rolled_back_member_supports_no_candidate_with_older_log() {
     let address = listener.local_address().unwrap().to_string();
     let mut controllers = vec![address.clone()];
     for (term, index) in [(1, 9), (5, 3)] {
-        let summary =
-            LogSummary { vote: Some(Vote::new(term, 1)), last_log_id: Some(create_log_id(index)) };
+        let summary = create_summary(Vote::new(term, 1), index);
         controllers.push(spawn_mock_peer(summary).await);
     }
     let candidate = compute_member_id(&controllers[1]);
@@ -171,7 +191,8 @@ async fn rolled_back_member_supports_no_candidate_with_older_log() {
     let raft = node.start_raft().await.unwrap();
     tokio::spawn(async move {
         loop {
-            _ = node.serve_peer(listener.accept().await.1).await;
+            let (caller, connection) = listener.accept().await;
+            _ = node.serve_peer(&caller, connection).await;
         }
     });
 
@@ -209,8 +230,8 @@ async fn does_not_count_itself_for_other_members() {
     let server = node.clone();
     tokio::spawn(async move {
         loop {
-            let (server, (_, connection)) = (server.clone(), listener.accept().await);
-            tokio::spawn(async move { server.serve_peer(connection).await });
+            let (server, (caller, connection)) = (server.clone(), listener.accept().await);
+            tokio::spawn(async move { server.serve_peer(&caller, connection).await });
         }
     });
 

@@ -1,6 +1,7 @@
 //! The controllers and the admin commands, on real processes.
 
 mod capacity;
+mod cluster_identity;
 mod cold_moves;
 mod late_requests;
 mod misconfiguration;

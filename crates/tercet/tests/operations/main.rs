@@ -1,5 +1,6 @@
 //! What the operations manual relies on.
 
+mod blocked_output;
 mod documented_commands;
 mod idle_connections;
 mod ipv6;
