@@ -51,7 +51,7 @@ impl EngineError {
     }
 
     /// Whether stored data could not be read back.
-    pub(crate) fn is_unreadable(&self) -> bool {
+    pub fn is_unreadable(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::Io { operation: "read", .. })
     }
 

@@ -51,6 +51,11 @@ impl<F: FileSystem> LogWriter<F> {
         })
     }
 
+    /// Fails if the disk refuses writes at the end of the WAL.
+    pub fn probe_write(&mut self) -> Result<()> {
+        self.shared.wal.probe_write()
+    }
+
     pub fn get_witness_log(&mut self) -> &mut WitnessLog<F> {
         &mut self.witness_log
     }

@@ -126,6 +126,11 @@ impl<F: FileSystem> WitnessLog<F> {
         Ok(log)
     }
 
+    /// The end of the durable log, or 0 without one.
+    pub fn get_position(&self) -> u64 {
+        self.open_log.as_ref().map_or(0, |(wal, _)| wal.durable_position.get())
+    }
+
     pub fn take_recovered_obligations(&mut self) -> BTreeMap<Slot, Obligation> {
         std::mem::take(&mut self.recovered_obligations)
     }

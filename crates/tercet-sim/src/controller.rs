@@ -12,7 +12,7 @@ use tercet_cluster::{
 };
 use tercet_log::{Incarnation, NodeId};
 
-use crate::context::{CONTROLLER_HOST, Context, HostId, Timer, ZONE_NAMES};
+use crate::context::{CONTROLLER_HOST, Context, HostId, Timer};
 use crate::network::{Packet, Socket};
 use crate::workload::HASH_SEED;
 
@@ -21,9 +21,6 @@ pub struct ControllerHost {
     state: ClusterState,
     planner: Option<Planner>,
     sessions: BTreeMap<Socket, Option<(NodeId, Incarnation)>>,
-    /// A zone that may have an undetected rollback. No storage node of another zone is recorded
-    /// as down meanwhile, because the two together are outside the promises.
-    pub rolled_back_zone: Option<usize>,
 }
 
 impl ControllerHost {
@@ -32,7 +29,7 @@ impl ControllerHost {
         let command =
             LeaderCommand::CreateCluster { cluster_id: ClusterId(1), hash_seed: HASH_SEED };
         state.apply_commands(vec![Command::Leader(command)]);
-        Self { config, state, planner: None, sessions: BTreeMap::new(), rolled_back_zone: None }
+        Self { config, state, planner: None, sessions: BTreeMap::new() }
     }
 
     pub fn topology(&self) -> &Arc<Topology> {
@@ -86,16 +83,7 @@ impl ControllerHost {
     fn run_planner(&mut self, context: &mut Context) {
         let planner = self.planner.as_mut().expect("the controller is running");
         let topology = self.state.topology();
-        let mut commands = planner.plan_commands(context.read_clock(CONTROLLER_HOST), topology);
-        if let Some(zone) = self.rolled_back_zone {
-            commands.retain(|command| match command {
-                Command::Leader(LeaderCommand::SetDown { node, is_down: true }) => topology
-                    .storage_nodes
-                    .get(node)
-                    .is_none_or(|node| node.zone == ZONE_NAMES[zone]),
-                _ => true,
-            });
-        }
+        let commands = planner.plan_commands(context.read_clock(CONTROLLER_HOST), topology);
         let is_evacuation = |command: &&Command| {
             matches!(command, Command::Leader(LeaderCommand::SetDegraded { is_degraded: true, .. }))
         };

@@ -161,16 +161,10 @@ impl Simulation {
     }
 
     fn choose_targets(&mut self, fault: Fault, damaged_zone: usize) -> Vec<HostId> {
-        let mut nodes = self.controller.topology().storage_nodes.values();
-        let is_other_zone_down =
-            nodes.any(|node| node.is_down && node.zone != ZONE_NAMES[damaged_zone]);
         let context = &mut self.context;
         let mut hosts: Vec<HostId> = (0..context.hosts.len())
             .filter(|host| !fault.needs_disk() || self.storage_hosts.contains_key(host))
-            .filter(|&host| {
-                !fault.is_damaging()
-                    || (context.hosts[host].zone == damaged_zone && !is_other_zone_down)
-            })
+            .filter(|&host| !fault.is_damaging() || context.hosts[host].zone == damaged_zone)
             .collect();
         if !hosts.is_empty() {
             let chosen = context.choose(&hosts);
@@ -200,7 +194,7 @@ impl Simulation {
                 }
                 self.isolate_host(host, duration);
                 self.stop_process(host, duration);
-                self.storage_hosts.entry(host).and_modify(|storage| storage.disk.lose_power());
+                self.storage_hosts.entry(host).and_modify(|storage| storage.lose_power());
             }
             Fault::Pause => context.hosts[host].pause_deadline = deadline,
             Fault::Isolation => self.isolate_host(host, duration),
@@ -250,6 +244,11 @@ impl Simulation {
             Fault::FalseSuspicion | Fault::Drain => self.execute_admin_command(host, fault),
             _ => self.inject_disk_fault(host, fault, duration),
         }
+    }
+
+    /// Gives the host's later processes `--trust-disk`.
+    pub fn trust_disk(&mut self, host: HostId) {
+        self.storage_hosts.entry(host).and_modify(|storage| storage.trusts_disk = true);
     }
 
     fn isolate_host(&mut self, host: HostId, duration: Duration) {
@@ -361,6 +360,5 @@ impl Simulation {
             }
         }
         storage.is_damaged = true;
-        self.controller.rolled_back_zone = Some(context.hosts[host].zone);
     }
 }

@@ -200,17 +200,6 @@ impl Simulation {
             storage.is_damaged || storage.has_had_io_errors || status.corrupt_slot_count == 0,
             "P1: the intact disk of host {host} has corrupt slots: {status:?}"
         );
-        self.controller.rolled_back_zone.take_if(|zone| {
-            let mut hosts = self
-                .storage_hosts
-                .iter()
-                .filter(|entry| self.context.hosts[*entry.0].zone == *zone);
-            hosts.all(|(_, storage)| {
-                storage
-                    .get_node()
-                    .is_some_and(|node| node.get_status().replica.unverified_slot_count == 0)
-            })
-        });
     }
 
     /// Compares one slot on two replicas, as the scrubber does. Returns `None` if it cannot.

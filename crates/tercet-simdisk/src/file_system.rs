@@ -122,6 +122,9 @@ fn assert_aligned(offset: u64, buffer: &[u8]) {
 impl File for SimulatedFile {
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.fs.start_operation()?;
+        if state.get_inode(self.inode).is_unreadable {
+            return Err(io::Error::other("the file is unreadable"));
+        }
         let source = state
             .get_inode(self.inode)
             .contents
@@ -138,6 +141,9 @@ impl File for SimulatedFile {
     fn write_direct(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         assert_aligned(offset, data);
         let mut state = self.fs.lock_state()?;
+        if state.get_inode(self.inode).is_unwritable {
+            return Err(io::Error::other("the file is unwritable"));
+        }
         let growth = (offset as usize + data.len())
             .saturating_sub(state.get_inode(self.inode).contents.len());
         if growth > 0 && state.get_used_bytes() + growth as u64 > state.capacity {

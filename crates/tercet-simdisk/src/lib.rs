@@ -75,6 +75,20 @@ impl SimulatedDisk {
         state.get_inode(inode).contents[offset as usize] ^= mask;
     }
 
+    /// Makes every later read of the file fail. Panics if it does not exist.
+    pub fn fail_reads(&self, name: &str) {
+        let mut state = self.state.lock();
+        let inode = state.image.names[name];
+        state.get_inode(inode).is_unreadable = true;
+    }
+
+    /// Makes every later write of the file fail. Panics if it does not exist.
+    pub fn fail_writes(&self, name: &str) {
+        let mut state = self.state.lock();
+        let inode = state.image.names[name];
+        state.get_inode(inode).is_unwritable = true;
+    }
+
     /// Durably shortens a file. Panics if it does not exist.
     pub fn truncate_file(&self, name: &str, length: u64) {
         let mut state = self.state.lock();

@@ -10,6 +10,8 @@ const SECTOR_SIZE: usize = 512;
 pub struct Inode {
     pub contents: Vec<u8>,
     pub handle_count: usize,
+    pub is_unreadable: bool,
+    pub is_unwritable: bool,
     durable_length: usize,
     /// The durable contents of each sector that was written since the last sync, by offset.
     unsynced_sectors: BTreeMap<usize, [u8; SECTOR_SIZE]>,

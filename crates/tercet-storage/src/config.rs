@@ -63,6 +63,11 @@ pub struct StorageConfig {
     /// only when the disks of two zones are damaged
     #[arg(long)]
     pub accept_data_loss: bool,
+
+    /// Vote after a reboot although another zone is down. Pass it once, and only if this disk was
+    /// not restored from a copy: otherwise acknowledged writes can be lost
+    #[arg(long)]
+    pub trust_disk: bool,
 }
 
 impl StorageConfig {
@@ -84,6 +89,7 @@ impl StorageConfig {
                 ..defaults
             },
             accepts_data_loss: self.accept_data_loss,
+            trusts_disk: self.trust_disk,
             ..NodeOptions::default()
         }
     }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::error::{EngineError, IoContext, Result};
 use crate::format::FileKind;
-use crate::fs::{AlignedBuffer, File, FileSystem};
+use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
 use crate::statistics::SharedU64;
 
 const TEMPORARY_NAME: &str = "wal-next.tmp";
@@ -114,6 +114,19 @@ impl<F: FileSystem> Wal<F> {
             }
         }
         Ok(())
+    }
+
+    /// Writes zeros to the page of the next frame. The log's position does not change.
+    pub fn probe_write(&self) -> Result<()> {
+        let position = self.durable_position.get();
+        let number = position / self.segment_bytes;
+        if !self.get_segment_range().contains(&number) {
+            return Ok(());
+        }
+        let name = FileKind::Segment.format_name(number);
+        let file = self.fs.open_synchronous(&name).context("open", &name)?;
+        file.write_direct(position % self.segment_bytes, &AlignedBuffer::new(PAGE_SIZE))
+            .context("write", &name)
     }
 
     fn add_segment(&self, retained_bytes: u64) -> Result<()> {

@@ -29,6 +29,8 @@ pub enum ProtocolError {
     InvalidFragments { slot: Slot },
     #[error("record {position:?} does not continue the stream of slot {slot}")]
     InvalidStream { slot: Slot, position: LogPosition },
+    #[error("a copy of this node's disk has been started after this process")]
+    Superseded,
     #[error(transparent)]
     InvalidRecord(#[from] RecordError),
 }
@@ -82,7 +84,7 @@ impl Replica {
             WriterMessage::Attach(attachments) => {
                 let slots = Vec::from_iter(attachments.iter().map(|attachment| attachment.slot));
                 for attachment in attachments {
-                    self.handle_attachment(connection, attachment)?;
+                    self.handle_attachment(connection, attachment, now)?;
                 }
                 self.report_obligations(connection, slots);
             }
@@ -236,10 +238,9 @@ impl Replica {
         }
         let state = self.slots.get(slot).expect("a fenced slot is hosted");
         let trust = self.get_voting_trust(state, now);
-        let (LogState { history, last_lsn, commit_lsn, .. }, obligation) = match trust {
-            Trust::Stale => (LogState::default(), None),
-            Trust::Verified | Trust::Unverified => (state.log.clone(), state.get_obligation()),
-        };
+        // A stale log is still a valid one, and with two damaged zones it can be the best.
+        let LogState { history, last_lsn, commit_lsn, .. } = state.log.clone();
+        let obligation = state.get_obligation().filter(|_| trust != Trust::Stale);
         let partners = obligation.map(|obligation| obligation.partners.clone()).unwrap_or_default();
         let lease_barrier =
             self.lease_groups.get_barrier(&state.leases, state.log.promised_incarnation, now);
@@ -252,6 +253,7 @@ impl Replica {
         &mut self,
         connection: ConnectionId,
         attachment: Attachment,
+        now: Time,
     ) -> Result<(), ProtocolError> {
         let start = find_epoch_start(&attachment)?;
         let Attachment { slot, history, next_lsn } = attachment;
@@ -275,7 +277,12 @@ impl Replica {
         let common_lsn = state.log.history.find_common_prefix(state.log.last_lsn, &history);
         let commit_lsn = state.log.commit_lsn;
         if commit_lsn > common_lsn && history.find_epoch(commit_lsn).is_some() {
-            // The sender lacks committed records, so a later owner has deposed it.
+            // The sender lacks committed records, so a later owner has deposed it, or an operator
+            // has accepted their loss. Only a stale replica is known not to be needed for them.
+            if state.trust == Trust::Stale {
+                tracing::warn!(slot, commit_lsn, common_lsn, "discarding a conflicting stale log");
+                self.discard_log(slot, now);
+            }
             self.reject_request(connection, slot, start.epoch, RejectionReason::Unavailable);
             return Ok(());
         }
@@ -371,8 +378,13 @@ impl Replica {
             state.witness_record(&record, &mut self.queue);
             // Slots that wait for their turn must leave memory for those being transferred, whose
             // peers may fold these records before the transfer ends.
-            let divisor = if is_receiving_snapshot { 1 } else { 4 };
-            return Ok(self.held_bytes <= self.limits.max_held_bytes / divisor);
+            // Commits wait for a witness, so it has a share that they cannot take.
+            let quarter_count = match is_receiving_snapshot {
+                true => 4,
+                false if state.get_witness_session().is_some() => 5,
+                false => 1,
+            };
+            return Ok(self.held_bytes <= self.limits.max_held_bytes / 4 * quarter_count);
         }
         Ok(true)
     }
@@ -382,6 +394,10 @@ impl Replica {
             let state = self.slots.get_mut(commit.slot).expect("an attached slot is hosted");
             let stream = state.stream.as_mut().expect("the slot is attached");
             stream.commit_lsn = stream.commit_lsn.max(commit.lsn);
+            // The slot may get no further record that would discard these.
+            if self.held_bytes > self.limits.max_held_bytes / 16 && !state.is_receiving_snapshot {
+                self.held_bytes -= stream.discard_committed_records();
+            }
             state.advance_commit(commit.lsn, &mut self.queue);
         }
     }

@@ -254,6 +254,9 @@ impl Replica {
                 let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
                 let is_following = !state.is_member() && state.log.last_lsn >= commit_lsn;
                 state.catch_up.is_learner_ready |= is_following;
+                if copy.kind == CopyKind::Committed {
+                    state.catch_up.last_committed_lsn = Some(state.log.last_lsn);
+                }
                 let delay = is_following.then_some(LEARNER_POLL_INTERVAL);
                 self.finish_slot_copy(id, slot, delay, now);
             }

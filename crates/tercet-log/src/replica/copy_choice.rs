@@ -47,6 +47,8 @@ pub(super) struct SlotCatchUp {
     pub too_old_peer: Option<NodeId>,
     /// The `last_lsn` whose successor the witness log did not yield.
     pub unwitnessed_lsn: Option<Lsn>,
+    /// The `last_lsn` at which a peer had no further committed record.
+    pub last_committed_lsn: Option<Lsn>,
     /// Whether a request other than `ShortGap` is active.
     pub has_bulk_request: bool,
     pub failure_count: u32,
@@ -71,6 +73,12 @@ pub(super) fn choose_copy_kind(state: &SlotReplica, limits: &ReplicaLimits) -> O
     {
         return Some(CopyKind::WitnessLog);
     }
+    // Without an owner nothing else would commit the gap's records, and they would stay in memory.
+    let has_committed_gap = state.stream.is_none()
+        && state.catch_up.last_committed_lsn != Some(state.log.last_lsn)
+        && state
+            .get_obligation()
+            .is_some_and(|obligation| obligation.first_lsn > state.log.last_lsn + 1);
     // A gap comes first: a repair needs a peer's commit, which may be waiting for this replica.
     if (state.catch_up.is_corrupt && missing_count == 0) || (needs_records && is_too_old) {
         Some(if state.catch_up.has_slow_snapshot {
@@ -80,7 +88,7 @@ pub(super) fn choose_copy_kind(state: &SlotReplica, limits: &ReplicaLimits) -> O
         })
     } else if !needs_records {
         None
-    } else if next_epoch.is_none() {
+    } else if next_epoch.is_none() || has_committed_gap {
         Some(CopyKind::Committed)
     } else if missing_count <= limits.max_hedged_gap
         && state.stream.as_ref().is_some_and(|stream| stream.is_claim)

@@ -146,6 +146,7 @@ impl Replica {
                 actual: self.node,
             });
         }
+        self.check_boot_count(hello.witnessed_mark)?;
         if self.boots.is_behind(hello.witnessed_mark) {
             tracing::error!(
                 witness = %hello.compute_node,
@@ -161,13 +162,36 @@ impl Replica {
         Ok(())
     }
 
-    /// With a peer down, a rollback here would be a second faulty zone, which is outside the
-    /// promises, and a plain restart must not block service. So the replica then trusts its disk,
-    /// after the compute nodes have had time to reconnect and present their marks.
+    /// Empties the log of a slot that stays hosted, and is not attached.
+    pub(super) fn discard_log(&mut self, slot: Slot, now: Time) {
+        self.cancel_copies(&[slot], &[], now);
+        let state = self.slots.get_mut(slot).expect("the slot is hosted");
+        (state.log.history, state.log.last_lsn, state.log.commit_lsn) = Default::default();
+        (state.obligation, state.catch_up) = Default::default();
+        state.limit_durable_lsn(0);
+        state.mark_changed(&mut self.queue);
+        self.queue.writes.push(DiskWrite::DropSlots(vec![slot]));
+    }
+
+    /// Reports evidence from outside the disk that it has all that earlier boots acknowledged.
+    pub fn confirm_disk(&mut self) {
+        self.is_disk_current = true;
+    }
+
+    /// `nodes` are those whose disks have been replaced by empty ones.
+    pub fn set_lost_nodes(&mut self, nodes: Vec<NodeId>) {
+        self.lost_nodes = nodes;
+    }
+
+    /// With a peer down there are no three promises, and a plain restart must not block service. So
+    /// a disk that is known to be current votes, after the compute nodes have had time to present
+    /// their marks. Any other waits for the peer, which may hold the only copy of a record. A lost
+    /// peer holds nothing, so it is like one whose promise is `Stale`.
     pub(super) fn get_voting_trust(&self, state: &SlotReplica, now: Time) -> Trust {
+        let absent_nodes = if self.is_disk_current { &self.down_nodes } else { &self.lost_nodes };
         let is_exempt = state.trust == Trust::Unverified
             && now >= self.start_time + LEASE_DURATION
-            && state.peers.iter().any(|peer| self.down_nodes.contains(peer));
+            && state.peers.iter().any(|peer| absent_nodes.contains(peer));
         if is_exempt { Trust::Verified } else { state.trust }
     }
 

@@ -4,6 +4,7 @@
 //! [`FailureDetector`] turns lease renewals into health reports, and [`BootHistory`] detects a
 //! rolled-back disk.
 
+mod absence;
 mod append;
 mod boot;
 mod catch_up;
@@ -125,6 +126,9 @@ pub struct Replica {
     has_topology: bool,
     layout: hosting::Layout,
     down_nodes: Vec<NodeId>,
+    lost_nodes: Vec<NodeId>,
+    is_disk_current: bool,
+    is_superseded: bool,
     disk_space: DiskSpace,
     slots: SlotMap,
     queue: WriteQueue,
@@ -162,6 +166,9 @@ impl Replica {
             has_topology: false,
             layout: Vec::new(),
             down_nodes: Vec::new(),
+            lost_nodes: Vec::new(),
+            is_disk_current: false,
+            is_superseded: false,
             disk_space: DiskSpace::Available,
             slots,
             queue: WriteQueue::default(),
@@ -226,15 +233,15 @@ impl Replica {
             let Some(state) = self.slots.get_mut(slot) else { continue };
             state.durable_lsn = state.in_flight_lsn;
             let Some(stream) = &state.stream else { continue };
-            if stream.is_fence_queued || state.durable_lsn < stream.min_acknowledged_lsn {
+            if !stream.can_acknowledge(state.durable_lsn) {
                 continue;
             }
-            // The log now holds every record that was committed with an acknowledgement of an
-            // earlier boot, so it no longer matters whether the disk was rolled back (I9).
-            state.trust = Trust::Verified;
             let epoch = stream.start.epoch;
             let connection = self.connections.get_mut(&stream.connection);
             let connection = connection.expect("closing a connection detaches its slots");
+            // The log now holds every record that was committed with an acknowledgement of an
+            // earlier boot, so it no longer matters whether the disk was rolled back (I9).
+            state.trust = Trust::Verified;
             if connection.acknowledgements.is_empty() {
                 connection.acknowledgements.reserve(slot_count.min(MAX_RESERVED_ACKNOWLEDGEMENTS));
             }

@@ -76,6 +76,10 @@ impl Stream {
         }
     }
 
+    pub fn can_acknowledge(&self, durable_lsn: Lsn) -> bool {
+        !self.is_fence_queued && durable_lsn >= self.min_acknowledged_lsn
+    }
+
     pub fn get_first_held_lsn(&self) -> Lsn {
         self.next_lsn - self.held_records.record_count()
     }

@@ -366,7 +366,8 @@ impl Writer {
             } else if writer.needs_promise(node) {
                 // The replica becomes verified if the controller records a peer as down, and a
                 // witness independent when it has closed its gap.
-                self.retries.insert((now + BACKGROUND_RETRY_DELAY, node, writer.slot));
+                let delay = BACKGROUND_RETRY_DELAY * if writer.is_deferred(node) { 2 } else { 1 };
+                self.retries.insert((now + delay, node, writer.slot));
             }
         }
         self.open_streams_by_node(streams);

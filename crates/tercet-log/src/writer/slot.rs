@@ -68,9 +68,15 @@ pub(super) struct SlotWriter {
     pub adopted_commit_lsn: Lsn,
     /// Each replica whose promise has partners, with one of them.
     promise_partners: Vec<(NodeId, NodeId)>,
+    deferred_promise: Option<Box<(NodeId, Promise)>>,
+    has_deferred_promise: bool,
     released_epoch: Option<Epoch>,
     history: EpochHistory,
     claim_timestamp_ms: u64,
+}
+
+fn get_position(promise: &Promise) -> LogPosition {
+    LogPosition { epoch: promise.history.last_epoch(), lsn: promise.last_lsn }
 }
 
 impl SlotWriter {
@@ -97,6 +103,8 @@ impl SlotWriter {
             witnesses: Vec::new(),
             adopted_commit_lsn: 0,
             promise_partners: Vec::new(),
+            deferred_promise: None,
+            has_deferred_promise: false,
             adopted: LogPosition::default(),
             lease_barrier: Time(0),
             released_epoch: claim.released_epoch,
@@ -140,17 +148,44 @@ impl SlotWriter {
         if self.phase != Phase::Fencing {
             return None;
         }
-        self.find_replica(node).filter(|replica| replica.is_voter)?.trust = Some(promise.trust);
+        self.find_replica(node).filter(|replica| replica.is_voter)?;
+        // A failed claim may have adopted records that the other replicas cannot copy from this one.
+        // Its promise is treated as lost until it is repeated, so that they can form the quorum.
+        let position = get_position(&promise);
+        let is_failed_claim = promise.history.entries().last() == Some(&position)
+            && (1..position.lsn).contains(&promise.commit_lsn);
+        if is_failed_claim && position > self.adopted && !self.has_deferred_promise {
+            self.deferred_promise = Some(Box::new((node, promise)));
+            self.has_deferred_promise = true;
+            return None;
+        }
+        let is_shared = |deferred: &mut Box<(_, Promise)>| get_position(&deferred.1) <= position;
+        if let Some(deferred) = self.deferred_promise.take_if(is_shared) {
+            self.count_promise(deferred.0, deferred.1, now);
+        }
+        self.count_promise(node, promise, now);
+        self.start_epoch()
+    }
+
+    pub fn is_deferred(&self, node: NodeId) -> bool {
+        self.deferred_promise.as_ref().is_some_and(|deferred| deferred.0 == node)
+    }
+
+    fn count_promise(&mut self, node: NodeId, promise: Promise, now: Time) {
+        self.find_replica(node).expect("the node is a voter").trust = Some(promise.trust);
         self.promise_partners.retain(|&(witness, _)| witness != node);
         self.promise_partners.extend(promise.partners.iter().map(|&partner| (node, partner)));
         self.adopted_commit_lsn = self.adopted_commit_lsn.max(promise.commit_lsn);
         self.lease_barrier = self.lease_barrier.max(now + promise.lease_barrier);
-        let position = LogPosition { epoch: promise.history.last_epoch(), lsn: promise.last_lsn };
+        let position = get_position(&promise);
         if position > self.adopted {
             self.adopted = position;
             self.last_lsn = position.lsn;
             self.history = promise.history;
         }
+    }
+
+    fn start_epoch(&mut self) -> Option<Record> {
         if !self.has_promise_quorum() {
             return None;
         }

@@ -2,6 +2,7 @@
 
 mod process;
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -10,7 +11,7 @@ use tercet_engine::EngineError;
 use tercet_log::Incarnation;
 use tercet_log::Time;
 use tercet_simdisk::{DiskImage, SimulatedDisk, SimulatedFileSystem};
-use tercet_storage::node::{RecoveredDisk, StorageNode};
+use tercet_storage::node::{MarkStore, NodeOptions, RecoveredDisk, StorageNode, VolatileMark};
 
 use self::process::StorageProcess;
 use crate::config::Config;
@@ -32,7 +33,22 @@ enum State {
     Running(Box<StorageProcess>),
 }
 
+#[derive(Debug, Default)]
+struct HostMemory(Mutex<Option<(u128, VolatileMark)>>);
+
+impl MarkStore for HostMemory {
+    fn load_mark(&self, disk_uuid: u128) -> Option<VolatileMark> {
+        self.0.lock().unwrap().filter(|entry| entry.0 == disk_uuid).map(|entry| entry.1)
+    }
+
+    fn save_mark(&self, disk_uuid: u128, mark: VolatileMark) {
+        *self.0.lock().unwrap() = Some((disk_uuid, mark));
+    }
+}
+
 pub struct StorageHost {
+    memory: Arc<HostMemory>,
+    pub trusts_disk: bool,
     host: HostId,
     pub disk: SimulatedDisk,
     /// An earlier state of the disk, for a rollback.
@@ -56,6 +72,8 @@ impl StorageHost {
         let (disk_copy, stall_deadline, is_damaged, state, session) = Default::default();
         Self {
             host,
+            memory: Arc::default(),
+            trusts_disk: false,
             fs: disk.mount(),
             disk_fault_deadline: None,
             last_registration: None,
@@ -79,6 +97,11 @@ impl StorageHost {
         self.disk.kill_process();
         (self.state, self.session) = Default::default();
         context.end_process(self.host, downtime);
+    }
+
+    pub fn lose_power(&mut self) {
+        self.disk.lose_power();
+        self.memory = Arc::default();
     }
 
     pub fn collect_statistics(&self, context: &mut Context) {
@@ -153,7 +176,7 @@ impl StorageHost {
         context.statistics.interrupted_disk_operations += 1;
         self.stop_process(context, RESTART_DELAY);
         if context.random.random() {
-            self.disk.lose_power();
+            self.lose_power();
         }
     }
 
@@ -164,7 +187,11 @@ impl StorageHost {
         }
         match RecoveredDisk::open(
             self.fs.clone(),
-            config.node_options.clone(),
+            NodeOptions {
+                trusts_disk: self.trusts_disk,
+                mark_store: Some(self.memory.clone()),
+                ..config.node_options.clone()
+            },
             context.random.random(),
         ) {
             Ok(disk) => {

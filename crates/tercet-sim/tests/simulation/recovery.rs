@@ -195,9 +195,57 @@ fn plain_restart_during_zone_outage_does_not_block_takeover() {
         cluster.inject_fault(C, Fault::PowerLoss, FOREVER);
         let lsn = execute_write(cluster, owner);
         cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        cluster.inject_fault(A, Fault::Kill, SHORT);
+        cluster.wait_for_writes();
+        assert!(get_last_lsn(cluster, A) > lsn);
+    });
+}
+
+#[test]
+fn trusted_disk_votes_after_reboot_during_zone_outage() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(C, Fault::PowerLoss, FOREVER);
+        let lsn = execute_write(cluster, owner);
+        cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        cluster.trust_disk(A);
         cluster.inject_fault(A, Fault::PowerLoss, SHORT);
         cluster.wait_for_writes();
         assert!(get_last_lsn(cluster, A) > lsn);
+    });
+}
+
+/// No running node has seen A's last mark, and B, the other holder of the write, is down.
+#[test]
+fn undetected_rollback_during_zone_outage_refuses_service() {
+    for restart in [Fault::Kill, Fault::PowerLoss] {
+        run_script(|cluster, owner| {
+            cluster.inject_fault(A, Fault::DiskCopy, Duration::ZERO);
+            block_links(cluster, &[A], &[CONTROLLER], 2 * SHORT);
+            block_links(cluster, &[owner], &[C], FOREVER);
+            let lsn = execute_write(cluster, owner);
+
+            cluster.inject_fault(CONTROLLER, Fault::Kill, SHORT);
+            cluster.inject_fault(owner, Fault::Kill, FOREVER);
+            cluster.inject_fault(B, Fault::Kill, 20 * SECOND);
+            cluster.inject_fault(A, Fault::Rollback, SHORT);
+            cluster.run_for(SECOND);
+            cluster.inject_fault(A, restart, SHORT);
+            cluster.run_for(15 * SECOND);
+            assert_eq!(cluster.get_commit_lsn(SLOT), lsn);
+            cluster.wait_for_writes();
+        });
+    }
+}
+
+#[test]
+fn takeover_omits_uncommitted_record_that_peers_cannot_copy() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(A, Fault::PeerPartition, FOREVER);
+        block_links(cluster, &[owner], &[B, C], FOREVER);
+        let lsn = execute_write(cluster, owner);
+        cluster.inject_fault(C, Fault::AddedLatency, FOREVER);
+        cluster.inject_fault(owner, Fault::PowerLoss, FOREVER);
+        assert!(cluster.run_until(TAKEOVER_TIMEOUT, |cluster| cluster.get_commit_lsn(SLOT) >= lsn));
     });
 }
 
@@ -399,6 +447,8 @@ fn witnessed_record_survives_the_loss_of_the_partner_and_a_restart() {
         let lsn = commit_with_witness(cluster, owner, 8 * SECOND, 2 * SECOND);
         cluster.inject_fault(A, Fault::PowerLoss, FOREVER);
         cluster.inject_fault(owner, Fault::PowerLoss, FOREVER);
+        cluster.trust_disk(B);
+        cluster.trust_disk(C);
         cluster.inject_fault(B, Fault::PowerLoss, SECOND);
         cluster.run_for(5 * SECOND);
         assert!(get_last_lsn(cluster, C) < lsn);

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{EngineError, LogWriter, Result};
-use tercet_log::Time;
 use tercet_log::durable::{LogWrite, WitnessWrite};
 use tercet_log::replica::DiskWrite;
+use tercet_log::{DiskMark, Time};
 
-use super::StorageNode;
+use super::{StorageNode, VolatileMark};
 
 const STALL_THRESHOLD: Duration = Duration::from_secs(3);
 
@@ -46,6 +46,7 @@ pub enum BatchOutcome {
 /// The state of the one thread that writes the WAL.
 pub struct BatchWriter<F: FileSystem> {
     writer: LogWriter<F>,
+    boot_count: u64,
     /// Precede `remaining_writes`.
     log_writes: Vec<LogWrite>,
     remaining_writes: VecDeque<DiskWrite>,
@@ -54,9 +55,9 @@ pub struct BatchWriter<F: FileSystem> {
 }
 
 impl<F: FileSystem> BatchWriter<F> {
-    pub(super) fn new(writer: LogWriter<F>) -> Self {
+    pub(super) fn new(writer: LogWriter<F>, boot_count: u64) -> Self {
         let (log_writes, remaining_writes, witness_writes) = Default::default();
-        Self { writer, log_writes, remaining_writes, witness_writes }
+        Self { writer, boot_count, log_writes, remaining_writes, witness_writes }
     }
 
     /// Starts a batch, and returns whether it needs a sync.
@@ -74,6 +75,12 @@ impl<F: FileSystem> BatchWriter<F> {
                 DiskWrite::Log(LogWrite::Commit { .. } | LogWrite::PruneHistory { .. })
             )
         })
+    }
+
+    fn record_mark(&self, node: &StorageNode<F>, witness_position: u64) {
+        let disk =
+            DiskMark { boot_count: self.boot_count, wal_position: self.writer.wal_position() };
+        node.marks.record_mark(VolatileMark { disk, witness_position });
     }
 
     /// After an error the process must stop.
@@ -102,12 +109,18 @@ impl<F: FileSystem> BatchWriter<F> {
                 }
                 Some(DiskWrite::DropSlots(slots)) => self.writer.remove_slots(&slots)?,
                 _ => {
+                    if self.witness_writes.contains(&WitnessWrite::Clear) {
+                        // A crash after the removal must not look like a loss.
+                        self.record_mark(node, 0);
+                    }
                     match self.writer.get_witness_log().write(&self.witness_writes) {
                         Err(error) if !error.is_fatal() => return Ok(BatchOutcome::Blocked(error)),
                         result => result?,
                     }
                     self.witness_writes.clear();
                     self.writer.remove_unused_record_files();
+                    let witness_position = self.writer.get_witness_log().get_position();
+                    self.record_mark(node, witness_position);
                     node.batch_timer.stop();
                     return Ok(BatchOutcome::Durable { wal_position: self.writer.wal_position() });
                 }

@@ -45,6 +45,7 @@ impl<F: FileSystem> StorageNode<F> {
         }
         let (status, boots) = (replica.get_status(), replica.get_boot_history());
         drop(replica);
+        let is_verified = status.unverified_slot_count == 0;
         self.status.lock().replica = status;
 
         let mut state = self.maintenance.lock();
@@ -61,6 +62,10 @@ impl<F: FileSystem> StorageNode<F> {
                     tracing::warn!(%error, "cannot remove the quarantined files");
                 }
             }
+        }
+        if is_verified {
+            self.marks.confirm_disk();
+            self.lock_replica().confirm_disk();
         }
         Ok(())
     }

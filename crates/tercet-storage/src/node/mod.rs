@@ -9,9 +9,13 @@ mod golden_tests;
 mod maintenance;
 mod read;
 mod recovery;
+#[cfg(test)]
+mod recovery_tests;
 mod spare_file;
+mod volatile_mark;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use batch::{BatchOutcome, BatchWriter};
@@ -31,15 +35,20 @@ use tercet_log::replica::{
     ReplicaRole, ReplicaStatus,
 };
 use tercet_log::{NodeId, SlotRange, Time};
+pub use volatile_mark::{MarkStore, VolatileMark};
 
 use self::batch::BatchTimer;
 use self::maintenance::MaintenanceState;
+use self::volatile_mark::MarkRecorder;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
     pub engine: EngineConfig,
     pub limits: ReplicaLimits,
     pub accepts_data_loss: bool,
+    /// The operator states that the disk was not rolled back.
+    pub trusts_disk: bool,
+    pub mark_store: Option<Arc<dyn MarkStore>>,
     /// The slots that exist, in ascending order. A simulation uses a sample.
     pub slot_ranges: Vec<SlotRange>,
 }
@@ -50,6 +59,8 @@ impl Default for NodeOptions {
             engine: EngineConfig::default(),
             limits: ReplicaLimits::default(),
             accepts_data_loss: false,
+            trusts_disk: false,
+            mark_store: None,
             slot_ranges: vec![SlotRange::ALL],
         }
     }
@@ -76,6 +87,7 @@ pub struct StorageNode<F: FileSystem> {
     detector: Mutex<FailureDetector>,
     maintenance: Mutex<MaintenanceState>,
     batch_timer: BatchTimer,
+    marks: MarkRecorder,
     has_down_peer: AtomicBool,
     has_lagging_peer: AtomicBool,
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
@@ -92,7 +104,7 @@ impl<F: FileSystem> StorageNode<F> {
         topology: &Topology,
         now: Time,
     ) -> (Self, BatchWriter<F>) {
-        let RecoveredDisk { fs, options, identity, engine, mut writer } = disk;
+        let RecoveredDisk { fs, options, identity, engine, mut writer, marks } = disk;
         let recovered = (options.slot_ranges.iter())
             .flat_map(|range| range.iter())
             .map(|slot| (slot, engine.get_log_state(slot)))
@@ -100,6 +112,10 @@ impl<F: FileSystem> StorageNode<F> {
         let mut replica = Replica::new(id, options.limits, identity.boots.clone(), recovered, now);
         let obligations = writer.get_witness_log().take_recovered_obligations();
         replica.restore_obligations(obligations, options.accepts_data_loss);
+        if marks.is_disk_current() {
+            replica.confirm_disk();
+        }
+        let boot_count = replica.mark().boot_count;
         let node = Self {
             id,
             fs,
@@ -110,6 +126,7 @@ impl<F: FileSystem> StorageNode<F> {
             detector: Mutex::new(FailureDetector::new(now)),
             maintenance: Mutex::new(MaintenanceState::new(identity, now)),
             batch_timer: BatchTimer::default(),
+            marks,
             has_down_peer: AtomicBool::new(false),
             has_lagging_peer: AtomicBool::new(false),
             staged_snapshots: Mutex::default(),
@@ -118,7 +135,7 @@ impl<F: FileSystem> StorageNode<F> {
         };
         node.apply_topology(topology, now);
         node.status.lock().replica = node.lock_replica().get_status();
-        (node, BatchWriter::new(writer))
+        (node, BatchWriter::new(writer, boot_count))
     }
 
     pub fn id(&self) -> NodeId {
@@ -170,7 +187,14 @@ impl<F: FileSystem> StorageNode<F> {
             .flat_map(|hosting| &hosting.peers)
             .any(|peer| down_nodes.contains(peer));
         self.has_down_peer.store(has_down_peer, Ordering::Relaxed);
-        self.lock_replica().handle_topology(&hostings, down_nodes, now);
+        let lost_nodes = topology.storage_nodes.iter().filter(|(_, node)| node.is_superseded);
+        let mut replica = self.lock_replica();
+        replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
+        replica.handle_topology(&hostings, down_nodes, now);
+    }
+
+    pub fn is_disk_stalled(&self, now: Time) -> bool {
+        self.batch_timer.is_stalled(now)
     }
 
     pub fn open_lease_connection(
@@ -227,7 +251,7 @@ impl<F: FileSystem> StorageNode<F> {
             disk_used_bytes: status.disk_used_bytes,
             disk_total_bytes: status.disk_total_bytes,
             is_disk_full: replica.is_disk_full(),
-            is_disk_stalled: self.batch_timer.is_stalled(now),
+            is_disk_stalled: self.is_disk_stalled(now),
             stale_slot_count: status.replica.stale_slot_count
                 + status.replica.unverified_slot_count,
             lagging_slot_count: status.replica.lagging_slot_count

@@ -1,7 +1,7 @@
 //! Startup: the disk's identity, recovery of the engine, and verification against the controller.
 
 use serde::{Deserialize, Serialize};
-use tercet_cluster::{ClusterId, StorageRegistration};
+use tercet_cluster::{ClusterId, StorageRegistration, Topology};
 use tercet_engine::fs::{FileSystem, read_checked_file};
 use tercet_engine::{Engine, EngineError, LogWriter, Result, is_engine_file};
 use tercet_log::replica::BootHistory;
@@ -9,10 +9,25 @@ use tercet_log::{DiskMark, Incarnation};
 
 use super::NodeOptions;
 use super::spare_file::write_with_spare_space;
+use super::volatile_mark::{MarkRecorder, VolatileMark};
 
 const IDENTITY_FILE_NAME: &str = "identity";
 /// Marks the files of a corrupt engine, which are kept until the node is rebuilt.
 const QUARANTINE_PREFIX: &str = "quarantined-";
+const MAX_READ_ATTEMPT_COUNT: usize = 5;
+
+/// Repeats `read` after I/O errors, so that a transient one does not condemn the disk.
+fn retry_read<T>(read: impl Fn() -> Result<T>) -> Result<T> {
+    for _ in 1..MAX_READ_ATTEMPT_COUNT {
+        match read() {
+            Err(error @ EngineError::Io { .. }) if error.is_unreadable() => {
+                tracing::warn!(%error, "repeating the recovery");
+            }
+            result => return result,
+        }
+    }
+    read()
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Identity {
@@ -25,8 +40,8 @@ pub(super) struct Identity {
 
 impl Identity {
     fn load(fs: &impl FileSystem) -> Result<Option<Self>> {
-        match read_checked_file(fs, IDENTITY_FILE_NAME) {
-            Err(error @ EngineError::Corrupt { .. }) => {
+        match retry_read(|| read_checked_file(fs, IDENTITY_FILE_NAME)) {
+            Err(error) if error.is_unreadable() => {
                 tracing::error!(%error, "the disk's identity is lost; registering as a new node");
                 Ok(None)
             }
@@ -51,6 +66,7 @@ pub struct RecoveredDisk<F: FileSystem> {
     pub(super) identity: Identity,
     pub(super) engine: Engine<F>,
     pub(super) writer: LogWriter<F>,
+    pub(super) marks: MarkRecorder,
 }
 
 impl<F: FileSystem + Clone> RecoveredDisk<F> {
@@ -70,8 +86,8 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             quarantine_files(&fs, &mut identity)?;
         }
         let open_engine = || Engine::open(fs.clone(), options.engine.clone(), random as u64);
-        let (engine, writer) = match open_engine() {
-            Err(error @ EngineError::Corrupt { .. }) => {
+        let (engine, mut writer) = match retry_read(open_engine) {
+            Err(error) if error.is_unreadable() => {
                 tracing::error!(%error, "quarantining the data files; rebuilding from peers");
                 identity.boots.record_data_loss();
                 identity.is_quarantining = true;
@@ -81,7 +97,33 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             }
             result => result?,
         };
-        Ok(Self { fs, options, identity, engine, writer })
+        // Each registration makes the node count as up, so one that would exit at its first write
+        // must not get that far.
+        writer.probe_write()?;
+        let recovered = VolatileMark {
+            disk: identity.boots.get_recovered_mark(writer.wal_position()),
+            witness_position: writer.get_witness_log().get_position(),
+        };
+        let marks = MarkRecorder::new(options.mark_store.clone(), identity.disk_uuid, recovered);
+        Ok(Self { fs, options, identity, engine, writer, marks })
+    }
+
+    /// Fails if the disk has an epoch that `topology`, read after the registration, has not
+    /// assigned. Following such a topology would delete slots that have since moved to this node.
+    pub fn check_topology(&self, topology: &Topology) -> anyhow::Result<()> {
+        for slot in self.options.slot_ranges.iter().flat_map(|range| range.iter()) {
+            let promised_epoch = self.engine.get_log_state(slot).promised_epoch;
+            let placement = topology.slots.get(slot);
+            let epoch =
+                placement.map(|placement| placement.assigned_owner.epoch).unwrap_or_default();
+            anyhow::ensure!(
+                promised_epoch <= epoch || self.options.accepts_data_loss,
+                "the controllers have lost changes: slot {slot} has epoch {promised_epoch} on this \
+                 disk, but {epoch} in their topology; start the controller that has the newest \
+                 disk, or pass --accept-data-loss"
+            );
+        }
+        Ok(())
     }
 
     /// `incarnation` is random for each call.
@@ -123,8 +165,21 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
         if self.options.accepts_data_loss {
             boots.accept_data_loss();
         }
+        let disk = boots.start_mark();
         self.identity.cluster_id = Some(cluster_id);
-        self.identity.save(&self.fs)
+        self.identity.save(&self.fs)?;
+        if disk.boot_count == 1 || self.options.trusts_disk || self.options.accepts_data_loss {
+            self.marks.confirm_disk();
+        }
+        if !self.marks.is_disk_current() {
+            tracing::info!(
+                "no mark in memory shows that the disk is current; a slot without a running owner \
+                 needs all three replicas, or --trust-disk"
+            );
+        }
+        let witness_position = self.writer.get_witness_log().get_position();
+        self.marks.record_mark(VolatileMark { disk, witness_position });
+        Ok(())
     }
 }
 

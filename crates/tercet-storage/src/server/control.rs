@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::{Server, scrub};
 
 const PEER_POLL_INTERVAL: Duration = Duration::from_secs(2);
-const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Variants are encoded by index: add new ones at the end.
 #[derive(Serialize, Deserialize)]
@@ -67,7 +67,7 @@ pub(super) async fn watch_peers(server: Arc<Server>) {
     }
 }
 
-async fn check_lag(
+pub(super) async fn check_lag(
     server: &Server,
     peer: NodeId,
     connection: Option<Connection>,

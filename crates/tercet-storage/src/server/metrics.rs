@@ -1,4 +1,4 @@
-//! Prometheus metrics and the readiness check.
+//! Prometheus metrics and the monitoring endpoints.
 
 use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
@@ -9,12 +9,11 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tercet_cluster::Placement;
-use tercet_log::NodeId;
 use tercet_log::message::ReadOperation;
 use tercet_net::{NodeConfig, monitoring};
 
 use super::Server;
+use super::readiness::check_readiness;
 
 /// The metrics that the server updates itself. The others are read from the node on each scrape.
 pub(super) struct Metrics {
@@ -79,41 +78,13 @@ pub(super) async fn spawn_endpoints(
     monitoring::spawn_server(
         config,
         registry,
-        move || check_readiness(&server),
+        move || {
+            check_readiness(server.get().ok_or("the node has not registered with the controllers")?)
+        },
         Default::default(),
     )
     .await?;
     Ok(metrics)
-}
-
-/// A node is ready when another zone can be restarted without loss of service.
-fn check_readiness(server: &StartedServer) -> Result<(), String> {
-    let server = server.get().ok_or("the node has not registered with the controllers")?;
-    let status = server.node.get_status().replica;
-    let unverified_count = status.stale_slot_count + status.unverified_slot_count;
-    match unverified_count.max(status.lagging_slot_count) as usize + count_slots_to_replace(server)
-    {
-        0 => Ok(()),
-        slot_count => Err(format!("{slot_count} slots are catching up")),
-    }
-}
-
-/// The slots whose replica in this zone is down, and which this node is to take over.
-fn count_slots_to_replace(server: &Server) -> usize {
-    let topology = server.controller.get_topology();
-    let is_replaced = |placement: &Placement, replica: NodeId| {
-        let node = &topology.storage_nodes[&replica];
-        let change = placement.replica_change.map(|change| (change.removed, change.learner));
-        node.is_down
-            && (node.address == server.config.node.advertised_address()
-                || change == Some((replica, server.node.id())))
-    };
-    (topology.slots.ranges().iter())
-        .filter(|(_, placement)| {
-            placement.replicas.iter().any(|&replica| is_replaced(placement, replica))
-        })
-        .map(|(range, _)| range.slot_count())
-        .sum()
 }
 
 struct NodeCollector(StartedServer);

@@ -18,8 +18,10 @@ mod fetch;
 #[cfg(test)]
 mod golden_tests;
 mod lease;
+mod mark_file;
 mod metrics;
 mod read;
+mod readiness;
 mod scrub;
 mod throttle;
 
@@ -28,6 +30,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use tercet_cluster::StorageRegistration;
 use tercet_controller_client::ControllerClient;
 use tercet_engine::EngineError;
@@ -65,6 +68,8 @@ struct Server {
     background: BackgroundState,
     disk: Arc<Disk>,
     report_requested: Notify,
+    /// The other storage nodes of this zone that answered the last poll.
+    responsive_zone_nodes: Mutex<Vec<NodeId>>,
     fatal_errors: mpsc::Sender<EngineError>,
 }
 
@@ -107,13 +112,16 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         ControllerClient::spawn(network.clone(), config.node.network.controllers.clone());
     // Recovery writes files, so it waits until this binary is known to support the cluster version.
     controller.watch_topology().wait_for(|topology| topology.version > 0).await?;
-    let mut disk = RecoveredDisk::open(fs, config.build_node_options(), rand::random())
-        .with_context(describe_error)?;
+    let mut options = config.build_node_options();
+    options.mark_store = Some(Arc::new(mark_file::MarkFile::default()));
+    let mut disk = RecoveredDisk::open(fs, options, rand::random()).with_context(describe_error)?;
     let mut listener = network.bind(&config.node.listen).await?;
     let (id, registration) = register_disk(&mut disk, &config, &controller)
         .await
         .context("cannot register with the controllers")?;
-    let (node, writer) = StorageNode::start(disk, id, &controller.get_topology(), read_clock());
+    let topology = controller.get_topology();
+    disk.check_topology(&topology)?;
+    let (node, writer) = StorageNode::start(disk, id, &topology, read_clock());
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
     let (fetch_jobs, fetch_job_receiver) = mpsc::unbounded_channel();
@@ -132,6 +140,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         background: BackgroundState::new(disk.clone(), release_queue),
         disk,
         report_requested: Notify::new(),
+        responsive_zone_nodes: Mutex::default(),
         fatal_errors,
         config,
     });
@@ -148,6 +157,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
     tokio::spawn(control::watch_peers(server.clone()));
+    tokio::spawn(readiness::watch_zone(server.clone()));
     tokio::spawn(lease::send_reports(server.clone()));
     tracing::info!(node = %server.node.id(), address = server.config.node.listen, "storage node started");
 
@@ -176,19 +186,21 @@ async fn register_disk(
     Ok((id, registration))
 }
 
-/// Returns only if the controllers refuse the node.
+/// Returns only if the controllers refuse the node, or have accepted a copy of its disk.
 async fn maintain_registration(
     server: &Server,
     registration: StorageRegistration,
 ) -> anyhow::Result<()> {
     loop {
         sleep(REGISTRATION_CHECK_INTERVAL).await;
+        anyhow::ensure!(!server.node.lock_replica().is_superseded(), ProtocolError::Superseded);
         let topology = server.controller.get_topology();
         // A copy of this disk can have registered at another address.
         let has_other_address = (topology.storage_nodes.get(&server.node.id()))
             .is_some_and(|node| node.address != server.config.node.advertised_address());
         if has_other_address || server.node.needs_registration(&topology) {
-            server.controller.register_storage(registration.clone()).await?;
+            let (_, mark) = server.controller.register_storage(registration.clone()).await?;
+            server.node.lock_replica().check_boot_count(mark.unwrap_or_default())?;
             tracing::warn!("registered again, because this node was removed or superseded");
         }
     }

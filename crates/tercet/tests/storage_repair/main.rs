@@ -2,6 +2,7 @@
 
 mod data_directory;
 mod fencing;
+mod readiness;
 mod reads;
 mod wire;
 

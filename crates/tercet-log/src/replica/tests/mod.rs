@@ -6,6 +6,7 @@ mod failure_detector;
 mod fencing;
 mod leases;
 mod restart;
+mod witnesses;
 
 use std::time::Duration;
 

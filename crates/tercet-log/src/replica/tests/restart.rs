@@ -47,6 +47,8 @@ fn plain_restart_votes_while_peer_is_down() {
     harness.advance_ms(500);
     assert_eq!(request_trust(&mut harness), Trust::Unverified);
     harness.publish_topology(&PEERS[..1]);
+    assert_eq!(request_trust(&mut harness), Trust::Unverified);
+    harness.replica.confirm_disk();
     assert_eq!(request_trust(&mut harness), Trust::Verified);
 }
 
@@ -88,4 +90,43 @@ fn rebuilt_slot_stays_rebuilt_after_restart() {
     harness.restart(mark);
     harness.connect_as(&[(1, 1)], Incarnation(1), mark);
     assert_eq!(request_trust(&mut harness), Trust::Unverified);
+}
+
+#[test]
+fn mark_of_later_boot_withdraws_votes() {
+    let (mut harness, owner) = Harness::with_records(2);
+    let hello = Hello {
+        compute_node: NodeId(9),
+        incarnation: owner.incarnation,
+        storage_node: NODE,
+        witnessed_mark: DiskMark { boot_count: 2, wal_position: 0 },
+    };
+    assert!(harness.replica.handle_hello(&hello).is_err());
+    assert_eq!(request_trust(&mut harness), Trust::Stale);
+}
+
+#[test]
+fn stale_replica_promises_its_log() {
+    let (mut harness, mark) = roll_back_disk();
+    harness.restart(mark);
+    let claimant = harness.connect(&[(2, 1)]);
+    let promise = harness.request_promise(claimant);
+    assert_eq!((promise.trust, promise.last_lsn), (Trust::Stale, 2));
+}
+
+#[test]
+fn only_stale_replica_discards_conflicting_committed_records() {
+    for (lost_bytes, expected) in [(0, vec![]), (1, vec![(2, 1)])] {
+        let (mut harness, owner) = Harness::with_records(2);
+        harness.commit(owner, 2);
+        harness.sync();
+        harness
+            .restart(DiskMark { boot_count: 1, wal_position: harness.wal_position + lost_bytes });
+        let owner = harness.connect(&[(2, 1)]);
+        harness.attach(owner, 1);
+        harness.sync();
+        harness.attach(owner, 1);
+        harness.append(owner, [1]);
+        assert_eq!(harness.sync().acknowledgements, expected);
+    }
 }

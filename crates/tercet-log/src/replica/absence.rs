@@ -1,0 +1,32 @@
+//! A process that was unreachable, while a copy of its disk may have run in its place (I9).
+//!
+//! Such a process lacks what the copy has acknowledged, like a rolled-back disk. So it stops once
+//! another node presents a mark of the copy.
+
+use super::{ProtocolError, Replica};
+use crate::DiskMark;
+use crate::message::{RejectionReason, Trust};
+
+impl Replica {
+    /// Fails, and withdraws every vote, if `witnessed_mark` is from a later boot of this disk. The
+    /// verdict is not persisted: the next start gets it from the controller.
+    pub fn check_boot_count(&mut self, witnessed_mark: DiskMark) -> Result<(), ProtocolError> {
+        if witnessed_mark.boot_count <= self.mark.boot_count {
+            return Ok(());
+        }
+        self.is_superseded = true;
+        self.lease_groups.invalidate_renewals();
+        let mut slots = Vec::new();
+        for state in self.slots.iter_mut().filter(|state| state.is_member()) {
+            state.trust = Trust::Stale;
+            slots.push(state.slot);
+        }
+        slots.into_iter().for_each(|slot| self.detach_slot(slot, RejectionReason::Unavailable));
+        Err(ProtocolError::Superseded)
+    }
+
+    /// Whether the driver must stop the process.
+    pub fn is_superseded(&self) -> bool {
+        self.is_superseded
+    }
+}

@@ -1,0 +1,41 @@
+//! The memory that a witness needs.
+
+use super::*;
+
+fn start_witness(harness: &mut Harness, owner: Owner, slot: Slot) {
+    let attachment = Attachment { slot, history: build_history(owner.starts), next_lsn: 100 };
+    harness.send(owner, WriterMessage::Attach(vec![attachment]));
+    let request = WitnessRequest { slot, epoch: owner.epoch(), partner: PEERS[0], commit_lsn: 99 };
+    harness.send(owner, WriterMessage::Witness(vec![request]));
+}
+
+#[test]
+fn committed_records_of_idle_slots_do_not_block_a_witness() {
+    let mut harness = Harness::new();
+    harness.replica.limits.max_held_bytes = 16 << 10;
+    harness.hosting.range = SlotRange::new(0, 99);
+    harness.publish_topology(&[]);
+    let owner = harness.connect(&[(1, 1)]);
+    for slot in 0..100 {
+        start_witness(&mut harness, owner, slot);
+        let header = RecordHeader { slot, ..*build_record(owner.starts, 100).header() };
+        let records = Record::new(header, &[0; 500]).into();
+        harness.send(owner, WriterMessage::Append { records, commits: Vec::new() });
+        assert_eq!(harness.sync().witnessed_lsns, [100], "slot {slot}");
+        let commits = vec![SlotProgress { slot, epoch: owner.epoch(), lsn: 100 }];
+        harness.send(owner, WriterMessage::Append { records: RecordBatch::default(), commits });
+    }
+}
+
+#[test]
+fn witness_without_owner_commits_its_gap_as_it_arrives() {
+    let (mut harness, owner) = Harness::with_records(2);
+    start_witness(&mut harness, owner, SLOT);
+    harness.append(owner, [100]);
+    harness.sync();
+    harness.replica.handle_disconnect(owner.connection);
+    let request = harness.replica.poll_copy_requests(harness.now).remove(0);
+    harness.receive_records(&request, owner.starts, 3..=50);
+    harness.sync();
+    assert_eq!(harness.durable.commit_lsn, 50);
+}

@@ -1,0 +1,89 @@
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tercet_cluster::{ClusterId, Topology};
+use tercet_engine::fs::FileSystem;
+use tercet_log::durable::{LogWrite, WitnessWrite};
+use tercet_log::{Epoch, Incarnation, Record, RecordHeader, RecordKind};
+use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
+
+use super::*;
+
+impl MarkStore for Mutex<Option<VolatileMark>> {
+    fn load_mark(&self, _: u128) -> Option<VolatileMark> {
+        *self.lock()
+    }
+
+    fn save_mark(&self, _: u128, mark: VolatileMark) {
+        *self.lock() = Some(mark);
+    }
+}
+
+fn build_options() -> NodeOptions {
+    let mark_store: Arc<dyn MarkStore> = Arc::new(Mutex::new(None));
+    NodeOptions {
+        mark_store: Some(mark_store),
+        engine: EngineConfig::minimal(),
+        ..Default::default()
+    }
+}
+
+fn boot_disk(disk: &SimulatedDisk, options: &NodeOptions) -> RecoveredDisk<SimulatedFileSystem> {
+    let mut recovered = RecoveredDisk::open(disk.mount(), options.clone(), 1).unwrap();
+    recovered.start_boot(ClusterId(1), None).unwrap();
+    recovered
+}
+
+#[test]
+fn disk_without_its_witness_log_is_not_current() {
+    let (disk, options) = (SimulatedDisk::new(0), build_options());
+    let mut recovered = boot_disk(&disk, &options);
+    let header = RecordHeader {
+        slot: 0,
+        epoch: Epoch(1),
+        lsn: 2,
+        kind: RecordKind::Effects,
+        timestamp_ms: 0,
+    };
+    let write = WitnessWrite::Append(Record::new(header, &[]));
+    recovered.writer.get_witness_log().write(&[write]).unwrap();
+    let (node, mut writer) =
+        StorageNode::start(recovered, NodeId(1), &Topology::default(), Time(0));
+    writer.write_batch(&node).unwrap();
+    disk.kill_process();
+    assert!(boot_disk(&disk, &options).marks.is_disk_current());
+
+    disk.mount().remove("witness-wal-000000000000").unwrap();
+    for _ in 0..2 {
+        assert!(!boot_disk(&disk, &options).marks.is_disk_current());
+    }
+}
+
+#[test]
+fn topology_older_than_the_disk_is_refused() {
+    let mut recovered = boot_disk(&SimulatedDisk::new(0), &build_options());
+    recovered.check_topology(&Topology::default()).unwrap();
+    let fence = LogWrite::Fence { slot: 5, epoch: Epoch(3), incarnation: Incarnation(1) };
+    recovered.writer.write(&[fence]).unwrap();
+    let error = recovered.check_topology(&Topology::default()).unwrap_err();
+    assert!(error.to_string().contains("slot 5 has epoch 3"), "{error}");
+}
+
+#[test]
+fn unreadable_file_is_quarantined() {
+    for name in ["identity", "manifest", "wal-000000000000"] {
+        let (disk, options) = (SimulatedDisk::new(0), build_options());
+        boot_disk(&disk, &options);
+        disk.fail_reads(name);
+        boot_disk(&disk, &options);
+        assert!(disk.list_files().iter().any(|file| file.0.starts_with("quarantined-")), "{name}");
+    }
+}
+
+#[test]
+fn node_with_unwritable_wal_fails_before_it_registers() {
+    let (disk, options) = (SimulatedDisk::new(0), build_options());
+    boot_disk(&disk, &options);
+    disk.fail_writes("wal-000000000000");
+    assert!(RecoveredDisk::open(disk.mount(), options, 1).is_err());
+}

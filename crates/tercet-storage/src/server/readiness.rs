@@ -1,0 +1,67 @@
+//! `/ready`: whether another zone can be restarted without loss of service.
+//!
+//! That depends on this node's whole zone. A replacement that holds nothing yet has no lagging slot.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tercet_cluster::STORAGE_REPORT_INTERVAL;
+use tercet_log::NodeId;
+use tokio::time::{sleep, timeout};
+
+use super::control::{PEER_TIMEOUT, check_lag};
+use super::{Server, read_clock};
+
+pub(super) fn check_readiness(server: &Server) -> Result<(), String> {
+    let status = server.node.get_status().replica;
+    let unverified_count = status.stale_slot_count + status.unverified_slot_count;
+    let own_count = unverified_count.max(status.lagging_slot_count).max(status.corrupt_slot_count);
+    let missing_count = count_slots_without_replica(server);
+    if missing_count > 0 {
+        Err(format!("{missing_count} slots have no working replica in this zone"))
+    } else if own_count > 0 {
+        Err(format!("{own_count} slots are catching up"))
+    } else if server.node.is_disk_stalled(read_clock()) {
+        Err("the disk is stalled".to_owned())
+    } else if server.node.lock_replica().is_disk_full() {
+        Err("the disk is full".to_owned())
+    } else {
+        Ok(())
+    }
+}
+
+fn count_slots_without_replica(server: &Server) -> usize {
+    let topology = server.controller.get_topology();
+    let responsive_nodes = server.responsive_zone_nodes.lock();
+    let is_missing = |id: &NodeId| {
+        let node = &topology.storage_nodes[id];
+        let is_responsive = *id == server.node.id() || responsive_nodes.contains(id);
+        node.zone == server.config.node.zone && (node.is_down || !is_responsive)
+    };
+    (topology.slots.ranges().iter())
+        .filter(|(_, placement)| placement.replicas.iter().any(is_missing))
+        .map(|(range, _)| range.slot_count())
+        .sum()
+}
+
+/// Polls the zone's other storage nodes. The controller needs seconds to record one as down, and
+/// its replacement can start sooner.
+pub(super) async fn watch_zone(server: Arc<Server>) {
+    let mut connections = BTreeMap::new();
+    loop {
+        let topology = server.controller.get_topology();
+        let mut previous = std::mem::take(&mut connections);
+        for (&id, node) in &topology.storage_nodes {
+            if id != server.node.id()
+                && node.zone == server.config.node.zone
+                && !node.is_down
+                && let Ok(Ok((connection, _))) =
+                    timeout(PEER_TIMEOUT, check_lag(&server, id, previous.remove(&id))).await
+            {
+                connections.insert(id, connection);
+            }
+        }
+        *server.responsive_zone_nodes.lock() = connections.keys().copied().collect();
+        sleep(STORAGE_REPORT_INTERVAL).await;
+    }
+}
