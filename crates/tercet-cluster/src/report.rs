@@ -104,6 +104,8 @@ pub struct ComputeReport {
     pub commit_latency_p99: Option<Duration>,
     /// The wall clock is over a second away from that of a storage quorum, which expiry then uses.
     pub is_clock_skewed: bool,
+    /// Served slots whose records have timed out, or that have no quorum of attached replicas.
+    pub stalled_slots: Vec<SlotRange>,
 }
 
 impl ComputeReport {

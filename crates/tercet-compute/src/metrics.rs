@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
@@ -9,12 +10,15 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tercet_log::SLOT_COUNT;
+use tercet_log::{QUORUM_SIZE, SLOT_COUNT};
 
 use crate::clients::BlockState;
 use crate::diagnostics::{ProcessUsage, read_cpu_seconds};
 use crate::node::Node;
 use crate::statistics::{HISTOGRAM_BUCKET_COUNT, Total};
+
+/// Above the longest silence timeout, after which the node would lose its slots.
+const MAX_READY_RENEWAL_DELAY: Duration = Duration::from_secs(2);
 
 struct NodeCollector(&'static Node);
 
@@ -22,14 +26,20 @@ pub(crate) fn register_collector(node: &'static Node, registry: &mut Registry) {
     registry.register_collector(Box::new(NodeCollector(node)));
 }
 
-/// A node is ready while it accepts connections and can route every slot.
+/// A node is ready while it accepts connections, reaches storage in two zones and can route every
+/// slot. It needs no controller, or their outage would take every node out of its load balancer.
 pub(crate) fn check_readiness(node: &Node, is_isolated: bool) -> Result<(), String> {
     if is_isolated {
         return Err("no storage node or controller answers".to_owned());
     }
-    let ranges = node.controller.get_topology().get_advertised_ranges();
+    let topology = node.controller.get_topology();
+    let mut delays = node.ownership.replicator.collect_response_delays();
+    delays.retain(|&(_, delay)| delay < MAX_READY_RENEWAL_DELAY);
+    let zone_count = topology.compute_zone_round_trips(delays).len();
+    let ranges = topology.get_advertised_ranges();
     match ranges.iter().map(|(range, _)| range.slot_count()).sum() {
-        SLOT_COUNT => Ok(()),
+        SLOT_COUNT if zone_count >= QUORUM_SIZE => Ok(()),
+        SLOT_COUNT => Err(format!("storage answers in {zone_count} zones, expected {QUORUM_SIZE}")),
         slot_count => Err(format!("{slot_count} of {SLOT_COUNT} slots have an owner")),
     }
 }

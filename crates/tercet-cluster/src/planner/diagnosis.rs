@@ -6,8 +6,13 @@ use crate::status::{ClusterStatus, ComputeStatus, NodeState, StorageStatus};
 
 const MAX_LISTED_ADDRESSES: usize = 5;
 
-pub fn add_diagnosis(status: &mut ClusterStatus) {
+pub fn add_diagnosis<'a>(
+    status: &mut ClusterStatus,
+    disconnected_addresses: impl Iterator<Item = &'a String>,
+) {
     status.problems.extend(find_problems(status));
+    let label = "Compute nodes that do not reach the controller leader";
+    status.problems.extend(list_addresses(label, disconnected_addresses));
     status.activities = find_activities(status);
     let counts = status.slot_counts;
     let condition = if counts.serving == 0 {

@@ -112,6 +112,11 @@ impl HandoffPlanner {
         let mut quotas = BTreeMap::new();
         for (range, target) in assignments {
             for (range, placement) in round.topology.slots.iter_range(range) {
+                if round.liveness.is_target_blocked(target, placement)
+                    || round.has_failed_recently(target, placement)
+                {
+                    continue;
+                }
                 if !degradation.is_evacuating(placement.assigned_owner.node) {
                     start_handoff(round, range, target, false);
                     continue;
@@ -181,7 +186,10 @@ fn return_slots(
             && placement.handoff.is_none()
             && !is_leaving(round, degradation, owner)
             && !degradation.is_evacuating(target)
-            && !liveness.is_target_blocked(target, placement);
+            // An owner that cannot learn of the handoff would be fenced.
+            && liveness.get_compute_health(owner).is_connected
+            && !liveness.is_target_blocked(target, placement)
+            && !round.has_failed_recently(target, placement);
         if !is_possible {
             return None;
         }
@@ -206,8 +214,10 @@ fn is_handoff_needed(
     handoff: Handoff,
 ) -> bool {
     let is_frozen = round.topology.are_moves_frozen && handoff.preload_timeout.is_none();
-    is_leaving(round, degradation, placement.assigned_owner.node)
-        || (handoff.target == placement.preferred_node && !is_frozen)
+    let owner = placement.assigned_owner.node;
+    let is_connected = round.liveness.get_compute_health(owner).is_connected;
+    is_leaving(round, degradation, owner)
+        || (handoff.target == placement.preferred_node && !is_frozen && is_connected)
 }
 
 fn is_handoff_suitable(

@@ -1,10 +1,10 @@
 //! The current reports, and what they say about each node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_log::{Incarnation, NodeId, QUORUM_SIZE, Time};
+use tercet_log::{Incarnation, NodeId, QUORUM_SIZE, REPLICA_COUNT, Time};
 
 use crate::{
     COMPUTE_REPORT_INTERVAL, ComputeReport, Placement, ReplicaSet, STORAGE_REPORT_INTERVAL,
@@ -74,11 +74,11 @@ impl Reports {
 
 /// A set of storage zones, by their index in a replica set.
 #[derive(Clone, Copy, Default)]
-pub struct ZoneSet(u8);
+struct ZoneSet(u8);
 
 impl ZoneSet {
-    pub fn intersect(self, other: Self) -> Self {
-        Self(self.0 & other.0)
+    fn contains(self, zone_index: usize) -> bool {
+        self.0 & (1 << zone_index) != 0
     }
 
     fn insert(&mut self, zone_index: usize) {
@@ -111,11 +111,6 @@ impl ComputeHealth<'_> {
         self.is_connected && self.is_renewing()
     }
 
-    /// Whether the node is available and reaches a quorum of `writable_zones`.
-    pub fn can_commit(&self, writable_zones: ZoneSet) -> bool {
-        self.is_connected && self.healthy_zones.intersect(writable_zones).is_quorum()
-    }
-
     /// Closed lease connections alone are not evidence: a node closes those it no longer needs.
     pub fn has_exited(&self) -> bool {
         self.closed_zones.is_quorum() && !self.is_connected && !self.is_renewing()
@@ -136,10 +131,12 @@ pub struct Liveness<'a> {
     reports: &'a Reports,
     compute: BTreeMap<NodeId, ComputeHealth<'a>>,
     witness_zones: ZoneSet,
+    topology: &'a Topology,
+    stalled_owners: BTreeSet<(NodeId, ReplicaSet)>,
 }
 
 impl<'a> Liveness<'a> {
-    pub fn new(reports: &'a Reports, topology: &Topology) -> Self {
+    pub fn new(reports: &'a Reports, topology: &'a Topology) -> Self {
         let compute = topology.compute_nodes.iter().map(|(&id, node)| {
             let session = reports.compute.get(&(id, node.incarnation));
             let health = ComputeHealth {
@@ -150,8 +147,14 @@ impl<'a> Liveness<'a> {
             };
             (id, health)
         });
-        let mut liveness =
-            Self { reports, compute: compute.collect(), witness_zones: ZoneSet::default() };
+        let mut liveness = Self {
+            reports,
+            compute: compute.collect(),
+            witness_zones: ZoneSet::default(),
+            topology,
+            stalled_owners: BTreeSet::new(),
+        };
+        liveness.stalled_owners = liveness.find_stalled_owners();
         let Some(zones) = topology.get_storage_zones() else { return liveness };
         for (id, (_, report)) in &reports.storage {
             if let Some(node) = topology.storage_nodes.get(id)
@@ -161,6 +164,19 @@ impl<'a> Liveness<'a> {
             }
         }
         liveness
+    }
+
+    fn find_stalled_owners(&self) -> BTreeSet<(NodeId, ReplicaSet)> {
+        let mut owners = BTreeSet::new();
+        for (node, report) in self.iter_compute_reports() {
+            let ranges = report.stalled_slots.iter();
+            for (_, placement) in ranges.flat_map(|&range| self.topology.slots.iter_range(range)) {
+                if placement.assigned_owner.node == node && placement.is_claimed() {
+                    owners.insert((node, placement.replicas));
+                }
+            }
+        }
+        owners
     }
 
     fn add_evidence(&mut self, zone_index: usize, report: &StorageReport) {
@@ -232,22 +248,54 @@ impl<'a> Liveness<'a> {
         }
     }
 
-    /// The zones whose replica is not stalled, full or rebuilding.
-    pub fn find_writable_zones(&self, placement: &Placement) -> ZoneSet {
-        let mut zones = ZoneSet::default();
+    /// Whether `node` reaches the reporting replica at `zone_index`, as far as is known. Absent
+    /// renewals are evidence only against the candidates of the slots, which always hold a
+    /// connection. Any other node is judged by its links to the replica's zone.
+    fn is_replica_reachable(&self, node: NodeId, placement: &Placement, zone_index: usize) -> bool {
+        let Some(report) = self.get_storage_report(placement.replicas[zone_index]) else {
+            return false;
+        };
+        let health = self.get_compute_health(node);
+        let process = (node, health.incarnation);
+        let is_candidate = node == placement.preferred_node
+            || self.topology.compute_nodes[&placement.preferred_node].successors.contains(&node);
+        let is_unknown =
+            report.is_abstaining || !(is_candidate || report.expired.contains(&process));
+        report.healthy.binary_search(&process).is_ok()
+            || (is_unknown && health.healthy_zones.contains(zone_index))
+    }
+
+    /// Whether `node` receives assignments and reaches a writable quorum of the replicas.
+    pub fn can_commit(&self, node: NodeId, placement: &Placement) -> bool {
         let is_writable = self.select_writable_test(placement);
-        for (zone_index, &node) in placement.replicas.iter().enumerate() {
-            if self.get_storage_report(node).is_some_and(is_writable) {
-                zones.insert(zone_index);
-            }
-        }
-        zones
+        let usable_replicas = (0..REPLICA_COUNT).filter(|&index| {
+            self.get_storage_report(placement.replicas[index]).is_some_and(is_writable)
+                && self.is_replica_reachable(node, placement, index)
+        });
+        self.get_compute_health(node).is_connected
+            && usable_replicas.count() >= QUORUM_SIZE
+            && !self.stalled_owners.contains(&(node, placement.replicas))
+    }
+
+    /// Whether `node` reaches every replica that reports. A claim can need all three promises.
+    pub fn reaches_all_replicas(&self, node: NodeId, placement: &Placement) -> bool {
+        (0..REPLICA_COUNT).all(|index| {
+            self.get_storage_report(placement.replicas[index]).is_none()
+                || self.is_replica_reachable(node, placement, index)
+        })
     }
 
     /// Whether the replicas have a writable quorum that the available `node` does not reach.
     pub fn is_target_blocked(&self, node: NodeId, placement: &Placement) -> bool {
-        let (health, zones) = (self.get_compute_health(node), self.find_writable_zones(placement));
-        health.is_available() && zones.is_quorum() && !health.can_commit(zones)
+        self.get_compute_health(node).is_available()
+            && self.has_replica_quorum(placement, self.select_writable_test(placement))
+            && !self.can_commit(node, placement)
+    }
+
+    /// Whether the assigned owner reports that it cannot commit on these replicas. Renewals are
+    /// small and have their own connections, so they can pass where records do not.
+    pub fn is_owner_stalled(&self, placement: &Placement) -> bool {
+        self.stalled_owners.contains(&(placement.assigned_owner.node, placement.replicas))
     }
 
     /// Whether the assigned owner renews its leases with a quorum of the replicas.
@@ -287,7 +335,7 @@ impl<'a> Liveness<'a> {
     }
 }
 
-fn is_owner_healthy(placement: &Placement, report: &StorageReport) -> bool {
+pub fn is_owner_healthy(placement: &Placement, report: &StorageReport) -> bool {
     let owner = placement.assigned_owner;
     report.healthy.binary_search(&(owner.node, owner.incarnation)).is_ok()
 }

@@ -23,6 +23,10 @@ const MAX_SILENCE: Duration = Duration::from_secs(5);
 pub const REMOVAL_DELAY: Duration = Duration::from_secs(600);
 /// Each removal scans the slot map, so this bounds the time to apply a batch.
 const MAX_REMOVALS_PER_ROUND: usize = 16;
+/// A storage node that has started this often in a row, each time within `MIN_STABLE_UPTIME`, is
+/// down. Its reports never stop for long enough to show that.
+const RESTART_LOOP_LENGTH: u32 = 4;
+const MIN_STABLE_UPTIME: Duration = Duration::from_secs(4);
 const MARK_RECORD_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -33,6 +37,8 @@ pub struct MembershipPlanner {
     down_nodes: ConditionTimers<NodeId>,
     /// See `LATE_REPORT_GRACE_PERIOD`.
     grace_deadline: Time,
+    /// By storage node, the number of starts in a row and the time of the last.
+    recent_starts: BTreeMap<NodeId, (u32, Time)>,
     highest_marks: BTreeMap<NodeId, DiskMark>,
     unrecorded_marks: BTreeMap<NodeId, DiskMark>,
     next_mark_time: Time,
@@ -80,6 +86,7 @@ impl MembershipPlanner {
 
     fn update_storage_nodes(&mut self, round: &mut Round) {
         let Round { now, topology, liveness, .. } = *round;
+        self.recent_starts.retain(|_, (_, time)| now < *time + MIN_STABLE_UPTIME);
         let unreachable_nodes = find_unreachable_storage_nodes(round);
         for (&node, entry) in topology.storage_nodes.iter().filter(|(_, node)| !node.is_superseded)
         {
@@ -92,6 +99,10 @@ impl MembershipPlanner {
                     || self.silent_storage_nodes.observe_key(node, now)
                         >= self.select_timeout(STORAGE_DOWN_TIMEOUT, now));
             let is_down = is_down
+                || self
+                    .recent_starts
+                    .get(&node)
+                    .is_some_and(|&(count, _)| count >= RESTART_LOOP_LENGTH)
                 || liveness.get_storage_report(node).is_some_and(|report| report.is_disk_stalled)
                 || (unreachable_nodes.contains(&node)
                     && (entry.is_down
@@ -144,8 +155,12 @@ impl MembershipPlanner {
         round.commands.extend(self.take_unrecorded_marks());
     }
 
-    pub fn handle_mark(&mut self, node: NodeId, mark: DiskMark) {
+    pub fn handle_mark(&mut self, now: Time, node: NodeId, mark: DiskMark) {
         let highest_mark = self.highest_marks.entry(node).or_default();
+        if mark.boot_count > highest_mark.boot_count {
+            let (count, time) = self.recent_starts.entry(node).or_default();
+            (*count, *time) = (*count + 1, now);
+        }
         if mark > *highest_mark {
             *highest_mark = mark;
             self.unrecorded_marks.insert(node, mark);
@@ -158,13 +173,17 @@ impl MembershipPlanner {
     }
 }
 
-/// The replicas with which no compute node renews, although an owner renews with their peers.
+/// The replicas and learners with which no compute node renews, although an owner renews with their peers.
 fn find_unreachable_storage_nodes(round: &Round) -> BTreeSet<NodeId> {
     let Round { topology, liveness, .. } = *round;
     let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
     placements
         .filter(|placement| liveness.is_owner_renewing(placement))
-        .flat_map(|placement| placement.replicas)
+        .flat_map(|placement| {
+            let knows_learner =
+                liveness.get_compute_health(placement.assigned_owner.node).is_connected;
+            placement.replicas.into_iter().chain(placement.get_learner().filter(|_| knows_learner))
+        })
         .filter(|&node| {
             let report = liveness.get_storage_report(node);
             report.is_some_and(|report| !report.is_abstaining && report.healthy.is_empty())

@@ -16,6 +16,7 @@ mod partition;
 mod recipients;
 mod registration;
 mod replicas;
+mod retries;
 mod status;
 mod successors;
 mod takeover;
@@ -31,13 +32,16 @@ use self::balancing::BalancePlanner;
 use self::degradation::DegradationDetector;
 use self::distribution::Tolerance;
 use self::handoff::HandoffPlanner;
-use self::liveness::{Liveness, Reports};
+use self::liveness::{Liveness, Process, Reports};
 use self::membership::MembershipPlanner;
 use self::replicas::ReplicaPlanner;
+use self::retries::RetryDelays;
 use self::successors::SuccessorPlanner;
 use self::takeover::TakeoverPlanner;
 use self::weights::{LoadTracker, SlotWeights};
-use crate::{Command, ComputeReport, LeaderCommand, StorageReport, Topology};
+use crate::{
+    Command, ComputeReport, LeaderCommand, Placement, ReplicaSet, StorageReport, Topology,
+};
 
 /// The longest time between calls of [`Planner::plan_commands`].
 pub const PLAN_INTERVAL: Duration = Duration::from_millis(100);
@@ -77,6 +81,8 @@ pub struct Planner {
     last_plan_time: Time,
     tolerance: Tolerance,
     reports: Reports,
+    /// The processes that recently could not claim or commit on a replica set.
+    failed_owners: RetryDelays<(Process, ReplicaSet)>,
     load: LoadTracker,
     membership: MembershipPlanner,
     degradation: DegradationDetector,
@@ -93,12 +99,18 @@ struct Round<'a> {
     config: &'a PlannerConfig,
     topology: &'a Topology,
     liveness: &'a Liveness<'a>,
+    failed_owners: &'a mut RetryDelays<(Process, ReplicaSet)>,
     weights: &'a SlotWeights,
     tolerance: Tolerance,
     commands: Vec<Command>,
 }
 
 impl Round<'_> {
+    fn has_failed_recently(&self, node: NodeId, placement: &Placement) -> bool {
+        let process = (node, self.topology.compute_nodes[&node].incarnation);
+        self.failed_owners.is_delayed(&(process, placement.replicas), self.now)
+    }
+
     fn push_command(&mut self, command: LeaderCommand) {
         self.commands.push(Command::Leader(command));
     }
@@ -111,6 +123,7 @@ impl Planner {
             last_plan_time: now,
             tolerance: Tolerance::Automatic,
             reports: Reports::default(),
+            failed_owners: RetryDelays::default(),
             load: LoadTracker::default(),
             membership: MembershipPlanner::default(),
             degradation: DegradationDetector::default(),
@@ -129,7 +142,7 @@ impl Planner {
         node: NodeId,
         report: Arc<StorageReport>,
     ) -> bool {
-        self.membership.handle_mark(node, report.mark);
+        self.membership.handle_mark(now, node, report.mark);
         self.reports.record_storage_report(now, node, report)
     }
 
@@ -175,7 +188,9 @@ impl Planner {
             self.load.update_weights(now, topology, liveness);
         }
         let (weights, commands) = (self.load.weights(), Vec::new());
-        let mut round = Round { now, config, topology, liveness, weights, tolerance, commands };
+        let failed_owners = &mut self.failed_owners;
+        let mut round =
+            Round { now, config, topology, liveness, failed_owners, weights, tolerance, commands };
 
         self.membership.plan_commands(&mut round);
         if topology.slots.is_empty() {

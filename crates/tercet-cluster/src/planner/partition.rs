@@ -11,8 +11,6 @@ use crate::Placement;
 
 /// How long silence that spans zones is tolerated. It leaves half of P5's 10 s for the takeover.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(5);
-/// Links that return over 10 s, and the last connection attempt.
-const MAX_HEAL_DURATION: Duration = Duration::from_secs(12);
 
 /// Silence spans zones if it affects more slots than this outside its worst zone. Fewer are explained
 /// by independent failures, which a large cluster often has. One node of nine has more.
@@ -42,9 +40,8 @@ impl<'a> Extent<'a> {
 
 /// The time after an outage. It lasts while links keep returning.
 struct Heal {
-    start_time: Time,
     last_return_time: Time,
-    /// The owners that have been silent since `start_time`.
+    /// The owners that have been silent since the outage.
     absent_owners: BTreeSet<NodeId>,
 }
 
@@ -171,7 +168,7 @@ impl PartitionDetector {
             || (episode.heal.is_none() && episode.rejoined_zones.len() >= QUORUM_SIZE)
         {
             let absent_owners = silent_owners.clone();
-            episode.heal = Some(Heal { start_time: now, last_return_time: now, absent_owners });
+            episode.heal = Some(Heal { last_return_time: now, absent_owners });
         }
         let spread_duration =
             measure_condition(&mut episode.spread_time, missing.spans_zones(), now);
@@ -183,8 +180,7 @@ impl PartitionDetector {
                 heal.last_return_time = now;
             }
             heal.absent_owners.retain(|owner| silent_owners.contains(owner));
-            absent_owners =
-                (now < heal.start_time + MAX_HEAL_DURATION).then(|| heal.absent_owners.clone());
+            absent_owners = Some(heal.absent_owners.clone());
         }
         Assessment {
             is_widespread: spread_duration.is_some_and(|duration| duration < PARTITION_TIMEOUT),

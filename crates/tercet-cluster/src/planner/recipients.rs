@@ -8,9 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tercet_log::{NodeId, SlotRange};
 
 use super::Round;
-use super::liveness::ZoneSet;
 use crate::groups::Group;
-use crate::{ComputeNode, push_range};
+use crate::{ComputeNode, Placement, push_range};
 
 /// In shares. It applies only from a node's second group of other nodes: even a hot group is better
 /// off where its large keys are resident.
@@ -74,14 +73,15 @@ impl Loads {
 }
 
 /// The slots of one group that leave one node.
+#[derive(Default)]
 struct Transfer {
     ranges: Vec<SlotRange>,
     weight: f64,
-    writable_zones: ZoneSet,
+    placements: Vec<Placement>,
 }
 
-/// Assigns `ranges`, each tagged with the node that it leaves. The result is empty if no node can
-/// take them.
+/// Assigns `ranges`, each tagged with the node that it leaves. The result omits those that no node
+/// can take.
 pub fn select_recipients(
     round: &Round,
     ranges: &[(SlotRange, NodeId)],
@@ -90,16 +90,34 @@ pub fn select_recipients(
     if ranges.is_empty() {
         return Vec::new();
     }
-    let nodes = list_eligible_nodes(round, ranges, fallback);
+    let sources: BTreeSet<_> = ranges.iter().map(|&(_, node)| node).collect();
+    let mut eligible_nodes = BTreeMap::new();
     let (mut loads, mut assignments) = (Loads::new(round), Vec::new());
-    for ((group, _), transfer) in collect_transfers(round, ranges) {
-        let can_commit =
-            |node| round.liveness.get_compute_health(node).can_commit(transfer.writable_zones);
-        let recipient =
-            select_recipient(round, &loads, &nodes, (group, transfer.weight), can_commit).or_else(
-                || select_recipient(round, &loads, &nodes, (group, transfer.weight), |_| true),
-            );
-        let Some(recipient) = recipient else { return Vec::new() };
+    for ((group, source), transfer) in collect_transfers(round, ranges) {
+        // Sources that are not available share one list, since it excludes them anyway.
+        let source =
+            Some(source).filter(|&id| round.liveness.get_compute_health(id).is_available());
+        let nodes = (eligible_nodes.entry(source))
+            .or_insert_with(|| list_eligible_nodes(round, source, fallback));
+        let is_retry = transfer.placements.iter().any(|placement| !placement.is_claimed());
+        let get_rank = |node| {
+            let (liveness, placements) = (round.liveness, || transfer.placements.iter());
+            [
+                placements().all(|placement| liveness.can_commit(node, placement)),
+                placements().any(|placement| liveness.can_commit(node, placement)),
+                !placements().any(|placement| round.has_failed_recently(node, placement)),
+                !is_retry
+                    || placements().all(|placement| liveness.reaches_all_replicas(node, placement)),
+                !sources.contains(&node),
+            ]
+        };
+        let select_with_rank = |rank| {
+            let has_rank = |node| get_rank(node) == rank;
+            select_recipient(round, &loads, nodes, (group, transfer.weight), has_rank)
+        };
+        let recipient = select_with_rank([true; _])
+            .or_else(|| select_with_rank(nodes.iter().map(|&node| get_rank(node)).max()?));
+        let Some(recipient) = recipient else { continue };
         loads.add_weight(recipient, group, transfer.weight);
         assignments.extend(transfer.ranges.into_iter().map(|range| (range, recipient)));
     }
@@ -112,18 +130,17 @@ pub fn select_recipients(
     merged_assignments
 }
 
-/// The available nodes of the best kind that has any, other than the sources of `ranges`.
+/// The available nodes of the best kind that has any, other than `source`.
 fn list_eligible_nodes(
     round: &Round,
-    ranges: &[(SlotRange, NodeId)],
+    source: Option<NodeId>,
     fallback: Fallback,
 ) -> BTreeSet<NodeId> {
-    let sources: BTreeSet<_> = ranges.iter().map(|&(_, node)| node).collect();
     let filters: [fn(&ComputeNode) -> bool; 3] =
         [ComputeNode::is_active, |node| !node.is_down && !node.is_draining, |_| true];
     let list_nodes = |filter: &fn(&ComputeNode) -> bool| -> BTreeSet<_> {
         (round.topology.compute_nodes.iter())
-            .filter(|&(id, node)| filter(node) && !sources.contains(id))
+            .filter(|&(id, node)| filter(node) && Some(*id) != source)
             .map(|(&id, _)| id)
             .filter(|&id| round.liveness.get_compute_health(id).is_available())
             .collect()
@@ -144,15 +161,10 @@ fn collect_transfers(
             group_ranges[start..].iter().take_while(|(part, ..)| part.first <= range.last)
         {
             let part = SlotRange::new(part.first.max(range.first), part.last.min(range.last));
-            let writable_zones = round.liveness.find_writable_zones(placement);
-            let transfer = (transfers.entry((group, source))).or_insert(Transfer {
-                ranges: Vec::new(),
-                weight: 0.0,
-                writable_zones,
-            });
+            let transfer = transfers.entry((group, source)).or_default();
             transfer.ranges.push(part);
             transfer.weight += round.weights.get_weight(part);
-            transfer.writable_zones = transfer.writable_zones.intersect(writable_zones);
+            transfer.placements.push(*placement);
         }
     }
     transfers

@@ -7,6 +7,7 @@ use tercet_log::{NodeId, REPLICA_COUNT, Slot, SlotRange, Time};
 
 use super::Round;
 use super::distribution::{Tolerance, balance_ranges, scatter_ranges};
+use super::liveness::{Liveness, is_owner_healthy};
 use super::takeover::TakeoverPlanner;
 use super::timers::ConditionTimers;
 use super::weights::SlotWeights;
@@ -17,11 +18,15 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SWITCHING_SLOT_COUNT: usize = 2048;
 /// A learner that restarts sooner keeps what it has copied.
 const LEARNER_DOWN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A shorter lag is no reason to discard what another zone's learner has copied.
+const NON_VOTING_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct ReplicaPlanner {
     next_round_time: Time,
     down_nodes: ConditionTimers<NodeId>,
+    non_voting_nodes: ConditionTimers<NodeId>,
+    full_nodes: BTreeSet<NodeId>,
     /// The active nodes when balancing last found nothing to move.
     balanced_nodes: Vec<NodeId>,
     is_strict_balance_requested: bool,
@@ -46,29 +51,40 @@ impl ReplicaPlanner {
         }
         self.next_round_time = now + ROUND_INTERVAL;
 
-        let (mut leaving_nodes, mut failed_learners) = (BTreeSet::new(), BTreeSet::new());
+        let (mut departures, mut failed_learners) = (Departures::default(), BTreeSet::new());
         for (&id, node) in &topology.storage_nodes {
             let downtime = node.is_down.then(|| self.down_nodes.observe_key(id, now));
             let is_leaving = node.is_superseded
                 || node.is_draining
                 || downtime >= Some(config.storage_replacement_delay);
             if is_leaving {
-                leaving_nodes.insert(id);
+                departures.leaving_nodes.insert(id);
+            }
+            if !can_vote(round.liveness, id)
+                && self.non_voting_nodes.observe_key(id, now) >= NON_VOTING_TIMEOUT
+            {
+                departures.non_voting_nodes.insert(id);
             }
             let is_full =
                 round.liveness.get_storage_report(id).is_some_and(|report| report.is_disk_full);
+            if is_full {
+                self.full_nodes.insert(id);
+            } else if self.full_nodes.remove(&id) {
+                self.balanced_nodes.clear();
+            }
             if is_leaving || is_full || downtime >= Some(LEARNER_DOWN_TIMEOUT) {
                 failed_learners.insert(id);
             }
         }
         self.down_nodes.finish_round(now);
+        self.non_voting_nodes.finish_round(now);
 
-        if !leaving_nodes.is_empty() {
-            replace_nodes(round, &leaving_nodes);
+        if !departures.leaving_nodes.is_empty() {
+            replace_nodes(round, &departures);
         }
         if topology.slots.ranges().iter().any(|(_, placement)| placement.replica_change.is_some()) {
             self.balanced_nodes.clear();
-            cancel_changes(round, &leaving_nodes, &failed_learners);
+            cancel_changes(round, &departures, &failed_learners);
             switch_replicas(round, takeovers);
         } else if self.is_balance_pending(topology) {
             self.balance_zones(round);
@@ -83,11 +99,20 @@ impl ReplicaPlanner {
         }
         let tolerance =
             if self.is_strict_balance_requested { Tolerance::Strict } else { Tolerance::Automatic };
-        for zone_index in 0..REPLICA_COUNT {
+        // A replica that cannot vote blocks the switches of the other zones, so its zone is first.
+        let mut zone_indexes = Vec::from_iter(0..REPLICA_COUNT);
+        zone_indexes.sort_by_cached_key(|&index| {
+            let mut ranges = round.topology.slots.ranges().iter();
+            ranges.all(|(_, placement)| can_vote(round.liveness, placement.replicas[index]))
+        });
+        for zone_index in zone_indexes {
             let ranges =
                 round.topology.slots.project(|placement| Some(placement.replicas[zone_index]));
-            let nodes = compute_candidate_loads(round, zone_index).into_keys();
-            let transfers = balance_ranges(&ranges, nodes, &SlotWeights::default(), tolerance);
+            let recipients = compute_candidate_loads(round, zone_index);
+            // Full nodes give slots away, and get none.
+            let nodes = ranges.iter().map(|&(_, node)| node).chain(recipients.keys().copied());
+            let mut transfers = balance_ranges(&ranges, nodes, &SlotWeights::default(), tolerance);
+            transfers.retain(|(_, node)| recipients.contains_key(node));
             if !transfers.is_empty() {
                 // A slot's last transfer is the one that counts, and its first command wins.
                 return start_changes(round, zone_index, transfers.into_iter().rev());
@@ -122,24 +147,37 @@ fn compute_candidate_loads(round: &Round, zone_index: usize) -> BTreeMap<NodeId,
     loads
 }
 
-/// The replica to replace first. One that is down comes before one that drains, since no other
-/// change of the slot can complete while it is a retained replica.
-fn select_leaving_replica(
-    topology: &Topology,
-    placement: &Placement,
-    leaving_nodes: &BTreeSet<NodeId>,
-) -> Option<NodeId> {
-    let replicas = placement.replicas.into_iter().filter(|node| leaving_nodes.contains(node));
-    replicas.min_by_key(|node| {
-        let node = &topology.storage_nodes[node];
-        (!node.is_superseded, !node.is_down)
+/// The switching epoch needs both retained replicas, and would wait for one that is copying.
+fn can_vote(liveness: &Liveness, node: NodeId) -> bool {
+    liveness.get_storage_report(node).is_some_and(|report| {
+        report.stale_slot_count == 0 && report.lagging_slot_count == 0 && !report.is_disk_stalled
     })
 }
 
-fn replace_nodes(round: &mut Round, leaving_nodes: &BTreeSet<NodeId>) {
+/// The storage nodes whose replicas must move.
+#[derive(Default)]
+struct Departures {
+    leaving_nodes: BTreeSet<NodeId>,
+    /// Nodes that have been unable to vote for `NON_VOTING_TIMEOUT`, leaving or not.
+    non_voting_nodes: BTreeSet<NodeId>,
+}
+
+impl Departures {
+    /// The replica to replace first. One that is down or cannot vote comes before one that only
+    /// drains, since no other change of the slot can complete while it is a retained replica.
+    fn select_replica(&self, topology: &Topology, placement: &Placement) -> Option<NodeId> {
+        let replicas = placement.replicas.into_iter().filter(|id| self.leaving_nodes.contains(id));
+        replicas.min_by_key(|id| {
+            let node = &topology.storage_nodes[id];
+            (!node.is_superseded, !node.is_down, !self.non_voting_nodes.contains(id))
+        })
+    }
+}
+
+fn replace_nodes(round: &mut Round, departures: &Departures) {
     for zone_index in 0..REPLICA_COUNT {
         let ranges = round.topology.slots.project(|placement| {
-            select_leaving_replica(round.topology, placement, leaving_nodes).filter(|&node| {
+            departures.select_replica(round.topology, placement).filter(|&node| {
                 node == placement.replicas[zone_index] && placement.replica_change.is_none()
             })
         });
@@ -167,16 +205,15 @@ fn start_changes(
     }
 }
 
-fn cancel_changes(
-    round: &mut Round,
-    leaving_nodes: &BTreeSet<NodeId>,
-    failed_learners: &BTreeSet<NodeId>,
-) {
+fn cancel_changes(round: &mut Round, departures: &Departures, failed_learners: &BTreeSet<NodeId>) {
     let topology = round.topology;
     let ranges = topology.slots.project(|placement| {
         let change = placement.replica_change.filter(|change| !change.is_switching)?;
-        let blocks_repair = select_leaving_replica(topology, placement, leaving_nodes)
-            .is_some_and(|node| node != change.removed && topology.storage_nodes[&node].is_down);
+        let blocks_repair = departures.select_replica(topology, placement).is_some_and(|node| {
+            let is_voting = |node| !departures.non_voting_nodes.contains(&node);
+            (node != change.removed && topology.storage_nodes[&node].is_down)
+                || (!is_voting(node) && is_voting(change.removed))
+        });
         (blocks_repair || failed_learners.contains(&change.learner)).then_some(change.learner)
     });
     for (range, learner) in ranges {
@@ -192,10 +229,8 @@ fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner) {
             quota = quota.saturating_sub(range.slot_count());
         }
     }
-    // The switching epoch needs both retained replicas, and would wait for one that is copying.
-    let can_vote = |node| {
-        let report = liveness.get_storage_report(node);
-        report.is_some_and(|report| report.stale_slot_count == 0 && report.lagging_slot_count == 0)
+    let renews_with = |placement, node| {
+        liveness.get_storage_report(node).is_some_and(|report| is_owner_healthy(placement, report))
     };
     for &learner in topology.storage_nodes.keys() {
         let Some(report) = liveness.get_storage_report(learner) else { continue };
@@ -207,8 +242,12 @@ fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner) {
                 && change.learner == learner
                 && placement.is_claimed()
                 && placement.handoff.is_none()
-                && placement.replicas.iter().all(|&node| node == change.removed || can_vote(node))
-                && liveness.is_owner_renewing(placement)
+                && placement.replicas.iter().all(|&node| {
+                    node == change.removed
+                        || (can_vote(liveness, node) && renews_with(placement, node))
+                })
+                && renews_with(placement, learner)
+                && !takeovers.has_switch_failed_recently(placement, now)
                 && liveness.get_compute_health(placement.assigned_owner.node).is_connected
                 && !takeovers.is_in_backoff(range, now)
             {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tercet_log::{NodeId, QUORUM_SIZE, REPLICA_COUNT, SLOT_COUNT};
 
-use super::liveness::Liveness;
+use super::liveness::{Liveness, is_owner_healthy};
 use super::{Planner, bootstrap, diagnosis};
 use crate::status::{
     ClusterStatus, ComputeStatus, ControllerStatus, NodeState, RangeState, RangeStatus,
@@ -63,7 +63,11 @@ impl Planner {
         {
             status.problems.push(format!("The cluster has not assigned its slots yet: {reason}."));
         }
-        diagnosis::add_diagnosis(&mut status);
+        let disconnected_nodes = topology.compute_nodes.iter().filter(|&(&id, _)| {
+            let health = liveness.get_compute_health(id);
+            health.is_renewing() && !health.is_connected
+        });
+        diagnosis::add_diagnosis(&mut status, disconnected_nodes.map(|(_, node)| &node.address));
         status
     }
 }
@@ -86,12 +90,18 @@ fn is_displaced(topology: &Topology, placement: &Placement) -> bool {
 fn add_ranges(status: &mut ClusterStatus, topology: &Topology, liveness: &Liveness) {
     let counts = &mut status.slot_counts;
     for (range, placement) in topology.slots.ranges() {
-        let reports =
-            placement.replicas.iter().filter_map(|&node| liveness.get_storage_report(node));
+        let is_owner_renewing = liveness.is_owner_renewing(placement);
+        let reports = (placement.replicas.iter())
+            .filter(|node| !topology.storage_nodes[node].is_down)
+            .filter_map(|&node| liveness.get_storage_report(node))
+            // A replica that a working owner does not reach gets no writes.
+            .filter(|report| {
+                !is_owner_renewing || report.is_abstaining || is_owner_healthy(placement, report)
+            });
         let reachable_replica_count = reports.count();
         let (state, state_count) = if reachable_replica_count < QUORUM_SIZE {
             (RangeState::WithoutQuorum, &mut counts.without_quorum)
-        } else if !liveness.is_owner_renewing(placement) {
+        } else if !is_owner_renewing || liveness.is_owner_stalled(placement) {
             (RangeState::WithoutOwner, &mut counts.without_owner)
         } else if !placement.is_claimed() {
             (RangeState::Claiming, &mut counts.claiming)

@@ -9,12 +9,19 @@ use super::Round;
 use super::liveness::Process;
 use super::partition::{Assessment, PartitionDetector};
 use super::recipients::{Fallback, select_recipients};
+use super::retries::RetryDelays;
 use super::timers::ConditionTimers;
 use crate::{LeaderCommand, Placement, ReplicaSet};
 
 /// How long an owner keeps its slots on weaker evidence than an expired lease at two replicas: it has
 /// no connection to them, one of them does not report, or its quorum includes an unwritable one.
 pub const SUSPICION_TIMEOUT: Duration = LEASE_DURATION.saturating_mul(4);
+/// No assessment of the network keeps a silent owner longer while another node could serve its
+/// slots. It leaves 2 s of P5 for the takeover.
+const MAX_EXCUSED_SILENCE: Duration = Duration::from_secs(8);
+/// How long an owner reports stalled slots before it loses them. By then the replicas have reported
+/// any cause of their own.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// While other claims are still completing, a late one is more likely slow than stuck, and a new
 /// claimant would add connections and load. So for this long after each, the timeout is doubled.
@@ -50,6 +57,8 @@ enum OwnerStatus {
     Exited,
     /// The owner renews with no quorum of the replicas, or of the writable ones.
     Silent,
+    /// The owner renews, but cannot commit.
+    Stalled,
     ClaimTimedOut,
     SwitchFailed,
 }
@@ -58,6 +67,9 @@ enum OwnerStatus {
 pub struct TakeoverPlanner {
     partitions: PartitionDetector,
     suspicions: ConditionTimers<(Process, ReplicaSet)>,
+    avoidable_outages: ConditionTimers<(Process, ReplicaSet)>,
+    stalls: ConditionTimers<(Process, ReplicaSet)>,
+    failed_switches: RetryDelays<ReplicaSet>,
     claims: ConditionTimers<(Epoch, ReplicaSet)>,
     unclaimed_slot_count: usize,
     claim_grace_deadline: Time,
@@ -68,6 +80,8 @@ pub struct TakeoverPlanner {
 impl TakeoverPlanner {
     pub fn reset_failure_timers(&mut self) {
         self.suspicions = ConditionTimers::default();
+        self.avoidable_outages = ConditionTimers::default();
+        self.stalls = ConditionTimers::default();
         self.claims = ConditionTimers::default();
     }
 
@@ -75,6 +89,10 @@ impl TakeoverPlanner {
     pub fn is_in_backoff(&self, range: SlotRange, now: Time) -> bool {
         let backoff = self.get_backoff(range, now);
         backoff.takeover_count > 0 && now < backoff.last_takeover_time + backoff.get_claim_timeout()
+    }
+
+    pub fn has_switch_failed_recently(&self, placement: &Placement, now: Time) -> bool {
+        self.failed_switches.is_delayed(&placement.replicas, now)
     }
 
     fn get_backoff(&self, range: SlotRange, now: Time) -> Backoff {
@@ -94,18 +112,31 @@ impl TakeoverPlanner {
         self.record_claim_progress(round);
         for &(range, ref placement) in round.topology.slots.ranges() {
             let source = (range, placement.assigned_owner.node);
+            let key = ((source.1, placement.assigned_owner.incarnation), placement.replicas);
             match self.evaluate_range(round, &assessment, range, placement) {
                 OwnerStatus::Keep => {}
                 OwnerStatus::Claiming => claiming_slot_count += range.slot_count(),
                 OwnerStatus::Exited => failed.push(source),
-                OwnerStatus::Silent if assessment.is_owner_excused(round, source.1) => {}
                 OwnerStatus::Silent => silent.push(source),
-                OwnerStatus::ClaimTimedOut => timed_out.push(source),
+                OwnerStatus::Stalled => {
+                    round.failed_owners.record_failure(key, round.now, true);
+                    silent.push(source);
+                }
+                OwnerStatus::ClaimTimedOut => {
+                    // Claims in an outage of the replicas must not delay the returns after it.
+                    round.failed_owners.record_failure(key, round.now, placement.handoff.is_some());
+                    timed_out.push(source);
+                }
                 // A new epoch for the same owner makes all three replicas voters again.
-                OwnerStatus::SwitchFailed => self.assign_range(round, range, source.1),
+                OwnerStatus::SwitchFailed => {
+                    self.failed_switches.record_failure(placement.replicas, round.now, true);
+                    self.assign_range(round, range, source.1);
+                }
             }
         }
         self.suspicions.finish_round(round.now);
+        self.avoidable_outages.finish_round(round.now);
+        self.stalls.finish_round(round.now);
         self.claims.finish_round(round.now);
 
         // Silence can be caused by overload, which takeovers would spread to the other nodes.
@@ -119,11 +150,12 @@ impl TakeoverPlanner {
             }));
         }
         self.reassign_ranges(round, &failed, Fallback::Draining);
-        if !self.reassign_ranges(round, &timed_out, Fallback::None) {
-            // The claimant may have adopted a tail whose only copy is lost. Only a new epoch ends that.
-            for (range, node) in timed_out {
-                self.assign_range(round, range, node);
-            }
+        let reassigned = self.reassign_ranges(round, &timed_out, Fallback::None);
+        timed_out
+            .retain(|(range, _)| !reassigned.iter().any(|(part, _)| part.contains(range.first)));
+        // The claimant may have adopted a tail whose only copy is lost. Only a new epoch ends that.
+        for (range, node) in timed_out {
+            self.assign_range(round, range, node);
         }
     }
 
@@ -172,11 +204,19 @@ impl TakeoverPlanner {
         let is_lease_expired = is_suspected
             && liveness.is_owner_expired(placement)
             && assessment.is_in_worst_zone(round, placement);
-        if is_suspected
-            && self.suspicions.observe_key(key, now)
-                >= self.get_backoff(range, now).get_suspicion_timeout(is_lease_expired)
+        if is_suspected {
+            let duration = self.suspicions.observe_key(key, now);
+            let is_overdue = can_other_node_commit(round, placement)
+                && self.avoidable_outages.observe_key(key, now) >= MAX_EXCUSED_SILENCE;
+            if duration >= self.get_backoff(range, now).get_suspicion_timeout(is_lease_expired) {
+                let is_excused = !is_overdue && assessment.is_owner_excused(round, owner.node);
+                return if is_excused { OwnerStatus::Keep } else { OwnerStatus::Silent };
+            }
+        }
+        if is_stall_caused_by_owner(round, placement)
+            && self.stalls.observe_key(key, now) >= STALL_TIMEOUT
         {
-            return OwnerStatus::Silent;
+            return OwnerStatus::Stalled;
         }
         if placement.is_claimed() {
             return OwnerStatus::Keep;
@@ -198,18 +238,18 @@ impl TakeoverPlanner {
         }
     }
 
-    /// Returns whether any node could take `ranges`.
+    /// Returns the parts of `ranges` that a node could take.
     fn reassign_ranges(
         &mut self,
         round: &mut Round,
         ranges: &[(SlotRange, NodeId)],
         fallback: Fallback,
-    ) -> bool {
+    ) -> Vec<(SlotRange, NodeId)> {
         let assignments = select_recipients(round, ranges, fallback);
         for &(range, node) in &assignments {
             self.assign_range(round, range, node);
         }
-        !assignments.is_empty()
+        assignments
     }
 
     fn assign_range(&mut self, round: &mut Round, range: SlotRange, node: NodeId) {
@@ -235,12 +275,20 @@ fn record_nodes_as_down(round: &mut Round, silent_ranges: &[(SlotRange, NodeId)]
     }
 }
 
+fn is_stall_caused_by_owner(round: &Round, placement: &Placement) -> bool {
+    round.liveness.is_owner_stalled(placement)
+        && round.liveness.has_replica_quorum(placement, |report| {
+            report.is_writable() && report.lagging_slot_count == 0
+        })
+        && can_other_node_commit(round, placement)
+}
+
 fn can_other_node_commit(round: &Round, placement: &Placement) -> bool {
-    let writable_zones = round.liveness.find_writable_zones(placement);
     round.topology.compute_nodes.iter().any(|(&id, node)| {
         id != placement.assigned_owner.node
             && node.is_active()
-            && round.liveness.get_compute_health(id).can_commit(writable_zones)
+            && round.liveness.can_commit(id, placement)
+            && !round.has_failed_recently(id, placement)
     })
 }
 

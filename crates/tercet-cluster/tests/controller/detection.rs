@@ -129,22 +129,24 @@ fn lets_owner_reconnect_only_if_two_replicas_have_rejoined() {
 }
 
 /// Separates all zones, elects a new leader, and restores each node's links at random times within
-/// 10 s. The owner of slot 0 fails during the partition if `has_failure` is set.
-fn run_gradual_heal(seed: u64, has_failure: bool) -> MockCluster {
+/// `step_count` steps of 100 ms. No slot may move in the first 8 s; after that P5 requires it.
+/// The owner of slot 0 fails during the partition if `has_failure` is set.
+fn run_gradual_heal(seed: u64, step_count: i32, has_failure: bool) -> MockCluster {
     let (mut cluster, mut random) = (MockCluster::start(30, 15), ChaCha8Rng::seed_from_u64(seed));
     let (expected, owner) = (cluster.get_topology().slots.clone(), cluster.get_owner(0));
     let mut returns = Vec::new();
     for (&id, node) in &mut cluster.nodes {
         node.is_partitioned_from_leader = node.zone != "a";
         node.unreachable_zones = ZONES.into_iter().filter(|&zone| zone != node.zone).collect();
-        returns.extend((0..3).map(|link_index| (random.random_range(0..100), id, link_index)));
+        returns
+            .extend((0..3).map(|link_index| (random.random_range(0..step_count), id, link_index)));
     }
     if has_failure {
         cluster.get_node_mut(owner).state = ProcessState::Paused;
     }
     cluster.now = cluster.now + 20 * SECOND;
     cluster.replace_leader();
-    for step in 0..100 {
+    for step in 0..step_count {
         for &(return_step, id, link_index) in &returns {
             let node = cluster.get_node_mut(id);
             if link_index == 0 {
@@ -155,22 +157,31 @@ fn run_gradual_heal(seed: u64, has_failure: bool) -> MockCluster {
             }
         }
         cluster.run_for(100 * MILLISECOND);
-        assert!(cluster.get_topology().slots == expected, "seed {seed}, step {step}");
+        assert!(step >= 80 || cluster.get_topology().slots == expected, "seed {seed}, step {step}");
     }
     cluster.nodes.values_mut().for_each(|node| node.has_rejoined = false);
     cluster
 }
 
 #[test]
-fn heal_whose_links_return_over_ten_seconds_moves_no_slot() {
+fn heal_whose_links_return_over_ten_seconds_ends_with_every_slot_served() {
     for seed in 0..20 {
-        run_gradual_heal(seed, false).assert_no_slot_moves(20 * SECOND);
+        let mut cluster = run_gradual_heal(seed, 100, false);
+        cluster.run_for(100 * MILLISECOND);
+        assert!(cluster.get_status().is_serving, "seed {seed}");
+    }
+}
+
+#[test]
+fn heal_whose_links_return_over_eight_seconds_moves_no_slot() {
+    for seed in 0..20 {
+        run_gradual_heal(seed, 80, false).assert_no_slot_moves(20 * SECOND);
     }
 }
 
 #[test]
 fn replaces_owner_that_failed_during_partition_once_heal_has_ended() {
-    let mut cluster = run_gradual_heal(0, true);
+    let mut cluster = run_gradual_heal(0, 100, true);
     let owner = cluster.get_owner(0);
     assert!(cluster.run_until(|cluster| cluster.count_slots(owner) == 0) < 6 * SECOND);
 }
@@ -184,4 +195,30 @@ fn does_not_take_slow_connections_to_new_leader_for_heal() {
     cluster.run_for(2 * SECOND);
     cluster.iter_zone_mut("b").for_each(|node| node.is_partitioned_from_leader = false);
     assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) < SECOND);
+}
+
+#[test]
+fn returning_links_do_not_postpone_takeover_beyond_ten_seconds() {
+    let mut cluster = MockCluster::start(3, 3);
+    let owners = ["a", "b"].map(|zone| find_compute_node(&cluster, zone));
+    owners.iter().for_each(|&node| cluster.get_node_mut(node).state = ProcessState::Paused);
+    let replica = cluster.get_placement(0).replicas[0];
+    for state in [ProcessState::Killed, ProcessState::Running].repeat(3) {
+        cluster.get_node_mut(replica).state = state;
+        cluster.run_for(1500 * MILLISECOND);
+    }
+    assert!(cluster.get_status().is_serving);
+}
+
+#[test]
+fn records_storage_node_in_restart_loop_as_down() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_placement(0).replicas[0];
+    for start_count in 1..10 {
+        cluster.get_node_mut(node).mark.boot_count += 1;
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_topology().storage_nodes[&node].is_down, start_count >= 4);
+    }
+    cluster.run_for(4 * SECOND);
+    assert!(!cluster.get_topology().storage_nodes[&node].is_down);
 }

@@ -3,6 +3,7 @@
 mod balancing;
 mod detection;
 mod evacuation;
+mod failed_links;
 mod mock_cluster;
 mod overload;
 mod replica_change;

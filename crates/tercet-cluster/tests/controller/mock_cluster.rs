@@ -33,6 +33,11 @@ pub struct MockNode {
     pub has_rejoined: bool,
     pub is_disk_stalled: bool,
     pub lagging_slot_count: u32,
+    pub is_disk_full: bool,
+    /// The disk is too slow for a claim, but is not reported as stalled.
+    pub withholds_promises: bool,
+    pub mark: DiskMark,
+    pub stalled_slots: Vec<SlotRange>,
     /// Storage zones that a compute node cannot reach.
     pub unreachable_zones: Vec<&'static str>,
     /// To storage in other zones.
@@ -52,6 +57,9 @@ pub struct MockCluster {
     pub slot_loads: BTreeMap<Slot, SlotLoad>,
     /// Preloads without a timeout never end.
     pub is_loading_stalled: bool,
+    /// Pairs of a compute and a storage node that have no connection.
+    pub failed_links: Vec<(NodeId, NodeId)>,
+    pub required_promise_count: usize,
     pub planner: Planner,
     /// Real time spent in the planner and the state machine.
     pub controller_time: Duration,
@@ -69,6 +77,8 @@ impl MockCluster {
             nodes: BTreeMap::new(),
             slot_loads: BTreeMap::new(),
             is_loading_stalled: false,
+            failed_links: Vec::new(),
+            required_promise_count: 2,
             planner: Planner::new(PlannerConfig::default(), now),
             controller_time: Duration::ZERO,
             delta_byte_count: 0,
@@ -279,13 +289,15 @@ impl MockCluster {
                 }
                 _ if placement.is_claimed() => continue,
                 _ => {
-                    let voters = placement.iter_voters();
-                    if voters.filter(|node| self.nodes[node].state == ProcessState::Running).count()
-                        < 2
-                    {
+                    let Owner { node, epoch, .. } = placement.assigned_owner;
+                    let voters = placement.iter_voters().filter(|&voter| {
+                        self.nodes[&voter].state == ProcessState::Running
+                            && !self.nodes[&voter].withholds_promises
+                            && !self.failed_links.contains(&(node, voter))
+                    });
+                    if voters.count() < self.required_promise_count {
                         continue;
                     }
-                    let Owner { node, epoch, .. } = placement.assigned_owner;
                     (node, ClientCommand::Serving(vec![(range, epoch)]))
                 }
             };
@@ -329,6 +341,7 @@ impl MockCluster {
                     is_saturated: node.is_saturated,
                     is_out_of_memory: node.is_out_of_memory,
                     partly_resident_slot_count: node.loading_slot_count,
+                    stalled_slots: node.stalled_slots.clone(),
                     ..Default::default()
                 };
                 self.planner.handle_compute_report(
@@ -353,6 +366,9 @@ impl MockCluster {
             for &node in owner.iter().chain([&placement.preferred_node]).chain(successors) {
                 grantors.entry(node).or_default().extend(placement.replicas);
             }
+            grantors
+                .entry(placement.assigned_owner.node)
+                .and_modify(|nodes| nodes.extend(placement.get_learner()));
             if let Some(learner) =
                 placement.get_learner().filter(|node| !self.nodes[node].is_stalled)
             {
@@ -367,7 +383,9 @@ impl MockCluster {
                 let report = reports.get_mut(&grantor).unwrap();
                 if node.state == ProcessState::Killed {
                     report.closed.push((id, node.incarnation));
-                } else if !self.nodes[&grantor].is_abstaining {
+                } else if !self.nodes[&grantor].is_abstaining
+                    && !self.failed_links.contains(&(id, grantor))
+                {
                     let is_healthy = self.now < node.last_renewal_time + LEASE_DURATION
                         && !node.unreachable_zones.contains(&self.nodes[&grantor].zone);
                     let list = if is_healthy { &mut report.healthy } else { &mut report.expired };
@@ -393,6 +411,8 @@ impl MockCluster {
                         has_rejoined,
                         is_disk_stalled,
                         lagging_slot_count: self.nodes[&id].lagging_slot_count,
+                        is_disk_full: self.nodes[&id].is_disk_full,
+                        mark: self.nodes[&id].mark,
                         ..report
                     }),
                 );

@@ -138,3 +138,41 @@ fn switch_waits_until_retained_replicas_have_caught_up() {
     cluster.run_until_stable();
     assert!(cluster.count_slots(learner) > 0);
 }
+
+#[test]
+fn failed_switch_is_repeated_with_growing_delays() {
+    let mut cluster = MockCluster::start(3, 3);
+    cluster.get_node_mut(cluster.get_placement(0).replicas[1]).withholds_promises = true;
+    cluster.add_storage_node("c");
+    let unserved_seconds = (0..120).filter(|_| {
+        cluster.run_for(SECOND);
+        !cluster.get_status().is_serving
+    });
+    assert!((4..=8).contains(&unserved_seconds.count()));
+}
+
+#[test]
+fn full_nodes_give_slots_to_added_nodes_although_one_lags() {
+    let mut cluster = MockCluster::start(3, 3);
+    let [_, full, lagging] = cluster.get_placement(0).replicas;
+    [full, lagging].into_iter().for_each(|node| cluster.get_node_mut(node).is_disk_full = true);
+    cluster.get_node_mut(lagging).lagging_slot_count = 1;
+    let nodes = ["b", "c"].map(|zone| cluster.add_storage_node(zone));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.count_slots(nodes[1]), SLOT_COUNT / 2);
+    cluster.get_node_mut(lagging).lagging_slot_count = 0;
+    cluster.run_until_stable();
+    assert_eq!(cluster.count_slots(nodes[0]), SLOT_COUNT / 2);
+}
+
+#[test]
+fn drain_gives_way_to_drain_of_replica_that_cannot_vote() {
+    let mut cluster = MockCluster::start(3, 6);
+    let [_, first, lagging] = cluster.get_placement(0).replicas;
+    cluster.get_node_mut(lagging).lagging_slot_count = 1;
+    for node in [first, lagging] {
+        cluster.set_draining(node, true).unwrap();
+        cluster.run_for(10 * SECOND);
+    }
+    assert_eq!([first, lagging].map(|node| cluster.count_slots(node)), [0, 0]);
+}

@@ -188,3 +188,18 @@ fn status_names_node_that_refuses_writes_for_memory() {
     let expected = format!("Compute nodes that refuse writes for lack of memory: {address}.");
     assert_eq!(cluster.get_status().problems, [expected]);
 }
+
+#[test]
+fn owner_without_controller_session_is_reported_and_not_fenced_by_return() {
+    let (mut cluster, node) = start_with_data();
+    cluster.get_node_mut(node).state = ProcessState::Killed;
+    cluster.run_for(3 * SECOND);
+    let owner = cluster.get_owner(0);
+    cluster.get_node_mut(owner).is_partitioned_from_leader = true;
+    cluster.restart_compute_node(node);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_owner(0), owner);
+    let address = &cluster.nodes[&owner].address;
+    let expected = format!("Compute nodes that do not reach the controller leader: {address}.");
+    assert_eq!(cluster.get_status().problems, [expected]);
+}

@@ -12,7 +12,7 @@ use tercet_data::SlotTable;
 use tercet_log::message::NoticeKind;
 use tercet_log::{Epoch, LogPosition, Slot, SlotRange};
 use tercet_residency::{Actions, Lifecycle, Outcome, TableOperation};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, timeout_at};
 
@@ -20,7 +20,7 @@ use super::Ownership;
 use super::growth::GrowthTracker;
 use super::operations::OperationQueue;
 use super::routing::ServedEpochs;
-use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog, read_time};
+use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog, SlotStatus, read_time};
 use crate::residency::{KeyDemand, ResidencyManager};
 use crate::slot_store::SlotStore;
 
@@ -54,6 +54,7 @@ pub(super) struct Manager {
     tasks: JoinSet<TaskResult>,
     loads: JoinSet<Outcome>,
     growth: GrowthTracker,
+    pub stalled_slots: watch::Sender<Vec<SlotRange>>,
 }
 
 impl Manager {
@@ -75,6 +76,7 @@ impl Manager {
             tasks: JoinSet::new(),
             loads: JoinSet::new(),
             growth: GrowthTracker::new(),
+            stalled_slots: watch::Sender::default(),
         }
     }
 
@@ -135,6 +137,11 @@ impl Manager {
 
     fn publish_status(&mut self) {
         self.residency.publish_status(self.lifecycle.get_status());
+        let stalled_slots = (self.logs.iter())
+            .filter(|(_, log)| matches!(log.status(), SlotStatus::Stalled | SlotStatus::NoQuorum))
+            .map(|(&slot, _)| (slot, ()));
+        let ranges = SlotRange::coalesce(stalled_slots).into_iter().map(|(range, ())| range);
+        self.stalled_slots.send_replace(ranges.collect());
         let (claimed_slots, topology) = (self.logs.keys().copied(), self.controller.get_topology());
         for notice in self.growth.collect_notices(claimed_slots, &*self.slots, &topology) {
             self.replicator.send_notice(&notice);

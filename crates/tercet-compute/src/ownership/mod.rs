@@ -91,12 +91,14 @@ pub async fn start(
         served_epochs: Arc::default(),
     };
     let manager = Manager::new(&ownership, controller.clone(), slots.clone());
+    let stalled_slots = manager.stalled_slots.subscribe();
     tokio::spawn(manager.run(claim_events, demands));
     let thread_count = config.thread_count() as u32;
     Reporter {
         node_id,
         thread_count,
         is_saturated,
+        stalled_slots,
         controller,
         slots,
         replicator: replicator.clone(),

@@ -12,7 +12,8 @@ use tercet_cluster::{
     COMPUTE_REPORT_INTERVAL, ComputeReport, ROUND_TRIP_SAMPLE_INTERVAL, RoundTripWindow, SlotLoad,
 };
 use tercet_controller_client::ControllerClient;
-use tercet_log::{NodeId, SLOT_COUNT};
+use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
+use tokio::sync::watch;
 
 use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
@@ -25,6 +26,7 @@ pub(super) struct Reporter {
     pub node_id: NodeId,
     pub thread_count: u32,
     pub is_saturated: Arc<AtomicBool>,
+    pub stalled_slots: watch::Receiver<Vec<SlotRange>>,
     pub controller: ControllerClient,
     pub slots: Arc<dyn SlotStore>,
     pub replicator: Arc<Replicator>,
@@ -85,6 +87,7 @@ impl Reporter {
                 commit_latency: compute_mean(&latencies),
                 commit_latency_p99: latencies.get(latencies.len() * 99 / 100).copied(),
                 is_clock_skewed: self.replicator.is_clock_skewed(),
+                stalled_slots: self.stalled_slots.borrow().clone(),
             });
         }
     }
