@@ -38,6 +38,11 @@ impl Payload {
         Self::Compressed(compressed.expect("compression in memory succeeds").into())
     }
 
+    pub fn count_bytes(&self) -> usize {
+        let (Self::Plain(bytes) | Self::Compressed(bytes)) = self;
+        bytes.len()
+    }
+
     pub fn decode<T: DeserializeOwned>(&self) -> io::Result<T> {
         let result = match self {
             Self::Plain(bytes) => decode_message(bytes),

@@ -159,6 +159,7 @@ impl SessionDriver {
         }
 
         let mut heartbeat_deadline = Instant::now() + COMPUTE_HEARTBEAT_INTERVAL;
+        let mut partial_length = 0;
         loop {
             // Sending never delays receiving, or two full socket buffers would deadlock.
             let flush = async {
@@ -171,7 +172,7 @@ impl SessionDriver {
                 message = receiver.receive() => {
                     self.handle_message(message?, &mut sender)?;
                     self.leader_message_count.fetch_add(1, Ordering::Relaxed);
-                    silence_deadline = self.record_leader_contact();
+                    (partial_length, silence_deadline) = (0, self.record_leader_contact());
                 }
                 request = self.requests.recv() => match request {
                     Some(request) => sender.enqueue(&self.add_request(request))?,
@@ -187,6 +188,11 @@ impl SessionDriver {
                     heartbeat_deadline = Instant::now() + COMPUTE_HEARTBEAT_INTERVAL;
                 }
                 () = sleep_until(silence_deadline) => {
+                    if receiver.count_buffered_bytes() > partial_length {
+                        partial_length = receiver.count_buffered_bytes();
+                        silence_deadline = self.record_leader_contact();
+                        continue;
+                    }
                     if !self.discovery.set_has_leader(false) {
                         return Err(io::ErrorKind::TimedOut.into());
                     }

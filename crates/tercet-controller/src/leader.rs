@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
-use openraft::{BasicNode, ChangeMembers, Instant as _, ServerState};
+use openraft::{Instant as _, ServerState};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -22,9 +22,9 @@ use tercet_cluster::{
 use tercet_log::Time;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, TypeConfig, compute_member_id};
+use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, TypeConfig};
 use crate::registration::find_refusal;
 use crate::{Controller, upgrade};
 
@@ -38,7 +38,6 @@ const VERSION_INTERVAL_PER_SESSION: Duration = Duration::from_micros(20);
 /// Rounds that events trigger are this many round durations apart, which bounds their CPU share.
 const PLAN_SPACING_FACTOR: u32 = 4;
 const MAX_LOGGED_DECISION_COUNT: usize = 32;
-const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn read_time() -> Time {
     Time(tercet_net::clock::read_monotonic_ns())
@@ -82,6 +81,7 @@ pub async fn run_leader_terms(controller: &Controller, raft: &Raft) -> anyhow::R
         let Err(error) = tokio::select! {
             result = lead_cluster(controller, raft, term) => result,
             result = monitor_quorum(raft, term) => result,
+            never = controller.node.complete_membership_changes(raft) => Ok(never),
         };
         if controller.leader.send_replace(None).is_some() {
             tracing::warn!(term, %error, "no longer the leader");
@@ -318,6 +318,8 @@ impl Leader {
                 self.commit_command(None).await?
             }
             Request::ReplaceController { old_address, new_address } => self
+                .node
+                .clone()
                 .replace_controller(old_address, new_address)
                 .await
                 .map(|()| CommandOutput::Applied)
@@ -331,33 +333,6 @@ impl Leader {
         // A failed send drops `reply`, which fails the wait.
         _ = self.proposals.send(Proposal { command, reply }).await;
         result.await.context("the leadership has ended")
-    }
-
-    async fn replace_controller(
-        &self,
-        old_address: String,
-        new_address: String,
-    ) -> anyhow::Result<()> {
-        let mut voters = BTreeSet::from_iter(self.node.get_members());
-        let (had_old, had_new) = (voters.remove(&old_address), !voters.insert(new_address.clone()));
-        ensure!(had_old || had_new, "{old_address} is not a controller");
-        ensure!(!had_old || !had_new, "{new_address} is already a controller");
-        ensure!(old_address != new_address, "the old and the new address are both {old_address}");
-        if !had_new {
-            let id = compute_member_id(&new_address);
-            let catch_up = self.raft.add_learner(id, BasicNode::new(&new_address), true);
-            let Ok(result) = timeout(LEARNER_TIMEOUT, catch_up).await else {
-                let removal = ChangeMembers::RemoveNodes([id].into());
-                self.raft.change_membership(removal, false).await?;
-                let members = Vec::from_iter(voters).join(",");
-                bail!("{new_address} did not copy the log; start it with --controllers {members}");
-            };
-            result?;
-        }
-        let voter_ids: BTreeSet<_> =
-            voters.iter().map(|address| compute_member_id(address)).collect();
-        self.raft.change_membership(voter_ids, false).await?;
-        Ok(())
     }
 }
 

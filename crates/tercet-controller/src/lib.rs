@@ -64,7 +64,9 @@ async fn run_controller(config: ControllerConfig) -> anyhow::Result<()> {
         RaftNode::open(&config.node, &config.data_dir, network.clone())
     };
     let describe_error = || format!("cannot open --data-dir {}", config.data_dir.display());
-    let node = Arc::new(open_node().with_context(describe_error)?);
+    let mut node = open_node().with_context(describe_error)?;
+    node.trusts_disk = config.trust_disk;
+    let node = Arc::new(node);
     let (relays, leader) = (RelayFactory::new(network.clone()), watch::Sender::new(None));
     let controller = Arc::new(Controller { config, node, relays, session_runtime, leader });
     monitoring::spawn_server(&controller, network).await?;

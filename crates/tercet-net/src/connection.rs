@@ -150,6 +150,11 @@ impl Receiver {
         }
     }
 
+    /// Grows while a large message arrives.
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// Returns the next message if it has already been read, without a system call.
     pub fn receive_buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         let Some((prefix, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };

@@ -1,12 +1,13 @@
 //! The checks that every role applies to its `--data-dir`.
 
-use std::fs::{self, DirBuilder, Permissions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 /// `TMPFS_MAGIC` and `RAMFS_MAGIC` of statfs(2).
 const VOLATILE_FILE_SYSTEM_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+const VOLATILE_DIRECTORY: &str = "/dev/shm";
 const GROUP_AND_OTHER_PERMISSIONS: u32 = 0o077;
 
 /// Whether `path`, or its nearest existing ancestor, is on a file system that a reboot erases.
@@ -14,6 +15,22 @@ pub fn is_volatile(path: &Path) -> io::Result<bool> {
     let path = std::path::absolute(path)?;
     let existing_path = path.ancestors().find(|ancestor| ancestor.exists()).unwrap_or(&path);
     Ok(VOLATILE_FILE_SYSTEM_TYPES.contains(&(rustix::fs::statfs(existing_path)?.f_type as u32)))
+}
+
+/// Opens or creates a private file that survives a restart of the process, and that neither a
+/// reboot nor the restore of a disk can return to an earlier state.
+pub fn open_volatile_file(name: &str) -> io::Result<File> {
+    let path = Path::new(VOLATILE_DIRECTORY).join(name);
+    if !is_volatile(&path)? {
+        return Err(io::Error::other(format!("{VOLATILE_DIRECTORY} is not in memory")));
+    }
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).create(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
+    let file = options.open(&path)?;
+    if file.metadata()?.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::other(format!("another user owns {}", path.display())));
+    }
+    Ok(file)
 }
 
 /// Creates the directory if necessary, and makes this user's files in it private. A copied or

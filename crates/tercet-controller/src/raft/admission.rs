@@ -17,10 +17,11 @@ use tercet_cluster::ClusterId;
 use tokio::time::{Instant, sleep};
 
 use super::rpc::PeerRequest;
+use super::volatile_summary::VolatileSummary;
 use super::{Entry, LogId, RaftNode, Vote, compute_member_id};
 
-/// After this a member that has a log proceeds with a quorum, so that a restart during a zone
-/// outage does not block service.
+/// After this a member whose disk is known to be current proceeds with a quorum, so that a restart
+/// during a zone outage does not block service.
 const ALL_PEERS_TIMEOUT: Duration = Duration::from_millis(1500);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -38,6 +39,8 @@ pub struct LogSummary {
 /// Returns the least log ID of a candidate that this member may support.
 pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
     let local = node.store.get_summary();
+    let volatile_summary = VolatileSummary::new(compute_member_id(&node.address));
+    let is_disk_current = node.trusts_disk || volatile_summary.is_disk_current(&local);
     let addresses = node.get_peer_addresses();
     let start_time = Instant::now();
     let mut warning_time = start_time + WARNING_INTERVAL;
@@ -46,7 +49,8 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
             node.pool.call_peer(address, PeerRequest::GetLogSummary, ALL_PEERS_TIMEOUT).await.ok()
         }))
         .await;
-        if is_admissible(&local, &peers, start_time.elapsed()) {
+        let has_evidence = is_disk_current || peers.iter().all(Option::is_some);
+        if has_evidence && is_admissible(&local, &peers, start_time.elapsed()) {
             break peers;
         }
         if Instant::now() >= warning_time {
@@ -58,7 +62,12 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
             });
             let peers: Vec<_> = addresses.iter().zip(states).collect();
             let is_empty = local.vote.is_none();
-            tracing::warn!(is_empty, ?peers, "waiting for the logs of the other controllers");
+            tracing::warn!(
+                is_empty,
+                is_disk_current,
+                ?peers,
+                "waiting for the logs of the other controllers"
+            );
         }
         sleep(RETRY_DELAY).await;
     };
@@ -72,9 +81,12 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
     if local.last_log_id.is_none() && is_initial(&last_log_id) {
         node.store.append_entries(vec![create_first_entry(node)], || {});
     }
-    // A disk that is known to have lost entries must not count as intact after another restart.
-    let lost_log_id = last_log_id.filter(|_| local.vote.is_none());
+    // A disk that may have lost entries must not count as intact after another restart.
+    let lost_log_id = last_log_id
+        .filter(|_| local.vote.is_none() || (!is_disk_current && last_log_id > local.last_log_id));
     node.store.record_admission(Vote { leader_id, committed: false }, lost_log_id).await;
+    node.store.copy_summaries_to(volatile_summary);
+    node.store.flush_writes().await;
     last_log_id
 }
 

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -15,12 +15,17 @@ use tokio::sync::oneshot;
 
 use super::admission::LogSummary;
 use super::database::{Contents, DatabaseWriter, HardState, Write};
-use super::{Entry, LogId, Snapshot, TypeConfig, Vote};
+use super::volatile_summary::VolatileSummary;
+use super::{Entry, LogId, Snapshot, TypeConfig, Vote, count_metadata_bytes};
+
+/// A request to a follower ends with the entry that reaches this size.
+const MAX_REQUEST_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
 pub struct LogStore {
     contents: Arc<Mutex<Contents>>,
     writer: Arc<DatabaseWriter>,
+    volatile_summary: Arc<OnceLock<VolatileSummary>>,
 }
 
 impl Contents {
@@ -54,7 +59,11 @@ impl Contents {
 impl LogStore {
     pub fn open(directory: &Path) -> anyhow::Result<Self> {
         let (writer, contents) = DatabaseWriter::open(directory)?;
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), writer: Arc::new(writer) })
+        Ok(Self {
+            contents: Arc::new(Mutex::new(contents)),
+            writer: Arc::new(writer),
+            volatile_summary: Arc::default(),
+        })
     }
 
     pub fn get_summary(&self) -> LogSummary {
@@ -114,7 +123,7 @@ impl LogStore {
     pub fn append_entries(&self, entries: Vec<Entry>, on_durable: impl FnOnce() + Send + 'static) {
         let indexed_entries = entries.iter().map(|entry| (entry.log_id.index, entry.clone()));
         self.contents.lock().entries.extend(indexed_entries);
-        self.writer.submit_writes(vec![Write::Append(entries)], on_durable);
+        self.submit_writes(vec![Write::Append(entries)], on_durable);
     }
 
     /// Waits until all earlier writes are durable.
@@ -122,9 +131,24 @@ impl LogStore {
         self.persist_writes(Vec::new()).await;
     }
 
+    /// From now on `target` gets the summary before each write is acknowledged.
+    pub fn copy_summaries_to(&self, target: VolatileSummary) {
+        self.volatile_summary.get_or_init(|| target);
+    }
+
+    fn submit_writes(&self, writes: Vec<Write>, on_durable: impl FnOnce() + Send + 'static) {
+        let (target, summary) = (self.volatile_summary.clone(), self.get_summary());
+        self.writer.submit_writes(writes, move || {
+            if let Some(target) = target.get() {
+                target.save_summary(&summary);
+            }
+            on_durable();
+        });
+    }
+
     async fn persist_writes(&self, writes: Vec<Write>) {
         let (sender, receiver) = oneshot::channel();
-        self.writer.submit_writes(writes, || _ = sender.send(()));
+        self.submit_writes(writes, || _ = sender.send(()));
         receiver.await.expect("the writer thread is running");
     }
 
@@ -151,6 +175,16 @@ impl RaftLogReader<TypeConfig> for LogStore {
             .take_while(|(index, _)| range.contains(index))
             .map(|(_, entry)| entry.clone())
             .collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut byte_count) = (self.try_get_log_entries(start..end).await?, 0);
+        entries.retain(|entry| {
+            let is_included = byte_count < MAX_REQUEST_BYTES;
+            byte_count += count_metadata_bytes(entry);
+            is_included
+        });
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
@@ -193,7 +227,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         let removal = self.remove_entries(0..=log_id.index);
         let hard_state = self.update_hard_state(|state| state.last_purged_log_id = Some(log_id));
-        self.writer.submit_writes(vec![removal, hard_state], || {});
+        self.submit_writes(vec![removal, hard_state], || {});
         Ok(())
     }
 }

@@ -8,11 +8,13 @@ mod fixture_tests;
 #[cfg(test)]
 mod golden_tests;
 mod log_store;
+mod membership;
 mod peers;
 mod rpc;
 mod state_machine;
 #[cfg(test)]
 mod tests;
+mod volatile_summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -24,10 +26,10 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::StreamAppendError;
-use openraft::{Instant as _, SnapshotPolicy, alias};
+use openraft::{EntryPayload, Instant as _, SnapshotPolicy, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tercet_cluster::{Command, CommandResult};
+use tercet_cluster::{ClientCommand, Command, CommandResult};
 use tercet_log::{LEASE_DURATION, LEASE_RENEWAL_INTERVAL};
 use tercet_net::{Connection, Network, NodeConfig, Preamble};
 use tokio::sync::watch;
@@ -72,6 +74,16 @@ impl fmt::Display for CommandBatch {
     }
 }
 
+/// Users, settings and libraries are the only parts of an entry that can have megabytes.
+fn count_metadata_bytes(entry: &Entry) -> usize {
+    let EntryPayload::Normal(batch) = &entry.payload else { return 0 };
+    let get_length = |command: &Command| match command {
+        Command::Client(ClientCommand::SwapMetadata { value: Some(value), .. }) => value.len(),
+        _ => 0,
+    };
+    batch.0.iter().map(get_length).sum()
+}
+
 pub struct RaftNode {
     pub address: String,
     zone: String,
@@ -80,6 +92,9 @@ pub struct RaftNode {
     store: LogStore,
     pub history: watch::Sender<TopologyHistory>,
     pub peer_versions: PeerVersions,
+    /// See `--trust-disk`.
+    pub trusts_disk: bool,
+    membership_lock: tokio::sync::Mutex<()>,
     /// Set after admission.
     member: OnceLock<Member>,
     peers: Mutex<BTreeMap<String, PeerSample>>,
@@ -104,6 +119,8 @@ impl RaftNode {
             store,
             history: watch::Sender::default(),
             peer_versions: PeerVersions::default(),
+            trusts_disk: false,
+            membership_lock: Default::default(),
             member: OnceLock::new(),
             peers: Mutex::default(),
             leader_contact: Mutex::default(),
@@ -231,7 +248,7 @@ impl RaftNode {
     }
 
     fn get_member(&self) -> anyhow::Result<&Member> {
-        self.member.get().context("the controller has not yet compared its log with its peers")
+        self.member.get().context("the controller has not yet compared its log with its peers; after a reboot it needs both, or --trust-disk")
     }
 
     /// Succeeds if this member has caught up and is in contact with a leader or a quorum.
@@ -247,6 +264,7 @@ impl RaftNode {
             metrics.last_applied >= member.min_candidate_log_id,
             "this controller is copying the log"
         );
+        ensure!(!self.is_disk_stalled(), "this controller's disk is stalled");
         Ok(())
     }
 

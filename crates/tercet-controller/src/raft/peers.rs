@@ -29,6 +29,8 @@ const MAX_SLOW_SAMPLE_COUNT: u32 = 3;
 const SESSIONS_PER_TOLERANCE_STEP: usize = 250;
 /// Each new leader restarts the failure timers, so transfers must be rare.
 const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(10);
+/// A controller whose sync has taken this long is down, as a storage node is.
+const STALLED_SYNC_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PeerHealth {
@@ -36,6 +38,9 @@ pub struct PeerHealth {
     is_admitted: bool,
     /// An estimate of the commit latency that the controller would have as the leader.
     commit_delay: Duration,
+    is_disk_stalled: bool,
+    /// The members that do not answer this controller's requests.
+    unreachable_addresses: Vec<String>,
 }
 
 pub struct PeerSample {
@@ -46,19 +51,32 @@ pub struct PeerSample {
 
 impl PeerSample {
     fn is_up(&self) -> bool {
-        self.health.is_admitted && self.time.elapsed() < SAMPLE_TIMEOUT + SAMPLE_INTERVAL
+        self.is_current() && self.health.is_admitted && !self.health.is_disk_stalled
+    }
+
+    fn is_current(&self) -> bool {
+        self.time.elapsed() < SAMPLE_TIMEOUT + SAMPLE_INTERVAL
     }
 }
 
 impl RaftNode {
+    pub(super) fn is_disk_stalled(&self) -> bool {
+        self.store.get_sync_delay() >= STALLED_SYNC_DURATION
+    }
+
     pub(super) fn get_health(&self) -> PeerHealth {
+        let mut unreachable_addresses = self.get_peer_addresses();
         let peers = self.peers.lock();
+        unreachable_addresses
+            .retain(|address| !peers.get(address).is_some_and(PeerSample::is_current));
         let round_trips = peers.values().filter(|peer| peer.is_up()).map(|peer| peer.round_trip);
         PeerHealth {
             zone: self.zone.clone(),
             is_admitted: self.member.get().is_some(),
             commit_delay: round_trips.min().unwrap_or_default()
                 + self.store.get_sync_delay().saturating_sub(NORMAL_SYNC_DURATION),
+            is_disk_stalled: self.is_disk_stalled(),
+            unreachable_addresses,
         }
     }
 
@@ -70,7 +88,7 @@ impl RaftNode {
         let peers = self.peers.lock();
         let get_status = |address: String| {
             let (zone, is_up) = match peers.get(&address) {
-                _ if address == self.address => (self.zone.clone(), true),
+                _ if address == self.address => (self.zone.clone(), !self.is_disk_stalled()),
                 Some(peer) => (peer.health.zone.clone(), peer.is_up()),
                 None => (String::new(), false),
             };
@@ -86,6 +104,17 @@ impl RaftNode {
             }
         };
         self.get_members().into_iter().map(get_status).collect()
+    }
+
+    /// A voter to replace this one, if the others reach each other but not this one. A leader keeps
+    /// its quorum over its own connections, even if no node can connect to it.
+    fn find_reachable_successor(&self) -> Option<String> {
+        let peers = self.peers.lock();
+        let reaches_only_others = |peer: &PeerSample| {
+            peer.is_up() && peer.health.unreachable_addresses == [self.address.as_str()]
+        };
+        let is_unreachable = peers.len() > 1 && peers.values().all(reaches_only_others);
+        peers.keys().next().filter(|_| is_unreachable).cloned()
     }
 
     /// A voter whose commit delay is much lower than `commit_delay`.
@@ -124,13 +153,21 @@ pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
         let commit_delay = node.get_health().commit_delay;
         let step_count = (node.history.receiver_count() / SESSIONS_PER_TOLERANCE_STEP) as u32;
         let max_delay = MIN_SLOW_COMMIT_DELAY + Duration::from_millis(step_count.into());
-        let successor = node.find_faster_peer(commit_delay).filter(|_| commit_delay > max_delay);
+        let reachable_successor = node.find_reachable_successor().filter(|_| raft.is_leader());
+        let is_unreachable = reachable_successor.is_some();
+        let successor = reachable_successor
+            .or_else(|| node.find_faster_peer(commit_delay).filter(|_| commit_delay > max_delay));
         slow_sample_count = if successor.is_some() { slow_sample_count + 1 } else { 0 };
         if let Some(successor) = successor
             && slow_sample_count >= MAX_SLOW_SAMPLE_COUNT + step_count
-            && election_time.elapsed() >= MIN_LEADERSHIP_DURATION
+            && (is_unreachable || election_time.elapsed() >= MIN_LEADERSHIP_DURATION)
         {
-            tracing::warn!(?commit_delay, successor, "commits are slow: transferring leadership");
+            let reason = if is_unreachable {
+                "no follower reaches this controller"
+            } else {
+                "commits are slow"
+            };
+            tracing::warn!(?commit_delay, successor, "{reason}: transferring leadership");
             slow_sample_count = 0;
             // This fails only if Raft has stopped, which ends the process.
             _ = raft.trigger().transfer_leader(compute_member_id(&successor)).await;
@@ -150,5 +187,44 @@ async fn sample_peer(node: Arc<RaftNode>, address: String) {
             node.pool.add_spare_connection(&address).await;
         }
         sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet_net::{Network, NodeConfig};
+
+    use super::*;
+
+    #[test]
+    fn transfers_leadership_only_to_working_followers_that_reach_only_each_other() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let config = NodeConfig { listen: "a".to_owned(), ..Default::default() };
+        let node = RaftNode::open(&config, directory.path(), Network::default()).unwrap();
+        let add_sample = |address: &str, unreachable_addresses: &[&str], is_disk_stalled| {
+            let health = PeerHealth {
+                is_admitted: true,
+                is_disk_stalled,
+                unreachable_addresses: unreachable_addresses
+                    .iter()
+                    .map(|&text| text.into())
+                    .collect(),
+                ..node.get_health()
+            };
+            let time = Instant::now() + Duration::from_secs(600);
+            let sample = PeerSample { health, round_trip: Duration::ZERO, time };
+            assert_eq!(sample.is_up(), !is_disk_stalled);
+            node.peers.lock().insert(address.to_owned(), sample);
+        };
+        add_sample("b", &["a"], false);
+        for (unreachable_addresses, is_disk_stalled, expected) in [
+            (&["a"][..], false, Some("b")),
+            (&["a"], true, None),
+            (&[], false, None),
+            (&["a", "b"], false, None),
+        ] {
+            add_sample("c", unreachable_addresses, is_disk_stalled);
+            assert_eq!(node.find_reachable_successor().as_deref(), expected);
+        }
     }
 }

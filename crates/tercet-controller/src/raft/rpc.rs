@@ -21,10 +21,12 @@ use serde::{Deserialize, Serialize};
 use tercet_net::{Connection, Network, Service};
 use tokio::time::timeout;
 
-use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, TypeConfig, Vote};
+use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, TypeConfig, Vote, count_metadata_bytes};
 
 /// Longer than the deadlines that openraft suggests, which one slow sync would exceed.
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
+/// Large entries get the time that they take at 10 Mbit/s.
+const TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(800);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
 /// For votes, both kinds of heartbeats, replication and health samples.
 const SPARE_CONNECTION_COUNT: usize = 5;
@@ -179,9 +181,11 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         request: AppendEntriesRequest<TypeConfig>,
         _option: RPCOption,
     ) -> RpcResult<AppendResult<TypeConfig>> {
+        let byte_count: usize = request.entries.iter().map(count_metadata_bytes).sum();
+        let call_timeout = RPC_TIMEOUT + TIMEOUT_PER_BYTE * byte_count as u32;
         let result: StreamAppendResult<TypeConfig> = self
             .pool
-            .call_peer(&self.address, PeerRequest::AppendEntries(request), RPC_TIMEOUT)
+            .call_peer(&self.address, PeerRequest::AppendEntries(request), call_timeout)
             .await?;
         Ok(result.map_err(Into::into))
     }

@@ -21,6 +21,8 @@ use super::log_store::LogStore;
 use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, TypeConfig};
 
 const MAX_DELTA_COUNT: usize = 256;
+/// Each delta has the whole of a changed value, so a snapshot is smaller than several large ones.
+const MAX_DELTA_BYTES: usize = 4 << 20;
 
 /// The current topology and the consecutive deltas that led to it.
 #[derive(Default)]
@@ -58,6 +60,10 @@ impl TopologyHistory {
         }
         let delta = topology.compute_delta(&self.topology);
         self.deltas.push_back((self.topology.version, Payload::encode(&delta)));
+        let mut byte_count: usize = self.deltas.iter().map(|(_, delta)| delta.count_bytes()).sum();
+        while byte_count > MAX_DELTA_BYTES && self.deltas.len() > 1 {
+            byte_count -= self.deltas.pop_front().map_or(0, |(_, delta)| delta.count_bytes());
+        }
         let senders = self.urgent_changes.get_mut();
         if topology.metadata != self.topology.metadata {
             senders.retain(|_, sender| sender.send(()).is_ok());

@@ -3,9 +3,10 @@ use std::time::Duration;
 
 use openraft::entry::RaftEntry;
 use openraft::raft::{VoteRequest, VoteResponse};
-use openraft::storage::RaftLogStorage;
+use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{RaftLogReader, StorageError};
+use rand::RngExt;
 use tempfile::TempDir;
 use tercet_cluster::ClusterId;
 use tercet_net::{NetworkConfig, NodeConfig};
@@ -245,4 +246,39 @@ async fn does_not_count_itself_for_other_members() {
             Err(error) => assert!(!is_answered && error.to_string().contains("advertises itself")),
         }
     }
+}
+
+/// Each of the 20 entries replaces one incompressible value of 1 MiB.
+fn create_large_entries() -> Vec<Entry> {
+    let mut value = vec![0u8; 1 << 20];
+    rand::rng().fill(&mut value[..]);
+    let create_entry = |index: u64| {
+        let command = Command::Client(ClientCommand::SwapMetadata {
+            key: "key".to_owned(),
+            expected_revision: index.checked_sub(1),
+            revision: index,
+            value: Some(value.clone().into()),
+        });
+        Entry::new(create_log_id(index), EntryPayload::Normal(CommandBatch(vec![command])))
+    };
+    (0..20).map(create_entry).collect()
+}
+
+#[tokio::test]
+async fn limits_append_request_by_bytes() {
+    let (_directory, mut store, _) = TemporaryStoreBuilder.build().await.unwrap();
+    store.append_entries(create_large_entries(), || {});
+    store.flush_writes().await;
+    assert_eq!(store.limited_get_log_entries(0, 20).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn offers_snapshot_in_place_of_many_large_deltas() {
+    let ((_directory, store, _), history) =
+        (TemporaryStoreBuilder.build().await.unwrap(), watch::Sender::default());
+    let mut machine = StateMachine::new(store, history.clone(), Network::default());
+    let entries = create_large_entries().into_iter().map(|entry| Ok((entry, None)));
+    machine.apply(futures_util::stream::iter(entries)).await.unwrap();
+    let has_deltas = [1, 19].map(|version| history.borrow().iter_deltas_since(version).is_some());
+    assert_eq!(has_deltas, [false, true]);
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tercet_cluster::status::NodeState;
-use tercet_testkit::{Cluster, NodeIndex, Role};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
 
 use crate::support::{
     CounterWorkload, find_controllers, read_status, run_failing_command, wait_for_status,
@@ -114,6 +114,56 @@ fn corrupt_disk_does_not_vote_before_catching_up() {
 }
 
 #[test]
+fn rolled_back_disk_does_not_vote_while_second_controller_is_down() {
+    check_lost_disk_does_not_vote(|old_contents| old_contents);
+}
+
+#[test]
+fn trusted_disk_votes_while_second_controller_is_down() {
+    let mut cluster = Cluster::start();
+    let [_, damaged, lagging] = damage_follower(&cluster, |old_contents| old_contents);
+    cluster.node_mut(damaged).argv.push("--trust-disk".to_owned());
+    cluster.restart(damaged);
+    cluster.restart(lagging);
+    wait_for_status(&cluster, "a leader is elected", |_| true);
+}
+
+#[test]
+fn replacement_continues_after_its_command_is_interrupted() {
+    let mut cluster = Cluster::start();
+    let [.., replaced] = find_controllers(&cluster);
+    let old_address = cluster.node(replaced).address.clone();
+    let new_address = format!("127.0.0.1:{}", cluster.allocate_port());
+    let listener = std::net::TcpListener::bind(&new_address).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let arguments =
+        ["replace-controller", &old_address, &new_address, "--controller-timeout", "60s"];
+    let mut command = cluster.build_command(&arguments).spawn().unwrap();
+    wait_until("the leader connects to the learner", DEFAULT_TIMEOUT, || listener.accept().is_ok());
+    drop(listener);
+    command.kill().unwrap();
+    command.wait().unwrap();
+
+    move_controller(&mut cluster, replaced, &new_address);
+    wait_for_status(&cluster, "the new controller is one of three", |status| {
+        status.controllers.len() == 3
+            && status.controllers.iter().any(|node| node.address == new_address)
+    });
+}
+
+/// Restarts `controller` at `new_address` with an empty disk.
+fn move_controller(cluster: &mut Cluster, controller: NodeIndex, new_address: &str) {
+    cluster.kill(controller);
+    fs::remove_file(get_database_path(cluster, controller)).unwrap();
+    let node = cluster.node_mut(controller);
+    let old_address = std::mem::replace(&mut node.address, new_address.to_owned());
+    node.argv
+        .iter_mut()
+        .for_each(|argument| *argument = argument.replace(&old_address, new_address));
+    cluster.restart(controller);
+}
+
+#[test]
 fn rolled_back_disk_loses_no_committed_entry() {
     let mut cluster = Cluster::start();
     let controllers = damage_follower(&cluster, |old_contents| old_contents);
@@ -170,14 +220,7 @@ fn replaces_controller_from_snapshot() {
     );
     assert!(error.contains("is already a controller"), "{error}");
 
-    cluster.kill(replaced);
-    fs::remove_file(get_database_path(&cluster, replaced)).unwrap();
-    let node = cluster.node_mut(replaced);
-    node.address.clone_from(&new_address);
-    node.argv
-        .iter_mut()
-        .for_each(|argument| *argument = argument.replace(&old_address, &new_address));
-    cluster.restart(replaced);
+    move_controller(&mut cluster, replaced, &new_address);
     cluster.run_command(&[
         "replace-controller",
         &old_address,

@@ -173,3 +173,13 @@ fn renders_status_page_in_browser() {
         &["Cannot get the status: the controllers have no leader."],
     );
 }
+
+#[test]
+fn compute_node_without_storage_quorum_is_not_ready() {
+    let cluster = Cluster::start();
+    cluster.find_nodes(Role::Storage)[1..].iter().for_each(|&node| cluster.pause(node));
+    let node = cluster.node(cluster.find_nodes(Role::Compute)[0]);
+    wait_until("the node is not ready", DEFAULT_TIMEOUT, || {
+        node.fetch_path("/ready").contains("storage answers in 1 zones")
+    });
+}
