@@ -25,6 +25,8 @@ pub struct Context<'a, 't> {
     pub is_no_touch: bool,
     /// The actual time, if an import has stopped the transaction's clock.
     pub wall_clock_ms: Option<u64>,
+    /// How much later than the transaction's clock the actual time may be.
+    pub clock_uncertainty_ms: u64,
     /// The format of DUMP.
     pub dialect: Dialect,
     pub key_frequencies: Option<&'a dyn KeyFrequencies>,
@@ -69,6 +71,7 @@ impl<'a, 't> Context<'a, 't> {
             is_retry: false,
             is_no_touch: false,
             wall_clock_ms: None,
+            clock_uncertainty_ms: 0,
             dialect: Dialect::Redis,
             key_frequencies: None,
             block_request: None,

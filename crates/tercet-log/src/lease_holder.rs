@@ -3,9 +3,12 @@
 //! The slots of one claim share a lease, so a renewal costs time per range, not per slot. A
 //! replica's grant counts for a claim only if it covers all of the claim's remaining slots.
 
+mod storage_clocks;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+pub use self::storage_clocks::{ClockOffset, StorageClocks};
 use crate::message::{LeaseGrant, LeaseRequest};
 use crate::writer::Claim;
 use crate::{
@@ -68,8 +71,6 @@ struct Lease {
 
 #[derive(Clone, Debug, Default)]
 struct Grantor {
-    /// Its wall clock less this node's monotonic clock.
-    clock_offset_ms: Option<i64>,
     pending_renewals: VecDeque<(u64, ClockReading)>,
     last_grant_id: u64,
 }
@@ -168,20 +169,8 @@ impl LeaseHolder {
         outcome
     }
 
-    /// Records the wall clock of a grant that arrived at `now`. A slow round trip is too imprecise.
-    pub fn record_clock(&mut self, node: NodeId, wall_clock_ms: u64, send_time: Time, now: Time) {
-        if now.duration_since(send_time) < LEASE_DURATION {
-            let offset_ms = ClockReading { monotonic: now, wall_clock_ms }.offset_ms();
-            self.grantors.entry(node).or_default().clock_offset_ms = Some(offset_ms);
-        }
-    }
-
-    /// The median clock offset of a lease's replicas, for [`ClockReading::resolve_wall_clock_ms`].
-    /// This node's clock stands in for a replica that has never answered.
-    pub fn find_clock_offset_ms(&self, id: LeaseId, now: ClockReading) -> Option<i64> {
-        let get_offset = |node| self.grantors.get(&node)?.clock_offset_ms;
-        let replicas = self.leases.get(&id)?.claim.replicas;
-        Some(find_quorum_value(replicas.map(|node| get_offset(node).unwrap_or(now.offset_ms()))))
+    pub fn get_replicas(&self, id: LeaseId) -> Option<[NodeId; REPLICA_COUNT]> {
+        Some(self.leases.get(&id)?.claim.replicas)
     }
 
     pub fn contains(&self, id: LeaseId) -> bool {
@@ -284,19 +273,6 @@ mod tests {
         assert_eq!(holder.release(&[(SlotRange::new(8, 20), EPOCH)]).len(), 3);
         let expected = [(SlotRange::new(0, 2), EPOCH), (SlotRange::new(5, 7), EPOCH)];
         assert_eq!(request_grant(&mut holder, NODES[1], 20).slots, expected);
-    }
-
-    #[test]
-    fn one_wrong_wall_clock_is_outvoted() {
-        let (mut holder, id) = create_holder(None);
-        let now = make_reading(5000);
-        for (node, wall_clock_ms) in NODES.into_iter().zip([4990, 5010, 3_600_000]) {
-            holder.record_clock(node, wall_clock_ms, now.monotonic, now.monotonic);
-        }
-        let offset_ms = holder.find_clock_offset_ms(id, now).unwrap();
-        assert_eq!(now.resolve_wall_clock_ms(offset_ms), 5000);
-        let after_jump = ClockReading { wall_clock_ms: 9_000_000, ..now };
-        assert_eq!(after_jump.resolve_wall_clock_ms(offset_ms), 5010);
     }
 
     #[test]

@@ -19,6 +19,7 @@ mod known_failure;
 mod process_group;
 mod reference_server;
 mod reservation;
+mod shifted_clock;
 mod wait;
 
 pub use client::{ClusterClient, Connection, SlotOwner};
@@ -27,5 +28,6 @@ pub use known_failure::{allow_known_failure, expect_known_failure};
 pub use process_group::ProcessGroup;
 pub use reference_server::ReferenceServer;
 pub use reservation::PortBlock;
+pub use shifted_clock::ShiftedClock;
 pub use tercet_resp::Value;
 pub use wait::{DEFAULT_TIMEOUT, wait_for_value, wait_until};

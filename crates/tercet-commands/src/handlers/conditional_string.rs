@@ -88,7 +88,7 @@ pub(crate) fn execute_msetex(context: &mut Context, arguments: &[&[u8]]) -> Comm
             keyword => expiry.parse_option(keyword, &mut options, ExpiryOption::KeepTtl)?,
         }
     }
-    let expiry = expiry.resolve_update(1, context.get_now_ms(), arguments)?;
+    let expiry = expiry.resolve_update(1, context, arguments)?;
     for [key, _] in pairs {
         if expects_keys == Some(!context.transaction.contains_key(key)?) {
             context.reply.write_count(0);

@@ -46,7 +46,7 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
     let deadline_ms = match parse_integer(ttl)? {
         ..0 => return Err("Invalid TTL value, must be >= 0".into()),
         0 => None,
-        _ => Some(format.parse_deadline(ttl, 1, now_ms, arguments).unwrap_or(i64::MAX)),
+        _ => Some(format.parse_deadline(ttl, 1, context, arguments).unwrap_or(i64::MAX)),
     };
     let value = decode_payload(arguments[3]).map_err(|error| match error {
         RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {

@@ -30,10 +30,13 @@ impl TimeFormat {
         self,
         time: &[u8],
         minimum: i64,
-        now_ms: i64,
+        context: &Context,
         arguments: &[&[u8]],
     ) -> CommandResult<i64> {
         let time = parse_integer(time)?;
+        // A lifetime must not be cut short if the clock is in doubt, but a deletion is immediate.
+        let margin_ms = if time > 0 { context.clock_uncertainty_ms } else { 0 };
+        let now_ms = (context.transaction.now_ms() + margin_ms) as i64;
         let (scale, origin_ms) = self.get_scale_and_origin(now_ms);
         let deadline_ms =
             time.checked_mul(scale).and_then(|time_ms| time_ms.checked_add(origin_ms));
@@ -102,7 +105,7 @@ impl<'a> ExpiryOption<'a> {
     pub(super) fn resolve_update(
         self,
         minimum: i64,
-        now_ms: i64,
+        context: &Context,
         arguments: &[&[u8]],
     ) -> CommandResult<Option<ExpiryUpdate>> {
         Ok(match self {
@@ -110,7 +113,7 @@ impl<'a> ExpiryOption<'a> {
             Self::KeepTtl => Some(ExpiryUpdate::Keep),
             Self::Persist => Some(ExpiryUpdate::Clear),
             Self::Time(format, time) => Some(ExpiryUpdate::At(
-                format.parse_deadline(time, minimum, now_ms, arguments)? as u64,
+                format.parse_deadline(time, minimum, context, arguments)? as u64,
             )),
         })
     }
@@ -213,8 +216,7 @@ pub(crate) fn execute_expire(
 ) -> CommandResult {
     let key = arguments[1];
     let conditions = UpdateConditions::parse_expiry_options(&arguments[3..])?;
-    let deadline_ms =
-        format.parse_deadline(arguments[2], i64::MIN, context.get_now_ms(), arguments)?;
+    let deadline_ms = format.parse_deadline(arguments[2], i64::MIN, context, arguments)?;
     let is_allowed = arguments.len() == 3
         || conditions.allows_deadline(get_deadline(context, key)?.flatten(), deadline_ms);
     let is_updated = is_allowed && set_deadline(context, key, deadline_ms.max(0) as u64)?;

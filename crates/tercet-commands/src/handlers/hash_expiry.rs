@@ -64,10 +64,10 @@ fn parse_fields<'a>(arguments: &'a [&'a [u8]]) -> CommandResult<&'a [&'a [u8]]> 
 
 fn resolve_field_update(
     expiry: ExpiryOption,
-    now_ms: i64,
+    context: &Context,
     arguments: &[&[u8]],
 ) -> CommandResult<Option<ExpiryUpdate>> {
-    match expiry.resolve_update(0, now_ms, arguments)? {
+    match expiry.resolve_update(0, context, arguments)? {
         Some(ExpiryUpdate::At(deadline_ms)) if deadline_ms > MAX_FIELD_DEADLINE_MS => {
             Err(build_invalid_time_error(arguments))
         }
@@ -162,8 +162,7 @@ pub(crate) fn execute_hexpire(
     let conditions = UpdateConditions::parse_expiry_options(clause.options)?;
     let fields = clause.get_items(1)?;
     let expiry = ExpiryOption::Time(format, arguments[2]);
-    let update = resolve_field_update(expiry, context.get_now_ms(), arguments)?
-        .expect("a time is specified");
+    let update = resolve_field_update(expiry, context, arguments)?.expect("a time is specified");
     update_deadlines(context, arguments[1], fields, update, conditions, FieldReply::Outcome)
 }
 
@@ -188,8 +187,7 @@ pub(crate) fn execute_hgetex(context: &mut Context, arguments: &[&[u8]]) -> Comm
     }
     let fields = clause.get_items(1)?;
     context.transaction.get_hash(arguments[1])?;
-    let update = resolve_field_update(expiry, context.get_now_ms(), arguments)?
-        .unwrap_or(ExpiryUpdate::Keep);
+    let update = resolve_field_update(expiry, context, arguments)?.unwrap_or(ExpiryUpdate::Keep);
     update_deadlines(
         context,
         arguments[1],
@@ -236,7 +234,7 @@ pub(crate) fn execute_hgetdel(context: &mut Context, arguments: &[&[u8]]) -> Com
 }
 
 pub(crate) fn execute_hsetex(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let (key, now_ms) = (arguments[1], context.get_now_ms());
+    let key = arguments[1];
     let clause = FieldsClause::split(&arguments[2..]);
     let (mut expects_key, mut expects_fields, mut expiry) = (None, None, ExpiryOption::Unspecified);
     let mut options = Options::new(clause.options);
@@ -250,11 +248,11 @@ pub(crate) fn execute_hsetex(context: &mut Context, arguments: &[&[u8]]) -> Comm
         }
     }
     let pairs = clause.get_items(2)?.as_chunks().0;
+    let update = resolve_field_update(expiry, context, arguments);
     let hash = context.transaction.get_hash(key)?;
     let has_field = |field| hash.is_some_and(|hash| hash.get(field).is_some());
     let is_key_accepted = expects_key.is_none_or(|expected| expected == hash.is_some());
-    let update =
-        is_key_accepted.then(|| resolve_field_update(expiry, now_ms, arguments)).transpose()?;
+    let update = is_key_accepted.then_some(update).transpose()?;
     let update = update.filter(|_| {
         expects_fields
             .is_none_or(|expected| pairs.iter().all(|&[field, _]| has_field(field) == expected))

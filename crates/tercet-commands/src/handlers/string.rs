@@ -59,7 +59,7 @@ pub(crate) fn execute_set(context: &mut Context, arguments: &[&[u8]]) -> Command
             (keyword, _) => expiry.parse_option(keyword, &mut options, ExpiryOption::KeepTtl)?,
         }
     }
-    let expiry = expiry.resolve_update(1, context.get_now_ms(), arguments)?;
+    let expiry = expiry.resolve_update(1, context, arguments)?;
     if returns_old_value {
         execute_get(context, arguments)?;
     }
@@ -85,11 +85,7 @@ pub(crate) fn execute_setex(
     arguments: &[&[u8]],
     format: TimeFormat,
 ) -> CommandResult {
-    let expiry = ExpiryOption::Time(format, arguments[2]).resolve_update(
-        1,
-        context.get_now_ms(),
-        arguments,
-    )?;
+    let expiry = ExpiryOption::Time(format, arguments[2]).resolve_update(1, context, arguments)?;
     set_string(context, arguments[1], arguments[3], expiry)?;
     context.reply.write_ok();
     Ok(())
@@ -125,7 +121,7 @@ pub(crate) fn execute_getex(context: &mut Context, arguments: &[&[u8]]) -> Comma
     if value.is_none() {
         return Ok(());
     }
-    match expiry.resolve_update(1, context.get_now_ms(), arguments)? {
+    match expiry.resolve_update(1, context, arguments)? {
         Some(ExpiryUpdate::At(deadline_ms)) => {
             expiry::set_deadline(context, key, deadline_ms).map(drop)
         }

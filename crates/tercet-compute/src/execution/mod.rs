@@ -258,6 +258,7 @@ impl Execution {
         let log = &self.locked_slot.as_ref().expect("a slot is attached").log;
         let wall_clock_ms =
             (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
+        let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
         let dump_dialect = self.dump_dialect;
         let outcome;
         (outcome, self.missed_key) = self.access_table(|transaction, events, _| {
@@ -270,6 +271,7 @@ impl Execution {
                 ReplyWriter::new(reply.buffer, reply.protocol).with_limit(max_reply_bytes),
             );
             (context.events, context.wall_clock_ms) = (events, wall_clock_ms);
+            context.clock_uncertainty_ms = clock_uncertainty_ms;
             context.dialect = dump_dialect;
             context.key_frequencies = Some(key_statistics);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);

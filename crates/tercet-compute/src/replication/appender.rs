@@ -28,7 +28,7 @@ use tokio::time::timeout;
 use super::batch_scheduler::is_send_scheduled;
 use super::capacity_gate::CapacityGate;
 use super::staging::{BatchState, StagedBatch, Staging};
-use super::{ClaimEvent, SlotLog, read_clocks, read_time};
+use super::{ClaimEvent, SlotLog, read_storage_time_ms, read_time};
 
 /// Bounds the time that an event loop spends on one link before it leaves the rest to its task.
 const MAX_DIRECT_MESSAGE_COUNT: usize = 4;
@@ -189,7 +189,7 @@ impl Appender {
                 let replaced = state.logs[usize::from(log.slot())].replace(log.clone());
                 assert!(replaced.is_none(), "slot {} is claimed twice", log.slot());
             }
-            state.writer.claim(claim, read_clocks().wall_clock_ms);
+            state.writer.claim(claim, read_storage_time_ms([claim.replicas]));
         });
     }
 

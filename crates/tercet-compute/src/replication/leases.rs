@@ -20,9 +20,12 @@ use tokio::time::timeout;
 
 use super::appender::Appender;
 use super::read_clocks;
+use super::storage_time::STORAGE_CLOCKS;
 use crate::config::ReadMode;
 
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(10);
+/// Resolves to time 0, at which nothing has expired.
+const UNKNOWN_CLOCK_OFFSET_MS: i64 = i64::MIN / 2;
 
 /// The lease of one claim.
 pub(super) struct SharedLease {
@@ -30,12 +33,26 @@ pub(super) struct SharedLease {
     /// When the last renewal that a quorum granted was sent; 0 before the first.
     renewal_monotonic_ns: AtomicU64,
     renewal_wall_clock_ms: AtomicU64,
-    quorum_clock_offset_ms: AtomicI64,
+    /// The bounds of the replicas' median clock, which are known from the first renewal on.
+    min_clock_offset_ms: AtomicI64,
+    max_clock_offset_ms: AtomicI64,
     waiters: Mutex<Vec<Waker>>,
     renewal_triggers: [Arc<Notify>; REPLICA_COUNT],
 }
 
 impl SharedLease {
+    fn new(read_mode: ReadMode, renewal_triggers: [Arc<Notify>; REPLICA_COUNT]) -> Self {
+        Self {
+            read_mode,
+            renewal_monotonic_ns: AtomicU64::new(0),
+            renewal_wall_clock_ms: AtomicU64::new(0),
+            min_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
+            max_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
+            waiters: Mutex::default(),
+            renewal_triggers,
+        }
+    }
+
     pub fn poll_validity(&self, arrival: ClockReading, waker: &Waker) -> Poll<()> {
         if self.covers(arrival) {
             return Poll::Ready(());
@@ -54,7 +71,12 @@ impl SharedLease {
     }
 
     pub fn resolve_wall_clock_ms(&self, now: ClockReading) -> u64 {
-        now.resolve_wall_clock_ms(self.quorum_clock_offset_ms.load(Relaxed))
+        now.resolve_wall_clock_ms(self.min_clock_offset_ms.load(Relaxed))
+    }
+
+    pub fn get_clock_uncertainty_ms(&self, now: ClockReading) -> u64 {
+        let latest_ms = now.resolve_wall_clock_ms(self.max_clock_offset_ms.load(Relaxed));
+        latest_ms.saturating_sub(self.resolve_wall_clock_ms(now))
     }
 
     pub fn take_waiters(&self) -> Vec<Waker> {
@@ -123,16 +145,9 @@ impl Leases {
 
     pub fn add_claim(&self, claim: &Claim) -> Arc<SharedLease> {
         let mut state = self.state.lock();
-        let lease = Arc::new(SharedLease {
-            read_mode: self.read_mode,
-            renewal_monotonic_ns: AtomicU64::new(0),
-            renewal_wall_clock_ms: AtomicU64::new(0),
-            quorum_clock_offset_ms: AtomicI64::new(read_clocks().offset_ms()),
-            waiters: Mutex::default(),
-            renewal_triggers: claim
-                .replicas
-                .map(|node| state.links.entry(node).or_default().trigger.clone()),
-        });
+        let triggers =
+            claim.replicas.map(|node| state.links.entry(node).or_default().trigger.clone());
+        let lease = Arc::new(SharedLease::new(self.read_mode, triggers));
         let id = state.holder.add_claim(claim);
         state.leases.insert(id, lease.clone());
         lease
@@ -160,7 +175,15 @@ impl Leases {
 
     pub fn is_clock_skewed(&self) -> bool {
         let (state, now) = (self.state.lock(), read_clocks());
-        state.leases.values().any(|lease| lease.resolve_wall_clock_ms(now) != now.wall_clock_ms)
+        state.leases.values().any(|lease| {
+            ![0, now.wall_clock_ms].contains(&lease.resolve_wall_clock_ms(now))
+                || lease.get_clock_uncertainty_ms(now) > 0
+        })
+    }
+
+    pub fn find_latest_expiry_time_ms(&self) -> u64 {
+        let (state, now) = (self.state.lock(), read_clocks());
+        state.leases.values().map(|lease| lease.resolve_wall_clock_ms(now)).max().unwrap_or(0)
     }
 
     /// The last round trip to each connected storage node.
@@ -262,15 +285,17 @@ impl Leases {
         let outcome = state.holder.handle_grant(node, grant);
         self.appender.fence(&outcome.fenced_slots);
         if let Some(ClockReading { monotonic: send_time, .. }) = outcome.send_time {
-            state.holder.record_clock(node, grant.wall_clock_ms, send_time, now.monotonic);
+            STORAGE_CLOCKS.lock().record_clock(node, grant.wall_clock_ms, send_time, now.monotonic);
             let round_trip = now.monotonic.duration_since(send_time);
             let link = state.links.entry(node).or_default();
             (link.round_trip, link.unanswered_time) = (Some(round_trip), None);
         }
         for (id, renewal) in outcome.renewed_leases {
             let lease = &state.leases[&id];
-            if let Some(offset_ms) = state.holder.find_clock_offset_ms(id, now) {
-                lease.quorum_clock_offset_ms.store(offset_ms, Relaxed);
+            let find_offset = |replicas| STORAGE_CLOCKS.lock().find_median_offset(replicas);
+            if let Some(offset) = state.holder.get_replicas(id).and_then(find_offset) {
+                lease.min_clock_offset_ms.store(offset.min_ms, Relaxed);
+                lease.max_clock_offset_ms.store(offset.max_ms, Relaxed);
             }
             lease.renewal_wall_clock_ms.store(renewal.wall_clock_ms, Relaxed);
             if lease.renewal_monotonic_ns.swap(renewal.monotonic.0, Release) < renewal.monotonic.0 {
@@ -294,6 +319,12 @@ impl Leases {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn nothing_has_expired_before_the_first_renewal() {
+        let lease = SharedLease::new(ReadMode::Lease, Default::default());
+        assert_eq!(lease.resolve_wall_clock_ms(read_clocks()), 0);
+    }
 
     #[test]
     fn response_delay_grows_once_a_renewal_is_later_than_the_last_round_trip() {

@@ -6,6 +6,7 @@ mod capacity_gate;
 mod leases;
 mod slot_log;
 mod staging;
+mod storage_time;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub(crate) use self::batch_scheduler::{BatchScheduler, NextRound};
 pub use self::capacity_gate::NoQuorum;
 use self::leases::Leases;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
+pub use self::storage_time::read_storage_time_ms;
 use crate::config::ComputeConfig;
 use crate::event_loops::{EventLoops, spawn_event_loop};
 
@@ -176,6 +178,11 @@ impl Replicator {
     /// Whether expiry uses the time of a storage quorum in place of this node's wall clock.
     pub fn is_clock_skewed(&self) -> bool {
         self.shared.leases.is_clock_skewed()
+    }
+
+    /// The latest time that expiry uses for any of this node's slots.
+    pub fn find_latest_expiry_time_ms(&self) -> u64 {
+        self.shared.leases.find_latest_expiry_time_ms()
     }
 
     pub(crate) fn create_batch_scheduler(&self, thread_count: usize) -> BatchScheduler {

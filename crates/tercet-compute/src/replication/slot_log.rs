@@ -120,9 +120,16 @@ impl SlotLog {
         self.commit_lsn.load(Acquire)
     }
 
-    /// The time for expiry and deadlines: the storage quorum's, if this node's clock is wrong.
+    /// The time for expiry: the storage quorum's, if this node's clock is wrong. It is 0 until the
+    /// slot has had a lease.
     pub fn resolve_wall_clock_ms(&self, now: ClockReading) -> u64 {
         self.lease.resolve_wall_clock_ms(now)
+    }
+
+    /// How much later than [`Self::resolve_wall_clock_ms`] it may be, while two replicas disagree
+    /// and the third has never answered.
+    pub fn get_clock_uncertainty_ms(&self, now: ClockReading) -> u64 {
+        self.lease.get_clock_uncertainty_ms(now)
     }
 
     /// Replicates one record. The caller holds the slot lock, which orders the LSNs, and `payload`

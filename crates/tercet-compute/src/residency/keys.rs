@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::fetch_client::Recipient;
 use super::key_fetch::{FetchResult, KeyFetch, KeyFetches, Progress};
 use super::{KeyDemand, LARGE_KEY_BYTES, ResidencyManager, make_read_target};
-use crate::replication::{SlotLog, read_clocks, read_time};
+use crate::replication::{SlotLog, read_time};
 
 /// A parked command delays every later reply on its connection, so it waits for a large key only if
 /// that is expected to load in this time.
@@ -122,7 +122,7 @@ impl ResidencyManager {
         for bit_count in [16, 12, 8, 5, 2] {
             let range = HashRange::from_prefix(rand::random_range(0..1 << bit_count), bit_count);
             let FetchedKey::Small(sample) = self.read_key(slot, &key, range).await? else { break };
-            let now_ms = read_clocks().wall_clock_ms;
+            let now_ms = self.read_expiry_time_ms(slot);
             if table.install_sample(ticket, &(range.first..=range.last), &sample, now_ms) {
                 return Ok(true);
             }

@@ -11,7 +11,6 @@ use tercet_residency::MemoryStatus;
 
 use super::ResidencyManager;
 use super::defragmenter::Defragmenter;
-use crate::replication::read_clocks;
 use crate::slot_store::SlotStore;
 
 /// The rest is for fragmentation, for large keys while they are built, and for socket buffers.
@@ -160,7 +159,7 @@ impl ResidencyManager {
     /// Visits a share of each slot's keys, until `excess_bytes` are freed. Returns the bytes freed.
     /// `position` counts the slots of all rounds so far.
     fn evict_round(&self, position: &mut u64, excess_bytes: u64, is_forced: bool) -> u64 {
-        let (mut evicted_bytes, now_ms) = (0, read_clocks().wall_clock_ms);
+        let mut evicted_bytes = 0;
         for _ in 0..SLOT_COUNT {
             let slot = (*position % SLOT_COUNT as u64) as Slot;
             // The shares of a pass add up to exactly the slot's keys, however few they are.
@@ -169,7 +168,7 @@ impl ResidencyManager {
             if self.slots.get_usage(slot).memory_bytes == 0 {
                 continue;
             }
-            let mut remaining_count = None;
+            let (mut remaining_count, now_ms) = (None, self.read_expiry_time_ms(slot));
             while remaining_count != Some(0) {
                 let evict = |table: &mut SlotTable| {
                     let share =

@@ -40,7 +40,7 @@ pub(crate) use self::range_reader::{NameRead, Retention};
 use self::reader::{ReadStream, StorageReader};
 use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
-use crate::replication::{SlotLog, read_time};
+use crate::replication::{SlotLog, read_storage_time_ms, read_time};
 use crate::slot_store::SlotStore;
 
 /// A larger key is not fetched whole, but loaded in the background.
@@ -129,6 +129,15 @@ impl ResidencyManager {
         let evictor = manager.clone();
         std::thread::Builder::new().name("evictor".to_owned()).spawn(|| evictor.run_eviction())?;
         Ok((manager, demand_receiver))
+    }
+
+    /// The time for expiry in `slot`, which this node need not own. It has the clocks of only some
+    /// storage nodes, so other slots' replicas can stand in.
+    pub(crate) fn read_expiry_time_ms(&self, slot: Slot) -> u64 {
+        let topology = self.reader.controller.get_topology();
+        let others = topology.slots.ranges().iter().map(|(_, placement)| placement);
+        let placements = topology.slots.get(slot).into_iter().chain(others);
+        read_storage_time_ms(placements.map(|placement| placement.replicas))
     }
 
     /// Keeps every event loop connected to these storage nodes.

@@ -1,5 +1,6 @@
 //! Commands on partly resident slots, eviction, and planned handoff.
 
+mod clocks;
 mod cold_slots;
 
 use std::collections::BTreeSet;

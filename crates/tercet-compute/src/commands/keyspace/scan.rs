@@ -15,7 +15,6 @@ use super::{KeyArray, find_pattern_slots};
 use crate::commands::ServerContext;
 use crate::execution::Execution;
 use crate::node::Node;
-use crate::replication::read_clocks;
 use crate::residency::Retention;
 use crate::slot_history::read_unix_minute;
 use crate::slots::Access;
@@ -117,8 +116,8 @@ impl ScanCall<'_> {
         let segments =
             residency.read_segments(targets.clone(), self.cursor.key_hash..=u64::MAX).await?;
         self.read_count += 1;
-        let now_ms =
-            read_clocks().wall_clock_ms.min(node.metadata.get_current().settings.max_clock_ms);
+        let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
+        let now_ms = residency.read_expiry_time_ms(slots[0]).min(max_clock_ms);
         for (target, segment) in targets.into_iter().zip(segments) {
             let old_remaining_count = self.remaining_count;
             segment

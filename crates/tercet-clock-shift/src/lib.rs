@@ -1,0 +1,57 @@
+//! An `LD_PRELOAD` library that shifts the clocks of one process. `CLOCK_OFFSET_FILE` holds the
+//! offsets of `CLOCK_REALTIME` and `CLOCK_BOOTTIME` in nanoseconds, as two native `i64` values.
+//!
+//! Tercet calls the vDSO without libc, so the library replaces the vDSO's function with a jump.
+
+#![cfg(target_arch = "x86_64")]
+
+use std::fs::{File, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
+
+const JUMP_OPCODE: u8 = 0xe9;
+const JUMP_LENGTH: i64 = 5;
+const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+
+static OFFSET_FILE: OnceLock<File> = OnceLock::new();
+
+// SAFETY: the loader calls the entries of `.init_array` as C functions, which this is.
+#[unsafe(link_section = ".init_array")]
+#[used]
+static CONSTRUCTOR: extern "C" fn() = redirect_vdso;
+
+/// Runs before `main`, so no other thread can be executing the replaced instructions.
+extern "C" fn redirect_vdso() {
+    let Some(path) = std::env::var_os("CLOCK_OFFSET_FILE") else { return };
+    OFFSET_FILE.get_or_init(|| File::open(path).expect("cannot open CLOCK_OFFSET_FILE"));
+    // SAFETY: both names are C strings, and `RTLD_NOLOAD` runs no initializer.
+    let entry = unsafe {
+        let vdso = libc::dlopen(c"linux-vdso.so.1".as_ptr(), libc::RTLD_NOW | libc::RTLD_NOLOAD);
+        libc::dlsym(vdso, c"__vdso_clock_gettime".as_ptr())
+    };
+    assert!(!entry.is_null(), "the vDSO has no clock_gettime");
+    let distance = read_shifted_clock as *const () as i64 - (entry as i64 + JUMP_LENGTH);
+    let distance = i32::try_from(distance).expect("the vDSO is over 2 GiB from this library");
+    let jump = [&[JUMP_OPCODE][..], &distance.to_le_bytes()].concat();
+    // This file ignores the protection of pages, as a debugger needs.
+    let memory = OpenOptions::new().write(true).open("/proc/self/mem");
+    memory.and_then(|file| file.write_all_at(&jump, entry as u64)).expect("cannot patch the vDSO");
+}
+
+extern "C" fn read_shifted_clock(clock: libc::clockid_t, time: &mut libc::timespec) -> libc::c_int {
+    // SAFETY: `time` is valid for the kernel's write.
+    if unsafe { libc::syscall(libc::SYS_clock_gettime, clock, &raw mut *time) } != 0 {
+        return -libc::EINVAL;
+    }
+    let position = match clock {
+        libc::CLOCK_REALTIME => 0,
+        libc::CLOCK_BOOTTIME => 8,
+        _ => return 0,
+    };
+    let (file, mut offset) = (OFFSET_FILE.get().expect("the constructor has run"), [0; 8]);
+    file.read_exact_at(&mut offset, position).expect("cannot read CLOCK_OFFSET_FILE");
+    let time_ns = time.tv_sec * NANOSECONDS_PER_SECOND + time.tv_nsec + i64::from_ne_bytes(offset);
+    time.tv_sec = time_ns / NANOSECONDS_PER_SECOND;
+    time.tv_nsec = time_ns % NANOSECONDS_PER_SECOND;
+    0
+}

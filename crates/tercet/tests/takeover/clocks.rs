@@ -1,0 +1,94 @@
+//! Expiry on nodes whose wall clock is wrong.
+
+#![cfg(target_arch = "x86_64")]
+
+use tercet_testkit::{NodeIndex, ShiftedClock};
+
+use super::*;
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Restarts the compute and storage nodes of `zone` on a clock that the test controls.
+fn install_clock(cluster: &mut Cluster, zone: &str) -> ShiftedClock {
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
+    for index in cluster.find_nodes_in_zone(zone) {
+        if cluster.node(index).role != Role::Controller {
+            clock.apply_to_node(cluster.node_mut(index));
+            restart_until_ready(cluster, index);
+        }
+    }
+    clock
+}
+
+fn restart_until_ready(cluster: &mut Cluster, index: NodeIndex) {
+    cluster.restart(index);
+    wait_until("/ready", TIMEOUT, || cluster.node(index).fetch_path("/ready").contains(" 200 "));
+}
+
+/// The compute node starts with `offset_ms`, which one of its two reachable replicas shares.
+fn start_with_disputed_time(offset_ms: i64) -> (Cluster, ShiftedClock) {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = install_clock(&mut cluster, "a");
+    cluster.connect().call_until_success(["SET", "old", "value", "EX", "3600"]);
+    cluster.kill(cluster.find_nodes(Role::Storage)[1]);
+    clock.set_offsets(offset_ms, 0);
+    let compute_node = cluster.find_nodes(Role::Compute)[0];
+    cluster.restart(compute_node);
+    (cluster, clock)
+}
+
+#[test]
+fn fast_zone_expires_nothing_early_while_another_replica_is_down() {
+    let (cluster, _clock) = start_with_disputed_time(2 * HOUR_MS);
+    assert_eq!(cluster.connect().call_until_success(["GET", "old"]), "value".into());
+}
+
+#[test]
+fn slow_zone_shortens_no_deadline_while_another_replica_is_down() {
+    let (cluster, clock) = start_with_disputed_time(-2 * HOUR_MS);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "{new}", "value", "EX", "3600"]);
+    let now_ms = tercet_net::clock::read_wall_clock_ms().to_string();
+    client.call_until_success(["SET", "{new}due", "value", "PXAT", &now_ms]);
+    client.call_until_success(["EXPIRE", "old", "0"]);
+    assert_eq!(client.call_until_success(["GET", "old"]), Value::Null);
+    clock.set_offsets(0, 0);
+    wait_until("the correct time", TIMEOUT, || {
+        client.call_until_success(["GET", "{new}due"]) == Value::Null
+    });
+    assert_eq!(client.call_until_success(["GET", "{new}"]), "value".into());
+}
+
+#[test]
+fn slow_clock_does_not_stop_active_expiry() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    install_clock(&mut cluster, "a").set_offsets(-HOUR_MS, 0);
+    let mut client = cluster.connect();
+    client.call_until_success(["GET", "key"]);
+    let mut subscriber = client.connect_to_owner("key").unwrap();
+    assert!(subscriber.call(["CONFIG", "SET", "notify-keyspace-events", "Ex"]).is_ok());
+    subscriber.call(["SUBSCRIBE", "__keyevent@0__:expired"]);
+    client.call_until_success(["SET", "key", "value", "PX", "100"]);
+    assert_eq!(subscriber.receive().unwrap().as_array().unwrap()[2], "key".into());
+}
+
+#[test]
+fn fast_clock_omits_no_key_from_a_scan_of_lost_slots() {
+    let mut cluster = Cluster::start();
+    let owner = cluster.find_owner("key");
+    let (zone, address) = (cluster.node(owner).zone.clone(), cluster.node(owner).address.clone());
+    install_clock(&mut cluster, &zone).set_offsets(2 * HOUR_MS, 0);
+    cluster.connect().call_until_success(["SET", "key", "value", "EX", "3600"]);
+    cluster.run_command(&["drain", &address]);
+    let mut connection = Connection::open(&address).unwrap();
+    let (mut cursor, mut keys) = ("0".to_owned(), Vec::new());
+    loop {
+        let reply = connection.call(["SCAN", &cursor, "COUNT", "1000"]);
+        let [next_cursor, page] = reply.as_array().unwrap() else { panic!("{reply:?}") };
+        keys.extend_from_slice(page.as_array().unwrap());
+        cursor = next_cursor.as_str().unwrap().to_owned();
+        if cursor == "0" {
+            break assert_eq!(keys, ["key".into()]);
+        }
+    }
+}
