@@ -1,7 +1,8 @@
 //! Invalidation messages for client-side caches (CLIENT TRACKING).
 //!
 //! A key is invalidated when a write to it executes, before the commit. That is safe because
-//! tracking connections read the latest view: a repeated read waits for the write.
+//! tracking connections read the latest view: a repeated read waits for the write. A BCAST client
+//! may read through any connection, so all of them read that view while the node has one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -38,15 +39,25 @@ pub(crate) struct TrackingOptions {
 pub(crate) struct Tracker {
     pub client: Arc<Client>,
     pub options: RwLock<TrackingOptions>,
+    /// The running transaction or script has tracked a key after a write that is not logged yet.
+    pub has_read_after_write: AtomicBool,
 }
 
 impl Tracker {
+    pub fn new(client: Arc<Client>) -> Self {
+        Self { client, options: RwLock::default(), has_read_after_write: AtomicBool::new(false) }
+    }
+
+    fn skips_writer(&self, writer: Option<ClientId>) -> bool {
+        writer == Some(self.client.id) && self.options.read_recursive().skips_own_writes
+    }
+
     /// `None` for `keys` invalidates every key.
     fn send_invalidation(&self, keys: Option<&[&[u8]]>, writer: Option<ClientId>) {
-        let options = self.options.read_recursive();
-        if options.skips_own_writes && writer == Some(self.client.id) {
+        if self.skips_writer(writer) {
             return;
         }
+        let options = self.options.read_recursive();
         let receiver = options.redirect.as_ref().unwrap_or(&self.client);
         if receiver.is_killed() {
             return self.client.push_message(|push| {
@@ -223,6 +234,10 @@ impl TrackedKeys {
         tracking.item_count.fetch_sub(trackers.len(), Relaxed);
         for tracker in trackers.iter().filter_map(Weak::upgrade) {
             tracker.send_invalidation(Some(&[&key]), writer);
+            // Without a message, the client caches what it has read after its own write.
+            if tracker.skips_writer(writer) && tracker.has_read_after_write.load(Relaxed) {
+                self.add_key(&key, &tracker, tracking, 0);
+            }
         }
     }
 }

@@ -129,7 +129,7 @@ pub(crate) struct Client {
     memory: &'static ClientMemory,
     has_messages: AtomicBool,
     are_messages_deferred: AtomicBool,
-    is_input_closed: AtomicBool,
+    has_hung_up: AtomicBool,
     is_close_requested: AtomicBool,
     is_killed: AtomicBool,
 }
@@ -216,17 +216,21 @@ impl Client {
     }
 
     pub fn mark_input_closed(&self) {
-        self.is_input_closed.store(true, Release);
+        self.has_hung_up.store(true, Release);
+    }
+
+    #[inline]
+    pub fn has_hung_up(&self) -> bool {
+        self.has_hung_up.load(Acquire)
     }
 
     /// Whether the client may have given up, so that its parked commands must not execute.
     pub fn is_input_closed(&self) -> bool {
-        self.is_input_closed.load(Acquire)
+        self.has_hung_up() || self.is_close_requested()
     }
 
     /// Executes no further command, sends the replies of those executed, and closes.
     pub fn request_close(&self) {
-        self.mark_input_closed();
         self.is_close_requested.store(true, Release);
         self.waker.wake_by_ref();
     }
@@ -285,7 +289,7 @@ impl Clients {
             memory,
             has_messages: AtomicBool::new(false),
             are_messages_deferred: AtomicBool::new(false),
-            is_input_closed: AtomicBool::new(false),
+            has_hung_up: AtomicBool::new(false),
             is_close_requested: AtomicBool::new(false),
             is_killed: AtomicBool::new(false),
         });

@@ -99,9 +99,7 @@ impl ServerContext<'_> {
             options.prefixes.push(Vec::new());
         }
         let client = &self.session.client;
-        let tracker = tracker.unwrap_or_else(|| {
-            Arc::new(Tracker { client: client.clone(), options: Default::default() })
-        });
+        let tracker = tracker.unwrap_or_else(|| Arc::new(Tracker::new(client.clone())));
         options.prefixes.extend_from_slice(&tracker.options.read().prefixes);
         options.prefixes = normalize_prefixes(&options.prefixes)?;
 

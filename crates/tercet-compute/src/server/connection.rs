@@ -6,7 +6,7 @@ use std::io;
 use rustix::event::epoll::EventFlags;
 
 use super::ConnectionCountGuard;
-use super::transport::Transport;
+use super::transport::{CLOSE_EVENTS, Transport};
 use crate::session::Session;
 
 /// Bounds the time for which one system call occupies the thread.
@@ -39,6 +39,9 @@ impl Connection {
     #[inline]
     pub fn receive_input(&mut self, events: EventFlags, buffer: &mut [u8]) -> io::Result<usize> {
         self.transport.add_readiness(events);
+        if events.intersects(CLOSE_EVENTS) {
+            self.session.handle_hangup();
+        }
         if !self.session.accepts_input() {
             return Ok(0);
         }

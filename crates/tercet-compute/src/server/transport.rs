@@ -9,7 +9,8 @@ use rustix::net::{RecvFlags, SendFlags};
 use tokio_rustls::rustls::ServerConnection;
 
 /// After these events, a short read does not mean that the next one would block.
-const CLOSE_EVENTS: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
+pub(super) const CLOSE_EVENTS: EventFlags =
+    EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
 
 /// Tracks edge-triggered readiness, and makes no system call that is known to block.
 struct Socket {

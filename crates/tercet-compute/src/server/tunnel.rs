@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use tercet_net::{Connection, Listener, Service};
+use tercet_net::{Connection, Listener, Receiver, Service};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -62,37 +62,62 @@ async fn execute_commands(
     connection: &mut Connection,
 ) -> io::Result<()> {
     loop {
-        let wait_for_output = poll_fn(|context| {
-            session.advance(std::mem::take(&mut commands));
-            session.update_memory_account();
-            if !session.get_output().is_empty() || session.is_killed() || session.is_finished() {
-                return Poll::Ready(());
-            }
-            if session.is_runnable() {
-                context.waker().wake_by_ref();
-            }
-            Poll::Pending
-        });
+        let has_output =
+            |session: &Session| !session.get_output().is_empty() || session.is_finished();
         tokio::select! {
             biased;
-            // The sender has given up, so commands that are still waiting must not execute.
-            _ = connection.receiver.receive::<()>() => return Err(io::ErrorKind::BrokenPipe.into()),
-            () = wait_for_output => {}
-            () = sleep(HEARTBEAT_INTERVAL) => {
-                connection.send(&Bytes::new()).await?;
-                continue;
-            }
+            error = wait_for_hangup(&mut connection.receiver) => return Err(error),
+            result = advance_until(session, std::mem::take(&mut commands), has_output) => result?,
+            () = sleep(HEARTBEAT_INTERVAL) => {}
         }
-        let output = session.get_output();
-        if output.is_empty() || session.is_killed() {
+        if session.is_finished() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        let length = output.len().min(MAX_WRITE_BYTES);
-        connection.send(&Bytes::copy_from_slice(&output[..length])).await?;
-        session.consume_output(length);
+        // An empty message is a heartbeat.
+        let output = session.get_output();
+        let message = Bytes::copy_from_slice(&output[..output.len().min(MAX_WRITE_BYTES)]);
+        if !message.is_empty() {
+            session.consume_output(message.len());
+        }
         if session.is_idle() {
-            return Ok(());
+            return connection.send(&message).await;
+        }
+        // The send can wait without bound, while a suspended command holds its slot's lock.
+        tokio::select! {
+            biased;
+            result = connection.sender.send(&message) => result?,
+            error = wait_for_hangup(&mut connection.receiver) => return Err(error),
+            result = advance_until(session, &[], |_| false) => result?,
         }
         tokio::task::yield_now().await;
     }
+}
+
+/// Completes if the sender gives up. Commands that are still waiting must then not execute.
+async fn wait_for_hangup(receiver: &mut Receiver) -> io::Error {
+    _ = receiver.receive::<()>().await;
+    io::ErrorKind::BrokenPipe.into()
+}
+
+/// Executes `commands` and the session's earlier input until `is_done`. Fails if it is killed.
+async fn advance_until(
+    session: &mut Session,
+    mut commands: &[u8],
+    is_done: impl Fn(&Session) -> bool,
+) -> io::Result<()> {
+    poll_fn(|context| {
+        session.advance(std::mem::take(&mut commands));
+        session.update_memory_account();
+        if session.is_killed() {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
+        if is_done(session) {
+            return Poll::Ready(Ok(()));
+        }
+        if session.is_runnable() {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
+    })
+    .await
 }

@@ -118,13 +118,14 @@ async fn run_delegate(
     let mut delegate = Session::from_state(state);
     delegate.parser.set_limits(limits);
     delegate.is_inside_pipeline = true;
+    delegate.replies.may_defer_replies = false;
     // The connection's own session goes on accounting for the request and its reply.
     delegate.memory_account = Arc::new(MemoryAccount::new(&node.client_memory, client.clone()));
     let mut request = &input.bytes[range];
     loop {
         delegate.poll_operation();
         request = &request[delegate.execute_batch(request, Some(&input), None)..];
-        delegate.replies.poll_commits(&client.waker);
+        delegate.replies.release_replies(&client.waker);
         delegate.apply_late_refusals();
         let is_consumed = request.is_empty() || client.is_close_requested();
         if is_consumed

@@ -271,6 +271,7 @@ impl Batch {
         state.record_call(Some(slot), (spec, arguments), encoded, duration, Origin::Client);
         let result;
         (result, self.retained_slot) = execution.finish_retaining_lock();
+        state.finish_tracked_reads();
         let dependency = result.unwrap_or_else(|error| {
             reply.buffer.truncate(offset);
             state.write_rejection(None, &error, &mut reply);

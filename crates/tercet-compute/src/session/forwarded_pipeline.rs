@@ -122,7 +122,8 @@ impl SessionState {
         let Ok(mut tunnel) = self.await_peer(id, peer, open).await else {
             return Exchange::NotSent;
         };
-        if self.check_connected_after_delay().is_err() {
+        // The request's age is unknown, since this process may have been paused before reading it.
+        if self.check_connected().is_err() {
             return Exchange::NotSent;
         }
         let request = Request {
@@ -153,14 +154,15 @@ impl SessionState {
         let wait_for_failure = async {
             _ = self.node.controller.watch_topology().wait_for(has_failed).await;
         };
-        // A kill wakes the connection's task.
-        let wait_for_kill =
-            poll_fn(|_| if self.client.is_killed() { Poll::Ready(()) } else { Poll::Pending });
+        // Both wake the connection's task. A close that this node requests still awaits the replies.
+        let is_abandoned = || self.client.has_hung_up() || self.client.is_killed();
+        let wait_for_disconnection =
+            poll_fn(|_| if is_abandoned() { Poll::Ready(()) } else { Poll::Pending });
         tokio::select! {
             biased;
             result = transfer => result,
             () = wait_for_failure => Err(io::Error::other("the node is down")),
-            () = wait_for_kill => Err(io::ErrorKind::ConnectionAborted.into()),
+            () = wait_for_disconnection => Err(io::ErrorKind::ConnectionAborted.into()),
         }
     }
 

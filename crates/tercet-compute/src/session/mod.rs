@@ -8,6 +8,7 @@
 
 mod blocking;
 mod delegation;
+mod disconnection;
 mod dispatch;
 mod forward;
 mod forwarded_pipeline;
@@ -38,7 +39,7 @@ pub(crate) use self::refusals::SlotScope;
 use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::client_memory::UNCHARGED_BYTES;
-use crate::clients::{Client, Endpoints};
+use crate::clients::{BlockState, Client, Endpoints};
 use crate::execution::prefetch_requests;
 use crate::owned_command::SharedInput;
 use crate::replication::{ClockReading, read_clocks};
@@ -46,7 +47,7 @@ use crate::residency::KeyFetch;
 use crate::statistics::Total;
 use crate::worker::{TIME_SLICE, Worker};
 
-/// While a command waits, input is read up to this size, so that a disconnection is noticed.
+/// While a command waits, input is read up to this size, so that its refusal covers that input.
 const READ_AHEAD_BYTES: usize = 1 << 20;
 
 /// Why the last batch stopped.
@@ -92,6 +93,9 @@ pub(crate) struct Session {
     batch_end: BatchEnd,
     /// The next request arrived before the reply to an earlier one was sent.
     is_inside_pipeline: bool,
+    /// Since when the next request has been waiting for earlier commits.
+    commit_wait_start: Option<Time>,
+    has_read_all_input: bool,
 }
 
 impl Session {
@@ -123,6 +127,8 @@ impl Session {
             fetched_length: 0,
             batch_end: BatchEnd::InputExhausted,
             is_inside_pipeline: false,
+            commit_wait_start: None,
+            has_read_all_input: false,
         }
     }
 
@@ -187,11 +193,8 @@ impl Session {
         if self.can_take_messages() {
             self.replies.append_buffer(self.client.take_messages());
         }
-        self.replies.poll_commits(&self.client.waker);
+        self.replies.release_replies(&self.client.waker);
         self.apply_late_refusals();
-        if self.replies.is_empty() {
-            self.replies.consume_output(0);
-        }
         self.client.activity.input_bytes.set(self.get_input_length() as u64);
         self.client.activity.output_bytes.set(self.replies.get_unsent_length() as u64);
     }
@@ -239,6 +242,9 @@ impl Session {
     ) -> usize {
         if input.is_empty() {
             return 0;
+        }
+        if self.client.is_input_closed() {
+            self.discard_abandoned_requests();
         }
         let has_fetched = self.awaited_fetch.is_some();
         if has_fetched && self.poll_fetch().is_pending() {
@@ -345,6 +351,7 @@ impl Session {
             batch.retained_slot = None;
             offset += self.handle_parse_error(error, &input[offset..], shared_input);
         }
+        self.update_commit_wait(offset > 0, now.monotonic);
         self.is_inside_pipeline = offset < input.len()
             && (self.is_inside_pipeline || self.operation.is_some() || !self.replies.is_empty());
         offset
@@ -442,11 +449,6 @@ impl Session {
         }
     }
 
-    /// The client will send nothing more. Commands that need no waiting still execute.
-    pub fn handle_end_of_input(&self) {
-        self.client.mark_input_closed();
-    }
-
     /// Whether the connection must close without sending its remaining output.
     #[inline]
     pub fn is_killed(&self) -> bool {
@@ -480,13 +482,16 @@ impl Session {
     #[inline]
     pub fn accepts_input(&self) -> bool {
         let input_limit = match &self.state {
-            _ if self.client.is_input_closed() => return false,
+            _ if self.has_input_ended() => return false,
             _ if self.batch_end == BatchEnd::InputExhausted && self.operation.is_none() => {
                 return true;
             }
             Some(state) if !state.is_authenticated => 0,
-            // Many clients send a whole pipeline before they read any reply.
-            _ if self.replies.is_buffer_full() => {
+            // Many clients send a whole pipeline before they read any reply. A blocked client's
+            // disconnection arrives only after all of its input.
+            _ if self.replies.is_buffer_full()
+                || self.client.block_state.load() == BlockState::Blocked =>
+            {
                 self.worker.node.config.max_request_buffer.as_u64() as usize
             }
             Some(_)
@@ -502,7 +507,7 @@ impl Session {
     /// Whether [`Self::advance`] has more to do even without input or a wake-up.
     #[inline]
     pub fn is_runnable(&self) -> bool {
-        if self.can_take_messages() {
+        if self.can_take_messages() || self.replies.is_deferred_reply_next() {
             return true;
         }
         let has_command = match self.batch_end {
@@ -570,7 +575,7 @@ impl Session {
 
     #[inline]
     pub fn is_finished(&self) -> bool {
-        if !self.client.is_input_closed() {
+        if !self.has_input_ended() {
             return false;
         }
         let has_commands =

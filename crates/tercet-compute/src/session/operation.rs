@@ -37,6 +37,7 @@ pub(super) fn start(
         let spec = command.spec;
         let mut reply = state.worker.take_buffer();
         let result = run_command(&mut state, command, now, &mut reply).await;
+        state.finish_tracked_reads();
         let dependency = result.unwrap_or_else(|error| {
             reply.clear();
             state.record_operation_error(&error);
@@ -59,8 +60,10 @@ async fn run_command(
     use ServerCommand::{Exec, Sunsubscribe};
     let spec = command.spec;
     let access = Access::from_command(spec);
+    let checked_generation = state.metadata.generation;
     if state.node.pause.is_active(now.monotonic, true) {
         Box::pin(state.wait_until_unpaused(&command)).await?;
+        state.refresh_metadata();
     }
     let slot = command.slot.filter(|_| !matches!(spec.handler, Handler::Server(Sunsubscribe)));
     let mut previous_block = None;
@@ -82,6 +85,7 @@ async fn run_command(
             context.execute_exec(spec, &arguments).await?;
             return finish_execution(state, &mut execution, reply).await;
         }
+        context.session.recheck_permissions(checked_generation, spec, &arguments)?;
         let block_request = context.execute_command(spec, &arguments).await;
         drop(arguments);
         if let (Some(keys), Some(slot)) = (execution.keys_for_restart.take(), execution.get_slot())
@@ -110,6 +114,7 @@ async fn run_command(
         let dependency = execution.finish()?;
         drop(execution);
         state.worker.recycle_buffer(std::mem::take(reply));
+        state.finish_tracked_reads();
         match blocked.wait(state, dependency, reply).await? {
             Wakeup::Replied(dependency) => {
                 state.record_call(
@@ -123,6 +128,7 @@ async fn run_command(
             }
             Wakeup::Retry => command = blocked.get_command().clone(),
         }
+        state.check_connected()?;
         previous_block = Some(blocked);
         state.arrival = read_clocks();
     }
@@ -134,8 +140,6 @@ async fn finish_execution(
     reply: &mut Vec<u8>,
 ) -> CommandResult<Option<CommitDependency>> {
     let slot = execution.get_slot();
-    // An invalidation that another thread causes meanwhile must not overtake the reply.
-    state.client.set_messages_deferred(state.tracking.is_some());
     // A record that has no memory to wait in is logged at once, and may make other writes wait.
     let (account, limit_bytes) = (&state.memory_account, state.node.client_memory.limit_bytes);
     let result = match execution.get_large_record_length() {
@@ -149,7 +153,6 @@ async fn finish_execution(
         _ = Box::pin(state.wait_for_reply_memory(reply.len())).await;
         drop(charge);
     }
-    state.client.set_messages_deferred(false);
     if execution.side_effects.is_empty() {
         return result;
     }

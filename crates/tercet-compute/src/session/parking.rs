@@ -21,7 +21,7 @@ use crate::replication::{ClockReading, read_time};
 use crate::slots::{Access, AdmissionError, LockedSlot};
 
 /// Below the shortest default timeout of a client (250 ms).
-const PARK_TIMEOUT: Duration = Duration::from_millis(150);
+pub(super) const PARK_TIMEOUT: Duration = Duration::from_millis(150);
 /// Covers several lease renewals.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A slot that has been unserved for this long is not in a handoff, so its commands do not park.
@@ -54,7 +54,11 @@ impl SessionState {
             let is_planned = start_time.is_some() && is_change_planned(node, slot);
             let admission_error =
                 match node.slots.try_admit(slot, access, self.arrival, &self.client.waker) {
-                    Ok(locked) => return Ok(locked),
+                    Ok(locked) => {
+                        // The commands of a transaction or script are checked against this user.
+                        self.refresh_metadata();
+                        return Ok(locked);
+                    }
                     Err(admission_error) => admission_error,
                 };
             if matches!(admission_error, AdmissionError::NotServed { .. })
@@ -140,7 +144,7 @@ impl SessionState {
 
     /// After a short, routine wait, a half-closed connection still expects its replies.
     pub fn check_connected_after_delay(&self) -> CommandResult {
-        if read_time() < self.arrival.monotonic + PARK_TIMEOUT {
+        if read_time() < self.arrival.monotonic + PARK_TIMEOUT && !self.client.is_killed() {
             return Ok(());
         }
         self.check_connected()

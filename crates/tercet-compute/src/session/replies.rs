@@ -47,6 +47,8 @@ pub(super) struct ReplyQueue {
     pending: VecDeque<PendingReply>,
     /// A large reply that replaces `buffer` once that has been sent.
     deferred: Option<Box<(Vec<u8>, Option<CommitDependency>)>>,
+    /// False on the bulk loop, where a copy delays no other connection.
+    pub may_defer_replies: bool,
     next_sequence_number: u64,
     /// The pending replies of commands that wrote nothing.
     pending_read_count: usize,
@@ -69,6 +71,7 @@ impl ReplyQueue {
             batch_offset: 0,
             pending: VecDeque::new(),
             deferred: None,
+            may_defer_replies: true,
             next_sequence_number: 0,
             pending_read_count: 0,
             last_executions: BTreeMap::new(),
@@ -116,7 +119,7 @@ impl ReplyQueue {
 
     /// Returns all output, of which nothing may be sent or pending.
     pub fn take_buffer(mut self) -> Vec<u8> {
-        debug_assert!(self.sent_length == 0 && self.pending.is_empty() && self.deferred.is_none());
+        assert!(self.sent_length == 0 && self.pending.is_empty() && self.deferred.is_none());
         std::mem::take(&mut self.buffer)
     }
 
@@ -127,9 +130,10 @@ impl ReplyQueue {
         dependency: Option<CommitDependency>,
         is_suppressed: bool,
     ) {
+        assert!(self.deferred.is_none(), "a command started behind a deferred reply");
         if is_suppressed {
             self.worker.recycle_buffer(std::mem::take(&mut encoded));
-        } else if encoded.len() > MAX_COPIED_BYTES && !self.is_empty() {
+        } else if encoded.len() > MAX_COPIED_BYTES && self.may_defer_replies && !self.is_empty() {
             self.deferred = Some(Box::new((encoded, dependency)));
             return;
         }
@@ -199,7 +203,19 @@ impl ReplyQueue {
 
     /// Releases the replies whose records have committed, and registers `waker` for the next.
     #[inline]
-    pub fn poll_commits(&mut self, waker: &Waker) {
+    pub fn release_replies(&mut self, waker: &Waker) {
+        self.poll_commits(waker);
+        if self.is_buffer_sent() {
+            self.consume_output(0);
+            if let Some(deferred) = self.deferred.take() {
+                self.append_reply(deferred.0, deferred.1, false);
+                self.poll_commits(waker);
+            }
+        }
+    }
+
+    #[inline]
+    fn poll_commits(&mut self, waker: &Waker) {
         if self.pending.front().is_none_or(|reply| reply.dependency.poll_commit(waker).is_pending())
         {
             return;
@@ -311,16 +327,24 @@ impl ReplyQueue {
     #[inline]
     pub fn consume_output(&mut self, length: usize) {
         self.sent_length += length;
-        if self.pending.is_empty() && self.sent_length == self.buffer.len() {
+        if self.is_buffer_sent() {
             (self.sent_length, self.batch_offset) = (0, 0);
             self.worker.recycle_buffer(std::mem::take(&mut self.buffer));
             self.pending.shrink_to(RETAINED_PENDING_CAPACITY);
-            if let Some(deferred) = self.deferred.take() {
-                self.append_reply(deferred.0, deferred.1, false);
-            }
         } else if self.sent_length >= self.get_compaction_threshold() {
             self.remove_sent_bytes();
         }
+    }
+
+    #[inline]
+    fn is_buffer_sent(&self) -> bool {
+        self.pending.is_empty() && self.sent_length == self.buffer.len()
+    }
+
+    /// Whether the deferred reply waits only for [`Self::release_replies`].
+    #[inline]
+    pub fn is_deferred_reply_next(&self) -> bool {
+        self.deferred.is_some() && self.is_buffer_sent()
     }
 
     #[inline]

@@ -155,7 +155,8 @@ impl SessionState {
     }
 
     /// Whether a command may skip uncommitted writes instead of waiting for them. It must not skip
-    /// what the connection has written or seen, or been sent an invalidation for.
+    /// what the connection has written or seen, or been sent an invalidation for. With BCAST, the
+    /// invalidation may have gone to any other connection.
     #[inline]
     pub(super) fn may_read_committed(&self, spec: &CommandSpec) -> bool {
         spec.is_pure_read()
@@ -163,6 +164,7 @@ impl SessionState {
             && matches!(spec.handler, Handler::Data(_))
             && !self.has_pending_commits
             && self.tracking.is_none()
+            && !self.node.slots.tracking.has_broadcast_trackers()
     }
 
     #[inline]
@@ -176,6 +178,23 @@ impl SessionState {
             self.record_denial(&self.user.name, &denial, origin);
             CommandError::Coded(format!("NOPERM {}", denial.describe(&self.user, false)).into())
         })
+    }
+
+    /// Call after a wait, for a request that the metadata of `checked_generation` permitted.
+    #[inline]
+    pub(super) fn recheck_permissions(
+        &mut self,
+        checked_generation: u64,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+    ) -> CommandResult {
+        self.refresh_metadata();
+        if self.metadata.generation == checked_generation
+            || spec.flags.contains(CommandFlags::NO_AUTH)
+        {
+            return Ok(());
+        }
+        self.check_permissions(spec, arguments, Origin::Client)
     }
 
     #[inline]
@@ -202,10 +221,12 @@ impl SessionState {
         self.node.slots.try_admit(slot, Access::Read, self.arrival, &self.client.waker).ok()
     }
 
-    /// Remembers the keys of a read-only command, if the client may cache its reply.
+    /// Remembers the keys of a read-only command, if the client may cache its reply. Their
+    /// invalidations must not overtake it, so messages wait for [`Self::finish_tracked_reads`].
     #[inline]
     pub fn track_keys(&self, execution: &mut Execution, spec: &CommandSpec, arguments: &[&[u8]]) {
         let Some((tracker, mode)) = &self.tracking else { return };
+        self.client.set_messages_deferred(true);
         let is_cached = match mode {
             TrackingMode::AllReads => true,
             TrackingMode::OptIn => self.caching_command_count > 0,
@@ -213,11 +234,21 @@ impl SessionState {
             TrackingMode::Broadcast => false,
         };
         if is_cached && spec.flags.contains(CommandFlags::READONLY) {
+            tracker.has_read_after_write.fetch_or(execution.has_written(), Relaxed);
             let tracked_keys = &mut execution.get_observers().tracked_keys;
             let max_key_count = self.metadata.settings.tracking_max_key_count;
             for key in spec.get_keys(arguments) {
                 tracked_keys.add_key(key, tracker, &self.node.slots.tracking, max_key_count);
             }
+        }
+    }
+
+    /// Call when a request has its reply, or blocks.
+    #[inline]
+    pub(super) fn finish_tracked_reads(&self) {
+        self.client.set_messages_deferred(false);
+        if let Some((tracker, _)) = &self.tracking {
+            tracker.has_read_after_write.store(false, Relaxed);
         }
     }
 

@@ -7,11 +7,11 @@ use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Node, Role, wait_until};
 use crate::support::{Client, drain_owner};
 
 /// Connects to the owner of `a`. In a three-node cluster, `b` and `c` have the other two owners.
-fn connect_as(cluster: &Cluster, library: &str, version: &str) -> Client {
+pub fn connect_as(cluster: &Cluster, library: &str, version: &str) -> Client {
     Client::connect_to_owner(cluster, "a").set_library(library, version)
 }
 
-fn connect_as_jedis(cluster: &Cluster) -> Client {
+pub fn connect_as_jedis(cluster: &Cluster) -> Client {
     connect_as(cluster, "jedis", "5.2.0")
 }
 

@@ -3,12 +3,14 @@
 mod blocking;
 mod client_memory;
 mod cross_slot;
+mod disconnection;
 mod expensive_commands;
 mod forwarding;
 mod forwarding_history;
 mod introspection;
 mod key_statistics;
 mod keyspace;
+mod large_replies;
 mod many_arguments;
 mod map_reload;
 mod owner_change;

@@ -1,6 +1,10 @@
 //! The endpoint that each compute node lists as its replica.
 
-use tercet_testkit::Cluster;
+use std::process::Command;
+
+use tercet_testkit::{
+    Cluster, DEFAULT_TIMEOUT, PortBlock, ProcessGroup, find_tercet_binary, wait_for_value,
+};
 
 use crate::support::Client;
 
@@ -42,4 +46,21 @@ fn replica_is_listed_and_identifies_itself() {
     replica.assert_replies("ROLE", "['slave', '127.0.0.1', ...");
     primary.assert_replies("ROLE", "['master', ...");
     assert!(replica.call_for_text("INFO replication").contains("role:slave\r\n"));
+}
+
+#[test]
+fn replica_port_beyond_loopback_needs_credentials() {
+    let mut processes = ProcessGroup::create();
+    let mut command = Command::new(find_tercet_binary());
+    let mut ports = PortBlock::reserve(2);
+    let [address, controller] = [(); 2].map(|()| format!("127.0.0.1:{}", ports.allocate(1)));
+    command.args(["compute", "--zone", "a", "--listen", &address, "--controllers", &controller]);
+    let pid = processes.spawn(command.args(["--replica-listen", "0.0.0.0:0"]), "compute");
+    let status =
+        wait_for_value("the node exits", DEFAULT_TIMEOUT, || processes.get_exit_status(pid));
+    let log = processes.read_log("compute");
+    assert!(
+        !status.success() && log.contains("0.0.0.0:0") && log.contains("needs credentials"),
+        "{log}"
+    );
 }

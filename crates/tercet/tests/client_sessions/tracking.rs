@@ -64,3 +64,44 @@ fn invalidation_follows_the_reply_of_a_transaction_with_a_large_record() {
         );
     }
 }
+
+#[test]
+fn read_on_another_connection_after_a_broadcast_sees_the_write() {
+    let cluster = start_single_node();
+    let [mut cache, mut reader, mut writer] = [(); 3].map(|()| Client::connect_to_first(&cluster));
+    cache.call("HELLO 3");
+    cache.assert_replies("CLIENT TRACKING ON BCAST", "+OK");
+    for value in 0..200 {
+        writer.send(&format!("SET k {value}"));
+        cache.assert_received(">['invalidate', ['k']]");
+        reader.assert_replies("GET k", &format!("'{value}'"));
+    }
+}
+
+#[test]
+fn invalidation_follows_the_reply_of_a_suspended_script() {
+    let cluster = start_single_node();
+    let mut cache = Client::connect_to_first(&cluster);
+    cache.call("HELLO 3");
+    cache.assert_replies("CONFIG SET tracking-table-max-keys 20\nCLIENT TRACKING ON", "+OK | +OK");
+    cache.assert_replies(
+        "EVAL 'for i = 1, 5000 do redis.call(\"GET\", \"{k}\" .. i) end return 1' 1 k",
+        "1 | >['invalidate', ...",
+    );
+}
+
+#[test]
+fn noloop_tracks_a_key_that_is_read_after_its_write() {
+    let cluster = start_single_node();
+    let [mut cache, mut writer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    cache.call("HELLO 3");
+    cache.assert_replies("CLIENT TRACKING ON NOLOOP", "+OK");
+    for (commands, expected) in [
+        ("MULTI\nSET k 1\nGET k\nEXEC", "+OK | +QUEUED | +QUEUED | [+OK, '1']"),
+        ("EVAL 'redis.call(\"SET\", \"k\", 1) return redis.call(\"GET\", \"k\")' 1 k", "'1'"),
+    ] {
+        cache.assert_replies(commands, expected);
+        writer.assert_replies("SET k 2", "+OK");
+        cache.assert_received(">['invalidate', ['k']]");
+    }
+}

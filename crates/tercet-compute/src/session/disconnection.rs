@@ -1,0 +1,53 @@
+//! What becomes of the requests that are not dispatched yet when their client disconnects.
+//!
+//! A half-closed connection still expects its replies, and looks like a closed one. So its requests
+//! execute, unless they have waited so long that the client may have sent them elsewhere.
+
+use tercet_log::Time;
+
+use super::parking::PARK_TIMEOUT;
+use super::{BatchEnd, Session};
+use crate::replication::read_time;
+
+impl Session {
+    /// The client will send nothing more, but the socket may still have input.
+    pub fn handle_hangup(&self) {
+        self.client.mark_input_closed();
+    }
+
+    pub fn handle_end_of_input(&mut self) {
+        self.handle_hangup();
+        self.has_read_all_input = true;
+    }
+
+    #[inline]
+    pub(super) fn has_input_ended(&self) -> bool {
+        self.has_read_all_input || self.client.is_close_requested()
+    }
+
+    /// Call at the end of each batch.
+    #[inline]
+    pub(super) fn update_commit_wait(&mut self, has_dispatched: bool, now: Time) {
+        let is_waiting = match self.batch_end {
+            BatchEnd::CommitsPending => true,
+            BatchEnd::Interrupted => {
+                self.replies.has_pending_commits()
+                    && self.replies.is_full()
+                    && self.replies.get_output().is_empty()
+            }
+            _ => false,
+        };
+        let start = self.commit_wait_start.filter(|_| !has_dispatched);
+        self.commit_wait_start = is_waiting.then(|| start.unwrap_or(now));
+    }
+
+    /// Call before each batch of a client that has hung up.
+    #[cold]
+    pub(super) fn discard_abandoned_requests(&self) {
+        if self.batch_end == BatchEnd::HandoffPending
+            || self.commit_wait_start.is_some_and(|start| read_time() >= start + PARK_TIMEOUT)
+        {
+            self.client.request_close();
+        }
+    }
+}

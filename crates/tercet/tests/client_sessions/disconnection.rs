@@ -1,0 +1,93 @@
+//! A request that waits is discarded when its client disconnects or loses its permissions.
+
+use std::time::Duration;
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+
+use crate::forwarding::{connect_as, connect_as_jedis};
+use crate::support::{Client, start_single_node};
+use crate::uncommitted_writes::resume_storage;
+
+/// Waits until the node of `observer` has closed the connection with `client_id`.
+fn wait_for_close(observer: &mut Client, client_id: i64) {
+    wait_until("the connection is closed", DEFAULT_TIMEOUT, || {
+        observer.call_for_text(&format!("CLIENT LIST ID {client_id}")).is_empty()
+    });
+}
+
+#[test]
+fn blocked_client_with_a_long_pipeline_pops_nothing_after_its_disconnection() {
+    let cluster = start_single_node();
+    let mut observer = Client::connect_to_first(&cluster);
+    for value_length in [1536 << 10, 12 << 20] {
+        let mut client = Client::connect_to_first(&cluster);
+        client.send("BLPOP jobs 0");
+        observer.wait_for_blocked_clients(1);
+        client.0.send(["SET", "result", &"x".repeat(value_length)]).unwrap();
+        drop(client);
+        observer.wait_for_blocked_clients(0);
+        observer.assert_replies("RPUSH jobs job\nLPOP jobs\nEXISTS result", "1 | 'job' | 0");
+    }
+}
+
+#[test]
+fn forwarded_write_that_waits_on_the_owner_is_discarded() {
+    let cluster = Cluster::start();
+    let mut owner = Client::connect_to_owner(&cluster, "b");
+    let mut client = connect_as_jedis(&cluster);
+    owner.assert_replies("CLIENT PAUSE 600000 WRITE", "+OK");
+    client.send("SET b abandoned\nGET b");
+    owner.wait_for_blocked_clients(1);
+    drop(client);
+    owner.wait_for_blocked_clients(0);
+    owner.assert_replies("CLIENT UNPAUSE\nGET b", "+OK | null");
+}
+
+#[test]
+fn briefly_paused_node_does_not_forward_the_write_of_a_closed_connection() {
+    let cluster = Cluster::start();
+    let (index, mut client) = (cluster.find_owner("a"), connect_as(&cluster, "Lettuce", "6.3.2"));
+    let mut owner = Client::connect_to_owner(&cluster, "b");
+    let client_id = client.call("CLIENT ID").as_integer().unwrap();
+    client.assert_replies("SET b first", "+OK");
+    cluster.pause(index);
+    client.send("SET b abandoned");
+    drop(client);
+    owner.assert_replies("SET b current", "+OK");
+    cluster.resume(index);
+    wait_for_close(&mut Client::connect(&cluster.node(index).address), client_id);
+    owner.assert_replies("GET b", "'current'");
+}
+
+#[test]
+fn write_behind_a_wait_for_commits_is_discarded() {
+    let cluster = start_single_node();
+    let [mut client, mut observer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let client_id = client.call("CLIENT ID").as_integer().unwrap();
+    client.wait_for_reply("SET k current", "+OK");
+    cluster.find_nodes(Role::Storage)[..2].iter().for_each(|&index| cluster.pause(index));
+    client.send("SET {k}other 1\nWAIT 1 0\nSET k abandoned");
+    drop(client);
+    std::thread::sleep(Duration::from_millis(600));
+    resume_storage(&cluster);
+    wait_for_close(&mut observer, client_id);
+    assert_eq!(cluster.connect().call_until_success(["GET", "k"]).as_str(), Some("current"));
+}
+
+#[test]
+fn paused_request_is_checked_against_the_current_permissions() {
+    let cluster = start_single_node();
+    let [mut admin, mut client, mut transaction_client] =
+        [(); 3].map(|()| Client::connect_to_first(&cluster));
+    admin.assert_replies(
+        "ACL SETUSER app on nopass ~* +@all\nCLIENT PAUSE 600000 WRITE",
+        "+OK | +OK",
+    );
+    client.assert_replies("AUTH app x\nSET k 1", "+OK");
+    transaction_client.assert_replies("AUTH app x\nMULTI\nSET k 1\nEXEC", "+OK | +OK | +QUEUED");
+    admin.wait_for_blocked_clients(2);
+    admin.assert_replies("ACL SETUSER app -@write\nCLIENT UNPAUSE", "+OK | +OK");
+    client.assert_received("-NOPERM...");
+    assert!(format!("{:?}", transaction_client.receive()).contains("NOPERM"));
+    admin.assert_replies("EXISTS k", "0");
+}
