@@ -4,7 +4,6 @@ use anyhow::Result;
 use tercet_data::SlotTable;
 use tercet_data::effect::{Effect, decode_effects};
 use tercet_loader::is_marker;
-use tercet_net::clock::read_wall_clock_ms;
 use tercet_rdb::RdbValue;
 
 /// The key is hashed again, because a reader does not have its cluster's secret hash seed.
@@ -20,13 +19,14 @@ pub fn apply_effects(table: &mut SlotTable, effects: &[u8]) -> Result<()> {
 }
 
 /// Calls `visit` with each key, its value and its deadline, and returns the number of keys. Leaves
-/// out what has expired, and the markers of an import or a restore.
+/// out the markers of an import or a restore. Expiry is left to the server that receives the keys, so
+/// that this machine's clock does not matter.
 pub fn visit_keys(
     mut table: SlotTable,
     mut visit: impl FnMut(&[u8], &RdbValue, Option<u64>),
 ) -> Result<u64> {
     let (mut expiry_effects, mut keys) = (Vec::new(), Vec::new());
-    let mut transaction = table.begin(read_wall_clock_ms(), &mut expiry_effects);
+    let mut transaction = table.begin(0, &mut expiry_effects);
     let (mut cursor, mut key_count) = (0, 0);
     loop {
         cursor = transaction.scan(cursor, 1024, |key, _| keys.push(key.to_vec()))?;

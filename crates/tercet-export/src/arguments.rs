@@ -6,13 +6,19 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use tercet_loader::{ClientArgs, Connector};
 use tercet_net::NetworkConfig;
-use tercet_rdb::Dialect;
+use tercet_rdb::{Dialect, ListpackSuffix};
 use tercet_resp::SLOT_COUNT;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Format {
     Redis,
     Valkey,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Suffix {
+    Long,
+    Short,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -24,6 +30,10 @@ pub struct ExportArgs {
     /// The server that will load the file
     #[arg(long, conflicts_with = "target")]
     pub(crate) format: Option<Format>,
+
+    /// How that server encodes a stream value of 16,378 bytes: long in Redis 7.4 and Valkey 9.0, short in Redis 8.8 and Valkey 9.1
+    #[arg(long, conflicts_with = "target")]
+    pub(crate) listpack_suffix: Option<Suffix>,
 
     /// Slots to write to the file
     #[arg(long, value_name = "FIRST-LAST", default_value = "0-16383", value_parser = parse_slots, conflicts_with_all = ["target", "verify"])]
@@ -99,6 +109,15 @@ impl From<Format> for Dialect {
         match format {
             Format::Redis => Self::Redis,
             Format::Valkey => Self::Valkey,
+        }
+    }
+}
+
+impl From<Suffix> for ListpackSuffix {
+    fn from(suffix: Suffix) -> Self {
+        match suffix {
+            Suffix::Long => Self::Long,
+            Suffix::Short => Self::Short,
         }
     }
 }

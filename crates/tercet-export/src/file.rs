@@ -13,10 +13,11 @@ use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use tercet_backup::{Item, ItemSink, Source, visit_keys};
 use tercet_import::{Libraries, print_line, run_with_progress};
-use tercet_loader::{ClusterClient, StopSignals};
-use tercet_rdb::{Dialect, EncodedEntries, FileWriter};
+use tercet_loader::{ClusterClient, StopSignals, quote_bytes};
+use tercet_rdb::{Dialect, EncodedEntries, FileWriter, ListpackSuffix, ValueFormat};
 use tokio::task::block_in_place;
 
+use crate::compatibility::{check_libraries, depends_on_listpack_suffix, limit_field_deadlines};
 use crate::snapshot::SnapshotBuilder;
 
 /// One sync of a whole file would stall the WAL of a storage node that shares the disk.
@@ -51,6 +52,7 @@ impl io::Seek for SyncedFile {
 
 struct Output {
     dialect: Dialect,
+    suffix: Option<ListpackSuffix>,
     writer: Mutex<FileWriter<BufWriter<SyncedFile>>>,
     slot_count: AtomicU64,
     key_count: AtomicU64,
@@ -67,10 +69,23 @@ impl ItemSink for FileSink {
     async fn add_item(&mut self, item: Item) -> Result<()> {
         let Some(snapshot) = self.builder.add_item(&item)? else { return Ok(()) };
         block_in_place(|| {
-            let mut entries = EncodedEntries::new(self.output.dialect);
+            let Output { dialect, suffix, .. } = *self.output;
+            let mut entries = EncodedEntries::new(ValueFormat {
+                dialect,
+                suffix: suffix.unwrap_or(ListpackSuffix::Long),
+            });
+            let mut ambiguous_key = None;
             let key_count = visit_keys(snapshot.table, |key, value, deadline_ms| {
-                entries.add_key(key, value, deadline_ms);
+                if suffix.is_none() && depends_on_listpack_suffix(value) {
+                    ambiguous_key = Some(quote_bytes(key));
+                }
+                entries.add_key(key, &limit_field_deadlines(value, dialect), deadline_ms);
             })?;
+            if let Some(key) = ambiguous_key {
+                bail!(
+                    "the encoding of stream {key} depends on the server's version; pass --listpack-suffix"
+                );
+            }
             self.output.key_count.fetch_add(key_count, Relaxed);
             self.output.slot_count.fetch_add(1, Relaxed);
             Ok(self.output.writer.lock().write_entries(&entries)?)
@@ -86,6 +101,7 @@ impl ItemSink for FileSink {
 pub async fn export_file(
     path: &Path,
     dialect: Dialect,
+    suffix: Option<ListpackSuffix>,
     slots: RangeInclusive<u16>,
     source: &Source,
     client: &ClusterClient,
@@ -102,11 +118,14 @@ pub async fn export_file(
     let synced_file = SyncedFile { file: file.as_file().try_clone()?, unsynced_bytes: 0 };
     let mut writer = FileWriter::new(BufWriter::new(synced_file))?;
     let mut libraries = EncodedEntries::new(dialect);
-    Libraries::read_from(client).await?.iter_sources().for_each(|code| libraries.add_library(code));
+    let sources = Libraries::read_from(client).await?;
+    check_libraries(&sources, dialect)?;
+    sources.iter_sources().for_each(|code| libraries.add_library(code));
     writer.write_entries(&libraries)?;
 
     let (slot_count, key_count) = Default::default();
-    let output = Arc::new(Output { dialect, writer: Mutex::new(writer), slot_count, key_count });
+    let output =
+        Arc::new(Output { dialect, suffix, writer: Mutex::new(writer), slot_count, key_count });
     let positions = slots.clone().map(|slot| (slot, None)).collect();
     let create_sink = || FileSink { output: output.clone(), builder: SnapshotBuilder::default() };
     let format_progress = async || {

@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 mod arguments;
+mod compatibility;
 mod file;
 mod live;
 mod snapshot;
@@ -32,7 +33,15 @@ async fn select_mode(args: &ExportArgs) -> Result<()> {
         (Some(path), _) if args.verify => verify(Peer::Files(vec![path.clone()])).await,
         (Some(path), _) => {
             let format = args.format.context("pass --format redis or --format valkey")?;
-            file::export_file(path, format.into(), args.slots.clone(), &source, &client).await
+            file::export_file(
+                path,
+                format.into(),
+                args.listpack_suffix.map(Into::into),
+                args.slots.clone(),
+                &source,
+                &client,
+            )
+            .await
         }
         (None, Some(address)) => {
             let shards = Shard::discover_all(&args.create_target_connector()?, address)

@@ -1,5 +1,6 @@
 //! Following a live source, and the cut-over.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -8,17 +9,20 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures_util::future::try_join_all;
 use tercet_backup::Source;
-use tercet_loader::ClusterClient;
+use tercet_loader::{
+    ClusterClient, ReplacementWriter, StopSignals, release_import_clock, set_import_clock,
+};
+use tercet_resp::hash_slot;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::clock::{release_import_clock, set_import_clock};
 use crate::libraries::Libraries;
-use crate::lsn_file::write_lsn_file;
+use crate::lsn_file::{ShardPositions, write_lsn_file};
 use crate::preflight::check_shard;
 use crate::session::{POLL_INTERVAL, Session, Sink, run_with_progress};
 use crate::source::follower::{Follower, Progress};
 use crate::source::replication::Position;
 use crate::source::topology::{Info, Shard};
+use crate::uncertain_keys::{Versions, fetch_versions};
 use crate::{ImportArgs, print_line};
 
 /// A cut-over is refused unless the source has taken no write for this long.
@@ -29,7 +33,6 @@ const CLOCK_MARGIN_MS: i64 = 60_000;
 struct Migration {
     followers: Vec<Arc<Follower>>,
     sink: Arc<Sink>,
-    client: ClusterClient,
     /// Loaded before the keys, since Tercet could refuse one.
     first_libraries: Libraries,
 }
@@ -47,33 +50,45 @@ pub async fn follow_source(
     }
     let check = async {
         try_join_all(shards.iter().map(check_shard)).await?;
-        read_libraries(&shards).await
+        let times_ms = try_join_all(shards.iter().map(Shard::read_time_ms)).await?;
+        Ok((read_libraries(&shards).await?, times_ms))
     };
-    let first_libraries = check.await.context("nothing was written")?;
-    let times_ms = try_join_all(shards.iter().map(Shard::read_time_ms)).await?;
+    let (first_libraries, times_ms) =
+        StopSignals::listen()?.run(check).await.context("nothing was written")?;
     let clock_ms = times_ms.into_iter().min().expect("a shard exists") - CLOCK_MARGIN_MS;
-    let session = Session::start(args, client.clone(), clock_ms.try_into()?).await?;
+    let session = Session::start(args, client.clone(), Some(clock_ms.try_into()?)).await?;
     let sink = session.sink.clone();
     let followers = shards.into_iter().map(|shard| Follower::new(shard, sink.clone())).collect();
-    let migration = Migration { followers, sink, client, first_libraries };
+    let migration = Migration { followers, sink, first_libraries };
+    let is_clock_request_pending = Cell::new(false);
     let import = async {
-        migration.first_libraries.load_into(&migration.client).await?;
+        migration.first_libraries.load_into(&migration.sink.client).await?;
         // As on a replica, only the source may expire keys. Otherwise a key would be lost whenever
         // the command that extends its TTL arrives after the old deadline.
-        set_import_clock(&migration.client, clock_ms).await?;
+        is_clock_request_pending.set(true);
+        set_import_clock(&migration.sink.client, clock_ms).await?;
+        is_clock_request_pending.set(false);
         tokio::select! {
             Err(error) = try_join_all(migration.followers.iter().cloned().map(Follower::follow_shard)) => Err(error),
-            request_time = migration.serve_cut_over_requests(cut_over_requests) => Ok(request_time),
+            result = migration.serve_cut_over_requests(cut_over_requests) => Ok(result),
         }
     };
-    let result =
-        session.run(run_with_progress(import, async || migration.format_progress().await)).await;
+    // Only an actual change makes the cluster refuse an abandoned request to stop the clock.
+    let complete_clock_request = async {
+        if is_clock_request_pending.get() {
+            _ = set_import_clock(&migration.sink.client, clock_ms).await;
+        }
+    };
+    let import = run_with_progress(import, async || migration.format_progress().await);
+    let result = session.run(import, complete_clock_request).await;
     // While the clock is stopped, not even expiry writes to the logs.
     let result = match (result, &args.lsn_file) {
-        (Ok(time), Some(path)) => write_lsn_file(path, storage).await.map(|()| time),
-        (result, _) => result,
+        (Ok((time, positions)), Some(path)) => {
+            write_lsn_file(path, storage, &positions).await.map(|()| time)
+        }
+        (result, _) => result.map(|(time, _)| time),
     };
-    let release_result = release_import_clock(&migration.client, clock_ms).await;
+    let release_result = release_import_clock(&client, clock_ms).await;
     if let Err(error) = &release_result {
         tracing::error!("keys do not expire until this is done by hand: {error:#}");
     }
@@ -134,18 +149,33 @@ async fn wait_for_stream_end(follower: &Follower) -> Result<()> {
     Ok(())
 }
 
+/// Blocks the thread while the queue is full.
+fn queue_versions(versions: &Versions, sink: &Sink) {
+    let mut writer = ReplacementWriter::new(&sink.queue);
+    let mut entries = Vec::from_iter(versions);
+    entries.sort_by_cached_key(|(key, _)| hash_slot(key));
+    for (key, version) in entries {
+        match version {
+            Some((value, deadline_ms)) => writer.replace_key(key, value, *deadline_ms),
+            None => writer.delete_key(key),
+        }
+    }
+    writer.flush_batch();
+    versions.keys().for_each(|key| sink.uncertain_keys.finish_fetch(key));
+}
+
 impl Migration {
     fn sum_progress(&self, get_count: impl Fn(Progress) -> u64) -> u64 {
         self.followers.iter().map(|follower| get_count(follower.get_progress())).sum()
     }
 
-    /// Returns the time of the first request that succeeds.
-    async fn serve_cut_over_requests(&self, mut requests: Signal) -> Instant {
+    /// Returns the time of the first request that succeeds, and the result of [`Self::cut_over`].
+    async fn serve_cut_over_requests(&self, mut requests: Signal) -> (Instant, ShardPositions) {
         loop {
             requests.recv().await;
             let request_time = Instant::now();
             match self.cut_over().await {
-                Ok(()) => return request_time,
+                Ok(positions) => return (request_time, positions),
                 Err(error) => {
                     print_line(format_args!("Cut-over refused: {error:#}. Still following."))
                 }
@@ -158,22 +188,62 @@ impl Migration {
         Ok(())
     }
 
-    async fn cut_over(&self) -> Result<()> {
+    /// Returns the positions up to which Tercet has the source's writes.
+    async fn cut_over(&self) -> Result<ShardPositions> {
         self.wait_for_stream_ends().await?;
         let quiet_start = Instant::now();
         self.copy_libraries().await?;
         self.sink.wait_for_commits().await;
         tokio::time::sleep_until((quiet_start + QUIET_PERIOD).into()).await;
+        loop {
+            Shard::confirm_primaries(self.followers.iter().map(|follower| &follower.shard)).await?;
+            let positions = self.check_quiet(quiet_start).await?;
+            let keys = self.sink.uncertain_keys.start_fetch();
+            if keys.is_empty() {
+                return Ok(positions);
+            }
+            print_line(format_args!(
+                "Copying {} keys again, whose commands may have had another result in Tercet.",
+                keys.len()
+            ));
+            try_join_all(
+                self.followers
+                    .iter()
+                    .map(|follower| self.copy_keys(&follower.shard, &keys, quiet_start)),
+            )
+            .await?;
+        }
+    }
+
+    /// Commits the source's writes so far. Fails if a client has written since `quiet_start`.
+    async fn check_quiet(&self, quiet_start: Instant) -> Result<ShardPositions> {
         self.wait_for_stream_ends().await?;
         self.sink.wait_for_commits().await;
+        let mut positions = ShardPositions::new();
         for follower in &self.followers {
             let (progress, address) =
                 (follower.get_progress(), follower.shard.get_primary_address());
-            ensure!(progress.position.is_some(), "{address} has started another snapshot");
+            let position = progress
+                .position
+                .with_context(|| format!("{address} has started another snapshot"))?;
             ensure!(
                 progress.last_client_write_time.is_none_or(|time| time < quiet_start),
                 "clients still write to {address}"
             );
+            positions.insert(follower.shard.get_first_slot(), position);
+        }
+        Ok(positions)
+    }
+
+    /// Replaces those of `keys` that `shard` owns with their values there.
+    async fn copy_keys(&self, shard: &Shard, keys: &[Vec<u8>], quiet_start: Instant) -> Result<()> {
+        let mut keys: Vec<_> =
+            keys.iter().filter(|key| shard.slots.contains(hash_slot(key))).cloned().collect();
+        while !keys.is_empty() {
+            let (versions, sink) = (fetch_versions(shard, &mut keys).await?, self.sink.clone());
+            // A write that a value already includes must not be replayed after it.
+            self.check_quiet(quiet_start).await?;
+            tokio::task::spawn_blocking(move || queue_versions(&versions, &sink)).await?;
         }
         Ok(())
     }
@@ -181,7 +251,7 @@ impl Migration {
     async fn copy_libraries(&self) -> Result<()> {
         let libraries =
             read_libraries(self.followers.iter().map(|follower| &follower.shard)).await?;
-        libraries.replace_in(&self.client, &self.first_libraries).await
+        libraries.replace_in(&self.sink.client, &self.first_libraries).await
     }
 
     async fn format_progress(&self) -> String {

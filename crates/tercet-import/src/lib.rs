@@ -6,7 +6,6 @@
 #![forbid(unsafe_code)]
 
 mod arguments;
-mod clock;
 mod files;
 mod follow;
 mod libraries;
@@ -14,12 +13,13 @@ mod lsn_file;
 mod preflight;
 mod session;
 mod source;
+mod uncertain_keys;
 mod verify;
 
 use anyhow::{Context, Result, ensure};
 pub use arguments::ImportArgs;
 pub use libraries::Libraries;
-pub use lsn_file::read_lsn_file;
+pub use lsn_file::LsnFile;
 pub use session::run_with_progress;
 pub use source::topology::{Info, Shard};
 use tercet_backup::Source;

@@ -7,7 +7,7 @@ use tercet_loader::{ClusterClient, quote_bytes};
 use tercet_resp::Value;
 
 /// Source code by its first line, which names the library.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Libraries(BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl Libraries {
@@ -35,6 +35,10 @@ impl Libraries {
         libraries.map(|(header, _)| &header[..])
     }
 
+    pub fn has_header(&self, header: &[u8]) -> bool {
+        self.0.contains_key(header)
+    }
+
     pub fn iter_sources(&self) -> impl Iterator<Item = &[u8]> {
         self.0.values().map(Vec::as_slice)
     }
@@ -60,7 +64,7 @@ impl Libraries {
 
     pub async fn read_from(client: &ClusterClient) -> Result<Self> {
         let mut libraries = Self::default();
-        libraries.add_dump(&client.query_each_node(&["FUNCTION", "DUMP"]).await?[0])?;
+        libraries.add_dump(&client.query_metadata(&["FUNCTION", "DUMP"]).await?[0])?;
         Ok(libraries)
     }
 

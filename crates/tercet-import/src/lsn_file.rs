@@ -1,33 +1,78 @@
 //! The file of `--lsn-file`: where each slot's log ended at an import's cut-over. Its first line has
-//! the cluster's ID, and each further line has the LSN of one slot.
+//! the cluster's ID. A line with the LSN of each slot follows, and then a line for each source shard
+//! with its first slot, its replication ID and its offset.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tercet_backup::Source;
 use tercet_resp::SLOT_COUNT;
+
+use crate::source::replication::Position;
+use crate::{Info, Shard};
+
+/// By the first slot of the shard.
+pub type ShardPositions = BTreeMap<u16, Position>;
+
+pub struct LsnFile {
+    /// By slot.
+    pub lsns: Vec<u64>,
+    positions: ShardPositions,
+}
 
 fn format_header(source: &Source) -> String {
     format!("LSNs of Tercet cluster {}", source.cluster_id)
 }
 
 /// No write may be in progress.
-pub async fn write_lsn_file(path: &Path, source: &Source) -> Result<()> {
-    let lines: String =
-        source.read_last_lsns().await?.values().map(|lsn| format!("{lsn}\n")).collect();
-    std::fs::write(path, format!("{}\n{lines}", format_header(source)))
+pub async fn write_lsn_file(
+    path: &Path,
+    source: &Source,
+    positions: &ShardPositions,
+) -> Result<()> {
+    let mut lines = vec![format_header(source)];
+    lines.extend(source.read_last_lsns().await?.values().map(u64::to_string));
+    for (slot, Position { replication_id, offset }) in positions {
+        lines.push(format!("{slot} {replication_id} {offset}"));
+    }
+    std::fs::write(path, lines.join("\n") + "\n")
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Returns the LSNs by slot.
-pub fn read_lsn_file(path: &Path, source: &Source) -> Result<Vec<u64>> {
-    let read = || {
-        let (text, header) = (std::fs::read_to_string(path)?, format_header(source));
-        let mut lines = text.lines();
-        ensure!(lines.next() == Some(&header), "its first line is not {header:?}");
-        let lsns = lines.map(str::parse).collect::<Result<Vec<_>, _>>()?;
-        ensure!(lsns.len() == usize::from(SLOT_COUNT) && text.ends_with('\n'), "it is truncated");
-        Ok(lsns)
+fn parse_position(line: &str) -> Result<(u16, Position)> {
+    let [slot, id, offset] = Vec::from_iter(line.split(' '))[..] else {
+        bail!("it has the line {line:?}")
     };
-    read().with_context(|| format!("cannot use {}", path.display()))
+    Ok((slot.parse()?, Position { replication_id: id.to_owned(), offset: offset.parse()? }))
+}
+
+impl LsnFile {
+    pub fn read(path: &Path, source: &Source) -> Result<Self> {
+        let read = || {
+            let (text, header) = (std::fs::read_to_string(path)?, format_header(source));
+            let mut lines = text.lines();
+            ensure!(lines.next() == Some(&header), "its first line is not {header:?}");
+            let lsns = lines
+                .by_ref()
+                .take(SLOT_COUNT.into())
+                .map(str::parse)
+                .collect::<Result<Vec<_>, _>>()?;
+            ensure!(
+                lsns.len() == usize::from(SLOT_COUNT) && text.ends_with('\n'),
+                "it is truncated"
+            );
+            Ok(Self { lsns, positions: lines.map(parse_position).collect::<Result<_>>()? })
+        };
+        read().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Returns whether `shard` is a source of the import, and has lost none of the imported writes.
+    pub async fn describes_shard(&self, shard: &Shard) -> Result<bool> {
+        let info = Info::read(&mut shard.connect_to_primary().await?).await?;
+        Ok(self
+            .positions
+            .get(&shard.get_first_slot())
+            .is_some_and(|position| info.includes_position(position)))
+    }
 }

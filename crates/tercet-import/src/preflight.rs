@@ -2,26 +2,58 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use tercet_commands::find_command;
-use tercet_loader::Connection;
+use tercet_loader::{Connection, Retry};
 use tercet_resp::Value;
 
 use crate::print_line;
 use crate::source::commands::is_translated_command;
-use crate::source::replication::ReplicationStream;
+use crate::source::follower::MAX_SNAPSHOT_COUNT;
 use crate::source::snapshot::check_snapshot;
 use crate::source::topology::{Info, Shard, read_text};
 use crate::source::upstream::Upstream;
 
 pub async fn check_shard(shard: &Shard) -> Result<()> {
     let check = async {
-        let upstream = Upstream::select(shard).await?;
-        let mut connection = shard.connect_to_primary().await?;
+        let mut upstream = Upstream::select(shard).await?;
+        check_version(&upstream.info)?;
         check_databases(&upstream.info)?;
-        check_commands(&mut connection).await?;
-        print_line(format_args!("Checking the keys of {}.", upstream.address));
-        check_keys(upstream.connection).await
+        check_commands(&mut shard.connect_to_primary().await?).await?;
+        let mut snapshot_count = 0;
+        loop {
+            print_line(format_args!("Checking the keys of {}.", upstream.address));
+            let slots = shard.slots.clone();
+            snapshot_count += 1;
+            match upstream
+                .read_new_snapshot(move |data| {
+                    check_snapshot(data, Some(&slots), &Default::default())
+                })
+                .await
+            {
+                Err(error) if snapshot_count < MAX_SNAPSHOT_COUNT => {
+                    Retry::default().wait_after(error).await?
+                }
+                result => return result,
+            }
+            let mut retry = Retry::default();
+            upstream = loop {
+                match Upstream::select(shard).await {
+                    Ok(upstream) => break upstream,
+                    Err(error) => retry.wait_after(error).await?,
+                }
+            };
+        }
     };
     check.await.with_context(|| format!("source {}", shard.get_primary_address()))
+}
+
+/// An older server replicates relative TTLs and whole scripts.
+fn check_version(info: &Info) -> Result<()> {
+    ensure!(
+        info.parse_version("redis_version") >= Some((6, 2)),
+        "it is Redis {}, and at least 6.2 is required",
+        info.get_field("redis_version")?
+    );
+    Ok(())
 }
 
 fn check_databases(info: &Info) -> Result<()> {
@@ -68,15 +100,6 @@ async fn check_commands(connection: &mut Connection) -> Result<()> {
 fn has_write_flag(spec: &Value) -> bool {
     let flags = spec.as_array().and_then(|fields| fields.get(2)?.as_array());
     flags.unwrap_or_default().iter().any(|flag| flag.as_str() == Some("write"))
-}
-
-async fn check_keys(connection: Connection) -> Result<()> {
-    let mut stream = ReplicationStream::request(connection, None, std::future::pending()).await?;
-    let reader = tokio::task::spawn_blocking(move || {
-        stream.read_psync_reply()?;
-        stream.read_snapshot(|data| check_snapshot(data, &Default::default()))
-    });
-    reader.await?
 }
 
 /// A command that Tercet refuses is an administrator's, unless it writes. MIGRATE replicates as DEL.

@@ -12,6 +12,7 @@ use tercet_loader::{ClusterClient, Loader, LoaderConfig, WriteQueue};
 use tercet_resp::SLOT_COUNT;
 
 use crate::libraries::Libraries;
+use crate::uncertain_keys::UncertainKeys;
 use crate::{ImportArgs, print_line};
 
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,7 +21,9 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Where reader threads put their results.
 pub struct Sink {
     pub queue: Arc<WriteQueue>,
+    /// See [`Loader::get_guarded_client`].
     pub client: ClusterClient,
+    pub uncertain_keys: UncertainKeys,
     pub libraries: Mutex<Libraries>,
     /// Keys whose deadline is at most this are counted instead of written.
     pub expiry_time_ms: u64,
@@ -45,10 +48,11 @@ pub struct Session {
 }
 
 impl Session {
+    /// Without `expiry_time_ms`, keys are expired by the cluster's clock.
     pub async fn start(
         args: &ImportArgs,
         client: ClusterClient,
-        expiry_time_ms: u64,
+        expiry_time_ms: Option<u64>,
     ) -> Result<Self> {
         let advice = if args.rdb.is_empty() {
             "import into an empty cluster"
@@ -62,10 +66,15 @@ impl Session {
             overwrites: args.overwrite,
             nonempty_cluster_advice: advice,
         };
-        let loader = Loader::start(client.clone(), config).await?;
+        let loader = Loader::start(client, config).await?;
+        let expiry_time_ms = match expiry_time_ms {
+            Some(time_ms) => time_ms,
+            None => loader.read_start_time_ms().await?,
+        };
         let sink = Arc::new(Sink {
             queue: loader.get_queue(),
-            client,
+            client: loader.get_guarded_client(),
+            uncertain_keys: UncertainKeys::new(loader.get_unconfirmed_keys()),
             libraries: Mutex::default(),
             expiry_time_ms,
             key_count: AtomicU64::new(0),
@@ -75,19 +84,23 @@ impl Session {
         Ok(Self { sink, loader })
     }
 
-    /// See [`Loader::run`].
-    pub async fn run<T>(mut self, import: impl Future<Output = Result<T>>) -> Result<T> {
-        let result = self.loader.run(import).await;
+    /// See [`Loader::run`]. `cleanup` runs after the writers have stopped, while the run has its slots.
+    pub async fn run<T>(
+        mut self,
+        import: impl Future<Output = Result<T>>,
+        cleanup: impl Future<Output = ()>,
+    ) -> Result<T> {
+        let result = self.loader.run_writers(import).await;
+        cleanup.await;
+        let release_result = self.loader.release_slots().await;
+        let result = result.and_then(|value| release_result.map(|()| value));
         let expired_key_count = self.sink.expired_key_count.load(Relaxed);
         if expired_key_count > 0 {
             print_line(format_args!("{expired_key_count} keys had expired and were not written."));
         }
         let lost_reply_count = self.loader.count_lost_replies();
         if lost_reply_count > 0 {
-            print_line(format_args!(
-                "{lost_reply_count} transactions committed without a reply. Only --verify can show \
-                 whether Tercet refused a command in them."
-            ));
+            print_line(format_args!("{lost_reply_count} transactions committed without a reply."));
         }
         result.context("the import is incomplete")
     }

@@ -3,8 +3,9 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tercet_commands::MAX_COLLECTION_KEY_BYTES;
-use tercet_rdb::{PORTABLE_VERSION, decode_value, finish_payload};
+use tercet_commands::{MAX_COLLECTION_KEY_BYTES, resolve_command};
+use tercet_rdb::{PORTABLE_VERSION, RdbValue, decode_value, finish_payload};
+use tercet_resp::RequestParser;
 
 use crate::{Pipeline, quote_bytes};
 
@@ -34,6 +35,10 @@ pub struct Batch {
     bytes: Vec<u8>,
 }
 
+fn decode_data(key: &[u8], data: &[u8]) -> Result<RdbValue<'static>> {
+    decode_value(data).with_context(|| format!("cannot decode key {}", quote_bytes(key)))
+}
+
 impl Batch {
     pub fn new(clears_slot: bool) -> Self {
         Self { start_time: Instant::now(), clears_slot, items: Vec::new(), bytes: Vec::new() }
@@ -61,29 +66,55 @@ impl Batch {
         self.bytes.extend_from_slice(data);
     }
 
+    /// Returns each write with its key and its data.
+    fn iter_writes(&self) -> impl Iterator<Item = (Write, &[u8], &[u8])> {
+        let mut bytes = &self.bytes[..];
+        let mut take_bytes =
+            move |length| bytes.split_off(..length as usize).expect("bytes were added");
+        self.items.iter().map(move |item| {
+            (item.write, take_bytes(item.key_length), take_bytes(item.data_length))
+        })
+    }
+
     pub fn get_key(&self, write_index: usize) -> &[u8] {
-        let get_length = |item: &Item| item.key_length as usize + item.data_length as usize;
-        let offset = self.items[..write_index].iter().map(get_length).sum();
-        &self.bytes[offset..][..self.items[write_index].key_length as usize]
+        self.iter_writes().nth(write_index).expect("the batch has this write").1
+    }
+
+    pub fn list_created_keys(&self) -> Vec<&[u8]> {
+        let writes = self.iter_writes().filter(|(write, ..)| matches!(write, Write::Create { .. }));
+        writes.map(|(_, key, _)| key).collect()
+    }
+
+    /// Returns every key of every [`Write::Command`].
+    pub fn list_command_keys(&self) -> Result<Vec<Vec<u8>>> {
+        let mut keys = Vec::new();
+        for (_, _, request) in self.iter_writes().filter(|(write, ..)| *write == Write::Command) {
+            let mut parser = RequestParser::default();
+            let request = parser.parse(request)?.context("a queued request is truncated")?;
+            let spec = resolve_command(&request.arguments)?;
+            keys.extend(spec.get_keys(&request.arguments).map(<[u8]>::to_vec));
+        }
+        Ok(keys)
+    }
+
+    /// Fails if RESTORE refuses one of the values.
+    pub fn check_values(&self) -> Result<()> {
+        let mut writes =
+            self.iter_writes().filter(|(write, ..)| matches!(write, Write::Create { .. }));
+        writes.try_for_each(|(_, key, data)| decode_data(key, data).map(drop))
     }
 
     /// Adds the commands to `pipeline`, and returns the index of each write's first command.
     pub fn encode_commands(&self, pipeline: &mut Pipeline, overwrites: bool) -> Result<Vec<usize>> {
-        let (mut bytes, mut payload) = (&self.bytes[..], Vec::new());
-        let mut take_bytes = |length| bytes.split_off(..length as usize).expect("bytes were added");
+        let mut payload = Vec::new();
         let mut command_indexes = Vec::with_capacity(self.items.len());
         pipeline.requests.reserve(self.bytes.len() + 80 * self.items.len() + 256);
-        for item in &self.items {
-            let (key, data) = (take_bytes(item.key_length), take_bytes(item.data_length));
+        for (write, key, data) in self.iter_writes() {
             command_indexes.push(pipeline.count_commands());
-            let decode_data = || {
-                decode_value(data)
-                    .with_context(|| format!("cannot decode key {}", quote_bytes(key)))
-            };
-            match item.write {
+            match write {
                 // RESTORE refuses a long key, which only a string can have.
                 Write::Create { deadline_ms } if key.len() > MAX_COLLECTION_KEY_BYTES => {
-                    pipeline.add_replacement(key, &decode_data()?, deadline_ms);
+                    pipeline.add_replacement(key, &decode_data(key, data)?, deadline_ms);
                 }
                 Write::Create { deadline_ms } => {
                     data.clone_into(&mut payload);
@@ -95,7 +126,7 @@ impl Batch {
                     pipeline.add_command(&arguments[..5 + usize::from(overwrites)]);
                 }
                 Write::Extend { deadline_ms, .. } => {
-                    pipeline.add_elements(key, &decode_data()?, deadline_ms);
+                    pipeline.add_elements(key, &decode_data(key, data)?, deadline_ms);
                 }
                 Write::Command => pipeline.add_request(data),
             }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tercet_controller_client::ControllerClient;
@@ -13,6 +13,7 @@ use tercet_net::{Network, NetworkConfig};
 use tercet_resp::Value;
 use tokio::time::{Instant, sleep};
 
+use crate::guard::Guard;
 use crate::{Connection, Connector, Pipeline};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -72,18 +73,45 @@ pub fn check_transient_errors(replies: &[Value]) -> Result<()> {
     }
 }
 
+/// Parses the reply to TIME.
+pub fn parse_time_ms(reply: &Value) -> Result<u64> {
+    check_transient_errors(std::slice::from_ref(reply))?;
+    let numbers: Vec<_> =
+        reply.as_array().unwrap_or_default().iter().filter_map(Value::as_integer).collect();
+    let [seconds, microseconds] = numbers[..] else {
+        bail!("the server answered TIME with {reply:?}")
+    };
+    Ok((seconds * 1000 + microseconds / 1000).try_into()?)
+}
+
+/// A read-only command, and a predicate for its reply.
+type Condition<'a> = (&'a [&'a str], &'a (dyn Fn(&Value) -> bool + Sync));
+
+#[derive(Clone, Copy)]
+enum CallKind<'a> {
+    Query,
+    MetadataQuery,
+    MetadataChange(Option<Condition<'a>>),
+}
+
 /// A client whose clones share a connection pool.
 #[derive(Clone)]
 pub struct ClusterClient {
     controller: ControllerClient,
     connector: Connector,
+    /// A condition of every change of metadata.
+    guard: Option<Guard>,
     /// By address.
     idle_connections: Arc<Mutex<BTreeMap<String, Vec<Connection>>>>,
 }
 
 impl ClusterClient {
     pub fn new(controller: ControllerClient, connector: Connector) -> Self {
-        Self { controller, connector, idle_connections: Arc::default() }
+        Self { controller, connector, guard: None, idle_connections: Arc::default() }
+    }
+
+    pub(crate) fn with_guard(&self, guard: Option<Guard>) -> Self {
+        Self { guard, ..self.clone() }
     }
 
     fn find_owner(&self, slot: u16) -> Result<String> {
@@ -161,9 +189,14 @@ impl ClusterClient {
             let requests: Vec<_> =
                 indexes.iter().map(|&index| &*pipelines[index].requests).collect();
             let reply_count = indexes.iter().map(|&index| pipelines[index].count_commands()).sum();
+            let slot = pipelines[indexes[0]].slot;
             exchanges.push(async move {
                 let mut connection = self.take_connection_to(&address).await?;
-                let result = connection.exchange(&requests, reply_count).await.map_err(Into::into);
+                let result = tokio::select! {
+                    biased;
+                    result = connection.exchange(&requests, reply_count) => result.map_err(Into::into),
+                    error = self.wait_for_owner_change(slot, &address) => Err(error),
+                };
                 let node_replies = self.release_connection(address, connection, result)?;
                 anyhow::Ok((indexes, node_replies.into_iter()))
             });
@@ -189,23 +222,37 @@ impl ClusterClient {
 
     /// Sends a read-only command to every live compute node. An error reply is an error.
     pub async fn query_each_node(&self, arguments: &[impl AsRef<[u8]>]) -> Result<Vec<Value>> {
-        self.call_each_node(arguments, false).await
+        self.call_each_node(arguments, CallKind::Query).await
+    }
+
+    /// Like [`Self::query_each_node`], after each node has fetched the current settings and functions.
+    pub async fn query_metadata(&self, arguments: &[impl AsRef<[u8]>]) -> Result<Vec<Value>> {
+        self.call_each_node(arguments, CallKind::MetadataQuery).await
     }
 
     /// Makes an idempotent change of the settings or functions through every live compute node.
     /// After a success, the cluster refuses the abandoned attempts.
     pub async fn change_metadata(&self, arguments: &[impl AsRef<[u8]>]) -> Result<()> {
-        self.call_each_node(arguments, true).await.map(drop)
+        self.call_each_node(arguments, CallKind::MetadataChange(None)).await.map(drop)
+    }
+
+    /// Like [`Self::change_metadata`], as a compare-and-swap.
+    pub(crate) async fn change_metadata_if(
+        &self,
+        arguments: &[&str],
+        condition: Condition<'_>,
+    ) -> Result<()> {
+        self.call_each_node(arguments, CallKind::MetadataChange(Some(condition))).await.map(drop)
     }
 
     async fn call_each_node(
         &self,
         arguments: &[impl AsRef<[u8]>],
-        is_change: bool,
+        kind: CallKind<'_>,
     ) -> Result<Vec<Value>> {
         let mut retry = Retry::default();
         loop {
-            match self.try_call_each_node(arguments, is_change).await {
+            match self.try_call_each_node(arguments, kind).await {
                 Ok(replies) => return Ok(replies),
                 Err(error) => retry.wait_after(error).await?,
             }
@@ -215,7 +262,7 @@ impl ClusterClient {
     async fn try_call_each_node(
         &self,
         arguments: &[impl AsRef<[u8]>],
-        is_change: bool,
+        kind: CallKind<'_>,
     ) -> Result<Vec<Value>> {
         let topology = self.controller.get_topology();
         ensure!(topology.is_fully_claimed(), io::Error::other("some slots have no owner"));
@@ -231,13 +278,44 @@ impl ClusterClient {
                 ensure!(reply.as_error().is_none(), "{address} answered {name} with {reply:?}");
                 Ok(reply)
             };
-            if is_change {
-                check_reply(b"CLIENT FENCE", connection.call(&["CLIENT", "FENCE"]).await?)?;
+            match kind {
+                CallKind::Query => {}
+                // A user who only reads need not have the permission for this command.
+                CallKind::MetadataQuery => _ = connection.call(&["CLIENT", "FENCE"]).await?,
+                CallKind::MetadataChange(condition) => {
+                    check_reply(b"CLIENT FENCE", connection.call(&["CLIENT", "FENCE"]).await?)?;
+                    if let Some(guard) = self.guard {
+                        guard.check_value(
+                            &self.execute_pipelines(&[guard.encode_query("GET")]).await?[0][0],
+                        )?;
+                    }
+                    if let Some((query, is_met)) = condition
+                        && !is_met(&check_reply(
+                            query[0].as_bytes(),
+                            connection.call(query).await?,
+                        )?)
+                    {
+                        replies.push(Value::Null);
+                        continue;
+                    }
+                }
             }
             replies.push(check_reply(arguments[0].as_ref(), connection.call(arguments).await?)?);
         }
         ensure!(!replies.is_empty(), io::Error::other("every compute node is down"));
         Ok(replies)
+    }
+
+    /// Returns the median of the compute nodes' Unix times.
+    pub async fn read_time_ms(&self) -> Result<u64> {
+        let mut times_ms = self
+            .query_each_node(&["TIME"])
+            .await?
+            .iter()
+            .map(parse_time_ms)
+            .collect::<Result<Vec<_>>>()?;
+        times_ms.sort_unstable();
+        Ok(times_ms[(times_ms.len() - 1) / 2])
     }
 
     /// Returns the sum of the slot owners' `DBSIZE`.

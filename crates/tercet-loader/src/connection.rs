@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
 use tercet_net::{Network, read_password_file};
 use tercet_resp::{ReplyScanner, Value, encode_request};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -19,6 +20,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+const SEND_CHUNK_BYTES: usize = 1 << 20;
 
 /// How to authenticate to compute nodes.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -148,6 +150,20 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
 
+/// Times out only once nothing has been sent either for [`REPLY_TIMEOUT`].
+async fn wait_for_input(
+    read: impl Future<Output = io::Result<usize>>,
+    send_time: &Mutex<Instant>,
+) -> io::Result<usize> {
+    let (mut read, mut start_time) = (std::pin::pin!(read), Instant::now());
+    loop {
+        match timeout_at(start_time + REPLY_TIMEOUT, &mut read).await {
+            Err(_) if *send_time.lock() > start_time => start_time = *send_time.lock(),
+            result => return result?,
+        }
+    }
+}
+
 pub struct Connection {
     stream: Box<dyn Stream>,
 }
@@ -172,10 +188,14 @@ impl Connection {
         let (mut reader, writer) = tokio::io::split(&mut self.stream);
         // A single request needs no copy.
         let buffer_bytes = if requests.len() > 1 { 64 << 10 } else { 0 };
+        let send_time = Mutex::new(Instant::now());
         let send = async {
             let mut writer = BufWriter::with_capacity(buffer_bytes, writer);
             for request in requests {
-                writer.write_all(request).await?;
+                for chunk in request.chunks(SEND_CHUNK_BYTES) {
+                    writer.write_all(chunk).await?;
+                    *send_time.lock() = Instant::now();
+                }
             }
             writer.flush().await
         };
@@ -190,12 +210,36 @@ impl Connection {
                 {
                     replies.push(reply);
                     offset += length;
-                } else if timeout(REPLY_TIMEOUT, reader.read_buf(&mut input)).await?? == 0 {
+                } else if wait_for_input(reader.read_buf(&mut input), &send_time).await? == 0 {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 }
             }
             Ok(replies)
         };
         Ok(tokio::try_join!(send, receive)?.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_request_times_out_only_without_progress() {
+        let (client, mut server) = tokio::io::duplex(1024);
+        let (mut connection, request) = (Connection { stream: Box::new(client) }, vec![0; 8 << 20]);
+        let serve = async {
+            for _ in 0..8 {
+                tokio::time::sleep(REPLY_TIMEOUT / 2).await;
+                server.read_exact(&mut vec![0; 1 << 20]).await?;
+            }
+            server.write_all(b"+OK\r\n").await
+        };
+        let requests = [&request[..]];
+        tokio::try_join!(connection.exchange(&requests, 1), serve).unwrap();
+        assert_eq!(
+            connection.exchange(&requests, 1).await.unwrap_err().kind(),
+            io::ErrorKind::TimedOut
+        );
     }
 }

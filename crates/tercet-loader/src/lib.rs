@@ -4,18 +4,23 @@
 #![forbid(unsafe_code)]
 
 mod batch;
+mod clock;
 mod cluster_client;
 mod connection;
+mod guard;
 mod loader;
 mod pipeline;
 mod queue;
 mod replacement;
 mod stop_signals;
+mod stream_commands;
 mod writer;
 
 pub use batch::Write;
+pub use clock::{release_import_clock, set_import_clock};
 pub use cluster_client::{
     CONTROLLER_TIMEOUT, ClusterClient, Retry, check_transient_errors, connect_to_cluster,
+    parse_time_ms,
 };
 pub use connection::{ClientArgs, Connection, Connector, Stream};
 pub use loader::{Loader, LoaderConfig};
@@ -23,7 +28,8 @@ pub use pipeline::Pipeline;
 pub use queue::{BATCH_BYTES, WriteQueue};
 pub use replacement::ReplacementWriter;
 pub use stop_signals::StopSignals;
-pub use writer::{EXPORT_MARKER_PREFIX, get_hash_tag, is_marker};
+pub use stream_commands::{format_stream_id, is_large_stream};
+pub use writer::{EXPORT_MARKER_PREFIX, UnconfirmedKeys, get_hash_tag, is_marker};
 
 /// Quotes untrusted bytes for a message.
 pub fn quote_bytes(bytes: &[u8]) -> String {

@@ -1,13 +1,22 @@
 //! The writers of one import or restore, from the check for an empty cluster to the clean-up.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use tercet_resp::{SLOT_COUNT, Value};
 use tokio::task::JoinSet;
 
-use crate::writer::{Markers, SlotWriter};
-use crate::{ClusterClient, StopSignals, WriteQueue};
+use crate::clock::{read_import_clock, release_import_clock};
+use crate::guard::{GUARD_TTL_MS, Guard};
+use crate::writer::{Markers, SlotWriter, execute_all};
+use crate::{
+    ClusterClient, Pipeline, Retry, StopSignals, UnconfirmedKeys, WriteQueue, quote_bytes,
+};
+
+const GUARD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct LoaderConfig {
     /// The slots that may be written.
@@ -24,54 +33,160 @@ pub struct Loader {
     queue: Arc<WriteQueue>,
     client: ClusterClient,
     markers: Arc<Markers>,
+    guards: Vec<Guard>,
+    unconfirmed_keys: UnconfirmedKeys,
     writers: JoinSet<Result<()>>,
     stop_signals: StopSignals,
 }
 
 impl Loader {
+    /// Supersedes any other import or restore of the same slots.
     pub async fn start(client: ClusterClient, config: LoaderConfig) -> Result<Self> {
-        let LoaderConfig { overwrites, nonempty_cluster_advice: advice, .. } = config;
-        let check_empty = async || {
-            let key_count = if overwrites { 0 } else { client.count_keys().await? };
-            ensure!(key_count == 0, "the cluster has {key_count} keys; {advice}");
-            Ok(())
-        };
         let markers = Arc::new(Markers::generate());
-        check_empty().await?;
-        markers.fence_slots(&client, config.slots).await?;
-        // A transaction of a killed process can arrive just before the fence.
-        check_empty().await?;
-
-        let (queue, mut writers) = (Arc::new(WriteQueue::new(config.queue_bytes)), JoinSet::new());
-        for _ in 0..config.writer_count {
-            let (client, markers, queue) = (client.clone(), markers.clone(), queue.clone());
-            let writer = SlotWriter { client, markers, overwrites };
-            writers.spawn(async move { writer.write_batches(&queue).await });
+        let mut loader = Self {
+            queue: Arc::new(WriteQueue::new(config.queue_bytes)),
+            client,
+            guards: config.slots.iter().map(|&slot| markers.get_guard(slot)).collect(),
+            markers,
+            unconfirmed_keys: UnconfirmedKeys::default(),
+            writers: JoinSet::new(),
+            stop_signals: StopSignals::listen()?,
+        };
+        loader.check_empty(&config).await?;
+        if let Err(error) = loader.claim_slots(&config).await {
+            _ = loader.execute_for_guards(Guard::encode_release).await;
+            return Err(error);
         }
-        let stop_signals = StopSignals::listen()?;
-        Ok(Self { queue, client, markers, writers, stop_signals })
+        for _ in 0..config.writer_count {
+            let writer = SlotWriter {
+                client: loader.client.clone(),
+                markers: loader.markers.clone(),
+                unconfirmed_keys: loader.unconfirmed_keys.clone(),
+                overwrites: config.overwrites,
+            };
+            let queue = loader.get_queue();
+            loader.writers.spawn(async move { writer.write_batches(&queue).await });
+        }
+        Ok(loader)
+    }
+
+    async fn execute_for_guards(&self, encode: impl Fn(Guard) -> Pipeline) -> Result<Vec<Value>> {
+        execute_all(&self.client, self.guards.iter().copied().map(encode).collect()).await
+    }
+
+    async fn claim_slots(&self, config: &LoaderConfig) -> Result<()> {
+        // A clock that is stopped before the claim belongs to a run that the claim supersedes.
+        let clock_ms = read_import_clock(&self.client).await?;
+        self.execute_for_guards(Guard::encode_claim).await?;
+        // A transaction of the previous run can arrive just before the claim.
+        self.check_empty(config).await?;
+        if let Some(clock_ms) = clock_ms {
+            tracing::warn!(
+                clock_ms,
+                "releasing the expiry clock, which an earlier import has left stopped"
+            );
+            release_import_clock(&self.client, clock_ms).await?;
+            // The guards' TTL was counted from the stopped clock.
+            self.execute_for_guards(Guard::encode_claim).await?;
+        }
+        // Another run can have started and ended while this one was paused within its claim.
+        self.check_guards().await
+    }
+
+    /// Guards, whether of this run or of a killed one, do not count as keys.
+    async fn check_empty(&self, config: &LoaderConfig) -> Result<()> {
+        if config.overwrites {
+            return Ok(());
+        }
+        let mut retry = Retry::default();
+        let key_count = loop {
+            let encode = |slot| self.markers.get_guard(slot).encode_query("EXISTS");
+            let replies = execute_all(&self.client, (0..SLOT_COUNT).map(encode).collect()).await?;
+            let guard_count = replies.iter().filter(|reply| reply.as_integer() == Some(1)).count();
+            match self.client.count_keys().await?.checked_sub(guard_count as u64) {
+                Some(key_count) => break key_count,
+                None => retry.wait_after(io::Error::other("DBSIZE omits a slot").into()).await?,
+            }
+        };
+        ensure!(
+            key_count == 0,
+            "the cluster has {key_count} keys; {}",
+            config.nonempty_cluster_advice
+        );
+        Ok(())
+    }
+
+    async fn check_guards(&self) -> Result<()> {
+        let values = self.execute_for_guards(|guard| guard.encode_query("GET")).await?;
+        self.guards.iter().zip(&values).try_for_each(|(guard, value)| guard.check_value(value))
+    }
+
+    /// Returns the time of [`Self::start`] on the clock by which the cluster expires keys.
+    pub async fn read_start_time_ms(&self) -> Result<u64> {
+        let guard = self.guards.first().context("no slot is selected")?;
+        let queries = ["PEXPIRETIME", "PTTL"].map(|name| guard.encode_query(name));
+        match execute_all(&self.client, queries.into()).await?[..] {
+            [Value::Integer(deadline_ms @ 0..), Value::Integer(ttl_ms @ 0..)] => Ok(deadline_ms
+                .unsigned_abs()
+                .saturating_sub(ttl_ms.unsigned_abs().max(GUARD_TTL_MS))),
+            _ => bail!("key {} has been deleted", quote_bytes(&guard.format_key())),
+        }
     }
 
     pub fn get_queue(&self) -> Arc<WriteQueue> {
         self.queue.clone()
     }
 
-    /// Runs `work` until it ends, a writer fails or a signal arrives. Then stops the writers and
-    /// deletes their markers. `work` must wait for the writes that it queues.
+    pub fn get_unconfirmed_keys(&self) -> UnconfirmedKeys {
+        self.unconfirmed_keys.clone()
+    }
+
+    /// Returns a client that changes settings and functions only until this run ends or is superseded.
+    pub fn get_guarded_client(&self) -> ClusterClient {
+        self.client.with_guard(self.guards.first().copied())
+    }
+
+    /// [`Self::run_writers`], and then [`Self::release_slots`].
     pub async fn run<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let result = self.run_writers(work).await;
+        let cleanup = self.release_slots().await;
+        result.and_then(|value| cleanup.map(|()| value))
+    }
+
+    /// Runs `work` until it ends, a writer fails, this run is superseded or a signal arrives. Then
+    /// stops the writers. `work` must wait for the writes that it queues.
+    pub async fn run_writers<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let result = tokio::select! {
             result = self.stop_signals.run(work) => result,
             Some(result) = self.writers.join_next() => {
                 Err(result?.expect_err("a writer returns only an error"))
             }
+            Err(error) = monitor_guards(&self.client, &self.guards) => Err(error),
         };
         self.writers.shutdown().await;
-        let cleanup = self.markers.delete_all(&self.client).await;
-        result.and_then(|value| cleanup.map(|()| value))
+        let value = result?;
+        self.check_guards().await.map(|()| value)
+    }
+
+    /// Deletes this run's guards, which aborts its unfinished transactions, and then its markers.
+    pub async fn release_slots(&self) -> Result<()> {
+        self.execute_for_guards(Guard::encode_release).await?;
+        self.markers.delete_all(&self.client).await
     }
 
     /// Returns the number of transactions whose commit only a marker confirmed.
     pub fn count_lost_replies(&self) -> u64 {
         self.markers.lost_reply_count.load(Relaxed)
     }
+}
+
+/// Ends a superseded run that has nothing to write. An outage is left to the writers.
+async fn monitor_guards(client: &ClusterClient, guards: &[Guard]) -> Result<()> {
+    for guard in guards.iter().cycle() {
+        tokio::time::sleep(GUARD_CHECK_INTERVAL).await;
+        if let Ok(values) = execute_all(client, vec![guard.encode_query("GET")]).await {
+            guard.check_value(&values[0])?;
+        }
+    }
+    Ok(())
 }

@@ -1,7 +1,9 @@
 //! Encoded commands for one slot.
 
-use tercet_rdb::{Dialect, RdbValue};
+use tercet_rdb::{Dialect, RdbValue, ValueFormat};
 use tercet_resp::{DoubleBuffer, Protocol, ReplyWriter, encode_request};
+
+use crate::is_large_stream;
 
 /// A larger collection is written in parts, so that no request exceeds the server's limit or
 /// holds its slot for long. A server executes a part of many small elements off its event loops.
@@ -15,8 +17,11 @@ pub struct Pipeline {
     pub requests: Vec<u8>,
     /// The offset in `requests` after each command.
     end_offsets: Vec<usize>,
+    /// The indexes of the commands that set a deadline of what the previous command wrote.
+    deadline_indexes: Vec<usize>,
     part_bytes: usize,
-    dialect: Dialect,
+    /// `None` for Tercet.
+    format: Option<ValueFormat>,
 }
 
 /// Returns how many of the leading elements, given by their lengths, make one part.
@@ -48,12 +53,19 @@ fn is_large_collection(value: &RdbValue) -> bool {
 
 impl Pipeline {
     pub fn new(slot: u16) -> Self {
-        Self::with_format(slot, PART_BYTES, Dialect::Redis)
+        Self {
+            slot,
+            requests: Vec::new(),
+            end_offsets: Vec::new(),
+            deadline_indexes: Vec::new(),
+            part_bytes: PART_BYTES,
+            format: None,
+        }
     }
 
     /// For a server that needs other parts or payloads than Tercet.
-    pub fn with_format(slot: u16, part_bytes: usize, dialect: Dialect) -> Self {
-        Self { slot, requests: Vec::new(), end_offsets: Vec::new(), part_bytes, dialect }
+    pub fn with_format(slot: u16, part_bytes: usize, format: ValueFormat) -> Self {
+        Self { part_bytes, format: Some(format), ..Self::new(slot) }
     }
 
     pub fn from_command(slot: u16, arguments: &[&[u8]]) -> Self {
@@ -73,9 +85,29 @@ impl Pipeline {
         self.end_offsets.push(self.requests.len());
     }
 
+    pub(crate) fn add_deadline(
+        &mut self,
+        name: &[u8],
+        key: &[u8],
+        deadline_ms: Option<u64>,
+        suffix: &[&[u8]],
+    ) {
+        let Some(deadline_ms) = deadline_ms else { return };
+        self.deadline_indexes.push(self.count_commands());
+        self.add_command(
+            &[&[name, key, itoa::Buffer::new().format(deadline_ms).as_bytes()], suffix].concat(),
+        );
+    }
+
+    /// Whether command `index` must be in the transaction of the previous one.
+    pub(crate) fn is_deadline(&self, index: usize) -> bool {
+        self.deadline_indexes.binary_search(&index).is_ok()
+    }
+
     pub fn clear(&mut self) {
         self.requests.clear();
         self.end_offsets.clear();
+        self.deadline_indexes.clear();
     }
 
     pub fn count_commands(&self) -> usize {
@@ -98,74 +130,89 @@ impl Pipeline {
         } else if is_large_collection(value) {
             self.add_command(&[b"DEL", key]);
             self.add_elements(key, value, deadline_ms);
+        } else if let RdbValue::Stream(stream) = value
+            && self.format.is_none()
+            && is_large_stream(stream)
+        {
+            self.add_command(&[b"DEL", key]);
+            self.add_stream(key, stream, deadline_ms);
         } else {
-            let payload = value.encode_payload(self.dialect);
+            let payload = value.encode_payload(self.format.unwrap_or(Dialect::Redis.into()));
             self.add_command(&[b"RESTORE", key, deadline, &payload, b"REPLACE", b"ABSTTL"]);
         }
     }
 
-    /// Adds commands that extend `key` by the elements of a list, set, sorted set or hash.
+    /// Adds commands that extend `key` by the elements of a list, set, sorted set or hash. Each part is
+    /// followed by its deadlines, so that an interrupted or late write still expires.
     pub fn add_elements(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
-        let mut buffer = itoa::Buffer::new();
-        match value {
-            RdbValue::List(elements) | RdbValue::Set(elements) => self.add_parts(
-                [if matches!(value, RdbValue::List(_)) { b"RPUSH" } else { b"SADD" }, key],
-                elements,
-                1,
-                |element| element.len(),
-                |writer, element| writer.write_bulk(element),
-            ),
-            RdbValue::SortedSet(entries) => self.add_parts(
-                [b"ZADD", key],
-                entries,
-                2,
-                |(member, _)| member.len(),
-                |writer, (member, score)| {
-                    writer.write_bulk(DoubleBuffer::new().format(*score).as_bytes());
-                    writer.write_bulk(member);
-                },
-            ),
-            RdbValue::Hash(fields) => {
-                self.add_parts(
-                    [b"HSET", key],
-                    fields,
+        let mut index = 0;
+        loop {
+            let count = match value {
+                RdbValue::List(elements) | RdbValue::Set(elements) => self.add_part(
+                    [if matches!(value, RdbValue::List(_)) { b"RPUSH" } else { b"SADD" }, key],
+                    &elements[index..],
+                    1,
+                    |element| element.len(),
+                    |writer, element| writer.write_bulk(element),
+                ),
+                RdbValue::SortedSet(entries) => self.add_part(
+                    [b"ZADD", key],
+                    &entries[index..],
                     2,
-                    |field| field.name.len() + field.value.len(),
-                    |writer, field| {
-                        writer.write_bulk(&field.name);
-                        writer.write_bulk(&field.value);
+                    |(member, _)| member.len(),
+                    |writer, (member, score)| {
+                        writer.write_bulk(DoubleBuffer::new().format(*score).as_bytes());
+                        writer.write_bulk(member);
                     },
-                );
-                for field in fields {
-                    let Some(deadline_ms) = field.deadline_ms else { continue };
-                    let deadline = buffer.format(deadline_ms).as_bytes();
-                    self.add_command(&[b"HPEXPIREAT", key, deadline, b"FIELDS", b"1", &field.name]);
+                ),
+                RdbValue::Hash(fields) => {
+                    let count = self.add_part(
+                        [b"HSET", key],
+                        &fields[index..],
+                        2,
+                        |field| field.name.len() + field.value.len(),
+                        |writer, field| {
+                            writer.write_bulk(&field.name);
+                            writer.write_bulk(&field.value);
+                        },
+                    );
+                    for field in &fields[index..][..count] {
+                        self.add_deadline(
+                            b"HPEXPIREAT",
+                            key,
+                            field.deadline_ms,
+                            &[b"FIELDS", b"1", &field.name],
+                        );
+                    }
+                    count
                 }
+                RdbValue::String(_) | RdbValue::Stream(_) => panic!("value is not a collection"),
+            };
+            if count == 0 {
+                return;
             }
-            RdbValue::String(_) | RdbValue::Stream(_) => panic!("value is not a collection"),
-        }
-        // If the key has expired since its previous part, this deletes the new elements too.
-        if let Some(deadline_ms) = deadline_ms {
-            self.add_command(&[b"PEXPIREAT", key, buffer.format(deadline_ms).as_bytes()]);
+            self.add_deadline(b"PEXPIREAT", key, deadline_ms, &[]);
+            index += count;
         }
     }
 
-    fn add_parts<T>(
+    /// Adds a command for the leading `elements`, if there are any, and returns their number.
+    fn add_part<T>(
         &mut self,
         name_and_key: [&[u8]; 2],
-        mut elements: &[T],
+        elements: &[T],
         arguments_per_element: usize,
         get_length: impl Fn(&T) -> usize,
         write_element: impl Fn(&mut ReplyWriter, &T),
-    ) {
-        let mut writer = ReplyWriter::new(&mut self.requests, Protocol::Resp2);
-        while !elements.is_empty() {
-            let count = count_part_elements(elements.iter().map(&get_length), self.part_bytes);
+    ) -> usize {
+        let count = count_part_elements(elements.iter().map(get_length), self.part_bytes);
+        if count > 0 {
+            let mut writer = ReplyWriter::new(&mut self.requests, Protocol::Resp2);
             writer.write_array_header(name_and_key.len() + count * arguments_per_element);
             name_and_key.iter().for_each(|argument| writer.write_bulk(argument));
             elements[..count].iter().for_each(|element| write_element(&mut writer, element));
-            elements = &elements[count..];
             self.end_offsets.push(writer.get_offset());
         }
+        count
     }
 }

@@ -7,7 +7,7 @@ use crate::batch::Batch;
 use crate::{BATCH_BYTES, Pipeline, Write, WriteQueue};
 
 /// Collects consecutive keys of one slot, since an idle writer would spend a transaction on the first
-/// few. Its methods block the thread while the queue is full. Call [`Self::flush_batch`] at the end.
+/// few. Its methods block the thread while the queue is full. So does its drop, which queues the last batch.
 pub struct ReplacementWriter<'a> {
     queue: &'a WriteQueue,
     /// Reused for each key.
@@ -31,16 +31,16 @@ impl<'a> ReplacementWriter<'a> {
     }
 
     pub fn flush_batch(self) {
-        if let Some((slot, batch)) = self.batch {
-            self.queue.push_batch(slot, batch);
-        }
+        drop(self);
     }
 
     fn batch_commands(&mut self, key: &[u8]) {
         let slot = hash_slot(key);
-        for request in self.commands.iter_requests() {
+        for (index, request) in self.commands.iter_requests().enumerate() {
             let is_complete = |(batch_slot, batch): &mut (u16, Batch)| {
-                *batch_slot != slot || batch.get_size_bytes() + request.len() > BATCH_BYTES
+                *batch_slot != slot
+                    || batch.get_size_bytes() + request.len() > BATCH_BYTES
+                        && !self.commands.is_deadline(index)
             };
             if let Some((slot, batch)) = self.batch.take_if(is_complete) {
                 self.queue.push_batch(slot, batch);
@@ -49,5 +49,49 @@ impl<'a> ReplacementWriter<'a> {
             batch.add_write(Write::Command, key, request);
         }
         self.commands.clear();
+    }
+}
+
+impl Drop for ReplacementWriter<'_> {
+    fn drop(&mut self) {
+        if let Some((slot, batch)) = self.batch.take() {
+            self.queue.push_batch(slot, batch);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tercet_rdb::HashField;
+
+    use super::*;
+
+    #[test]
+    fn each_batch_of_a_large_key_has_its_deadlines() {
+        let (queue, value) = (WriteQueue::new(usize::MAX), vec![0; BATCH_BYTES]);
+        let fields = vec![
+            HashField {
+                name: b"name"[..].into(),
+                value: value[..].into(),
+                deadline_ms: Some(1)
+            };
+            6
+        ];
+        ReplacementWriter::new(&queue).replace_key(b"key", &RdbValue::Hash(fields), Some(2));
+        let mut command_counts = Vec::new();
+        while let Some((permit, batch)) = queue.take_batch().now_or_never() {
+            command_counts.push(batch.list_command_keys().unwrap().len());
+            queue.complete_batch(permit, &batch);
+        }
+        // DEL, and then three times HSET, two HPEXPIREAT and PEXPIREAT.
+        assert_eq!(command_counts, [1, 4, 4, 4]);
+    }
+
+    #[test]
+    fn drop_queues_the_last_batch() {
+        let queue = WriteQueue::new(usize::MAX);
+        ReplacementWriter::new(&queue).delete_key(b"key");
+        assert!(queue.get_size_bytes() > 0);
     }
 }

@@ -7,24 +7,23 @@
 //! slot use different markers.
 //!
 //! An attempt that no other follows, because its process failed or was killed, must not execute
-//! later either. So each attempt also watches the slot's *guard* key, whose name is the same for all
-//! processes. A process modifies the guards before its first write, and at its end those of the
-//! transactions that it leaves unfinished.
+//! later either. So each attempt also watches and checks the slot's [`Guard`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 
 use crate::batch::Batch;
+use crate::guard::Guard;
 use crate::queue::{WritePermit, WriteQueue};
 use crate::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors, quote_bytes};
 
-const MARKER_PREFIX: &str = "tercet-import:";
+pub(crate) const MARKER_PREFIX: &str = "tercet-import:";
 pub const EXPORT_MARKER_PREFIX: &str = "tercet-export:";
 /// Far longer than the retries of a transaction. Markers expire only if the importer is killed.
 const MARKER_TTL_SECONDS: &[u8] = b"86400";
@@ -32,9 +31,8 @@ const KEYS_PER_DELETION: &[u8] = b"1000";
 
 /// The marker keys, named uniquely for this process.
 pub struct Markers {
-    run_id: u32,
-    /// Each with whether its last transaction has executed, which aborts all earlier attempts.
-    used_permits: Mutex<BTreeMap<WritePermit, bool>>,
+    run_id: u64,
+    used_permits: Mutex<BTreeSet<WritePermit>>,
     /// Transactions whose commit only a marker confirmed.
     pub lost_reply_count: AtomicU64,
 }
@@ -47,51 +45,39 @@ impl Markers {
 
     fn format_key(&self, WritePermit { slot, marker_index }: WritePermit) -> Vec<u8> {
         let tag = get_hash_tag(slot);
-        format!("{MARKER_PREFIX}{:08x}:{{{tag}}}:{marker_index}", self.run_id).into_bytes()
+        format!("{MARKER_PREFIX}{:016x}:{{{tag}}}:{marker_index}", self.run_id).into_bytes()
     }
 
-    fn format_guard_key(&self, slot: u16) -> Vec<u8> {
-        format!("{MARKER_PREFIX}{{{}}}", get_hash_tag(slot)).into_bytes()
+    pub(crate) fn get_guard(&self, slot: u16) -> Guard {
+        Guard { slot, run_id: self.run_id }
     }
 
-    /// Aborts every transaction of `slots` that has been sent and has not executed. The guard is
-    /// never visible, and a late copy of these requests only makes a writer retry.
-    pub async fn fence_slots(
-        &self,
-        client: &ClusterClient,
-        slots: impl IntoIterator<Item = u16>,
-    ) -> Result<()> {
-        let encode = |slot| {
-            let guard = self.format_guard_key(slot);
-            let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
-            pipeline.add_command(&[b"SET", &guard, b""]);
-            pipeline.add_command(&[b"DEL", &guard]);
-            pipeline.add_command(&[b"EXEC"]);
-            pipeline
-        };
-        execute_all(client, slots.into_iter().map(encode).collect()).await
-    }
-
-    /// Fences the slots of unfinished transactions, and deletes all markers.
+    /// The guards must have been released, or an unfinished transaction could write a marker again.
     pub async fn delete_all(&self, client: &ClusterClient) -> Result<()> {
-        let permits = self.used_permits.lock().clone();
-        let slots =
-            permits.iter().filter(|(_, is_finished)| !**is_finished).map(|(permit, _)| permit.slot);
-        let fence_result = self.fence_slots(client, slots).await;
-        // A cluster that is out of memory refuses the fence, and still accepts deletions.
-        if fence_result.as_ref().is_err_and(|error| error.is::<io::Error>()) {
-            return fence_result;
-        }
-        let encode = |permit: WritePermit| {
+        let encode = |&permit: &WritePermit| {
             Pipeline::from_command(permit.slot, &[b"DEL", &self.format_key(permit)])
         };
-        execute_all(client, permits.into_keys().map(encode).collect()).await.and(fence_result)
+        let pipelines = self.used_permits.lock().iter().map(encode).collect();
+        execute_all(client, pipelines).await.map(drop)
     }
 }
 
 /// Whether `key` belongs to an import, a restore or an export.
 pub fn is_marker(key: &[u8]) -> bool {
-    [MARKER_PREFIX, EXPORT_MARKER_PREFIX].iter().any(|prefix| key.starts_with(prefix.as_bytes()))
+    let matches_format = || {
+        let name = key.starts_with(b"tercet-").then(|| str::from_utf8(key).ok())??;
+        let (prefix, tagged) = name.split_once('{')?;
+        let suffix = tagged.strip_prefix(&format!("{}}}", get_hash_tag(hash_slot(key))))?;
+        if prefix == EXPORT_MARKER_PREFIX || prefix == MARKER_PREFIX {
+            return Some(suffix.is_empty() || suffix == ":run");
+        }
+        let run_id = prefix.strip_prefix(MARKER_PREFIX)?.strip_suffix(':')?;
+        // Earlier releases have a run ID of 8 digits.
+        let is_run_id =
+            matches!(run_id.len(), 8 | 16) && run_id.bytes().all(|byte| byte.is_ascii_hexdigit());
+        Some(is_run_id && matches!(suffix.as_bytes(), [] | [b':', b'0'..=b'9']))
+    };
+    matches_format().unwrap_or(false)
 }
 
 /// Returns the smallest positive number whose decimal form hashes to `slot`.
@@ -110,34 +96,44 @@ pub fn get_hash_tag(slot: u16) -> u32 {
     TAGS[usize::from(slot)]
 }
 
-async fn execute_all(client: &ClusterClient, pipelines: Vec<Pipeline>) -> Result<()> {
-    match client.execute_pipelines(&pipelines).await?.iter().flatten().find_map(Value::as_error) {
+/// Returns the replies to commands on markers or guards. An error reply is an error.
+pub(crate) async fn execute_all(
+    client: &ClusterClient,
+    pipelines: Vec<Pipeline>,
+) -> Result<Vec<Value>> {
+    let replies: Vec<_> =
+        client.execute_pipelines(&pipelines).await?.into_iter().flatten().collect();
+    match replies.iter().find_map(Value::as_error) {
         Some(error) => bail!("cannot change the keys {MARKER_PREFIX}*: {error}"),
-        None => Ok(()),
+        None => Ok(replies),
     }
 }
 
 struct Transaction {
     id: [u8; 16],
-    permit: WritePermit,
     marker: Vec<u8>,
     markers: Arc<Markers>,
     pipeline: Pipeline,
 }
 
-/// The index in the pipeline of a command that failed, and its error.
-type Failure = (usize, String);
+enum Outcome {
+    Success,
+    /// The index in the pipeline of a command that failed, and its error.
+    Failure(usize, String),
+    /// The transaction has executed, and any of its commands may have failed.
+    LostReply,
+}
 
 impl Transaction {
     fn begin(permit: WritePermit, markers: &Arc<Markers>) -> Self {
-        markers.used_permits.lock().insert(permit, false);
+        markers.used_permits.lock().insert(permit);
         let (id, marker): ([u8; 16], _) = (rand::random(), markers.format_key(permit));
         let arguments = [b"SET", &marker[..], &id, b"EX", MARKER_TTL_SECONDS];
         let pipeline = Pipeline::from_command(permit.slot, &arguments);
-        Self { id, permit, marker, markers: markers.clone(), pipeline }
+        Self { id, marker, markers: markers.clone(), pipeline }
     }
 
-    async fn commit(&mut self, client: &ClusterClient) -> Result<Option<Failure>> {
+    async fn commit(&mut self, client: &ClusterClient) -> Result<Outcome> {
         self.pipeline.add_command(&[b"EXEC"]);
         let (slot, mut retry) = (self.pipeline.slot, Retry::default());
         loop {
@@ -151,29 +147,29 @@ impl Transaction {
                 client.release_connection(address, connection, result)
             };
             match attempt.await {
-                Ok(failure) => {
-                    self.markers.used_permits.lock().insert(self.permit, failure.is_none());
-                    return Ok(failure);
-                }
+                Ok(outcome) => return Ok(outcome),
                 Err(error) => retry.wait_after(error).await?,
             }
         }
     }
 
-    async fn try_commit(&self, connection: &mut Connection) -> Result<Option<Failure>> {
-        let (marker, guard) = (&self.marker, self.markers.format_guard_key(self.pipeline.slot));
-        let mut check = Pipeline::from_command(self.pipeline.slot, &[b"WATCH", marker, &guard]);
+    async fn try_commit(&self, connection: &mut Connection) -> Result<Outcome> {
+        let (marker, guard) = (&self.marker, self.markers.get_guard(self.pipeline.slot));
+        let guard_key = guard.format_key();
+        let mut check = Pipeline::from_command(guard.slot, &[b"WATCH", marker, &guard_key]);
         check.add_command(&[b"GET", marker]);
+        check.add_command(&[b"GET", &guard_key]);
         check.add_command(&[b"MULTI"]);
         let replies = connection.exchange(&[&check.requests], check.count_commands()).await?;
         check_transient_errors(&replies)?;
         if let Some(error) = replies.iter().find_map(Value::as_error) {
             bail!("cannot begin a transaction on key {}: {error}", quote_bytes(marker));
         }
+        guard.check_value(&replies[2])?;
         if replies[1].as_bytes() == Some(&self.id) {
             connection.call(&["DISCARD"]).await?;
             self.markers.lost_reply_count.fetch_add(1, Ordering::Relaxed);
-            return Ok(None);
+            return Ok(Outcome::LostReply);
         }
         let command_count = self.pipeline.count_commands();
         let replies = connection.exchange(&[&self.pipeline.requests], command_count).await?;
@@ -182,13 +178,19 @@ impl Transaction {
         ensure!(*results != Value::Null, io::Error::other("WATCH aborted the transaction"));
         let results = results.as_array().unwrap_or_default().iter().enumerate();
         let mut replies = replies.iter().enumerate().chain(results);
-        Ok(replies.find_map(|(index, reply)| Some((index, reply.as_error()?.to_owned()))))
+        let failure = replies
+            .find_map(|(index, reply)| Some(Outcome::Failure(index, reply.as_error()?.to_owned())));
+        Ok(failure.unwrap_or(Outcome::Success))
     }
 }
+
+/// The keys of commands whose reply was lost, and which the cluster may therefore have refused.
+pub type UnconfirmedKeys = Arc<Mutex<Vec<Vec<u8>>>>;
 
 pub struct SlotWriter {
     pub client: ClusterClient,
     pub markers: Arc<Markers>,
+    pub unconfirmed_keys: UnconfirmedKeys,
     pub overwrites: bool,
 }
 
@@ -211,18 +213,54 @@ impl SlotWriter {
         if batch.get_size_bytes() == 0 {
             return Ok(());
         }
+        if !self.overwrites
+            && let Some(key) = self.find_duplicate_key(permit.slot, batch).await?
+        {
+            return Err(describe_duplicate(key));
+        }
         let mut transaction = Transaction::begin(permit, &self.markers);
         let command_indexes = batch.encode_commands(&mut transaction.pipeline, self.overwrites)?;
-        let Some((failed_index, error)) = transaction.commit(&self.client).await? else {
-            return Ok(());
-        };
-        let write_index = command_indexes[1..].partition_point(|&index| index <= failed_index);
-        let key = quote_bytes(batch.get_key(write_index));
-        ensure!(
-            !error.starts_with("BUSYKEY"),
-            "key {key} is in the input twice, or another client has written it"
-        );
-        bail!("key {key}: {error}")
+        match transaction.commit(&self.client).await? {
+            Outcome::Success => Ok(()),
+            Outcome::LostReply => {
+                self.unconfirmed_keys.lock().extend(batch.list_command_keys()?);
+                batch.check_values()
+            }
+            Outcome::Failure(failed_index, error) => {
+                let write_index =
+                    command_indexes[1..].partition_point(|&index| index <= failed_index);
+                let key = batch.get_key(write_index);
+                ensure!(!error.starts_with("BUSYKEY"), describe_duplicate(key));
+                bail!("key {}: {error}", quote_bytes(key))
+            }
+        }
+    }
+
+    /// RESTORE's own check is not enough: its reply can be lost, and a long key is written by SET.
+    async fn find_duplicate_key<'a>(
+        &self,
+        slot: u16,
+        batch: &'a Batch,
+    ) -> Result<Option<&'a [u8]>> {
+        let (keys, mut distinct_keys) = (batch.list_created_keys(), HashSet::new());
+        if let Some(key) = keys.iter().find(|key| !distinct_keys.insert(**key)) {
+            return Ok(Some(key));
+        }
+        if keys.is_empty() || !self.has_any_key(slot, &keys).await? {
+            return Ok(None);
+        }
+        let mut keys = &keys[..];
+        while keys.len() > 1 {
+            let (left, right) = keys.split_at(keys.len() / 2);
+            keys = if self.has_any_key(slot, left).await? { left } else { right };
+        }
+        Ok(Some(keys[0]))
+    }
+
+    async fn has_any_key(&self, slot: u16, keys: &[&[u8]]) -> Result<bool> {
+        let request = [Pipeline::from_command(slot, &[&[&b"EXISTS"[..]], keys].concat())];
+        let reply = self.client.execute_pipelines(&request).await?.remove(0).remove(0);
+        Ok(reply.as_integer().with_context(|| format!("EXISTS: {reply:?}"))? > 0)
     }
 
     async fn clear_slot(&self, permit: WritePermit) -> Result<()> {
@@ -230,21 +268,50 @@ impl SlotWriter {
         let arguments =
             [b"CLUSTER", &b"GETKEYSINSLOT"[..], slot_text.as_bytes(), KEYS_PER_DELETION];
         let request = [Pipeline::from_command(permit.slot, &arguments)];
+        let (guard_key, mut retry) =
+            (self.markers.get_guard(permit.slot).format_key(), Retry::default());
         loop {
             let reply = self.client.execute_pipelines(&request).await?.remove(0).remove(0);
             let keys = reply.as_array().with_context(|| format!("cannot list keys: {reply:?}"))?;
+            let mut keys: Vec<_> = keys.iter().filter_map(Value::as_bytes).collect();
+            // A node that does not own the slot lists no key, not even the guard.
+            let is_from_owner = keys.contains(&&guard_key[..]);
             let mut transaction = Transaction::begin(permit, &self.markers);
-            let mut deletion = vec![&b"UNLINK"[..]];
-            deletion.extend(
-                keys.iter().filter_map(Value::as_bytes).filter(|key| *key != transaction.marker),
-            );
-            if deletion.len() == 1 {
+            keys.retain(|key| *key != transaction.marker && *key != guard_key);
+            if !keys.is_empty() {
+                transaction.pipeline.add_command(&[&[&b"UNLINK"[..]], &keys[..]].concat());
+                retry = Retry::default();
+            } else if is_from_owner {
                 return Ok(());
+            } else {
+                // The empty transaction then fails if the guard is gone.
+                retry.wait_after(io::Error::other("the slot is changing its owner").into()).await?;
             }
-            transaction.pipeline.add_command(&deletion);
-            if let Some((_, error)) = transaction.commit(&self.client).await? {
+            if let Outcome::Failure(_, error) = transaction.commit(&self.client).await? {
                 bail!("cannot delete keys: {error}");
             }
+        }
+    }
+}
+
+fn describe_duplicate(key: &[u8]) -> anyhow::Error {
+    anyhow!("key {} is in the input twice, or another client has written it", quote_bytes(key))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_exact_formats_are_markers() {
+        let markers = Markers::generate();
+        assert!(is_marker(&markers.format_key(WritePermit { slot: 7, marker_index: 3 })));
+        assert!(is_marker(&markers.get_guard(7).format_key()));
+        for key in ["tercet-export:{1}", "tercet-export:{1}:run", "tercet-import:0123abcd:{1}:0"] {
+            assert!(is_marker(key.as_bytes()), "{key}");
+        }
+        for key in ["tercet-export:last-run", "tercet-export:{user}", "tercet-import:job:{1}:0"] {
+            assert!(!is_marker(key.as_bytes()), "{key}");
         }
     }
 }

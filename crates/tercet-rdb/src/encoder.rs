@@ -1,7 +1,7 @@
 //! Encoding of DUMP payloads.
 
 use crate::format::PORTABLE_VERSION;
-use crate::{HashField, RdbValue, format};
+use crate::{HashField, ListpackSuffix, RdbValue, format};
 
 /// Redis and Valkey encode field deadlines differently, and refuse each other's versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,20 @@ impl Dialect {
     }
 }
 
+/// Everything in the encoding of a value that depends on the server that reads it.
+#[derive(Clone, Copy, Debug)]
+pub struct ValueFormat {
+    pub dialect: Dialect,
+    pub suffix: ListpackSuffix,
+}
+
+impl From<Dialect> for ValueFormat {
+    /// Every release of Tercet reads the long suffix.
+    fn from(dialect: Dialect) -> Self {
+        Self { dialect, suffix: ListpackSuffix::Long }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Encoder {
     pub(crate) output: Vec<u8>,
@@ -27,11 +41,12 @@ pub(crate) struct Encoder {
 
 impl RdbValue<'_> {
     /// Returns the payload of DUMP and RESTORE: the type, the value, the version and a checksum.
-    pub fn encode_payload(&self, dialect: Dialect) -> Vec<u8> {
+    pub fn encode_payload(&self, format: impl Into<ValueFormat>) -> Vec<u8> {
+        let format = format.into();
         // Most values fit, which saves several reallocations.
         let mut encoder = Encoder { output: Vec::with_capacity(1024) };
-        encoder.write_value(self, dialect);
-        encoder.finish_payload(self.get_min_version(dialect))
+        encoder.write_value(self, format);
+        encoder.finish_payload(self.get_min_version(format.dialect))
     }
 
     pub(crate) fn get_min_version(&self, dialect: Dialect) -> u16 {
@@ -94,7 +109,11 @@ impl Encoder {
         elements.iter().for_each(|element| write_element(self, element));
     }
 
-    pub(crate) fn write_value(&mut self, value: &RdbValue, dialect: Dialect) {
+    pub(crate) fn write_value(
+        &mut self,
+        value: &RdbValue,
+        ValueFormat { dialect, suffix }: ValueFormat,
+    ) {
         match value {
             RdbValue::String(bytes) => {
                 self.output.push(format::STRING);
@@ -130,7 +149,7 @@ impl Encoder {
                 )
             }
             RdbValue::Hash(fields) => self.write_hash(fields),
-            RdbValue::Stream(stream) => self.write_stream(stream),
+            RdbValue::Stream(stream) => self.write_stream(stream, suffix),
         }
     }
 

@@ -87,6 +87,7 @@ pub struct FileReader<R> {
     value_prefix: Vec<u8>,
     remaining_element_count: u64,
     part: Encoder,
+    decoded_value: Option<RdbValue<'static>>,
 }
 
 impl<R: BufRead> FileReader<R> {
@@ -108,6 +109,7 @@ impl<R: BufRead> FileReader<R> {
             value_prefix: Vec::new(),
             remaining_element_count: 0,
             part: Encoder::default(),
+            decoded_value: None,
         })
     }
 
@@ -208,14 +210,15 @@ impl<R: BufRead> FileReader<R> {
     pub fn read_value_part(&mut self, part_bytes: usize) -> Result<bool> {
         self.decoder.input.restart_recording();
         self.part.output.clear();
+        self.decoded_value = None;
         if matches!(self.type_byte, HASH_LISTPACK_BY_TEMPLATE_ID | HASH_ARRAY_BY_TEMPLATE_ID) {
             let value = self.read_value()?;
-            self.part.write_value(&value, Dialect::Redis);
+            self.part.write_value(&value, Dialect::Redis.into());
             return Ok(false);
         }
         self.part.output.push(self.type_byte);
         match get_layout(self.type_byte) {
-            None => _ = self.read_value()?,
+            None => self.decoded_value = Some(self.read_value()?),
             Some((fields, [])) => self.record_fields(fields)?,
             Some((prefix_fields, element_fields)) => {
                 if self.remaining_element_count == 0 {
@@ -244,6 +247,11 @@ impl<R: BufRead> FileReader<R> {
     /// [`crate::decode_value`] or [`crate::finish_payload`].
     pub fn get_value_part(&self) -> &[u8] {
         &self.part.output
+    }
+
+    /// Returns the last part's value if reading it required decoding it, as for a stream.
+    pub fn get_decoded_value(&self) -> Option<&RdbValue<'static>> {
+        self.decoded_value.as_ref()
     }
 
     pub fn is_string(&self) -> bool {

@@ -4,25 +4,25 @@ use std::io::{self, Seek, Write};
 
 use crate::encoder::Encoder;
 use crate::format::*;
-use crate::{Dialect, RdbValue};
+use crate::{Dialect, RdbValue, ValueFormat};
 
 const HEADER_BYTES: usize = 9;
 
 /// Entries of a file, which any thread can encode.
 pub struct EncodedEntries {
     encoder: Encoder,
-    dialect: Dialect,
+    format: ValueFormat,
     version: u16,
 }
 
 impl EncodedEntries {
-    pub fn new(dialect: Dialect) -> Self {
-        Self { encoder: Encoder::default(), dialect, version: PORTABLE_VERSION }
+    pub fn new(format: impl Into<ValueFormat>) -> Self {
+        Self { encoder: Encoder::default(), format: format.into(), version: PORTABLE_VERSION }
     }
 
     pub fn add_key(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
         let mut typed_value = Encoder::default();
-        typed_value.write_value(value, self.dialect);
+        typed_value.write_value(value, self.format);
         if let Some(deadline_ms) = deadline_ms {
             self.encoder.output.push(DEADLINE_MILLISECONDS);
             self.encoder.output.extend(deadline_ms.to_le_bytes());
@@ -30,7 +30,7 @@ impl EncodedEntries {
         self.encoder.output.push(typed_value.output[0]);
         self.encoder.write_string(key);
         self.encoder.output.extend(&typed_value.output[1..]);
-        self.version = self.version.max(value.get_min_version(self.dialect));
+        self.version = self.version.max(value.get_min_version(self.format.dialect));
     }
 
     pub fn add_library(&mut self, code: &[u8]) {

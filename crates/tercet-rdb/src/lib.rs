@@ -20,11 +20,12 @@ mod value;
 
 pub use bytes::Bytes;
 pub use decoder::{decode_library_payload, decode_payload, decode_value};
-pub use encoder::{Dialect, encode_library_payload, finish_payload};
+pub use encoder::{Dialect, ValueFormat, encode_library_payload, finish_payload};
 pub use file::{FileEntry, FileReader, KeyHeader};
 pub use file_writer::{EncodedEntries, FileWriter};
 pub use format::PORTABLE_VERSION;
-pub use value::{HashField, MAX_FIELD_DEADLINE_MS, RdbValue};
+pub use packed::ListpackSuffix;
+pub use value::{HashField, MAX_FIELD_DEADLINE_MS, MAX_REDIS_FIELD_DEADLINE_MS, RdbValue};
 
 /// Input that cannot be decoded.
 #[derive(Debug, thiserror::Error)]

@@ -90,9 +90,28 @@ pub(crate) fn decode_intset(mut bytes: &[u8]) -> Result<Vec<Bytes<'static>>> {
     }
 }
 
-/// Returns the size of the suffix that repeats a listpack element's `size` for backward traversal.
-fn get_suffix_size(size: usize) -> usize {
-    1 + [128, 16_383, 2_097_151, 268_435_455].partition_point(|&threshold| threshold <= size)
+/// The width of the suffix that repeats a listpack element's size for backward traversal, if that
+/// size is 2^14 - 1, 2^21 - 1 or 2^28 - 1. Servers changed it without a new RDB version
+/// (redis/redis#15151, valkey-io/valkey#3601), and each misreads the other form.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ListpackSuffix {
+    /// With a leading zero, as in Redis 7.4 and Valkey 9.0.
+    Long,
+    /// As in Redis 8.8 and Valkey 9.1.
+    Short,
+}
+
+impl ListpackSuffix {
+    fn get_size(self, element_size: usize) -> usize {
+        let size = element_size + usize::from(self == Self::Long && element_size > 128);
+        1 + [1 << 7, 1 << 14, 1 << 21, 1 << 28].partition_point(|&threshold| threshold <= size)
+    }
+
+    /// Returns whether the two forms differ for a string of `length` bytes.
+    pub fn affects_length(length: usize) -> bool {
+        const HEADER_BYTES: usize = 5;
+        Self::Long.get_size(length + HEADER_BYTES) != Self::Short.get_size(length + HEADER_BYTES)
+    }
 }
 
 fn take_listpack_element(input: &mut &[u8]) -> Option<Bytes<'static>> {
@@ -115,7 +134,9 @@ fn take_listpack_element(input: &mut &[u8]) -> Option<Bytes<'static>> {
         0xf1..=0xf4 => take_integer(input, [2, 3, 4, 8][usize::from(tag - 0xf1)])?,
         _ => return None,
     };
-    input.split_off(..get_suffix_size(initial_length - input.len()))?;
+    let suffix =
+        if input.first() == Some(&0) { ListpackSuffix::Long } else { ListpackSuffix::Short };
+    input.split_off(..suffix.get_size(initial_length - input.len()))?;
     Some(element)
 }
 
@@ -139,14 +160,18 @@ fn take_ziplist_element(input: &mut &[u8]) -> Option<Bytes<'static>> {
     take_string(input, length)
 }
 
-#[derive(Default)]
 pub(crate) struct ListpackBuilder {
+    suffix: ListpackSuffix,
     body: Vec<u8>,
     /// The maximum value means that the count is unknown.
     element_count: u16,
 }
 
 impl ListpackBuilder {
+    pub(crate) fn new(suffix: ListpackSuffix) -> Self {
+        Self { suffix, body: Vec::new(), element_count: 0 }
+    }
+
     pub(crate) fn push_integer(&mut self, value: u64) {
         if value < 0x80 {
             self.push_element(&[value as u8], &[])
@@ -168,7 +193,7 @@ impl ListpackBuilder {
         self.body.extend(header);
         self.body.extend(content);
         let size = header.len() + content.len();
-        let suffix_size = get_suffix_size(size);
+        let suffix_size = self.suffix.get_size(size);
         for index in 0..suffix_size {
             let digit = (size >> (7 * (suffix_size - 1 - index))) as u8 & 0x7f;
             self.body.push(if index == 0 { digit } else { digit | 0x80 });

@@ -14,7 +14,7 @@ use tercet_data::stream::{
 use crate::decoder::Decoder;
 use crate::encoder::Encoder;
 use crate::packed::{ListpackBuilder, decode_listpack, parse_number};
-use crate::{Bytes, RdbError, Result, format};
+use crate::{Bytes, ListpackSuffix, RdbError, Result, format};
 
 const DELETED_FLAG: u64 = 1;
 const SHARED_NAMES_FLAG: u64 = 2;
@@ -68,6 +68,24 @@ fn append_node(stream: &mut Stream, base_id: StreamId, listpack: &[u8]) -> Resul
         }
     }
     Ok(())
+}
+
+impl ListpackSuffix {
+    /// The length of the shortest string for which the two forms differ.
+    pub const PROBE_BYTES: usize = 16_378;
+
+    /// Returns a server's form, given its DUMP of a stream whose only value is [`Self::PROBE_BYTES`]
+    /// bytes that are not zero.
+    pub fn detect_from_dump(payload: &[u8]) -> Result<Self> {
+        let mut decoder = Decoder { input: payload.get(1..).ok_or(INVALID_STREAM)? };
+        let (_node_count, _base_id) = (decoder.read_length()?, decoder.read_string()?);
+        // The entry's element count, its suffix and the terminator follow the value's suffix.
+        match decoder.read_string()?[..] {
+            [.., 0, 0xff, 0xff, _, _, _] => Ok(Self::Long),
+            [.., 0x7f, 0xff, _, _, _] => Ok(Self::Short),
+            _ => Err(INVALID_STREAM),
+        }
+    }
 }
 
 impl<R: Read> Decoder<R> {
@@ -178,10 +196,10 @@ impl<R: Read> Decoder<R> {
     }
 }
 
-fn encode_node(entries: &[StreamEntry]) -> Vec<u8> {
+fn encode_node(entries: &[StreamEntry], suffix: ListpackSuffix) -> Vec<u8> {
     let first_entry = entries[0];
     let names: Vec<_> = first_entry.iter_fields().map(|(name, _)| name).collect();
-    let mut listpack = ListpackBuilder::default();
+    let mut listpack = ListpackBuilder::new(suffix);
     [entries.len(), 0, names.len()]
         .into_iter()
         .for_each(|count| listpack.push_integer(count as u64));
@@ -213,14 +231,14 @@ impl Encoder {
         self.write_length(id.sequence);
     }
 
-    pub(crate) fn write_stream(&mut self, stream: &Stream) {
+    pub(crate) fn write_stream(&mut self, stream: &Stream, suffix: ListpackSuffix) {
         self.output.push(format::STREAM_WITH_ACTIVE_TIMES);
         self.write_length(stream.iter_chunk_bounds().len() as u64);
         let mut entries = stream.iter_from(StreamId::MIN);
         for (entry_count, _) in stream.iter_chunk_bounds() {
             let entries: Vec<_> = entries.by_ref().take(entry_count).collect();
             self.write_string(&u128::from(entries[0].id).to_be_bytes());
-            self.write_string(&encode_node(&entries));
+            self.write_string(&encode_node(&entries, suffix));
         }
         let metadata = stream.get_metadata();
         self.write_length(stream.len() as u64);

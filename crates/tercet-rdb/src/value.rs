@@ -9,6 +9,8 @@ use crate::Bytes;
 
 /// The latest deadline that a hash field can have. [`RdbValue::store`] clamps later ones.
 pub const MAX_FIELD_DEADLINE_MS: u64 = (1 << 53) - 1;
+/// The latest that Redis accepts, which is in the year 4199.
+pub const MAX_REDIS_FIELD_DEADLINE_MS: u64 = (1 << 46) - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HashField<'a> {

@@ -1,19 +1,28 @@
-#!lua
+#!lua flags=allow-cross-slot-keys
 -- Applies one batch to the slot of the marker KEYS[1].
 --
--- ARGV has the expected and the new marker, a marker for an unknown state, a count and that many keys
--- that must exist, and then each command as its length and its words. The result is 1 if the marker
--- has its new value, 0 if it has another, or else the keys that are missing.
+-- ARGV has the expected and the new marker, a marker for an unknown state, the run key and its value,
+-- a count and that many pairs of a key and its `Requirement`, and then each command as its length and
+-- its words. The result is 1 if the marker has its new value, 0 if it has another, or else the keys
+-- that must be written whole.
+local run_key, run_id = ARGV[4], ARGV[5]
+if redis.call('GET', run_key) ~= run_id then return 0 end
 local marker = redis.call('GET', KEYS[1])
 if marker == ARGV[2] then return 1 end
 if marker ~= ARGV[1] then return 0 end
 
-local first_command_index = 5 + tonumber(ARGV[4])
+local function has_header(key, header)
+  return redis.pcall('GETRANGE', key, 0, #header - 1) == header
+end
+
+local first_command_index = 7 + 2 * tonumber(ARGV[6])
 local deadlines, missing_keys = {}, {}
-for index = 5, first_command_index - 1 do
-  local key = ARGV[index]
+for index = 7, first_command_index - 1, 2 do
+  local key, requirement = ARGV[index], ARGV[index + 1]
   local deadline = redis.call('PEXPIRETIME', key)
-  if deadline == -2 then missing_keys[#missing_keys + 1] = key end
+  if deadline == -2 or requirement == 'Replacement' or requirement == 'NotSparse' and has_header(key, 'HYLL\1') then
+    missing_keys[#missing_keys + 1] = key
+  end
   if deadline >= 0 then deadlines[key] = deadline end
 end
 if #missing_keys > 0 then return missing_keys end
@@ -24,8 +33,9 @@ local operations = {}
 function operations.clear(slot)
   repeat
     local keys = redis.call('CLUSTER', 'GETKEYSINSLOT', slot, 1000)
-    redis.call('UNLINK', unpack(keys))
-    redis.call('SET', KEYS[1], ARGV[3])
+    for _, key in ipairs(keys) do
+      if key ~= KEYS[1] and key ~= run_key then redis.call('UNLINK', key) end
+    end
   until #keys < 1000
 end
 
@@ -45,6 +55,11 @@ end
 
 function operations.pad(key, length)
   if redis.call('STRLEN', key) < tonumber(length) then redis.call('SETRANGE', key, length - 1, '\0') end
+end
+
+-- A PFCOUNT on the target can have cached a count that Tercet's copy of a HyperLogLog lacks.
+function operations.invalidate_count(key)
+  if has_header(key, 'HYLL\0') and redis.call('STRLEN', key) == 12304 then redis.call('SETBIT', key, 120, 1) end
 end
 
 -- These two use the unique marker as an element that no list has.
@@ -71,6 +86,12 @@ function operations.set_group(key, group, id, read_count)
   end
 end
 
+-- XCLAIM drops the ID of a deleted entry. The slot is then copied again.
+local is_exact = true
+function operations.claim(id_count, ...)
+  if #redis.call('XCLAIM', ...) < tonumber(id_count) then is_exact = false end
+end
+
 -- An error ends the script without undoing its writes. The slot is then copied again.
 redis.call('SET', KEYS[1], ARGV[3])
 local index = first_command_index
@@ -84,5 +105,6 @@ while index <= #ARGV do
   end
   index = last_index + 1
 end
+if not is_exact then return 0 end
 redis.call('SET', KEYS[1], ARGV[2])
 return 1

@@ -5,6 +5,7 @@
 //! repeated or late call does nothing, and after the target has lost writes the exporter continues
 //! from the marker that is left.
 
+mod claim;
 mod script;
 mod target;
 mod translation;
@@ -16,15 +17,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::FutureExt;
-use target::Target;
+use target::SlotContents;
 use tercet_backup::Source;
-use tercet_import::{Libraries, Shard, print_line, read_lsn_file, run_with_progress};
+use tercet_import::{Libraries, LsnFile, Shard, print_line, run_with_progress};
 use tercet_loader::{ClusterClient, StopSignals};
 use tercet_resp::SLOT_COUNT;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use writer::{TargetSink, Writer};
 
 use crate::ExportArgs;
@@ -36,6 +37,7 @@ const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const LOG_READ_INTERVAL: Duration = Duration::from_secs(2);
 /// A cut-over is refused unless Tercet has taken no write for this long.
 const QUIET_PERIOD: Duration = Duration::from_millis(200);
+const CLIENT_WRITE_ERROR: &str = "clients still write to Tercet";
 
 struct Export<'a> {
     writer: Arc<Writer>,
@@ -52,7 +54,7 @@ pub async fn export_live(
 ) -> Result<()> {
     let cut_over_requests = signal(SignalKind::user_defined1())?;
     let source = Source { log_read_interval: Some(LOG_READ_INTERVAL), ..source };
-    let writer = Arc::new(Writer::new(source, Target::connect(shards).await?));
+    let writer = Arc::new(Writer::connect(source, shards).await?);
     let export = Export { writer, client, complete_time: Cell::new(None) };
     match &args.from_lsn_file {
         Some(path) => export.start_from_file(path).await?,
@@ -63,7 +65,9 @@ pub async fn export_live(
     let result = StopSignals::listen()?.run(follow).await;
     let request_time =
         result.context("the export is incomplete, and resumes if it is run again")?;
-    export.writer.target.delete_markers().await?;
+    export.finish().await.context(
+        "the cut-over is incomplete; keep the clients on Tercet, and run the export again",
+    )?;
     print_line(format_args!(
         "Cut-over complete in {} ms, after {} keys and {} records. Clients may now use the target.",
         request_time.elapsed().as_millis(),
@@ -74,27 +78,79 @@ pub async fn export_live(
 }
 
 impl Export<'_> {
-    async fn start_from_markers(&self, overwrites: bool) -> Result<()> {
-        let slots = self.writer.target.find_foreign_slots(&self.writer.format).await?;
+    async fn check_foreign_keys(&self) -> Result<()> {
+        let Writer { target, format, .. } = &*self.writer;
+        let mut slots = target.inspect_slots(format).await?;
+        slots.retain(|contents| contents.has_keys && !format.is_own(&contents.marker));
         ensure!(
-            overwrites || slots.is_empty(),
+            slots.is_empty(),
             "{} slots of the target have keys, such as slot {}; export to an empty cluster, or pass \
              --from-lsn-file or --overwrite",
             slots.len(),
-            slots[0]
+            slots[0].slot
         );
-        self.writer.read_markers().await.map(drop)
+        Ok(())
+    }
+
+    async fn start_from_markers(&self, overwrites: bool) -> Result<()> {
+        let claim = self.writer.get_claim();
+        let run_keys = claim.read_run_keys().await?;
+        let needs_check = !overwrites && !claim.is_cut_over_unfinished(&run_keys);
+        if needs_check {
+            self.check_foreign_keys().await?;
+        }
+        claim.acquire(run_keys).await?;
+        // A whole export can have run since the first check.
+        if needs_check && let Err(error) = self.check_foreign_keys().await {
+            _ = claim.release().await;
+            return Err(error);
+        }
+        self.writer.read_markers().await?;
+        if overwrites {
+            self.writer.set_markers((0..SLOT_COUNT).map(|slot| (slot, None))).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the shards of the target that are as the import of `file` left them.
+    async fn find_intact_shards(&self, file: &LsnFile) -> Result<Vec<&Shard>> {
+        let mut shards = Vec::new();
+        for shard in self.writer.target.iter_shards() {
+            shards.extend(file.describes_shard(shard).await?.then_some(shard));
+        }
+        ensure!(
+            !shards.is_empty(),
+            "the file does not show that the target is the import's source and has all of its \
+             writes; pass --overwrite instead of --from-lsn-file"
+        );
+        Ok(shards)
     }
 
     async fn start_from_file(&self, path: &Path) -> Result<()> {
-        let lsns = read_lsn_file(path, &self.writer.source)?;
-        let Writer { target, format, .. } = &*self.writer;
-        let slots = target.find_foreign_slots(format).await?;
-        self.writer.read_markers().await?;
+        let (writer, claim) = (&self.writer, self.writer.get_claim());
+        let file = LsnFile::read(path, &writer.source)?;
+        let get_lsn = |contents: &SlotContents| Some(file.lsns[usize::from(contents.slot)]);
+        self.find_intact_shards(&file).await?;
+        claim.acquire(claim.read_run_keys().await?).await?;
+        if !path.exists() {
+            _ = claim.release().await;
+            bail!("another export has used {}", path.display());
+        }
+        // Only a marker from before the import is known to be older than the file.
+        let mut slots = writer.target.inspect_slots(&writer.format).await?;
+        slots.retain(|contents| {
+            let lsn = writer.format.parse_lsn(&contents.marker);
+            !writer.format.is_own(&contents.marker) || lsn.is_some() && lsn < get_lsn(contents)
+        });
+        writer.read_markers().await?;
+        // A node that has these unique markers has everything that the next check finds.
+        writer.set_markers(slots.iter().map(|contents| (contents.slot, None))).await?;
+        let shards = self.find_intact_shards(&file).await?;
         // An empty slot is copied, since it may be empty by mistake, and that costs little if not.
-        self.writer
-            .set_markers(slots.into_iter().map(|slot| (slot, lsns[usize::from(slot)])))
-            .await?;
+        slots.retain(|contents| {
+            contents.has_keys && shards.iter().any(|shard| shard.slots.contains(contents.slot))
+        });
+        writer.set_markers(slots.iter().map(|contents| (contents.slot, get_lsn(contents)))).await?;
         // The file no longer describes the target, which a second use would corrupt.
         std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))
     }
@@ -149,28 +205,57 @@ impl Export<'_> {
         Ok(slot_count == 0)
     }
 
+    /// Like [`Self::catch_up`], including fetched keys. Returns false as soon as it finds a client's write.
+    async fn catch_up_quietly(&self) -> Result<bool> {
+        let write_count = self.writer.client_write_count.load(Relaxed);
+        loop {
+            self.catch_up().await?;
+            let is_quiet = self.writer.client_write_count.load(Relaxed) == write_count;
+            // If only expiry changes Tercet, a fetched key is soon no longer ahead of the log.
+            if !is_quiet || !self.writer.has_unwritten_records() {
+                return Ok(is_quiet);
+            }
+        }
+    }
+
     /// Returns the reason for a refusal.
     async fn cut_over(&self) -> Result<Option<String>> {
-        let quiet_start = Instant::now();
         let libraries = async { Ok(Libraries::read_from(self.client).await) };
         let (libraries, ()) = tokio::try_join!(libraries, async {
             self.check_markers().await?;
             self.catch_up().await
         })?;
-        let write_count = self.writer.client_write_count.load(Relaxed);
-        sleep_until(quiet_start + QUIET_PERIOD).await;
-        self.catch_up().await?;
-        if self.writer.client_write_count.load(Relaxed) != write_count {
-            return Ok(Some("clients still write to Tercet".to_owned()));
+        sleep(QUIET_PERIOD).await;
+        if !self.catch_up_quietly().await? {
+            return Ok(Some(CLIENT_WRITE_ERROR.to_owned()));
         }
-        // Only expiry changes Tercet now, so a fetched key is soon no longer ahead of the log.
-        while self.writer.has_unwritten_records() {
-            self.catch_up().await?;
-        }
-        if let Err(error) = async { self.writer.target.prepare_cut_over(&libraries?).await }.await {
+        let prepare = async {
+            let libraries = libraries?;
+            self.writer.target.prepare_cut_over(&self.writer.format, &libraries).await?;
+            ensure!(
+                Libraries::read_from(self.client).await? == libraries,
+                "the function libraries have changed"
+            );
+            Ok(())
+        };
+        if let Err(error) = prepare.await {
             return Ok(Some(format!("{error:#}")));
         }
-        Ok((!self.check_markers().await?).then(|| "the target has lost writes".to_owned()))
+        let is_intact = self.check_markers().await?;
+        if !self.catch_up_quietly().await? && is_intact {
+            return Ok(Some(CLIENT_WRITE_ERROR.to_owned()));
+        }
+        Ok((!is_intact || self.writer.has_unknown_marker())
+            .then(|| "the target has lost writes".to_owned()))
+    }
+
+    /// Removes the exporter's keys from the target.
+    async fn finish(&self) -> Result<()> {
+        let claim = self.writer.get_claim();
+        claim.delete_markers().await?;
+        // Without markers this writes nothing.
+        ensure!(self.catch_up_quietly().await?, CLIENT_WRITE_ERROR);
+        claim.release().await
     }
 
     fn format_progress(&self) -> String {

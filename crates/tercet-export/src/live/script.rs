@@ -1,15 +1,19 @@
-//! Calls of `apply.lua`, which applies commands together with a change of their slot's marker.
+//! Calls of `apply.lua`, which applies commands together with a change of their slot's marker, and
+//! of `run_if.lua`.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use sha1::{Digest, Sha1};
+use tercet_import::Shard;
 use tercet_loader::{Pipeline, get_hash_tag};
 use tercet_log::{Lsn, Slot};
-use tercet_resp::{Protocol, ReplyWriter};
+use tercet_resp::{Protocol, ReplyWriter, SLOT_COUNT};
 
-pub const SOURCE: &str = include_str!("apply.lua");
-static DIGEST: LazyLock<String> =
-    LazyLock::new(|| Sha1::digest(SOURCE).iter().map(|byte| format!("{byte:02x}")).collect());
+pub const SOURCES: [&str; 2] = [include_str!("apply.lua"), include_str!("run_if.lua")];
+static DIGESTS: LazyLock<[String; 2]> = LazyLock::new(|| {
+    SOURCES.map(|source| Sha1::digest(source).iter().map(|byte| format!("{byte:02x}")).collect())
+});
 
 /// Lua passes at most 8,000 arguments to a command. A part of this size has up to 6,146.
 const PART_BYTES: usize = 48 << 10;
@@ -18,12 +22,57 @@ const PART_BYTES: usize = 48 << 10;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Marker(pub String);
 
+/// What the changes of a key assume about its value on the target. Each implies the previous one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Requirement {
+    Exists,
+    /// It is no sparse HyperLogLog, whose bytes can differ from Tercet's after an import.
+    NotSparse,
+    /// No command can make the change, so the key must be written whole.
+    Replacement,
+}
+
+pub type Requirements<'a> = BTreeMap<&'a [u8], Requirement>;
+
 /// Creates and interprets the markers of one Tercet cluster.
 pub struct MarkerFormat {
-    pub cluster_id: String,
+    cluster_id: String,
+    /// The value of the run keys while this process may write.
+    pub run_id: String,
+    /// For each slot, the slot of its shard's run key.
+    run_slots: Vec<Slot>,
 }
 
 impl MarkerFormat {
+    pub fn new(cluster_id: String, shards: &[Shard]) -> Self {
+        let mut run_slots = vec![0; SLOT_COUNT.into()];
+        for shard in shards {
+            shard
+                .slots
+                .iter()
+                .for_each(|slot| run_slots[usize::from(slot)] = shard.get_first_slot());
+        }
+        Self {
+            run_id: format!("{cluster_id}:{:032x}", rand::random::<u128>()),
+            cluster_id,
+            run_slots,
+        }
+    }
+
+    pub fn format_run_key(&self, slot: Slot) -> String {
+        format_marker_key(self.run_slots[usize::from(slot)]) + ":run"
+    }
+
+    /// Encodes a call that executes `command` if the run key is `expected`. The key is its second word.
+    pub fn encode_conditional(&self, slot: Slot, expected: &str, command: &[&str]) -> Pipeline {
+        let header =
+            ["EVALSHA", &DIGESTS[1], "1", command[1], &self.format_run_key(slot), expected];
+        Pipeline::from_command(
+            slot,
+            &Vec::from_iter(header.iter().chain(command).map(|word| word.as_bytes())),
+        )
+    }
+
     pub fn format_lsn(&self, lsn: Lsn) -> Marker {
         Marker(format!("{}:{lsn}", self.cluster_id))
     }
@@ -41,22 +90,37 @@ impl MarkerFormat {
         marker.0.strip_prefix(&self.cluster_id)?.strip_prefix(':')?.parse().ok()
     }
 
-    /// Adds a call that executes `commands` if the marker is `expected` and `required_keys` exist.
+    /// Adds a call that executes `commands` if the marker is `expected` and `requirements` hold.
     pub fn add_call(
         &self,
         pipeline: &mut Pipeline,
         [expected, new]: [&Marker; 2],
-        required_keys: &[&[u8]],
+        requirements: &Requirements,
         commands: &Pipeline,
     ) {
         let (key, unknown) = (format_marker_key(pipeline.slot), self.generate_unique());
-        let key_count = required_keys.len().to_string();
-        let header = ["EVALSHA", &DIGEST, "1", &key, &expected.0, &new.0, &unknown.0, &key_count];
+        let key_count = requirements.len().to_string();
+        let run_key = self.format_run_key(pipeline.slot);
+        let header = [
+            "EVALSHA",
+            &DIGESTS[0],
+            "1",
+            &key,
+            &expected.0,
+            &new.0,
+            &unknown.0,
+            &run_key,
+            &self.run_id,
+            &key_count,
+        ];
         let mut request = Vec::with_capacity(commands.requests.len() + 512);
         let mut writer = ReplyWriter::new(&mut request, Protocol::Resp2);
         header.iter().for_each(|word| writer.write_bulk(word));
-        required_keys.iter().for_each(|key| writer.write_bulk(key));
-        let mut argument_count = header.len() + required_keys.len();
+        for (key, requirement) in requirements {
+            writer.write_bulk(key);
+            writer.write_bulk(format!("{requirement:?}"));
+        }
+        let mut argument_count = header.len() + 2 * requirements.len();
         for command in commands.iter_requests() {
             let (word_count, words) = split_request(command);
             writer.write_bulk_integer(word_count);
@@ -81,6 +145,6 @@ pub fn format_marker_key(slot: Slot) -> String {
 }
 
 /// Returns a pipeline for the commands of a call.
-pub fn create_commands(slot: Slot, dialect: tercet_rdb::Dialect) -> Pipeline {
-    Pipeline::with_format(slot, PART_BYTES, dialect)
+pub fn create_commands(slot: Slot, format: tercet_rdb::ValueFormat) -> Pipeline {
+    Pipeline::with_format(slot, PART_BYTES, format)
 }

@@ -8,21 +8,31 @@ use parking_lot::Mutex;
 use tercet_import::{Info, Libraries, Shard};
 use tercet_loader::{Connection, Pipeline, Retry, check_transient_errors};
 use tercet_log::Slot;
-use tercet_rdb::Dialect;
-use tercet_resp::{SLOT_COUNT, Value};
+use tercet_rdb::{Dialect, ListpackSuffix, ValueFormat};
+use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 
 use super::script::{self, Marker, MarkerFormat, format_marker_key};
+use crate::compatibility::check_libraries;
 
 const REPLICATION_TIMEOUT_MS: &str = "2000";
 
 struct Primary {
     shard: Shard,
+    suffix: ListpackSuffix,
     idle_connections: Mutex<Vec<Connection>>,
 }
 
 pub struct Target {
     primaries: Vec<Primary>,
     pub dialect: Dialect,
+}
+
+pub struct SlotContents {
+    pub slot: Slot,
+    /// Empty if the slot has none.
+    pub marker: Marker,
+    /// The exporter's own keys do not count.
+    pub has_keys: bool,
 }
 
 /// Fails at the first error reply.
@@ -54,7 +64,9 @@ async fn call_checked(connection: &mut Connection, arguments: &[&[u8]]) -> Resul
 impl Primary {
     async fn connect(&self) -> Result<Connection> {
         let mut connection = self.shard.connect_to_primary().await?;
-        call_checked(&mut connection, &[b"SCRIPT", b"LOAD", script::SOURCE.as_bytes()]).await?;
+        for source in script::SOURCES {
+            call_checked(&mut connection, &[b"SCRIPT", b"LOAD", source.as_bytes()]).await?;
+        }
         Ok(connection)
     }
 
@@ -92,7 +104,7 @@ impl Primary {
 
     /// A missing marker gets a value that is new in each attempt. No call of the script expects
     /// that value unless it was read here, so none can match after the markers have been deleted.
-    async fn read_markers(&self, format: &MarkerFormat) -> Result<Vec<(Slot, Marker)>> {
+    async fn read_markers(&self, format: &MarkerFormat) -> Result<Option<Vec<(Slot, Marker)>>> {
         let mut retry = Retry::default();
         loop {
             // A deposed primary can still answer on an old connection.
@@ -100,35 +112,49 @@ impl Primary {
             let initial = format.generate_unique();
             let encode = |slot| {
                 let key = format_marker_key(slot);
-                Pipeline::from_command(
+                format.encode_conditional(
                     slot,
-                    &[b"SET", key.as_bytes(), initial.0.as_bytes(), b"NX", b"GET"],
+                    &format.run_id,
+                    &["SET", &key, &initial.0, "NX", "GET"],
                 )
             };
             let pipelines: Vec<_> = self.shard.slots.iter().map(encode).collect();
-            let parse =
-                |replies: Vec<Value>| Marker(replies[0].as_str().unwrap_or(&initial.0).to_owned());
+            let parse = |(slot, replies): (Slot, Vec<Value>)| {
+                let value = replies[0].as_array()?.first().and_then(Value::as_str);
+                Some((slot, Marker(value.unwrap_or(&initial.0).to_owned())))
+            };
             match self.try_execute_pipelines(&Vec::from_iter(&pipelines)).await {
                 Ok(replies) => {
-                    return Ok(self
-                        .shard
-                        .slots
-                        .iter()
-                        .zip(replies.into_iter().map(parse))
-                        .collect());
+                    return Ok(self.shard.slots.iter().zip(replies).map(parse).collect());
                 }
                 Err(error) => retry.wait_after(error).await.with_context(|| self.describe())?,
             }
         }
     }
 
+    /// The suffix changed in patch releases, so the server's version does not tell.
+    async fn detect_suffix(&self) -> Result<ListpackSuffix> {
+        const SCRIPT: &str = "redis.call('XADD', KEYS[1], '1-1', 'name', ARGV[1]) \
+            local payload = redis.call('DUMP', KEYS[1]) redis.call('DEL', KEYS[1]) return payload";
+        let slot = self.shard.get_first_slot();
+        let (key, value) =
+            (format_marker_key(slot) + ":probe", "x".repeat(ListpackSuffix::PROBE_BYTES));
+        let probe =
+            Pipeline::from_command(slot, &["EVAL", SCRIPT, "1", &key, &value].map(str::as_bytes));
+        let replies = self.execute_pipelines(&[&probe]).await?;
+        ListpackSuffix::detect_from_dump(replies[0][0].as_bytes().unwrap_or_default())
+            .with_context(|| format!("{} has an unknown encoding of streams", self.describe()))
+    }
+
     /// Loads `libraries`, and waits until the replicas have every write so far.
-    async fn prepare_cut_over(&self, libraries: &Libraries) -> Result<()> {
-        let mut connection = self.shard.connect_to_primary().await?;
-        let slot = self.shard.slots.iter().next().expect("a shard has a slot");
-        let key = format_marker_key(slot);
-        // The marker's deletion will abort this transaction if it arrives late.
+    async fn prepare_cut_over(&self, format: &MarkerFormat, libraries: &Libraries) -> Result<()> {
+        let (mut connection, replica_count) = self.shard.count_replicas().await?;
+        let slot = self.shard.get_first_slot();
+        let key = format.format_run_key(slot);
+        // The end of this run will abort the transaction if it arrives late.
         call_checked(&mut connection, &[b"WATCH", key.as_bytes()]).await?;
+        let run_id = call_checked(&mut connection, &[b"GET", key.as_bytes()]).await?;
+        ensure!(run_id.as_str() == Some(&format.run_id), "its key {key} has changed");
         let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
         pipeline.add_command(&[b"FUNCTION", b"RESTORE", &libraries.encode_payload(), b"FLUSH"]);
         pipeline.add_command(&[b"APPEND", key.as_bytes(), b""]);
@@ -139,7 +165,8 @@ impl Primary {
             "FUNCTION RESTORE: {result:?}"
         );
 
-        let count = Info::read(&mut connection).await?.list_replica_addresses().count().to_string();
+        let connected_count = Info::read(&mut connection).await?.list_replica_addresses().count();
+        let count = replica_count.max(connected_count).to_string();
         let request = ["WAIT", &count, REPLICATION_TIMEOUT_MS].map(str::as_bytes);
         let reply = call_checked(&mut connection, &request).await?;
         let message = format!("its replicas are more than {REPLICATION_TIMEOUT_MS} ms behind");
@@ -161,11 +188,27 @@ impl Target {
             info.get_field("redis_version")?
         );
         let is_valkey = info.find_field("valkey_version").is_some();
-        let create_primary = |shard| Primary { shard, idle_connections: Mutex::default() };
+        let create_primary = async |shard| {
+            let primary =
+                Primary { shard, suffix: ListpackSuffix::Long, idle_connections: Mutex::default() };
+            anyhow::Ok(Primary { suffix: primary.detect_suffix().await?, ..primary })
+        };
         Ok(Self {
-            primaries: shards.into_iter().map(create_primary).collect(),
+            primaries: try_join_all(shards.into_iter().map(&create_primary)).await?,
             dialect: if is_valkey { Dialect::Valkey } else { Dialect::Redis },
         })
+    }
+
+    pub fn iter_shards(&self) -> impl Iterator<Item = &Shard> {
+        self.primaries.iter().map(|primary| &primary.shard)
+    }
+
+    pub fn get_value_format(&self, slot: Slot) -> ValueFormat {
+        let primary = self.primaries.iter().find(|primary| primary.shard.slots.contains(slot));
+        ValueFormat {
+            dialect: self.dialect,
+            suffix: primary.expect("each slot has a shard").suffix,
+        }
     }
 
     /// Returns the replies of each pipeline. They must be idempotent. An error reply is an error.
@@ -187,39 +230,48 @@ impl Target {
         Ok(replies)
     }
 
-    /// Returns the slots that have keys, and no marker of this cluster.
-    pub async fn find_foreign_slots(&self, format: &MarkerFormat) -> Result<Vec<Slot>> {
+    /// Returns the contents of every slot, without creating markers.
+    pub async fn inspect_slots(&self, format: &MarkerFormat) -> Result<Vec<SlotContents>> {
         let encode = |slot: Slot| {
             let mut pipeline =
                 Pipeline::from_command(slot, &[b"GET", format_marker_key(slot).as_bytes()]);
             pipeline.add_command(&[b"CLUSTER", b"COUNTKEYSINSLOT", slot.to_string().as_bytes()]);
+            let run_key = format.format_run_key(slot);
+            if hash_slot(run_key.as_bytes()) == slot {
+                pipeline.add_command(&[b"GET", run_key.as_bytes()]);
+            }
             pipeline
         };
         let replies = self.execute_pipelines(&Vec::from_iter((0..SLOT_COUNT).map(encode))).await?;
-        let is_foreign = |&slot: &Slot| {
-            let replies = &replies[usize::from(slot)];
-            let marker = Marker(replies[0].as_str().unwrap_or_default().to_owned());
-            replies[1].as_integer() != Some(0) && !format.is_own(&marker)
+        let parse = |(slot, replies): (Slot, Vec<Value>)| {
+            let own_key_count =
+                replies.iter().filter(|reply| matches!(reply, Value::Bulk(_))).count();
+            SlotContents {
+                slot,
+                marker: Marker(replies[0].as_str().unwrap_or_default().to_owned()),
+                has_keys: replies[1].as_integer() > Some(own_key_count as i64),
+            }
         };
-        Ok((0..SLOT_COUNT).filter(is_foreign).collect())
+        Ok((0..SLOT_COUNT).zip(replies).map(parse).collect())
     }
 
-    /// Returns the marker of every slot, from the current primaries.
-    pub async fn read_markers(&self, format: &MarkerFormat) -> Result<Vec<(Slot, Marker)>> {
+    /// Returns the marker of every slot, from the current primaries, unless one lacks this run's key.
+    pub async fn read_markers(&self, format: &MarkerFormat) -> Result<Option<Vec<(Slot, Marker)>>> {
         let reads = self.primaries.iter().map(|primary| primary.read_markers(format));
-        Ok(try_join_all(reads).await?.concat())
+        let markers: Option<Vec<_>> = try_join_all(reads).await?.into_iter().collect();
+        Ok(markers.map(|markers| markers.concat()))
     }
 
-    pub async fn prepare_cut_over(&self, libraries: &Libraries) -> Result<()> {
+    pub async fn prepare_cut_over(
+        &self,
+        format: &MarkerFormat,
+        libraries: &Libraries,
+    ) -> Result<()> {
+        check_libraries(libraries, self.dialect)?;
         let prepare = async |primary: &Primary| {
-            primary.prepare_cut_over(libraries).await.with_context(|| primary.describe())
+            primary.prepare_cut_over(format, libraries).await.with_context(|| primary.describe())
         };
-        try_join_all(self.primaries.iter().map(&prepare)).await.map(drop)
-    }
-
-    pub async fn delete_markers(&self) -> Result<()> {
-        let encode =
-            |slot| Pipeline::from_command(slot, &[b"DEL", format_marker_key(slot).as_bytes()]);
-        self.execute_pipelines(&Vec::from_iter((0..SLOT_COUNT).map(encode))).await.map(drop)
+        try_join_all(self.primaries.iter().map(&prepare)).await?;
+        Shard::confirm_primaries(self.iter_shards()).await
     }
 }

@@ -1,28 +1,29 @@
 //! Translation of a slot's effects into commands for `apply.lua`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
 use tercet_backup::{apply_effect, visit_keys};
 use tercet_data::End;
 use tercet_data::effect::{Change, Effect, EffectClass, decode_effects};
-use tercet_data::stream::{Stream, StreamDelta, StreamId};
-use tercet_loader::{Pipeline, is_marker};
+use tercet_data::stream::{Stream, StreamDelta};
+use tercet_loader::{Pipeline, format_stream_id, is_marker};
+use tercet_rdb::Dialect;
 use tercet_resp::DoubleBuffer;
 
+use super::script::{Requirement, Requirements};
+use crate::compatibility::{limit_field_deadline, limit_field_deadlines};
 use crate::snapshot::create_table;
 
 const MAX_ELEMENTS_PER_COMMAND: usize = 2000;
+/// A HyperLogLog starts with its encoding and its cached count.
+const SKETCH_HEADER_BYTES: usize = 16;
 
 /// Adds a command whose arguments are any mix of bytes and strings.
 macro_rules! add_command {
     ($commands:expr, $($argument:expr),+) => {
         $commands.add_command(&[$(AsRef::<[u8]>::as_ref(&$argument)),+])
     };
-}
-
-fn format_id(id: StreamId) -> String {
-    format!("{}-{}", id.milliseconds, id.sequence)
 }
 
 /// A deadline that has passed on the target deletes at once what later effects still change. So
@@ -34,14 +35,15 @@ struct Deadlines<'a> {
 }
 
 /// Adds the commands for the concatenated effects in `payloads`, which must be whole records.
-/// Returns the keys that must exist on the target.
+/// Returns what they assume about the target's keys.
 ///
 /// The effects of a replaced key are applied here, and the result is written whole. Redis has no
 /// empty collection to which they could be applied one by one.
 pub fn translate_effects<'a>(
     payloads: impl Iterator<Item = &'a [u8]>,
     commands: &mut Pipeline,
-) -> Result<Vec<&'a [u8]>> {
+    dialect: Dialect,
+) -> Result<Requirements<'a>> {
     let mut effects = payloads.flat_map(decode_effects).collect::<Result<Vec<_>, _>>()?;
     if let Some(index) = effects.iter().rposition(|effect| effect.class() == EffectClass::Clear) {
         effects.drain(..=index);
@@ -55,19 +57,22 @@ pub fn translate_effects<'a>(
     replacement_indexes.extend(replacements.map(|(index, effect)| (effect.key, index)));
 
     let (mut table, mut deadlines) = (create_table(), Deadlines::default());
-    let mut required_keys = BTreeSet::new();
+    let mut requirements = Requirements::new();
     for (index, effect) in effects.into_iter().enumerate() {
         match replacement_indexes.get(effect.key) {
             Some(&replacement_index) if index < replacement_index => {}
             Some(_) => apply_effect(&mut table, effect)?,
             None => {
-                required_keys.insert(effect.key);
-                add_change(commands, effect.key, effect.decode_change()?, &mut deadlines)?;
+                let requirement =
+                    add_change(commands, effect.key, effect.decode_change()?, &mut deadlines)?;
+                let strictest = requirements.entry(effect.key).or_insert(requirement);
+                *strictest = requirement.max(*strictest);
             }
         }
     }
     add_command!(commands, "restore_deadlines");
     for ((key, field), deadline_ms) in deadlines.fields {
+        let deadline_ms = limit_field_deadline(deadline_ms, dialect);
         add_command!(commands, "HPEXPIREAT", key, deadline_ms.to_string(), "FIELDS", "1", field);
     }
     for (key, deadline_ms) in deadlines.keys {
@@ -78,10 +83,15 @@ pub fn translate_effects<'a>(
     }
     visit_keys(table, |key, value, deadline_ms| {
         replacement_indexes.remove(key);
-        commands.add_replacement(key, value, deadline_ms);
+        commands.add_replacement(key, &limit_field_deadlines(value, dialect), deadline_ms);
     })?;
     replacement_indexes.keys().for_each(|key| add_command!(commands, "UNLINK", key));
-    Ok(required_keys.into_iter().collect())
+    Ok(requirements)
+}
+
+/// Returns whether `change` is the write by which PFCOUNT caches its result.
+pub fn is_cached_count(change: &Change) -> bool {
+    matches!(change, Change::SetRange { offset: 8, bytes: [_, _, _, _, _, 0, 0, 0] })
 }
 
 pub fn add_clear(commands: &mut Pipeline) {
@@ -93,7 +103,7 @@ fn add_change<'a>(
     key: &'a [u8],
     change: Change<'a>,
     deadlines: &mut Deadlines<'a>,
-) -> Result<()> {
+) -> Result<Requirement> {
     match change {
         Change::RemoveMember(member) => add_command!(commands, "remove_member", key, member),
         Change::SetField { name, value, deadline_ms } => {
@@ -113,6 +123,14 @@ fn add_change<'a>(
         }
         Change::SetRange { offset, bytes } => {
             add_command!(commands, "SETRANGE", key, offset.to_string(), bytes);
+            if offset >= SKETCH_HEADER_BYTES {
+                add_command!(commands, "invalidate_count", key);
+            }
+            if offset == 0 && bytes.starts_with(b"HYLL\x01") {
+                return Ok(Requirement::Replacement);
+            } else if !is_cached_count(&change) {
+                return Ok(Requirement::NotSparse);
+            }
         }
         Change::Push { end, elements } => {
             let name: &[u8] = if end == End::Front { b"LPUSH" } else { b"RPUSH" };
@@ -143,26 +161,34 @@ fn add_change<'a>(
                 add_list_command(commands, &[b"remove_indexes", key], indexes, &[]);
             }
         }
-        Change::UpdateStream(delta) => add_stream_delta(commands, key, delta)?,
+        Change::UpdateStream(delta) => return add_stream_delta(commands, key, delta),
     }
-    Ok(())
+    Ok(Requirement::Exists)
 }
 
-fn add_stream_delta(commands: &mut Pipeline, key: &[u8], delta: StreamDelta) -> Result<()> {
+fn add_stream_delta(
+    commands: &mut Pipeline,
+    key: &[u8],
+    delta: StreamDelta,
+) -> Result<Requirement> {
     match delta {
         StreamDelta::Append { id, .. } => {
-            let (mut stream, id_text) = (Stream::default(), format_id(id));
+            let (mut stream, id_text) = (Stream::default(), format_stream_id(id));
             let entry = stream.apply(&delta).and_then(|()| stream.get_entry(id));
             let fields = entry.context("a stream entry is malformed")?.iter_fields();
             let mut arguments = vec![b"XADD", key, id_text.as_bytes()];
             arguments.extend(fields.flat_map(|(name, value)| [name, value]));
+            if arguments.len() > 3 * MAX_ELEMENTS_PER_COMMAND {
+                return Ok(Requirement::Replacement);
+            }
             commands.add_command(&arguments);
         }
         StreamDelta::AppendChunk { .. } => bail!("a stream's chunk follows no replacement"),
-        StreamDelta::Delete(id) => add_command!(commands, "XDEL", key, format_id(id)),
+        StreamDelta::Delete(id) => add_command!(commands, "XDEL", key, format_stream_id(id)),
         StreamDelta::Trim(count) => add_command!(commands, "trim", key, count.to_string()),
         StreamDelta::SetMetadata(metadata) => {
-            let [id, deleted_id] = [metadata.last_id, metadata.max_deleted_id].map(format_id);
+            let [id, deleted_id] =
+                [metadata.last_id, metadata.max_deleted_id].map(format_stream_id);
             let count = metadata.added_count.to_string();
             add_command!(
                 commands,
@@ -178,7 +204,7 @@ fn add_stream_delta(commands: &mut Pipeline, key: &[u8], delta: StreamDelta) -> 
         StreamDelta::SetGroup { group, position } => {
             let count =
                 position.read_count.and_then(|count| i64::try_from(count).ok()).unwrap_or(-1);
-            let id = format_id(position.last_delivered_id);
+            let id = format_stream_id(position.last_delivered_id);
             add_command!(commands, "set_group", key, group, id, count.to_string());
         }
         StreamDelta::DeleteGroup { group } => {
@@ -194,23 +220,29 @@ fn add_stream_delta(commands: &mut Pipeline, key: &[u8], delta: StreamDelta) -> 
             let (time, count) = (delivery.time_ms.to_string(), delivery.count.to_string());
             let options =
                 ["TIME", &time, "RETRYCOUNT", &count, "FORCE", "JUSTID"].map(str::as_bytes);
-            add_list_command(
-                commands,
-                &[b"XCLAIM", key, group, consumer, b"0"],
-                ids.iter().copied().map(format_id),
-                &options,
-            );
+            for ids in ids.chunks(MAX_ELEMENTS_PER_COMMAND) {
+                let id_count = ids.len().to_string();
+                let prefix = [b"claim", id_count.as_bytes(), key, group, consumer, b"0"];
+                add_list_command(
+                    commands,
+                    &prefix,
+                    ids.iter().copied().map(format_stream_id),
+                    &options,
+                );
+            }
         }
         StreamDelta::Acknowledge { group, ids } => {
-            add_list_command(
-                commands,
-                &[b"XACK", key, group],
-                ids.iter().copied().map(format_id),
-                &[],
-            );
+            for ids in ids.chunks(MAX_ELEMENTS_PER_COMMAND) {
+                add_list_command(
+                    commands,
+                    &[b"XACK", key, group],
+                    ids.iter().copied().map(format_stream_id),
+                    &[],
+                );
+            }
         }
     }
-    Ok(())
+    Ok(Requirement::Exists)
 }
 
 fn add_list_command(

@@ -10,14 +10,17 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tercet_backup::{Item, ItemSink, Positions, Source, visit_keys};
-use tercet_data::effect::{EffectEncoder, Opcode, decode_effects};
+use tercet_data::effect::{Effect, EffectEncoder, Opcode, decode_effects};
+use tercet_import::Shard;
 use tercet_loader::Pipeline;
 use tercet_log::{Lsn, Slot};
 use tercet_resp::{SLOT_COUNT, Value};
 
-use super::script::{Marker, MarkerFormat, create_commands};
+use super::claim::{Claim, RunKey};
+use super::script::{Marker, MarkerFormat, Requirements, create_commands};
 use super::target::Target;
-use super::translation::{add_clear, translate_effects};
+use super::translation::{add_clear, is_cached_count, translate_effects};
+use crate::compatibility::limit_field_deadlines;
 use crate::snapshot::{Snapshot, SnapshotBuilder};
 
 /// A call blocks the target, so a snapshot is written in calls of about this size.
@@ -31,7 +34,7 @@ struct SlotState {
     marker: Option<Marker>,
     /// The records after the marker's LSN that have been read.
     records: Vec<(Lsn, Bytes)>,
-    /// Keys that the target expired before a renewal reached it, each as effects that replace it
+    /// Keys whose `Requirement` the target does not meet, each as effects that replace it
     /// with its state at an LSN.
     fetched_keys: Vec<(Lsn, Bytes)>,
 }
@@ -52,25 +55,32 @@ pub struct Writer {
     pub source: Source,
     pub target: Target,
     pub format: MarkerFormat,
+    replaced_run_keys: Mutex<Vec<RunKey>>,
     slots: Vec<Mutex<SlotState>>,
     pub key_count: AtomicU64,
     pub record_count: AtomicU64,
-    /// Snapshots, and records that expiry cannot have caused.
+    /// Snapshots, and records that expiry or a read cannot have caused.
     pub client_write_count: AtomicU64,
 }
 
 impl Writer {
-    pub fn new(source: Source, target: Target) -> Self {
+    pub async fn connect(source: Source, shards: Vec<Shard>) -> Result<Self> {
         let [key_count, record_count, client_write_count] = Default::default();
-        Self {
-            format: MarkerFormat { cluster_id: source.cluster_id.to_string() },
+        Ok(Self {
+            format: MarkerFormat::new(source.cluster_id.to_string(), &shards),
             source,
-            target,
+            target: Target::connect(shards).await?,
+            replaced_run_keys: Mutex::default(),
             slots: (0..SLOT_COUNT).map(|_| Mutex::default()).collect(),
             key_count,
             record_count,
             client_write_count,
-        }
+        })
+    }
+
+    pub fn get_claim(&self) -> Claim<'_> {
+        let Self { source, target, format, replaced_run_keys, .. } = self;
+        Claim { source, target, format, replaced_keys: replaced_run_keys }
     }
 
     fn lock_slot(&self, slot: Slot) -> parking_lot::MutexGuard<'_, SlotState> {
@@ -80,7 +90,13 @@ impl Writer {
     /// Adopts the target's markers. Returns how many differed, as they do after it has lost writes.
     pub async fn read_markers(&self) -> Result<usize> {
         let mut difference_count = 0;
-        for (slot, marker) in self.target.read_markers(&self.format).await? {
+        let markers = loop {
+            self.get_claim().verify().await?;
+            if let Some(markers) = self.target.read_markers(&self.format).await? {
+                break markers;
+            }
+        };
+        for (slot, marker) in markers {
             let mut state = self.lock_slot(slot);
             if state.marker.as_ref() != Some(&marker) {
                 *state = SlotState::new(marker);
@@ -90,12 +106,23 @@ impl Writer {
         Ok(difference_count)
     }
 
-    /// Declares that each of `slots` holds the state at its LSN. The markers must have been read.
-    pub async fn set_markers(&self, slots: impl Iterator<Item = (Slot, Lsn)>) -> Result<()> {
-        let encode = |(slot, lsn)| {
-            let (mut pipeline, marker) = (Pipeline::new(slot), self.format.format_lsn(lsn));
+    /// Declares that each of `slots` holds the state at its LSN, or else must be copied. The
+    /// markers must have been read.
+    pub async fn set_markers(
+        &self,
+        slots: impl Iterator<Item = (Slot, Option<Lsn>)>,
+    ) -> Result<()> {
+        let encode = |(slot, lsn): (Slot, Option<Lsn>)| {
+            let marker = lsn
+                .map_or_else(|| self.format.generate_unique(), |lsn| self.format.format_lsn(lsn));
+            let mut pipeline = Pipeline::new(slot);
             let expected = self.lock_slot(slot).marker.clone()?;
-            self.format.add_call(&mut pipeline, [&expected, &marker], &[], &Pipeline::new(slot));
+            self.format.add_call(
+                &mut pipeline,
+                [&expected, &marker],
+                &Requirements::new(),
+                &Pipeline::new(slot),
+            );
             Some((pipeline, marker))
         };
         self.execute_calls(slots.filter_map(encode).collect()).await.map(drop)
@@ -124,23 +151,27 @@ impl Writer {
         Snapshot { slot, lsn, table }: Snapshot,
     ) -> Result<Option<(Pipeline, Marker)>> {
         let Some(mut expected) = self.lock_slot(slot).marker.clone() else { return Ok(None) };
-        let mut commands = create_commands(slot, self.target.dialect);
+        let mut commands = create_commands(slot, self.target.get_value_format(slot));
         add_clear(&mut commands);
         let key_count = visit_keys(table, |key, value, deadline_ms| {
-            commands.add_replacement(key, value, deadline_ms);
+            commands.add_replacement(
+                key,
+                &limit_field_deadlines(value, self.target.dialect),
+                deadline_ms,
+            );
         })?;
         self.key_count.fetch_add(key_count, Relaxed);
         let (mut calls, mut part) = (Pipeline::new(slot), Pipeline::new(slot));
         for request in commands.iter_requests() {
             if part.requests.len() >= CALL_BYTES {
                 let next = self.format.generate_unique();
-                self.format.add_call(&mut calls, [&expected, &next], &[], &part);
+                self.format.add_call(&mut calls, [&expected, &next], &Requirements::new(), &part);
                 (expected, part) = (next, Pipeline::new(slot));
             }
             part.add_request(request);
         }
         let marker = self.format.format_lsn(lsn);
-        self.format.add_call(&mut calls, [&expected, &marker], &[], &part);
+        self.format.add_call(&mut calls, [&expected, &marker], &Requirements::new(), &part);
         Ok(Some((calls, marker)))
     }
 
@@ -152,12 +183,15 @@ impl Writer {
         // The sort is stable, so a fetched key follows the record with its LSN.
         let mut payloads: Vec<_> = state.records.iter().chain(&state.fetched_keys).collect();
         payloads.sort_by_key(|payload| payload.0);
-        let mut commands = create_commands(slot, self.target.dialect);
-        let required_keys =
-            translate_effects(payloads.into_iter().map(|payload| &payload.1[..]), &mut commands)
-                .with_context(|| format!("cannot translate slot {slot} up to LSN {lsn}"))?;
+        let mut commands = create_commands(slot, self.target.get_value_format(slot));
+        let requirements = translate_effects(
+            payloads.into_iter().map(|payload| &payload.1[..]),
+            &mut commands,
+            self.target.dialect,
+        )
+        .with_context(|| format!("cannot translate slot {slot} up to LSN {lsn}"))?;
         let (mut call, marker) = (Pipeline::new(slot), self.format.format_lsn(lsn));
-        self.format.add_call(&mut call, [expected, &marker], &required_keys, &commands);
+        self.format.add_call(&mut call, [expected, &marker], &requirements, &commands);
         Ok(Some((call, marker)))
     }
 
@@ -225,9 +259,14 @@ impl TargetSink {
     }
 
     fn add_record(&mut self, slot: Slot, lsn: Lsn, effects: Bytes) {
-        let is_deletion = |opcode| matches!(opcode, Opcode::Delete | Opcode::RemoveMember);
-        let is_client_write =
-            decode_effects(&effects).flatten().any(|effect| !is_deletion(effect.opcode));
+        let needs_client_write = |effect: Effect| match effect.opcode {
+            Opcode::Delete | Opcode::RemoveMember => false,
+            Opcode::SetRange => {
+                !effect.decode_change().is_ok_and(|change| is_cached_count(&change))
+            }
+            _ => true,
+        };
+        let is_client_write = decode_effects(&effects).flatten().any(needs_client_write);
         self.writer.client_write_count.fetch_add(is_client_write.into(), Relaxed);
         self.writer.record_count.fetch_add(1, Relaxed);
         let mut state = self.writer.lock_slot(slot);

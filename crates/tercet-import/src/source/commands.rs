@@ -10,7 +10,8 @@ use super::topology::RESHARDING_ERROR;
 #[derive(Debug, PartialEq)]
 pub enum CommandKind {
     Write,
-    /// A write that an idle source also sends, when a key or field expires.
+    /// A write that a source also sends while clients only read: when a key or field expires, or
+    /// PFCOUNT caches its result.
     Deletion,
     /// A write to several slots that cannot be split. Nothing was emitted.
     CrossSlot,
@@ -19,14 +20,18 @@ pub enum CommandKind {
     Select(u64),
     /// A Pub/Sub message or a change of the script cache, which no server stores.
     Ephemeral,
-    /// Changes no key. Function libraries are copied at the cut-over.
+    /// Changes the function libraries, which are copied at the cut-over.
+    LibraryChange,
+    /// Changes no key.
     Control,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct SourceState {
     pub now_ms: u64,
     pub is_redis_6: bool,
+    pub is_valkey: bool,
+    pub is_standalone: bool,
 }
 
 /// Classifies a command, and calls `emit` with a key and a request for each of its writes.
@@ -49,11 +54,15 @@ pub fn translate_command(
         _ => return classify_foreign_command(arguments)?.context("Tercet does not support it"),
     };
     let kind = match spec.get_root_name() {
-        "ping" | "replconf" | "multi" | "exec" | "function" => return Ok(CommandKind::Control),
+        "ping" | "replconf" | "multi" | "exec" => return Ok(CommandKind::Control),
+        "function" => return Ok(CommandKind::LibraryChange),
+        "eval" | "evalsha" => bail!(
+            "the script would run on Tercet's stopped clock; send the source CONFIG SET lua-replicate-commands yes"
+        ),
         "publish" | "spublish" | "script" => return Ok(CommandKind::Ephemeral),
         "select" => return Ok(CommandKind::Select(str::from_utf8(arguments[1])?.parse()?)),
         "flushall" | "flushdb" => return Ok(CommandKind::Flush),
-        "del" | "unlink" | "hdel" => CommandKind::Deletion,
+        "del" | "unlink" | "hdel" | "pfcount" => CommandKind::Deletion,
         _ => CommandKind::Write,
     };
     let key = spec.get_keys(arguments).next().context("Tercet does not support it")?;
@@ -66,6 +75,7 @@ pub fn translate_command(
         "del" | "unlink" => (arguments[0], 1, (&arguments[1..], &[][..])),
         "mset" | "msetnx" => (&b"SET"[..], 2, (&arguments[1..], &[][..])),
         "msetex" => (&b"SET"[..], 2, arguments[2..].split_at(2 * spec.get_keys(arguments).count())),
+        "pfcount" => return Ok(kind),
         _ => return Ok(CommandKind::CrossSlot),
     };
     let is_condition =
@@ -128,7 +138,7 @@ mod tests {
         let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
         let (mut request, mut writes) = (Vec::new(), Vec::new());
         encode_request(&mut request, &arguments);
-        let source = SourceState { now_ms: 5000, is_redis_6: true };
+        let source = SourceState { now_ms: 5000, is_redis_6: true, ..SourceState::default() };
         translate_command(&arguments, &request, source, |key, request| {
             let text = RequestParser::default().parse(request)?.unwrap().arguments.join(&b' ');
             writes.push(format!("{}: {}", key.escape_ascii(), text.escape_ascii()));
@@ -177,7 +187,7 @@ mod tests {
 
     #[test]
     fn refuses_writes_that_it_cannot_apply() {
-        for command in ["JSON.SET a $ 1", "SWAPDB 0 1"] {
+        for command in ["JSON.SET a $ 1", "SWAPDB 0 1", "EVAL return 1 a", "EVALSHA 0 1 a"] {
             assert!(translate_text(command).is_err(), "{command}");
         }
     }

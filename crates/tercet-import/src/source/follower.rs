@@ -1,26 +1,27 @@
 //! Replication of one source shard, across disconnections and failovers of the source.
 
-use std::io::BufRead;
+use std::io::{self, BufRead};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tercet_loader::{Retry, Write, quote_bytes};
-use tercet_net::clock::read_wall_clock_ms;
-use tercet_resp::{RequestParser, hash_slot};
+use tercet_resp::{RequestParser, encode_request, hash_slot};
 
 use super::commands::{CommandKind, SourceState, translate_command};
 use super::cross_slot::queue_cross_slot_command;
 use super::replication::{Position, ReplicationStream};
+use super::rewrite::rewrite_sort_patterns;
 use super::snapshot::{check_database, import_snapshot};
-use super::topology::Shard;
+use super::topology::{Shard, read_server_time_ms};
 use super::upstream::{Upstream, monitor_upstream};
 use crate::session::Sink;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const PRIMARY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Each snapshot costs the source a fork, so an importer that cannot keep up must not loop.
-const MAX_SNAPSHOT_COUNT: u32 = 5;
+pub const MAX_SNAPSHOT_COUNT: u32 = 5;
 
 #[derive(Clone, Default)]
 pub struct Progress {
@@ -33,7 +34,9 @@ pub struct Progress {
     pub last_client_write_time: Option<Instant>,
     database: u64,
     snapshot_count: u32,
-    is_redis_6: bool,
+    /// As of `connection_time`.
+    source: SourceState,
+    connection_time: Option<Instant>,
 }
 
 pub struct Follower {
@@ -53,6 +56,30 @@ impl Follower {
 
     /// Returns only an error.
     pub async fn follow_shard(self: Arc<Self>) -> Result<()> {
+        tokio::try_join!(self.read_streams(), self.monitor_primary()).map(drop)
+    }
+
+    /// Keeps the shard's addresses current, and fails once it has had no primary for too long.
+    async fn monitor_primary(&self) -> Result<()> {
+        let mut retry = Retry::default();
+        loop {
+            tokio::time::sleep(PRIMARY_CHECK_INTERVAL).await;
+            match self.shard.connect_to_primary().await {
+                Err(error) if error.is::<io::Error>() => retry.wait_after(error).await?,
+                _ => retry = Retry::default(),
+            }
+        }
+    }
+
+    /// A deposed primary keeps its connections open.
+    async fn wait_for_failover(&self, primary_address: &str) -> io::Error {
+        while self.shard.get_primary_address() == primary_address {
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+        io::Error::other("the shard has another primary")
+    }
+
+    async fn read_streams(self: &Arc<Self>) -> Result<()> {
         loop {
             let (follower, mut stream) = (self.clone(), self.request_stream().await?);
             let reader = move || (follower.read_stream(&mut stream), stream.is_disconnected());
@@ -72,13 +99,24 @@ impl Follower {
         let mut retry = Retry::default();
         loop {
             let attempt = async {
-                let Upstream { address, info, connection } = Upstream::select(&self.shard).await?;
-                self.progress.lock().is_redis_6 =
-                    info.get_field("redis_version")?.starts_with("6.");
+                let Upstream { address, info, mut connection } =
+                    Upstream::select(&self.shard).await?;
+                let primary_address = self.shard.get_primary_address();
+                let source = SourceState {
+                    now_ms: read_server_time_ms(&mut connection).await?,
+                    is_redis_6: info.get_field("redis_version")?.starts_with("6."),
+                    is_valkey: info.find_field("valkey_version").is_some(),
+                    is_standalone: info.get_field("cluster_enabled")? == "0",
+                };
+                self.progress.lock().source = source;
+                self.progress.lock().connection_time = Some(Instant::now());
                 let follower = self.clone();
                 let disconnection = async move {
                     let get_offset = || Some(follower.get_progress().position?.offset);
-                    monitor_upstream(&follower.shard.connector, &address, get_offset).await
+                    tokio::select! {
+                        error = monitor_upstream(&follower.shard.connector, &address, get_offset) => error,
+                        error = follower.wait_for_failover(&primary_address) => error,
+                    }
                 };
                 let position = self.get_progress().position;
                 ReplicationStream::request(connection, position, disconnection).await
@@ -107,7 +145,9 @@ impl Follower {
             let chunk_length = chunk.len();
             input.extend_from_slice(chunk);
             stream.consume(chunk_length);
-            let (mut offset, now_ms) = (0, read_wall_clock_ms());
+            let elapsed_ms =
+                progress.connection_time.map_or(0, |time| time.elapsed().as_millis() as u64);
+            let (mut offset, now_ms) = (0, progress.source.now_ms + elapsed_ms);
             while let Some(request) = parser.parse(&input[offset..])? {
                 let (arguments, bytes) = (&request.arguments, &input[offset..][..request.length]);
                 if !arguments.is_empty() {
@@ -144,6 +184,7 @@ impl Follower {
     }
 
     fn clear_slots(&self) {
+        self.sink.uncertain_keys.record_flush();
         self.shard.slots.iter().for_each(|slot| self.sink.queue.push_clear(slot));
     }
 
@@ -154,7 +195,18 @@ impl Follower {
         now_ms: u64,
         progress: &mut Progress,
     ) -> Result<()> {
-        let source = SourceState { now_ms, is_redis_6: progress.is_redis_6 };
+        let source = SourceState { now_ms, ..progress.source };
+        self.sink.uncertain_keys.record_command(arguments, source);
+        let sort_arguments =
+            source.is_standalone.then(|| rewrite_sort_patterns(arguments)).flatten();
+        let mut sort_request = Vec::new();
+        let (arguments, request) = match &sort_arguments {
+            Some(arguments) => {
+                encode_request(&mut sort_request, arguments);
+                (&arguments[..], &sort_request[..])
+            }
+            None => (arguments, request),
+        };
         let kind = translate_command(arguments, request, source, |key, request| {
             let slot = hash_slot(key);
             check_database(progress.database)?;
@@ -164,7 +216,9 @@ impl Follower {
             Ok(())
         })?;
         match kind {
-            CommandKind::Write => progress.last_client_write_time = Some(Instant::now()),
+            CommandKind::Write | CommandKind::LibraryChange => {
+                progress.last_client_write_time = Some(Instant::now())
+            }
             CommandKind::CrossSlot => {
                 check_database(progress.database)?;
                 if progress.cross_slot_command_count == 0 {
@@ -184,6 +238,7 @@ impl Follower {
                 }
             }
             CommandKind::FlushSlots(slots) => {
+                self.sink.uncertain_keys.record_flush();
                 let is_owned = |slot: &u16| self.shard.slots.contains(*slot);
                 slots
                     .into_iter()

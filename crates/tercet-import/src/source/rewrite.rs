@@ -32,6 +32,22 @@ pub fn rewrite_command(name: &str, arguments: &[&[u8]], source: SourceState) -> 
     }
 }
 
+/// The patterns of a standalone source's SORT can name any slot. Returns the arguments of a SORT that
+/// stores a list of the same length, which the cut-over replaces, or `None` for another command.
+pub fn rewrite_sort_patterns<'a>(arguments: &[&'a [u8]]) -> Option<Vec<&'a [u8]>> {
+    let mut arguments = arguments[0].eq_ignore_ascii_case(b"SORT").then(|| arguments.to_vec())?;
+    let mut options = arguments.iter_mut().skip(2);
+    while let Some(keyword) = options.next() {
+        match &keyword.to_ascii_uppercase()[..] {
+            b"BY" => *options.next()? = b"nosort",
+            b"GET" => *options.next()? = b"#",
+            b"STORE" => _ = options.next(),
+            _ => {}
+        }
+    }
+    Some(arguments)
+}
+
 /// A source makes an approximate trim exact and keeps its `LIMIT`, which only a replica accepts. It
 /// replicates an `IDMP` entry only if that is no duplicate.
 fn remove_stream_options(arguments: &[&[u8]]) -> Option<Vec<u8>> {

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tercet_commands::MAX_COLLECTION_KEY_BYTES;
-use tercet_loader::{BATCH_BYTES, Write, quote_bytes};
-use tercet_rdb::{FileEntry, FileReader};
+use tercet_loader::{BATCH_BYTES, ReplacementWriter, Write, is_large_stream, quote_bytes};
+use tercet_rdb::{FileEntry, FileReader, RdbValue};
 use tercet_resp::{Limits, hash_slot};
 
 use super::topology::SlotSet;
@@ -21,6 +21,8 @@ const FIRST_PART_BYTES: usize = 64 << 10;
 const PART_BYTES: usize = BATCH_BYTES;
 /// A payload adds a version and a checksum to the value.
 const MAX_VALUE_BYTES: usize = Limits::DEFAULT.max_argument_bytes - 10;
+/// The type byte and the length.
+const EMPTY_STRING_VALUE: &[u8] = &[0, 0];
 
 /// Calls `read_value` for each key, and adds the key and the offset to errors. Returns the
 /// database that is selected in the replication stream after the snapshot.
@@ -52,20 +54,31 @@ pub fn check_database(database: u64) -> Result<()> {
     Ok(())
 }
 
+/// Returns the current value if it is a stream that RESTORE cannot take.
+fn find_large_stream<R: BufRead>(reader: &FileReader<R>) -> Option<&RdbValue<'static>> {
+    let is_oversized = reader.get_value_part().len() > MAX_VALUE_BYTES;
+    reader.get_decoded_value().filter(|value| matches!(value, RdbValue::Stream(stream) if is_oversized || is_large_stream(stream)))
+}
+
 /// Reads part of the current value, and returns whether more remains.
 fn read_checked_part(reader: &mut FileReader<impl BufRead>, part_bytes: usize) -> Result<bool> {
     let has_more = reader.read_value_part(part_bytes)?;
     let length = reader.get_value_part().len();
     ensure!(
-        length <= MAX_VALUE_BYTES,
-        "its {length} bytes exceed the limit of {MAX_VALUE_BYTES} for a string or stream"
+        length <= MAX_VALUE_BYTES || find_large_stream(reader).is_some(),
+        "its {length} bytes exceed the limit of {MAX_VALUE_BYTES} for a string"
     );
     Ok(has_more)
 }
 
 /// Verifies the structure, the checksum, and that Tercet can store every key.
-pub fn check_snapshot(input: impl BufRead, libraries: &Mutex<Libraries>) -> Result<()> {
+pub fn check_snapshot(
+    input: impl BufRead,
+    slots: Option<&SlotSet>,
+    libraries: &Mutex<Libraries>,
+) -> Result<()> {
     read_snapshot(input, libraries, |reader| {
+        slots.map_or(Ok(()), |slots| slots.check_contains(hash_slot(&reader.get_key().name)))?;
         let length = reader.get_key().name.len();
         ensure!(
             length <= MAX_COLLECTION_KEY_BYTES || reader.is_string(),
@@ -92,9 +105,15 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
             let is_first = matches!(write, Write::Create { .. });
             has_more =
                 read_checked_part(reader, if is_first { FIRST_PART_BYTES } else { PART_BYTES })?;
-            let part = reader.get_value_part();
-            if !is_expired {
-                sink.queue.push_write(slot, write, &reader.get_key().name, part);
+            let key = &reader.get_key().name;
+            match find_large_stream(reader) {
+                _ if is_expired => {}
+                Some(stream) => {
+                    // Only a creation is checked for a duplicate key.
+                    sink.queue.push_write(slot, write, key, EMPTY_STRING_VALUE);
+                    ReplacementWriter::new(&sink.queue).replace_key(key, stream, deadline_ms);
+                }
+                None => sink.queue.push_write(slot, write, key, reader.get_value_part()),
             }
             write = Write::Extend { deadline_ms, is_commutative: !reader.is_list() };
             sink.snapshot_bytes.fetch_add(reader.get_offset() - reported_offset, Relaxed);

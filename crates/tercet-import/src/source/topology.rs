@@ -5,17 +5,18 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use tercet_loader::{Connection, Connector, check_transient_errors};
-use tercet_resp::{SLOT_COUNT, Value};
+use tercet_loader::{Connection, Connector, check_transient_errors, parse_time_ms};
+use tercet_resp::SLOT_COUNT;
 
 use super::replication::Position;
 
 pub const RESHARDING_ERROR: &str = "Redis or Valkey must not move slots during a migration";
 pub const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_SEED_COUNT: usize = 5;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SlotSet(Vec<RangeInclusive<u16>>);
 
 impl SlotSet {
@@ -35,7 +36,7 @@ impl SlotSet {
 }
 
 /// A line of `CLUSTER NODES`.
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 struct Node {
     id: String,
     address: String,
@@ -45,6 +46,10 @@ struct Node {
     epoch: u64,
     slots: SlotSet,
     is_resharding: bool,
+    /// The queried node has no contact with it.
+    is_unreachable: bool,
+    /// A majority of the primaries has no contact with it.
+    is_failed: bool,
 }
 
 pub fn format_address(host: &str, port: &str) -> String {
@@ -75,6 +80,8 @@ fn parse_node(line: &str, queried_address: &str) -> Option<Node> {
         epoch: epoch.parse().ok()?,
         is_resharding: slots.len() < ranges.len(),
         slots: SlotSet(slots),
+        is_unreachable: flags.contains("fail"),
+        is_failed: flags.split(',').any(|flag| flag == "fail"),
     })
 }
 
@@ -117,6 +124,17 @@ impl Info {
         numbers.next().zip(numbers.next())
     }
 
+    /// Returns whether the node's data includes every write up to `position`.
+    pub fn includes_position(&self, position: &Position) -> bool {
+        let matches = |id_name, offset_name, min_offset| {
+            self.find_field(id_name) == Some(&position.replication_id)
+                && self.find_field(offset_name).and_then(|text| text.parse().ok())
+                    >= Some(min_offset)
+        };
+        matches("master_replid", "master_repl_offset", position.offset)
+            || matches("master_replid2", "second_repl_offset", position.offset + 1)
+    }
+
     /// Returns the end of the node's replication stream.
     pub fn get_position(&self) -> Result<Position> {
         Ok(Position {
@@ -126,20 +144,19 @@ impl Info {
     }
 }
 
-/// Returns the nodes that `address` knows. A standalone server is one node that owns every slot.
+/// Returns the nodes that `address` knows. A standalone primary owns every slot.
 async fn read_nodes(connection: &mut Connection, address: &str) -> Result<Vec<Node>> {
     let info = Info::read(connection).await?;
     if info.get_field("cluster_enabled")? == "0" {
-        ensure!(info.get_field("role")? == "master", "{address} is not a primary");
-        return Ok(vec![Node {
-            id: String::new(),
-            address: address.to_owned(),
-            is_myself: true,
-            primary_id: None,
-            epoch: 0,
-            slots: SlotSet(vec![0..=SLOT_COUNT - 1]),
-            is_resharding: false,
-        }]);
+        let myself = Node { address: address.to_owned(), is_myself: true, ..Node::default() };
+        let slots = SlotSet(vec![0..=SLOT_COUNT - 1]);
+        if info.get_field("role")? == "master" {
+            return Ok(vec![Node { slots, ..myself }]);
+        }
+        let address =
+            format_address(info.get_field("master_host")?, info.get_field("master_port")?);
+        let replica = Node { primary_id: Some(address.clone()), ..myself };
+        return Ok(vec![replica, Node { address, slots, ..Node::default() }]);
     }
     let text = read_text(connection, &["CLUSTER", "NODES"]).await?;
     let parse_line = |line| {
@@ -154,6 +171,15 @@ pub struct Shard {
     pub connector: Connector,
     /// The last known primary is first.
     addresses: Mutex<Vec<String>>,
+    /// Some primaries of the cluster, which can name a primary that `addresses` lacks.
+    seed_addresses: Vec<String>,
+}
+
+/// What a node knows, and the connection on which it was read.
+struct NodeView {
+    myself: Node,
+    other_nodes: Vec<Node>,
+    connection: Connection,
 }
 
 fn list_shard_addresses(primary: &Node, nodes: &[Node]) -> Vec<String> {
@@ -166,10 +192,18 @@ impl Shard {
     pub async fn discover_all(connector: &Connector, address: &str) -> Result<Vec<Self>> {
         let nodes = read_nodes(&mut connector.connect(address).await?, address).await?;
         let mut shards = Vec::new();
-        for primary in nodes.iter().filter(|node| !node.slots.0.is_empty()) {
-            let addresses = Mutex::new(list_shard_addresses(primary, &nodes));
-            let shard =
-                Self { slots: primary.slots.clone(), connector: connector.clone(), addresses };
+        let primaries = nodes.iter().filter(|node| !node.slots.0.is_empty());
+        for primary in primaries.clone() {
+            let shard = Self {
+                slots: primary.slots.clone(),
+                connector: connector.clone(),
+                addresses: Mutex::new(list_shard_addresses(primary, &nodes)),
+                seed_addresses: primaries
+                    .clone()
+                    .take(MAX_SEED_COUNT)
+                    .map(|node| node.address.clone())
+                    .collect(),
+            };
             shard.connect_to_primary().await?;
             shards.push(shard);
         }
@@ -189,47 +223,108 @@ impl Shard {
         self.addresses.lock()[1..].to_vec()
     }
 
-    /// Asks every node of the shard, because a deposed primary may not know of its successor.
+    pub fn get_first_slot(&self) -> u16 {
+        self.slots.iter().next().expect("a shard has a slot")
+    }
+
     pub async fn connect_to_primary(&self) -> Result<Connection> {
-        let mut queries = Vec::new();
-        for address in self.addresses.lock().clone() {
-            queries.push(tokio::time::timeout(DISCOVERY_TIMEOUT, async move {
-                let mut connection = self.connector.connect(&address).await?;
-                anyhow::Ok((read_nodes(&mut connection, &address).await?, connection))
-            }));
-        }
-        let (mut primaries, mut first_error) = (Vec::new(), None);
-        for result in join_all(queries).await {
-            match result.unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into())) {
-                Ok((mut nodes, connection)) => {
-                    let is_primary = |node: &Node| node.is_myself && node.primary_id.is_none();
-                    if let Some(index) = nodes.iter().position(is_primary) {
-                        primaries.push((nodes.swap_remove(index), nodes, connection));
-                    }
+        Ok(self.find_primary().await?.connection)
+    }
+
+    async fn read_view(&self, address: &str) -> Result<NodeView> {
+        let read = async {
+            let mut connection = self.connector.connect(address).await?;
+            let mut other_nodes = read_nodes(&mut connection, address).await?;
+            let index = other_nodes.iter().position(|node| node.is_myself);
+            let myself =
+                other_nodes.swap_remove(index.context("CLUSTER NODES has no line with myself")?);
+            Ok(NodeView { myself, other_nodes, connection })
+        };
+        tokio::time::timeout(DISCOVERY_TIMEOUT, read).await.map_err(io::Error::from)?
+    }
+
+    /// Asks every node of the shard, because a deposed primary may not know of its successor, and then
+    /// any other node that one of them names as the owner.
+    async fn find_primary(&self) -> Result<NodeView> {
+        let is_owner = |node: &Node| node.slots.contains(self.get_first_slot());
+        let (mut addresses, mut queried_count) = (self.addresses.lock().clone(), 0);
+        let (mut primaries, mut first_error, mut seeds) =
+            (Vec::new(), None, &self.seed_addresses[..]);
+        while queried_count < addresses.len() {
+            let queries: Vec<_> =
+                addresses[queried_count..].iter().map(|address| self.read_view(address)).collect();
+            let mut other_views = Vec::new();
+            for result in join_all(queries).await {
+                match result {
+                    Ok(view) if view.myself.primary_id.is_none() => primaries.push(view),
+                    Ok(view) => other_views.push(view),
+                    Err(error) => _ = first_error.get_or_insert(error),
                 }
-                Err(error) => _ = first_error.get_or_insert(error),
+            }
+            if primaries.is_empty() {
+                let new_seeds =
+                    std::mem::take(&mut seeds).iter().filter(|seed| !addresses.contains(seed));
+                let queries: Vec<_> = new_seeds.map(|address| self.read_view(address)).collect();
+                other_views.extend(join_all(queries).await.into_iter().flatten());
+            }
+            queried_count = addresses.len();
+            for node in primaries.iter().chain(&other_views).flat_map(|view| &view.other_nodes) {
+                if is_owner(node) && !addresses.contains(&node.address) {
+                    addresses.push(node.address.clone());
+                }
             }
         }
-        let Some((primary, nodes, connection)) =
-            primaries.into_iter().max_by_key(|(primary, ..)| primary.epoch)
-        else {
+        let Some(view) = primaries.into_iter().max_by_key(|view| view.myself.epoch) else {
             let error = first_error.unwrap_or(io::Error::other("all are replicas").into());
             let address = self.get_primary_address();
             return Err(error.context(format!("no primary among {address} and its replicas")));
         };
-        if primary.is_resharding || primary.slots != self.slots {
-            bail!("the slots of {} are changing; {RESHARDING_ERROR}", primary.address);
+        if view.myself.is_resharding || view.myself.slots != self.slots {
+            bail!("the slots of {} are changing; {RESHARDING_ERROR}", view.myself.address);
         }
-        *self.addresses.lock() = list_shard_addresses(&primary, &nodes);
-        Ok(connection)
+        *self.addresses.lock() = list_shard_addresses(&view.myself, &view.other_nodes);
+        Ok(view)
     }
 
-    /// Returns the primary's Unix time in milliseconds, rounded down to a second.
-    pub async fn read_time_ms(&self) -> Result<i64> {
-        let reply = self.connect_to_primary().await?.call(&["TIME"]).await?;
-        let seconds = reply.as_array().and_then(<[_]>::first).and_then(Value::as_integer);
-        Ok(seconds.with_context(|| format!("the source answered TIME with {reply:?}"))? * 1000)
+    /// Returns a connection to the primary, and the number of its replicas that have not failed,
+    /// whether or not their replication link is up.
+    pub async fn count_replicas(&self) -> Result<(Connection, usize)> {
+        let NodeView { myself, mut other_nodes, connection } = self.find_primary().await?;
+        other_nodes.retain(|node| node.primary_id.as_ref() == Some(&myself.id));
+        for node in other_nodes.extract_if(.., |node| node.is_failed) {
+            tracing::warn!(node.address, "not waiting for a replica that has failed");
+        }
+        Ok((connection, other_nodes.len()))
     }
+
+    /// Fails unless a majority of the primaries names each of them as the owner of its slots. A
+    /// deposed primary that is cut off from its successor still names itself.
+    pub async fn confirm_primaries(shards: impl IntoIterator<Item = &Self>) -> Result<()> {
+        let views = try_join_all(shards.into_iter().map(Self::find_primary)).await?;
+        for NodeView { myself, .. } in &views {
+            let is_match = |node: &Node| {
+                node.id == myself.id && node.slots == myself.slots && !node.is_unreachable
+            };
+            let vote_count =
+                1 + views.iter().filter(|view| view.other_nodes.iter().any(is_match)).count();
+            ensure!(
+                vote_count > views.len() / 2,
+                "only {vote_count} of {} primaries confirm that {} is a primary",
+                views.len(),
+                myself.address
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the primary's Unix time in milliseconds.
+    pub async fn read_time_ms(&self) -> Result<i64> {
+        Ok(read_server_time_ms(&mut self.connect_to_primary().await?).await?.try_into()?)
+    }
+}
+
+pub async fn read_server_time_ms(connection: &mut Connection) -> Result<u64> {
+    parse_time_ms(&connection.call(&["TIME"]).await?)
 }
 
 #[cfg(test)]

@@ -3,13 +3,14 @@
 //! A primary counts every connected replica for `min-replicas-to-write`, whatever it acknowledges,
 //! but no failover can promote the importer. So the importer follows a replica of such a primary.
 
-use std::io;
+use std::io::{self, BufRead};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tercet_loader::{Connection, Connector};
 use tokio::time::{sleep, timeout};
 
+use super::replication::ReplicationStream;
 use super::topology::{DISCOVERY_TIMEOUT, Info, Shard};
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
@@ -72,6 +73,27 @@ impl Upstream {
                  one of its replicas"
             )
         })
+    }
+
+    /// Passes a snapshot to `read_data` on another thread. A disconnection is a transient error.
+    pub async fn read_new_snapshot<T: Send + 'static>(
+        self,
+        read_data: impl FnOnce(&mut dyn BufRead) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let mut stream =
+            ReplicationStream::request(self.connection, None, std::future::pending()).await?;
+        let reader = tokio::task::spawn_blocking(move || {
+            match stream
+                .read_psync_reply()
+                .and_then(|_| stream.read_snapshot(|data| read_data(data)))
+            {
+                Err(error) if stream.is_disconnected() => {
+                    Err(io::Error::other(format!("{error:#}")).into())
+                }
+                result => result,
+            }
+        });
+        reader.await?
     }
 
     async fn connect_to_replica(

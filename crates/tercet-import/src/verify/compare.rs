@@ -1,8 +1,9 @@
 //! Comparison of two versions of a key, independent of encoding and of unspecified order.
 
 use tercet_data::stream::{ConsumerGroup, Delivery, Stream, StreamId};
-use tercet_rdb::{HashField, RdbValue};
+use tercet_rdb::{HashField, MAX_REDIS_FIELD_DEADLINE_MS, RdbValue};
 
+use super::hyperloglog::are_sketches_equal;
 use super::{CLOCK_TOLERANCE_MS, Direction};
 
 /// A value and its key's deadline.
@@ -67,11 +68,13 @@ impl Comparison {
     fn are_values_equal(&self, peer: &RdbValue, tercet: &RdbValue) -> bool {
         use RdbValue::{Hash, List, Set, SortedSet, Stream, String};
         let are_fields_equal = |peer: &HashField, tercet: &HashField| {
+            let [peer_ms, tercet_ms] = [peer, tercet]
+                .map(|field| field.deadline_ms.min(Some(MAX_REDIS_FIELD_DEADLINE_MS)));
             (&peer.name, &peer.value) == (&tercet.name, &tercet.value)
-                && self.are_deadlines_equal(peer.deadline_ms, tercet.deadline_ms)
+                && self.are_deadlines_equal(peer_ms, tercet_ms)
         };
         match (peer, tercet) {
-            (String(peer), String(tercet)) => peer == tercet,
+            (String(peer), String(tercet)) => peer == tercet || are_sketches_equal(peer, tercet),
             (List(peer), List(tercet)) | (Set(peer), Set(tercet)) => peer == tercet,
             (SortedSet(peer), SortedSet(tercet)) => peer == tercet,
             (Hash(peer), Hash(tercet)) => are_all_equal(peer, tercet, are_fields_equal),

@@ -2,28 +2,30 @@
 //! Tercet's DUMP, then lists Tercet's keys to find those that the snapshot lacks.
 
 mod compare;
+mod hyperloglog;
 
+use std::collections::BTreeMap;
 use std::io::BufRead;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use compare::{Comparison, Version};
+use compare::Comparison;
+pub use compare::Version;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use tercet_loader::{ClusterClient, Pipeline, is_marker, quote_bytes};
-use tercet_net::clock::read_wall_clock_ms;
+use tercet_loader::{ClusterClient, Pipeline, get_hash_tag, is_marker, quote_bytes};
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::files::{MAX_CONCURRENT_FILES, read_files};
+use crate::files::{FileInput, MAX_CONCURRENT_FILES, read_files};
 use crate::libraries::Libraries;
 use crate::print_line;
 use crate::session::run_with_progress;
-use crate::source::replication::ReplicationStream;
 use crate::source::snapshot::read_snapshot;
 use crate::source::topology::Shard;
 use crate::source::upstream::Upstream;
@@ -33,7 +35,7 @@ const BATCH_BYTES: u64 = 256 << 10;
 const SLOTS_PER_LISTING: u16 = 16;
 const EXTRA_KEYS_PER_BATCH: usize = 256;
 const MAX_PRINTED_DIFFERENCES: u64 = 100;
-/// Allows for the difference between this machine's clock and the servers'.
+/// Allows for the difference between the servers' clocks.
 const CLOCK_TOLERANCE_MS: u64 = 1000;
 
 /// Keys, each with the peer's version.
@@ -66,7 +68,11 @@ struct Verification {
     ttl_tolerance_ms: u64,
     /// The hashes of the peer's keys, by slot.
     key_hashes: Vec<Mutex<Vec<u64>>>,
-    libraries: Mutex<Libraries>,
+    /// Those of each file or shard.
+    libraries: Mutex<Vec<Libraries>>,
+    /// The cluster's Unix time at `start_time`.
+    start_time_ms: u64,
+    start_time: Instant,
     key_count: AtomicU64,
     difference_count: AtomicU64,
 }
@@ -82,6 +88,8 @@ pub async fn verify_peer(
         ttl_tolerance_ms,
         key_hashes: (0..SLOT_COUNT).map(|_| Mutex::default()).collect(),
         libraries: Mutex::default(),
+        start_time_ms: client.read_time_ms().await?,
+        start_time: Instant::now(),
         key_count: AtomicU64::new(0),
         difference_count: AtomicU64::new(0),
     });
@@ -139,20 +147,17 @@ impl Verification {
             Peer::Shards(shards) => shards,
             Peer::Files(paths) => {
                 let (verification, sender) = (self.clone(), sender.clone());
-                let read_file = move |input| verification.send_snapshot(input, &sender);
+                let read_file =
+                    move |input: &mut FileInput| verification.send_snapshot(input, &sender);
                 return read_files(&paths, MAX_CONCURRENT_FILES, read_file).await;
             }
         };
         let read_shard = async |shard: Shard| {
-            let connection = Upstream::select(&shard).await?.connection;
-            let mut stream =
-                ReplicationStream::request(connection, None, std::future::pending()).await?;
+            let upstream = Upstream::select(&shard).await?;
             let (verification, sender) = (self.clone(), sender.clone());
-            let reader = tokio::task::spawn_blocking(move || {
-                stream.read_psync_reply()?;
-                stream.read_snapshot(|data| verification.send_snapshot(data, &sender))
-            });
-            reader.await?.with_context(|| shard.get_primary_address())
+            let read =
+                upstream.read_new_snapshot(move |data| verification.send_snapshot(data, &sender));
+            read.await.with_context(|| shard.get_primary_address())
         };
         try_join_all(shards.into_iter().map(&read_shard)).await.map(drop)
     }
@@ -160,7 +165,8 @@ impl Verification {
     fn send_snapshot(&self, input: impl BufRead, sender: &mpsc::Sender<Batch>) -> Result<()> {
         let send_batch = |batch| sender.blocking_send(batch).ok().context("the comparison failed");
         let (mut batch, mut batch_offset) = (Batch::new(), 0);
-        read_snapshot(input, &self.libraries, |reader| {
+        let libraries = Mutex::default();
+        read_snapshot(input, &libraries, |reader| {
             let key = reader.get_key().clone();
             if is_marker(&key.name) {
                 return reader.read_value().map(drop).map_err(Into::into);
@@ -173,15 +179,29 @@ impl Verification {
             }
             Ok(())
         })?;
+        self.libraries.lock().push(libraries.into_inner());
         send_batch(batch)
     }
 
     async fn compare_libraries(&self, client: &ClusterClient) -> Result<()> {
         let tercet_libraries = Libraries::read_from(client).await?;
-        let (source, target) =
-            self.direction.order_sides(self.libraries.lock().clone(), tercet_libraries);
-        for header in source.find_differences(&target) {
-            self.report_difference("Library", header, "is missing or different in the target");
+        let (peers, mut differences) = (self.libraries.lock(), BTreeMap::new());
+        for peer in peers.iter() {
+            let (source, target) = self.direction.order_sides(peer, &tercet_libraries);
+            differences.extend(
+                source
+                    .find_differences(target)
+                    .map(|header| (header, "is missing or different in the target")),
+            );
+            // An import keeps the target's other libraries, and an export deletes them.
+            if matches!(self.direction, Direction::Export) {
+                let headers =
+                    target.find_differences(source).filter(|header| !source.has_header(header));
+                differences.extend(headers.map(|header| (header, "is only in the target")));
+            }
+        }
+        for (header, description) in differences {
+            self.report_difference("Library", header, description);
         }
         Ok(())
     }
@@ -191,18 +211,25 @@ impl Verification {
         client: ClusterClient,
         sender: mpsc::Sender<Batch>,
     ) -> Result<()> {
+        // A node that does not own the slot lists no key, and redirects only a command with a key.
         let encode_listing = |slot: u16| {
-            let slot_text = slot.to_string();
-            Pipeline::from_command(
-                slot,
-                &[b"CLUSTER", b"GETKEYSINSLOT", slot_text.as_bytes(), b"2147483647"],
-            )
+            let (slot_text, key) = (slot.to_string(), get_hash_tag(slot).to_string());
+            let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
+            pipeline.add_command(&[b"EXISTS", key.as_bytes()]);
+            pipeline.add_command(&[
+                b"CLUSTER",
+                b"GETKEYSINSLOT",
+                slot_text.as_bytes(),
+                b"2147483647",
+            ]);
+            pipeline.add_command(&[b"EXEC"]);
+            pipeline
         };
         for first_slot in (0..SLOT_COUNT).step_by(SLOTS_PER_LISTING.into()) {
             let slots = first_slot..first_slot + SLOTS_PER_LISTING;
             let pipelines: Vec<_> = slots.clone().map(encode_listing).collect();
             for (slot, replies) in slots.zip(client.execute_pipelines(&pipelines).await?) {
-                let keys = replies[0].as_array();
+                let keys = replies[3].as_array().and_then(|results| results.last()?.as_array());
                 let keys = keys.with_context(|| format!("cannot list slot {slot}: {replies:?}"))?;
                 let mut hashes = std::mem::take(&mut *self.key_hashes[usize::from(slot)].lock());
                 hashes.sort_unstable();
@@ -230,7 +257,9 @@ impl Verification {
             let replies = client.execute_pipelines(&pipelines).await?;
             let comparison = Comparison {
                 direction: self.direction,
-                expiry_time_ms: read_wall_clock_ms() + CLOCK_TOLERANCE_MS,
+                expiry_time_ms: self.start_time_ms
+                    + self.start_time.elapsed().as_millis() as u64
+                    + CLOCK_TOLERANCE_MS,
                 ttl_tolerance_ms: self.ttl_tolerance_ms,
             };
             self.key_count.fetch_add(batch.len() as u64, Relaxed);

@@ -4,7 +4,7 @@ use tercet_testkit::{Cluster, ClusterClient, ReferenceServer};
 
 use crate::data_set::{assert_fails_with, call_all, read_all_types, write_all_types};
 
-fn load_file(program: &str, path: &Path) -> (ReferenceServer, ClusterClient) {
+pub fn load_file(program: &str, path: &Path) -> (ReferenceServer, ClusterClient) {
     let [directory, name] = [path.parent().unwrap().as_os_str(), path.file_name().unwrap()];
     let arguments = ["--dir", directory.to_str().unwrap(), "--dbfilename", name.to_str().unwrap()];
     // A cluster node assigns itself the slots of the keys that it loads.

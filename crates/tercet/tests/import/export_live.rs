@@ -14,12 +14,12 @@ use crate::support::{
 };
 
 #[track_caller]
-fn assert_no_difference(cluster: &Cluster, address: &str) {
+pub fn assert_no_difference(cluster: &Cluster, address: &str) {
     let output = cluster.run_command(&["export", "--verify", "--target", address]);
     assert!(output.ends_with(" keys: 0 differences.\n"), "{output}");
 }
 
-fn start_export<'a>(cluster: &'a mut Cluster, target: &ReferenceServer) -> Migration<'a> {
+pub fn start_export<'a>(cluster: &'a mut Cluster, target: &ReferenceServer) -> Migration<'a> {
     Migration::start(cluster, &["export", "--target", &target.address()])
 }
 

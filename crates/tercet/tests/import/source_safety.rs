@@ -7,7 +7,7 @@ use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, ReferenceServer, wait
 use crate::data_set::assert_fails_with;
 use crate::support::Migration;
 
-fn wait_for_info(connection: &mut Connection, expected: &str) {
+pub fn wait_for_info(connection: &mut Connection, expected: &str) {
     wait_until(expected, DEFAULT_TIMEOUT, || {
         connection.call(["INFO"]).as_str().unwrap().contains(expected)
     });

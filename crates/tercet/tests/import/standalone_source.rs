@@ -5,11 +5,11 @@ use tercet_testkit::{Cluster, Connection, ReferenceServer};
 use crate::data_set::assert_fails_with;
 use crate::support::Migration;
 
-fn start_server() -> ReferenceServer {
+pub fn start_server() -> ReferenceServer {
     ReferenceServer::start("redis-server", &["--repl-diskless-sync-delay", "0"])
 }
 
-fn call_commands(source: &mut Connection, commands: &[&str]) {
+pub fn call_commands(source: &mut Connection, commands: &[&str]) {
     for command in commands {
         let reply = source.call(command.split(' ').collect::<Vec<_>>());
         assert_eq!(reply.as_error(), None, "{command}");

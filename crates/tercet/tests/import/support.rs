@@ -17,6 +17,19 @@ pub fn start_source(program: &str, arguments: &[&str]) -> (ReferenceServer, Clus
     (server, client)
 }
 
+pub const LIBRARY: &str =
+    "#!lua name=shop\nredis.register_function('buy', function() return 1 end)";
+
+/// Starts Tercet with one compute node and a Valkey cluster of one node, each with a client.
+pub fn start_both_sides(
+    arguments: &[&str],
+) -> (Cluster, ClusterClient, ReferenceServer, ClusterClient) {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let (client, (server, server_client)) =
+        (cluster.connect(), start_source("valkey-server", arguments));
+    (cluster, client, server, server_client)
+}
+
 pub fn start_valkey_cluster(replication: Replication) -> (PeerCluster, String) {
     let config = PeerConfig {
         program: "valkey-server",
@@ -73,12 +86,16 @@ impl<'a> Migration<'a> {
 
     /// Returns once the snapshots have been read.
     pub fn start(cluster: &'a mut Cluster, arguments: &[&str]) -> Self {
+        let mut migration = Self::spawn(cluster, arguments);
+        migration.wait_for_output("Following");
+        migration
+    }
+
+    pub fn spawn(cluster: &'a mut Cluster, arguments: &[&str]) -> Self {
         let mut command = cluster.build_command(arguments);
         let log_name = format!("migration-{}", rand::random::<u32>());
         let pid = cluster.processes_mut().spawn(&mut command, &log_name);
-        let mut migration = Self { cluster, pid, log_name };
-        migration.wait_for_output("Following");
-        migration
+        Self { cluster, pid, log_name }
     }
 
     pub fn read_output(&mut self) -> String {
@@ -123,6 +140,23 @@ impl<'a> Migration<'a> {
             "{status}: {output}"
         );
         output
+    }
+
+    /// Returns whether the request was refused. Otherwise the process has exited.
+    pub fn request_cut_over(&mut self, during_cut_over: impl FnOnce()) -> bool {
+        let offset = self.read_output().len();
+        self.send_signal(Signal::USR1);
+        during_cut_over();
+        wait_for_value("the end of the cut-over", DEFAULT_TIMEOUT, || {
+            let is_refused = self.read_output()[offset..].contains("Cut-over refused");
+            (is_refused || self.get_exit_status().is_some()).then_some(is_refused)
+        })
+    }
+
+    #[track_caller]
+    pub fn cut_over_with_retries(mut self) {
+        wait_until("a cut-over is accepted", DEFAULT_TIMEOUT, || !self.request_cut_over(|| {}));
+        self.assert_exit(0, "Cut-over complete");
     }
 
     #[track_caller]

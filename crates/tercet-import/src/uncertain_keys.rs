@@ -1,0 +1,131 @@
+//! Keys whose value in Tercet may differ from the source's although every command was replayed. The
+//! cut-over copies them again.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use parking_lot::{Mutex, MutexGuard};
+use tercet_commands::{KeyFlags, resolve_command};
+use tercet_loader::{BATCH_BYTES, UnconfirmedKeys, check_transient_errors};
+
+use crate::source::commands::SourceState;
+use crate::source::snapshot::read_snapshot;
+use crate::source::topology::Shard;
+use crate::source::upstream::Upstream;
+use crate::verify::{Version, build_version_query, parse_version};
+
+#[derive(Clone, Copy, PartialEq)]
+enum KeyState {
+    Pending,
+    /// The key is being read from the source, and no command has named it since that began.
+    Fetching,
+}
+
+pub struct UncertainKeys {
+    unconfirmed_keys: UnconfirmedKeys,
+    states: Mutex<BTreeMap<Vec<u8>, KeyState>>,
+}
+
+/// Whether Tercet can compute another result than the source did from the same keys.
+fn has_uncertain_result(name: &str, arguments: &[&[u8]], source: SourceState) -> bool {
+    let has_word =
+        |word: &[u8]| arguments.iter().any(|argument| argument.eq_ignore_ascii_case(word));
+    match name {
+        // The order of ties is unspecified. See also `rewrite_sort_patterns`.
+        "sort" => has_word(b"BY") || has_word(b"GET") && source.is_standalone,
+        "geosearchstore" | "georadius" | "georadiusbymember" => has_word(b"COUNT"),
+        // Valkey skips a field that has expired without replicating that, and Tercet's clock is stopped.
+        "hpexpireat" | "hpersist" => {
+            let has_one_field =
+                matches!(arguments, [.., word, b"1", _] if word.eq_ignore_ascii_case(b"FIELDS"));
+            source.is_valkey && !has_one_field
+        }
+        "copy" => source.is_valkey,
+        _ => false,
+    }
+}
+
+impl UncertainKeys {
+    pub fn new(unconfirmed_keys: UnconfirmedKeys) -> Self {
+        Self { unconfirmed_keys, states: Mutex::default() }
+    }
+
+    fn lock_states(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, KeyState>> {
+        let mut states = self.states.lock();
+        states.extend(self.unconfirmed_keys.lock().drain(..).map(|key| (key, KeyState::Pending)));
+        states
+    }
+
+    /// Must precede the queueing of the command.
+    pub fn record_command(&self, arguments: &[&[u8]], source: SourceState) {
+        let Ok(spec) = resolve_command(arguments) else { return };
+        let mut states = self.lock_states();
+        if matches!(spec.name, "del" | "unlink") {
+            for key in spec.get_keys(arguments) {
+                if states.remove(key) == Some(KeyState::Fetching) {
+                    states.insert(key.to_vec(), KeyState::Pending);
+                }
+            }
+        } else if has_uncertain_result(spec.name, arguments, source)
+            || spec.get_keys(arguments).any(|key| states.contains_key(key))
+        {
+            let keys = spec.get_keys_with_flags(arguments);
+            let written_keys = keys.filter(|(_, flags)| !flags.contains(KeyFlags::RO));
+            states.extend(written_keys.map(|(key, _)| (key.to_vec(), KeyState::Pending)));
+        }
+    }
+
+    /// Must precede the queueing of the deletion of whole slots.
+    pub fn record_flush(&self) {
+        self.lock_states().values_mut().for_each(|state| *state = KeyState::Pending);
+    }
+
+    /// Returns the keys to read from the source.
+    pub fn start_fetch(&self) -> Vec<Vec<u8>> {
+        let mut states = self.lock_states();
+        states.values_mut().for_each(|state| *state = KeyState::Fetching);
+        states.keys().cloned().collect()
+    }
+
+    /// Must follow the queueing of the value that was read.
+    pub fn finish_fetch(&self, key: &[u8]) {
+        let mut states = self.lock_states();
+        if states.get(key) == Some(&KeyState::Fetching) {
+            states.remove(key);
+        }
+    }
+}
+
+/// Keys, each with its version unless it is absent.
+pub type Versions = BTreeMap<Vec<u8>, Option<Version>>;
+
+/// Removes some of `keys`, and returns their current versions in `shard`.
+pub async fn fetch_versions(shard: &Shard, keys: &mut Vec<Vec<u8>>) -> Result<Versions> {
+    const KEYS_PER_FETCH: usize = 4096;
+    let start_index = keys.len().saturating_sub(KEYS_PER_FETCH);
+    let requests: Vec<_> =
+        keys[start_index..].iter().flat_map(|key| build_version_query(key).requests).collect();
+    let reply_count = 2 * (keys.len() - start_index);
+    let replies = shard.connect_to_primary().await?.exchange(&[&requests], reply_count).await?;
+    check_transient_errors(&replies)?;
+    if let Ok(versions) = replies.chunks(2).map(parse_version).collect::<Result<Vec<_>>>() {
+        return Ok(keys.drain(start_index..).zip(versions).collect());
+    }
+    // The user need not have access to keys, and Redis 6.2 lacks PEXPIRETIME.
+    let mut versions: Versions = keys.drain(..).map(|key| (key, None)).collect();
+    let upstream = Upstream::select(shard).await?;
+    upstream
+        .read_new_snapshot(move |data| {
+            read_snapshot(data, &Mutex::default(), |reader| {
+                match versions.get_mut(&reader.get_key().name) {
+                    Some(version) => {
+                        *version = Some((reader.read_value()?, reader.get_key().deadline_ms))
+                    }
+                    None => while reader.read_value_part(BATCH_BYTES)? {},
+                }
+                Ok(())
+            })?;
+            Ok(versions)
+        })
+        .await
+}

@@ -1,0 +1,99 @@
+//! Streams that are too large for one RESTORE.
+
+use std::collections::BTreeSet;
+
+use tercet_data::stream::{Stream, StreamId};
+use tercet_resp::Limits;
+
+use crate::Pipeline;
+
+/// Returns whether an upper bound of the size of the stream's payload exceeds the limit of an argument.
+pub fn is_large_stream(stream: &Stream) -> bool {
+    const FIELD_OVERHEAD_BYTES: usize = 20;
+    const RECORD_OVERHEAD_BYTES: usize = 100;
+    let measure_field =
+        |(name, value): (&[u8], &[u8])| name.len() + value.len() + FIELD_OVERHEAD_BYTES;
+    let entries =
+        stream.iter_from(StreamId::MIN).map(|entry| entry.iter_fields().map(measure_field).sum());
+    let groups = stream.get_groups().iter().flat_map(|(name, group)| {
+        let names = group.consumers.keys().map(|name| name.len()).chain([name.len()]);
+        names.chain(std::iter::repeat_n(0, group.pending_entries.len()))
+    });
+    let size_bytes: usize =
+        entries.chain(groups).map(|bytes: usize| bytes + RECORD_OVERHEAD_BYTES).sum();
+    size_bytes + RECORD_OVERHEAD_BYTES > Limits::DEFAULT.max_argument_bytes
+}
+
+pub fn format_stream_id(id: StreamId) -> String {
+    format!("{}-{}", id.milliseconds, id.sequence)
+}
+
+impl Pipeline {
+    /// Adds commands that create `key` in Tercet. The consumers' idle times restart.
+    pub(crate) fn add_stream(&mut self, key: &[u8], stream: &Stream, deadline_ms: Option<u64>) {
+        // XCLAIM creates a pending entry only for an entry that exists.
+        let pending_ids =
+            stream.get_groups().values().flat_map(|group| group.pending_entries.keys().copied());
+        let deleted_ids: BTreeSet<_> =
+            pending_ids.filter(|&id| stream.get_entry(id).is_none()).collect();
+        let (mut entries, mut placeholder_ids) =
+            (stream.iter_from(StreamId::MIN).peekable(), deleted_ids.iter().peekable());
+        loop {
+            let is_next = |id: &&StreamId| entries.peek().is_none_or(|entry| **id < entry.id);
+            let (id, fields) = if let Some(&id) = placeholder_ids.next_if(is_next) {
+                (id, vec![&b""[..]; 2])
+            } else if let Some(entry) = entries.next() {
+                (entry.id, entry.iter_fields().flat_map(|(name, value)| [name, value]).collect())
+            } else {
+                break;
+            };
+            let id = format_stream_id(id);
+            let arguments = [&[b"XADD", key, id.as_bytes()], &fields[..]].concat();
+            self.add_command(&arguments);
+            self.add_deadline(b"PEXPIREAT", key, deadline_ms, &[]);
+        }
+        let mut add_command = |prefix: &[&[u8]], words: String| {
+            self.add_command(
+                &[prefix, &Vec::from_iter(words.split_whitespace().map(str::as_bytes))].concat(),
+            );
+        };
+        if stream.is_empty() {
+            add_command(&[b"XGROUP", b"CREATE", key], "temporary 0 MKSTREAM".to_owned());
+            add_command(&[b"XGROUP", b"DESTROY", key], "temporary".to_owned());
+        }
+        for (name, group) in stream.get_groups() {
+            add_command(&[b"XGROUP", b"CREATE", key, name], "0".to_owned());
+            for consumer in group.consumers.keys() {
+                add_command(&[b"XGROUP", b"CREATECONSUMER", key, name, consumer], String::new());
+            }
+            for (&id, entry) in &group.pending_entries {
+                let (id, time_ms, count) =
+                    (format_stream_id(id), entry.delivery.time_ms, entry.delivery.count);
+                add_command(
+                    &[b"XCLAIM", key, name, &entry.consumer_name],
+                    format!("0 {id} TIME {time_ms} RETRYCOUNT {count} FORCE JUSTID"),
+                );
+            }
+        }
+        // Unlike XDEL, XTRIM leaves the greatest deleted ID, which XSETID cannot reset to zero.
+        let first_id = stream.iter_from(StreamId::MIN).next().map(|entry| entry.id);
+        for &id in first_id.into_iter().flat_map(|first_id| deleted_ids.range(first_id..)) {
+            add_command(&[b"XDEL", key], format_stream_id(id));
+        }
+        add_command(&[b"XTRIM", key], format!("MAXLEN {}", stream.len()));
+        let metadata = stream.get_metadata();
+        let [last_id, deleted_id] =
+            [metadata.last_id, metadata.max_deleted_id].map(format_stream_id);
+        add_command(
+            &[b"XSETID", key],
+            format!("{last_id} ENTRIESADDED {} MAXDELETEDID {deleted_id}", metadata.added_count),
+        );
+        for (name, group) in stream.get_groups() {
+            let id = format_stream_id(group.position.last_delivered_id);
+            let count =
+                group.position.read_count.and_then(|count| i64::try_from(count).ok()).unwrap_or(-1);
+            add_command(&[b"XGROUP", b"SETID", key, name], format!("{id} ENTRIESREAD {count}"));
+        }
+        self.add_deadline(b"PEXPIREAT", key, deadline_ms, &[]);
+    }
+}

@@ -1,0 +1,99 @@
+//! Writes and failures between the steps of an export's start and cut-over.
+
+use rustix::process::{Pid, Signal, kill_process};
+use tercet_bench::testbed::{Replication, Testbed};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, wait_until};
+
+use crate::data_set::{assert_fails_with, call_all};
+use crate::export_live::start_export;
+use crate::support::{LIBRARY, Migration, start_both_sides, start_valkey_cluster, wait_for_gossip};
+
+#[test]
+fn refuses_late_changes_and_a_disconnected_replica() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let (mut client, (servers, address)) =
+        (cluster.connect(), start_valkey_cluster(Replication::Async));
+    wait_for_gossip(&servers);
+    let mut exporter = Migration::start(&mut cluster, &["export", "--target", &address]);
+    let mut primary = Connection::open(&address).unwrap();
+    let signal_replica = |signal| {
+        kill_process(Pid::from_raw(servers.get_nodes()[3].pid as i32).unwrap(), signal).unwrap()
+    };
+    for command in [["SET", "late", "1"], ["FUNCTION", "LOAD", LIBRARY]] {
+        primary.call(["CONFIG", "RESETSTAT"]);
+        signal_replica(Signal::STOP);
+        let is_refused = exporter.request_cut_over(|| {
+            wait_until("the exporter sends WAIT", DEFAULT_TIMEOUT, || {
+                let info = primary.call(["INFO", "everything"]);
+                ["blocked_clients:1", "cmdstat_wait:"]
+                    .iter()
+                    .any(|text| info.as_str().unwrap().contains(text))
+            });
+            client.call_until_success(command);
+            signal_replica(Signal::CONT);
+        });
+        assert!(is_refused, "{command:?}");
+    }
+    signal_replica(Signal::STOP);
+    primary.call(["CLIENT", "KILL", "TYPE", "replica"]);
+    assert!(exporter.request_cut_over(|| {}));
+    signal_replica(Signal::CONT);
+    exporter.cut_over_with_retries();
+
+    assert!(primary.call(["FUNCTION", "DELETE", "shop"]).is_ok());
+    assert_fails_with(
+        cluster.build_command(&["export", "--verify", "--target", &address]),
+        "differs",
+    );
+}
+
+#[test]
+fn resumes_after_a_failure_in_the_deletion_of_the_markers() {
+    let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
+    call_all(&mut client, &["SET {1}key 1"]);
+    let exporter = start_export(&mut cluster, &server);
+    // Only the marker of the slot with the key can be deleted.
+    target.call_until_success(["ACL", "SETUSER", "default", "-del", "(+del ~tercet-export:{1})"]);
+    exporter.send_signal(Signal::USR1);
+    exporter.assert_exit(1, "");
+    assert_eq!(
+        call_all(&mut target, &["EXISTS tercet-export:{1}", "ACL SETUSER default +del"])[0],
+        0.into()
+    );
+    call_all(&mut client, &["INCR {1}key"]);
+    start_export(&mut cluster, &server).cut_over();
+    assert_eq!(call_all(&mut target, &["GET {1}key", "DBSIZE"]), ["2".into(), 1.into()]);
+}
+
+#[test]
+fn rollback_refuses_a_target_with_another_history() {
+    let (mut cluster, _, server, mut source) = start_both_sides(&["--enable-debug-command", "yes"]);
+    let (address, path) =
+        (server.address(), cluster.directory().join("lsns").display().to_string());
+    call_all(&mut source, &["RPUSH list first", "SAVE", "RPUSH list second"]);
+    Migration::start_import(&mut cluster, &[&address, "--lsn-file", &path]).cut_over();
+    call_all(&mut source, &["DEBUG RELOAD NOSAVE", "DEBUG CHANGE-REPL-ID"]);
+    Migration::spawn(&mut cluster, &["export", "--target", &address, "--from-lsn-file", &path])
+        .assert_exit(1, "pass --overwrite");
+}
+
+#[test]
+fn pfcount_does_not_prevent_a_cut_over() {
+    let (mut cluster, client, server, server_client) = start_both_sides(&[]);
+    let address = server.address();
+    for (arguments, mut source) in [
+        (&["import", "--source", &address][..], server_client),
+        (&["export", "--overwrite", "--target", &address], client),
+    ] {
+        let script = "for index = 1, 5000 do redis.call('PFADD', '{a}' .. index, ARGV[1]) end";
+        source.call_until_success(["EVAL", script, "1", "a", arguments[0]]);
+        let migration = Migration::start(&mut cluster, arguments);
+        std::thread::scope(|scope| {
+            let cut_over = scope.spawn(|| migration.cut_over());
+            for index in (1..=5000).take_while(|_| !cut_over.is_finished()) {
+                source.call_until_success(["PFCOUNT", &format!("{{a}}{index}")]);
+                std::thread::sleep(std::time::Duration::from_millis(5));
+            }
+        });
+    }
+}

@@ -1,0 +1,134 @@
+//! Input whose plain replay gives other keys than the source has.
+
+use tercet_testkit::{Cluster, ShiftedClock, Value};
+
+use crate::data_set::{assert_fails_with, call_all};
+use crate::standalone_source::{call_commands, start_server};
+use crate::support::{Migration, save_snapshot, start_both_sides, wait_for_reply};
+
+#[test]
+fn cut_over_copies_results_of_ties_and_expired_fields() {
+    let (mut cluster, mut client, server, mut source) =
+        start_both_sides(&["--enable-debug-command", "yes"]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    for index in 0..100 {
+        call_all(
+            &mut source,
+            &[
+                &format!("GEOADD {{a}}places 10.00{} 50 {index}", index % 4),
+                &format!("RPUSH {{a}}players {index}"),
+                &format!("SET {{a}}league{index} {}", index % 5),
+            ],
+        );
+    }
+    call_all(
+        &mut source,
+        &[
+            "GEOSEARCHSTORE {a}near {a}places FROMLONLAT 10.4 50.3 BYRADIUS 80 km ASC COUNT 7",
+            "SORT {a}players BY {a}league* ALPHA LIMIT 0 10 STORE {a}sorted",
+            "RENAME {a}sorted {a}first",
+            "DEBUG SET-ACTIVE-EXPIRE 0",
+            "HSET {a}hash old 1 live 1",
+            "HPEXPIRE {a}hash 50 FIELDS 1 old",
+        ],
+    );
+    wait_for_reply(&mut source, "HGET {a}hash old", Value::Null);
+    call_all(
+        &mut source,
+        &["COPY {a}hash {a}copy", "HSETNX {a}copy old 2", "HEXPIRE {a}hash 9000 FIELDS 2 old live"],
+    );
+    importer.cut_over();
+    let reads = [
+        "ZRANGE {a}near 0 -1",
+        "LRANGE {a}first 0 -1",
+        "HMGET {a}hash old live",
+        "HGET {a}copy old",
+    ];
+    assert_eq!(call_all(&mut client, &reads), call_all(&mut source, &reads));
+}
+
+#[test]
+fn sort_with_patterns_of_other_slots_is_imported_without_access_to_keys() {
+    let (mut cluster, server) = (Cluster::builder().compute_nodes(1).start(), start_server());
+    let mut source = server.connect();
+    call_commands(
+        &mut source,
+        &[
+            "RPUSH members 1 2",
+            "MSET score1 9 score2 3 name1 alice name2 bob",
+            "ACL SETUSER default -dump",
+        ],
+    );
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    call_commands(&mut source, &["SORT members BY score* GET name* STORE ranking"]);
+    importer.cut_over();
+    let read = ["LRANGE", "ranking", "0", "-1"];
+    assert_eq!(cluster.connect().call_until_success(read), source.call(read));
+}
+
+#[test]
+fn refuses_trailing_data_and_a_duplicate_long_key() {
+    let (cluster, _, server, mut source) = start_both_sides(&[]);
+    source.call_until_success(["SET", &"k".repeat(5000), "1"]);
+    let path = save_snapshot(&server);
+    assert_fails_with(
+        cluster.build_command(&["import", "--rdb", &path, &path]),
+        "in the input twice",
+    );
+    std::fs::write(&path, std::fs::read(&path).unwrap().repeat(2)).unwrap();
+    for flag in ["--overwrite", "--verify"] {
+        assert_fails_with(
+            cluster.build_command(&["import", flag, "--rdb", &path]),
+            "data follows the end",
+        );
+    }
+}
+
+#[test]
+fn imports_a_stream_that_restore_cannot_take() {
+    let (cluster, mut client, server, mut source) = start_both_sides(&[]);
+    let mut connection = server.connect();
+    connection.set_timeout(tercet_testkit::DEFAULT_TIMEOUT);
+    // The entries of a node share their field's name, so the file is small.
+    connection.call(["CONFIG", "SET", "stream-node-max-bytes", "0"]);
+    let script = "local name = string.rep('n', 2^16) for id = 1, 8300 do redis.call('XADD', KEYS[1], id, name, id) end";
+    connection.call(["EVAL", script, "1", "events"]);
+    call_all(
+        &mut source,
+        &[
+            "XGROUP CREATE events group 0",
+            "XREADGROUP GROUP group alice COUNT 3 STREAMS events >",
+            "XDEL events 2 8300",
+            "EXPIRE events 9000",
+        ],
+    );
+    cluster.run_command(&["import", "--rdb", &save_snapshot(&server)]);
+    let reads = [
+        "XLEN events",
+        "XRANGE events 8299 +",
+        "XPENDING events group",
+        "PEXPIRETIME events",
+        "XADD events 8300-* f v",
+    ];
+    assert!(call_all(&mut client, &reads) == call_all(&mut source, &reads));
+    let statistics = client.call_until_success(["INFO", "commandstats"]);
+    assert!(statistics.as_str().unwrap().contains("cmdstat_xsetid"), "the stream was one request");
+}
+
+#[test]
+fn results_do_not_depend_on_the_clock_of_the_tool() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let (mut client, path) =
+        (cluster.connect(), cluster.directory().join("export.rdb").display().to_string());
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), 7_200_000);
+    let is_successful = |arguments: &[&str]| {
+        let mut command = cluster.build_command(&[arguments, &["--rdb", &path]].concat());
+        command.envs(clock.get_environment()).output().unwrap().status.success()
+    };
+    call_all(&mut client, &["SET session 1 EX 3600"]);
+    assert!(is_successful(&["export", "--format", "valkey"]));
+    call_all(&mut client, &["DEL session"]);
+    assert!(!is_successful(&["import", "--verify"]));
+    assert!(is_successful(&["import"]));
+    assert_eq!(call_all(&mut client, &["GET session"]), ["1".into()]);
+}

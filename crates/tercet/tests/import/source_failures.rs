@@ -1,0 +1,93 @@
+//! Failovers and disconnections of a live source.
+
+use rustix::process::{Pid, Signal, kill_process};
+use tercet_bench::testbed::{Replication, Testbed};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, wait_until};
+
+use crate::data_set::call_all;
+use crate::source_safety::wait_for_info;
+use crate::standalone_source::{call_commands, start_server};
+use crate::support::{
+    LIBRARY, Migration, start_both_sides, start_valkey_cluster, wait_for_gossip, wait_for_reply,
+};
+
+#[test]
+fn follows_the_failover_of_a_standalone_source_to_a_new_replica() {
+    let (mut cluster, primary, replica) =
+        (Cluster::builder().compute_nodes(1).start(), start_server(), start_server());
+    let mut client = cluster.connect();
+    let importer = Migration::start_import(&mut cluster, &[&primary.address()]);
+    call_commands(&mut replica.connect(), &[&format!("REPLICAOF 127.0.0.1 {}", primary.port())]);
+    wait_for_info(&mut primary.connect(), &format!("port={},state=online", replica.port()));
+    call_commands(&mut primary.connect(), &["INCR count", "FAILOVER"]);
+    wait_for_info(&mut replica.connect(), "role:master");
+    call_commands(&mut replica.connect(), &["INCR count"]);
+    wait_for_reply(&mut client, "GET count", "2".into());
+    importer.cut_over_with_retries();
+}
+
+#[test]
+fn leaves_a_silent_primary_for_its_successor() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let (mut client, (servers, address)) =
+        (cluster.connect(), start_valkey_cluster(Replication::Async));
+    wait_for_gossip(&servers);
+    let mut importer = Migration::start_import(&mut cluster, &[&address]);
+    kill_process(Pid::from_raw(servers.get_nodes()[0].pid as i32).unwrap(), Signal::STOP).unwrap();
+    let mut successor = Connection::open(&servers.get_nodes()[3].address).unwrap();
+    call_commands(&mut successor, &["CLUSTER FAILOVER TAKEOVER", "SET b 1"]);
+    wait_for_reply(&mut client, "GET b", "1".into());
+    assert!(importer.read_output().contains("the shard has another primary"));
+}
+
+#[test]
+fn refuses_the_cut_over_from_a_primary_that_the_others_do_not_confirm() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let (servers, address) = start_valkey_cluster(Replication::None);
+    let mut importer = Migration::start_import(&mut cluster, &[&address]);
+    let id = Connection::open(&address).unwrap().call(["CLUSTER", "MYID"]);
+    for node in &servers.get_nodes()[1..] {
+        Connection::open(&node.address).unwrap().call(["CLUSTER", "FORGET", id.as_str().unwrap()]);
+    }
+    assert!(importer.request_cut_over(|| {}));
+}
+
+#[test]
+fn refuses_the_cut_over_while_libraries_change() {
+    let (mut cluster, _, server, mut source) = start_both_sides(&[]);
+    let mut importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    std::thread::scope(|scope| {
+        let cut_over = scope.spawn(|| assert!(importer.request_cut_over(|| {})));
+        while !cut_over.is_finished() {
+            source.call_until_success(["FUNCTION", "LOAD", "REPLACE", LIBRARY]);
+        }
+    });
+}
+
+#[test]
+fn check_survives_a_disconnection_and_handles_sigterm() {
+    let (mut cluster, _, server, mut source) =
+        start_both_sides(&["--rdb-key-save-delay", "100000"]);
+    (0..600).for_each(|index| drop(call_all(&mut source, &[&format!("SET {index} 1")])));
+    let mut importer = Migration::spawn(&mut cluster, &["import", "--source", &server.address()]);
+    wait_for_reply(&mut source, "CLIENT KILL TYPE replica", 1.into());
+    wait_until("the second check", DEFAULT_TIMEOUT, || {
+        importer.read_output().matches("Checking").count() > 1
+    });
+    importer.send_signal(Signal::TERM);
+    importer.assert_exit(1, "nothing was written");
+}
+
+#[test]
+fn check_finds_a_key_of_a_slot_that_its_primary_does_not_own() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let (servers, address) = start_valkey_cluster(Replication::None);
+    let id = Connection::open(&servers.get_nodes()[2].address).unwrap().call(["CLUSTER", "MYID"]);
+    let start = format!("CLUSTER SETSLOT 15495 IMPORTING {}", id.as_str().unwrap());
+    call_commands(
+        &mut Connection::open(&address).unwrap(),
+        &[&start, "ASKING", "SET a 1", "CLUSTER SETSLOT 15495 STABLE"],
+    );
+    Migration::spawn(&mut cluster, &["import", "--source", &address])
+        .assert_exit(1, "nothing was written");
+}
