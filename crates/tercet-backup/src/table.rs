@@ -19,14 +19,15 @@ pub fn apply_effects(table: &mut SlotTable, effects: &[u8]) -> Result<()> {
 }
 
 /// Calls `visit` with each key, its value and its deadline, and returns the number of keys. Leaves
-/// out the markers of an import or a restore. Expiry is left to the server that receives the keys, so
-/// that this machine's clock does not matter.
+/// out the markers of an import or a restore, and what has expired at `now_ms`. That is a time of the
+/// server that receives the keys, or 0, so that this machine's clock does not matter.
 pub fn visit_keys(
     mut table: SlotTable,
+    now_ms: u64,
     mut visit: impl FnMut(&[u8], &RdbValue, Option<u64>),
 ) -> Result<u64> {
     let (mut expiry_effects, mut keys) = (Vec::new(), Vec::new());
-    let mut transaction = table.begin(0, &mut expiry_effects);
+    let mut transaction = table.begin(now_ms, &mut expiry_effects);
     let (mut cursor, mut key_count) = (0, 0);
     loop {
         cursor = transaction.scan(cursor, 1024, |key, _| keys.push(key.to_vec()))?;

@@ -75,7 +75,7 @@ impl ItemSink for FileSink {
                 suffix: suffix.unwrap_or(ListpackSuffix::Long),
             });
             let mut ambiguous_key = None;
-            let key_count = visit_keys(snapshot.table, |key, value, deadline_ms| {
+            let key_count = visit_keys(snapshot.table, 0, |key, value, deadline_ms| {
                 if suffix.is_none() && depends_on_listpack_suffix(value) {
                     ambiguous_key = Some(quote_bytes(key));
                 }

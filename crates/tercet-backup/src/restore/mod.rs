@@ -166,6 +166,7 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         location,
         backup,
         time_ms: args.time.unwrap_or(u64::MAX),
+        start_time_ms: runtime.block_on(loader.read_start_time_ms())?,
         filter: args.filter.clone(),
         matched_selectors: Mutex::default(),
         slots,
@@ -210,6 +211,8 @@ struct Restore {
     location: Location,
     backup: Backup,
     time_ms: u64,
+    /// By the cluster's clock. A key that has expired by then must not replace a live one.
+    start_time_ms: u64,
     filter: KeyFilter,
     matched_selectors: Mutex<BTreeSet<usize>>,
     slots: BTreeSet<Slot>,
@@ -236,7 +239,7 @@ impl Restore {
             writer.replace_key(key, value, deadline_ms);
             self.key_count.fetch_add(1, Ordering::Relaxed);
         };
-        visit_keys(table, queue_key)?;
+        visit_keys(table, self.start_time_ms, queue_key)?;
         writer.flush_batch();
         Ok(())
     }

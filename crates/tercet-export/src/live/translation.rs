@@ -81,7 +81,7 @@ pub fn translate_effects<'a>(
             None => add_command!(commands, "PERSIST", key),
         }
     }
-    visit_keys(table, |key, value, deadline_ms| {
+    visit_keys(table, 0, |key, value, deadline_ms| {
         replacement_indexes.remove(key);
         commands.add_replacement(key, &limit_field_deadlines(value, dialect), deadline_ms);
     })?;

@@ -153,7 +153,7 @@ impl Writer {
         let Some(mut expected) = self.lock_slot(slot).marker.clone() else { return Ok(None) };
         let mut commands = create_commands(slot, self.target.get_value_format(slot));
         add_clear(&mut commands);
-        let key_count = visit_keys(table, |key, value, deadline_ms| {
+        let key_count = visit_keys(table, 0, |key, value, deadline_ms| {
             commands.add_replacement(
                 key,
                 &limit_field_deadlines(value, self.target.dialect),

@@ -162,3 +162,18 @@ fn restore_connects_with_mutual_tls() {
     restore.extend(["--compute-tls-name", "node.tercet.internal"]);
     assert!(cluster.run_command(&restore).starts_with("Restored 2 keys"));
 }
+
+#[test]
+fn expired_key_of_a_backup_does_not_replace_a_live_one() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let location = cluster.directory().join("backups").display().to_string();
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "session", "old", "PX", "4000"]);
+    cluster.run_command(&["backup", &location]);
+    wait_for_value("the expiry", DEFAULT_TIMEOUT, || {
+        (client.call(["EXISTS", "session"]).as_integer() == Some(0)).then_some(())
+    });
+    client.call_until_success(["SET", "session", "new"]);
+    cluster.run_command(&["restore", &location, "--overwrite"]);
+    assert_eq!(client.call_until_success(["GET", "session"]), "new".into());
+}
