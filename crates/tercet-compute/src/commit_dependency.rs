@@ -1,9 +1,9 @@
 //! What a reply or message waits for.
 
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::{Poll, Waker, ready};
 
-use tercet_log::Lsn;
+use tercet_log::{Lsn, Time};
 
 use crate::replication::{CommitError, SlotLog};
 
@@ -13,12 +13,24 @@ pub(crate) struct CommitDependency {
     pub lsn: Lsn,
     /// Whether the record holds the command's own changes.
     pub is_write: bool,
+    /// Set if the command logged nothing, and no renewal has confirmed the owner since it arrived.
+    pub confirmation: Option<Confirmation>,
+}
+
+/// The wait for a lease renewal that is sent after a request's arrival (I6).
+#[derive(Clone, Copy)]
+pub(crate) struct Confirmation {
+    pub arrival: Time,
+    pub start_time: Time,
 }
 
 impl CommitDependency {
     #[inline]
     pub fn poll_commit(&self, waker: &Waker) -> Poll<Result<(), CommitError>> {
-        self.log.poll_commit(self.lsn, waker)
+        ready!(self.log.poll_commit(self.lsn, waker))?;
+        self.confirmation.map_or(Poll::Ready(Ok(())), |Confirmation { arrival, start_time }| {
+            self.log.poll_confirmation(arrival, start_time, waker)
+        })
     }
 
     pub async fn wait_for_commit(&self) -> Result<(), CommitError> {

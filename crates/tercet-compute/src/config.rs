@@ -99,10 +99,10 @@ fn parse_size(text: &str) -> Result<ByteSize, String> {
 /// How a reply that commits no record is shown to be current.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum ReadMode {
-    /// Answer from memory while a lease holds; assumes that clock rates differ by at most 5%
-    #[default]
+    /// Answer at once while a lease holds; stale if a pause stops this node's clocks, or their rates are off by over 5%
     Lease,
-    /// Confirm each batch of requests with two storage nodes; assumes nothing about clocks
+    /// Confirm each batch of replies with two storage nodes; assumes nothing about clocks
+    #[default]
     Quorum,
 }
 

@@ -22,6 +22,8 @@ impl SlotCount {
         self.log.last_lsn() == self.lsn
             && self.log.commit_lsn() == self.lsn
             && self.log.resolve_wall_clock_ms(arrival) < self.next_expiry_ms
+            && self.log.poll_confirmation(arrival.monotonic, arrival.monotonic, Waker::noop())
+                == Poll::Ready(Ok(()))
             && self.log.poll_lease(arrival, Waker::noop()) == Poll::Ready(Ok(()))
     }
 }

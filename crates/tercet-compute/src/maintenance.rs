@@ -111,7 +111,6 @@ async fn measure_command_rate(node: &'static Node) {
 async fn close_connections_without_leases(node: &'static Node) {
     let mut failed_check_count = 0;
     loop {
-        // With `--read-mode quorum`, only a reading from before the last renewal is covered.
         let check_start = read_clocks();
         sleep(LEASE_CHECK_INTERVAL).await;
         let topology = node.controller.get_topology();

@@ -19,11 +19,11 @@ use tercet_resp::ReplyWriter;
 pub(crate) use self::residency::{MissingKeys, prefetch_requests};
 pub(crate) use self::waiter::check_waiter_requirements;
 use crate::clients::ClientId;
-use crate::commit_dependency::CommitDependency;
+use crate::commit_dependency::{CommitDependency, Confirmation};
 use crate::node::Node;
 use crate::owned_command::SharedInput;
 use crate::pubsub::Message;
-use crate::replication::{ClockReading, CommitError};
+use crate::replication::{ClockReading, CommitError, read_time};
 use crate::script_memory::ScriptCharge;
 use crate::settings::Settings;
 use crate::slots::{LockedSlot, Observers};
@@ -357,9 +357,7 @@ impl Execution {
         &mut self,
     ) -> (CommandResult<Option<CommitDependency>>, Option<LockedSlot>) {
         if self.effects.is_empty() && self.messages.is_empty() {
-            let dependency =
-                if self.uses_committed_view { None } else { self.find_dependency(false) };
-            return (Ok(dependency), self.locked_slot.take());
+            return (Ok(self.find_dependency(false)), self.locked_slot.take());
         }
         (self.finish_with_changes(), self.locked_slot.take())
     }
@@ -418,6 +416,7 @@ impl Execution {
             let locked = self.locked_slot.as_mut().expect("a slot is attached");
             let lsn = locked.log.append(kind, &self.effects, self.now);
             locked.table.seal_record(lsn);
+            (locked.unconfirmed_arrival, self.uses_committed_view) = (None, false);
             self.worker.node.slots.finish_table_update(locked.slot, &mut locked.table);
             self.notify_observers(self.writer.filter(|_| is_write), ready_keys);
             self.effects.clear();
@@ -425,8 +424,9 @@ impl Execution {
         self.flags = CommandFlags::empty();
         if !self.messages.is_empty() {
             let log = self.locked_slot.as_ref().map(|locked| &locked.log);
-            let node = self.worker.node;
-            node.outbox.publish_after_commit(&node.bus, log, std::mem::take(&mut self.messages));
+            let (node, confirmation) = (self.worker.node, self.find_confirmation());
+            let messages = std::mem::take(&mut self.messages);
+            node.outbox.publish_after_commit(&node.bus, log, confirmation, messages);
         }
         self.find_dependency(is_write)
     }
@@ -469,8 +469,20 @@ impl Execution {
     #[inline]
     fn find_dependency(&self, is_write: bool) -> Option<CommitDependency> {
         let log = &self.locked_slot.as_ref()?.log;
-        let lsn = log.last_lsn();
-        (lsn > log.commit_lsn()).then(|| CommitDependency { log: log.clone(), lsn, is_write })
+        let lsn = if self.uses_committed_view { 0 } else { log.last_lsn() };
+        let confirmation = self.find_confirmation();
+        (lsn > log.commit_lsn() || confirmation.is_some()).then(|| CommitDependency {
+            log: log.clone(),
+            lsn,
+            is_write,
+            confirmation,
+        })
+    }
+
+    #[inline]
+    fn find_confirmation(&self) -> Option<Confirmation> {
+        let arrival = self.locked_slot.as_ref()?.unconfirmed_arrival?;
+        Some(Confirmation { arrival, start_time: read_time() })
     }
 }
 

@@ -72,7 +72,8 @@ impl Execution {
         let log = self.get_locked_slot().log.clone();
         let permit = log.acquire_record_permit(self.effects.len()).await;
         let result = self.finish_without_stalling().await;
-        let dependency = CommitDependency { lsn: log.last_lsn(), log, is_write: true };
+        let dependency =
+            CommitDependency { lsn: log.last_lsn(), log, is_write: true, confirmation: None };
         tokio::spawn(async move {
             _ = dependency.wait_for_commit().await;
             drop(permit);

@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use tercet_cluster::Topology;
 use tercet_controller_client::ControllerClient;
 use tercet_data::SlotTable;
 use tercet_log::message::NoticeKind;
-use tercet_log::{Epoch, LogPosition, Slot, SlotRange};
+use tercet_log::{Epoch, LEASE_DURATION, LogPosition, Slot, SlotRange, Time};
 use tercet_residency::{Actions, Lifecycle, Outcome, TableOperation};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, sleep, timeout_at};
+use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
 
 use super::Ownership;
 use super::growth::GrowthTracker;
@@ -272,6 +273,10 @@ impl Manager {
                 _ = hold.await;
             }
             let deadline = Instant::now() + DRAIN_TIMEOUT;
+            // Reads that have executed need one more renewal.
+            let hold_time = read_time();
+            let confirm = |log| wait_for_confirmation(log, hold_time);
+            _ = timeout(LEASE_DURATION, join_all(logs.iter().map(confirm))).await;
             for log in &logs {
                 _ = timeout_at(deadline, wait_for_last_commit(log)).await;
             }
@@ -280,6 +285,10 @@ impl Manager {
             TaskResult::Drained(logs)
         }));
     }
+}
+
+async fn wait_for_confirmation(log: &Arc<SlotLog>, time: Time) -> Result<(), CommitError> {
+    poll_fn(|context| log.poll_confirmation(time, time, context.waker())).await
 }
 
 async fn wait_for_last_commit(log: &SlotLog) -> Result<(), CommitError> {

@@ -11,7 +11,7 @@ use tercet_commands::EventSink;
 use tercet_log::Slot;
 
 use super::{Bus, PublishScope};
-use crate::commit_dependency::CommitDependency;
+use crate::commit_dependency::{CommitDependency, Confirmation};
 use crate::replication::SlotLog;
 
 pub(crate) struct Message {
@@ -54,15 +54,20 @@ impl Outbox {
         &'static self,
         bus: &'static Bus,
         log: Option<&Arc<SlotLog>>,
+        confirmation: Option<Confirmation>,
         messages: Vec<Message>,
     ) {
         let Some(log) = log else { return publish_messages(bus, &messages) };
-        let dependency =
-            CommitDependency { log: log.clone(), lsn: log.last_lsn(), is_write: false };
+        let dependency = CommitDependency {
+            log: log.clone(),
+            lsn: log.last_lsn(),
+            is_write: false,
+            confirmation,
+        };
         let mut queues = self.queues.lock();
         match queues.entry(log.slot()) {
             Entry::Occupied(queue) => queue.into_mut().push_back((dependency, messages)),
-            Entry::Vacant(_) if dependency.lsn <= log.commit_lsn() => {
+            Entry::Vacant(_) if dependency.lsn <= log.commit_lsn() && confirmation.is_none() => {
                 drop(queues);
                 publish_messages(bus, &messages);
             }

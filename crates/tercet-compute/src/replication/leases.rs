@@ -36,7 +36,8 @@ pub(super) struct SharedLease {
     /// The bounds of the replicas' median clock, which are known from the first renewal on.
     min_clock_offset_ms: AtomicI64,
     max_clock_offset_ms: AtomicI64,
-    waiters: Mutex<Vec<Waker>>,
+    validity_waiters: Mutex<Vec<Waker>>,
+    confirmation_waiters: Mutex<Vec<Waker>>,
     renewal_triggers: [Arc<Notify>; REPLICA_COUNT],
 }
 
@@ -48,17 +49,43 @@ impl SharedLease {
             renewal_wall_clock_ms: AtomicU64::new(0),
             min_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
             max_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
-            waiters: Mutex::default(),
+            validity_waiters: Mutex::default(),
+            confirmation_waiters: Mutex::default(),
             renewal_triggers,
         }
     }
 
     pub fn poll_validity(&self, arrival: ClockReading, waker: &Waker) -> Poll<()> {
-        if self.covers(arrival) {
+        self.poll_renewal(&self.validity_waiters, waker, || self.covers(arrival))
+    }
+
+    pub fn poll_confirmation(&self, arrival: Time, waker: &Waker) -> Poll<()> {
+        self.poll_renewal(&self.confirmation_waiters, waker, || !self.needs_confirmation(arrival))
+    }
+
+    /// A pause can stop every local clock, and then only a later round trip reveals it.
+    #[inline]
+    pub fn needs_confirmation(&self, arrival: Time) -> bool {
+        self.read_mode == ReadMode::Quorum && self.get_renewal_time() <= arrival
+    }
+
+    #[inline]
+    pub fn get_renewal_time(&self) -> Time {
+        Time(self.renewal_monotonic_ns.load(Acquire))
+    }
+
+    #[inline]
+    fn poll_renewal(
+        &self,
+        waiters: &Mutex<Vec<Waker>>,
+        waker: &Waker,
+        is_ready: impl Fn() -> bool,
+    ) -> Poll<()> {
+        if is_ready() {
             return Poll::Ready(());
         }
-        let mut waiters = self.waiters.lock();
-        if self.covers(arrival) {
+        let mut waiters = waiters.lock();
+        if is_ready() {
             return Poll::Ready(());
         }
         if waiters.is_empty() {
@@ -79,8 +106,9 @@ impl SharedLease {
         latest_ms.saturating_sub(self.resolve_wall_clock_ms(now))
     }
 
-    pub fn take_waiters(&self) -> Vec<Waker> {
-        mem::take(&mut self.waiters.lock())
+    pub fn take_waiters(&self) -> impl Iterator<Item = Waker> {
+        let lists = [&self.validity_waiters, &self.confirmation_waiters];
+        lists.map(|waiters| mem::take(&mut *waiters.lock())).into_iter().flatten()
     }
 
     pub fn request_renewal(&self) {
@@ -88,13 +116,11 @@ impl SharedLease {
     }
 
     fn covers(&self, arrival: ClockReading) -> bool {
-        let monotonic = Time(self.renewal_monotonic_ns.load(Acquire));
+        let monotonic = self.get_renewal_time();
         let renewal =
             ClockReading { monotonic, wall_clock_ms: self.renewal_wall_clock_ms.load(Relaxed) };
         arrival.monotonic < monotonic
-            || (self.read_mode == ReadMode::Lease
-                && monotonic > Time(0)
-                && arrival.is_before(renewal.add_lease_duration()))
+            || (monotonic > Time(0) && arrival.is_before(renewal.add_lease_duration()))
     }
 }
 
@@ -305,13 +331,13 @@ impl Leases {
     }
 
     fn wake_lease_waiters(&self, lease: &SharedLease) {
-        let mut waiters = lease.take_waiters();
-        if self.read_mode == ReadMode::Lease {
-            // A connection registers again each time that it checks its timeout.
-            waiters.sort_unstable_by_key(Waker::data);
-            waiters.dedup_by_key(|waker| waker.data());
-            self.wait_count.inc_by(waiters.len() as u64);
-        }
+        let mut waiters = mem::take(&mut *lease.validity_waiters.lock());
+        // A connection registers again each time that it checks its timeout.
+        waiters.sort_unstable_by_key(Waker::data);
+        waiters.dedup_by_key(|waker| waker.data());
+        self.wait_count.inc_by(waiters.len() as u64);
+        waiters.into_iter().for_each(Waker::wake);
+        let waiters = mem::take(&mut *lease.confirmation_waiters.lock());
         waiters.into_iter().for_each(Waker::wake);
     }
 }

@@ -4,23 +4,26 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::{Poll, Waker, ready};
+use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_log::lease_holder::ClockReading;
 use tercet_log::writer::{MAX_SLOT_CHARGE_BYTES, SlotStatus};
-use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot};
+use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot, Time};
 use tercet_prefetch::PrefetchQueue;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::ClaimEvent;
 use super::appender::Appender;
 use super::capacity_gate::{CapacityGate, NoQuorum};
 use super::leases::SharedLease;
+use super::{ClaimEvent, read_time};
 
 /// A slot's log is counted in chunks of this size. Writes wait while two full ones are uncommitted.
 const CHUNK_BYTES: usize = MAX_SLOT_CHARGE_BYTES / 2;
+/// Covers several lease renewals.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a record's commit cannot be confirmed. In both cases it may still commit (I7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +50,8 @@ pub struct SlotLog {
     gate: Arc<CapacityGate>,
     waiters: Mutex<SmallVec<[(Lsn, Waker); 1]>>,
     lease: Arc<SharedLease>,
+    /// The send time of the last renewal that covered this slot. Set when it is fenced.
+    final_renewal_time: AtomicCell<Time>,
     appender: Arc<Appender>,
 }
 
@@ -70,6 +75,7 @@ impl SlotLog {
             gate,
             waiters: Mutex::default(),
             lease,
+            final_renewal_time: AtomicCell::new(Time(0)),
             appender,
         }
     }
@@ -184,15 +190,40 @@ impl SlotLog {
         }
     }
 
-    /// Ready once this node is known to have been the only owner at `arrival` or later (I6).
+    /// Ready once, by this node's clocks, it was the only owner at `arrival` or later (I6).
     ///
-    /// `arrival` is any reading taken after the request arrived. Pass the same one on every poll:
-    /// with `--read-mode quorum`, a fresh reading always needs another round trip. This stays
-    /// pending while no quorum answers, so the caller needs a timeout.
+    /// `arrival` is any reading taken after the request arrived. This stays pending while no quorum
+    /// answers, so the caller needs a timeout.
     pub fn poll_lease(&self, arrival: ClockReading, waker: &Waker) -> Poll<Result<(), Fenced>> {
         // A lease can outlive this slot's part in it, so the status is read second.
         let lease = self.lease.poll_validity(arrival, waker);
         if self.status() == SlotStatus::Fenced { Poll::Ready(Err(Fenced)) } else { lease.map(Ok) }
+    }
+
+    /// Whether the reply to a request that logs nothing must wait for [`Self::poll_confirmation`].
+    /// Call it before [`Self::poll_lease`], which checks that the lease still covers this slot.
+    #[inline]
+    pub fn needs_confirmation(&self, arrival: Time) -> bool {
+        self.lease.needs_confirmation(arrival)
+    }
+
+    /// Ready once a quorum has granted a renewal that was sent after `arrival` (I6). The timeout
+    /// counts from `start_time`. With `--read-mode lease`, it is ready at once.
+    pub fn poll_confirmation(
+        &self,
+        arrival: Time,
+        start_time: Time,
+        waker: &Waker,
+    ) -> Poll<Result<(), CommitError>> {
+        let confirmation = self.lease.poll_confirmation(arrival, waker);
+        match self.status() {
+            SlotStatus::Fenced if arrival < self.final_renewal_time.load() => Poll::Ready(Ok(())),
+            SlotStatus::Fenced => Poll::Ready(Err(CommitError::Fenced)),
+            _ if confirmation.is_pending() && read_time() > start_time + CONFIRMATION_TIMEOUT => {
+                Poll::Ready(Err(CommitError::TimedOut))
+            }
+            _ => confirmation.map(Ok),
+        }
     }
 
     /// Sets the LSN of the `EpochStart` record.
@@ -208,6 +239,9 @@ impl SlotLog {
 
     pub(super) fn publish_status(&self, status: SlotStatus, wakers: &mut impl Extend<Waker>) {
         let mut waiters = self.waiters.lock();
+        if status == SlotStatus::Fenced && self.status() != status {
+            self.final_renewal_time.store(self.lease.get_renewal_time());
+        }
         self.status.store(status);
         wakers.extend(waiters.drain(..).map(|waiter| waiter.1));
         if status == SlotStatus::Fenced {

@@ -154,7 +154,8 @@ impl ReplyQueue {
             self.buffer.truncate(offset);
         }
         if let Some(dependency) = dependency {
-            self.worker.statistics.add(Total::DelayedReads, (!dependency.is_write).into());
+            let is_delayed = !dependency.is_write && dependency.lsn > dependency.log.commit_lsn();
+            self.worker.statistics.add(Total::DelayedReads, is_delayed.into());
             let range = offset..self.buffer.len();
             let (batch_offset, sequence_number) = (self.batch_offset, self.next_sequence_number);
             self.next_sequence_number += 1;

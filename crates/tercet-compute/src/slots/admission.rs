@@ -60,6 +60,8 @@ pub(crate) enum AdmissionError {
 pub(crate) struct LockedSlot {
     state: TaskLockGuard<'static, SlotState>,
     pub slot: Slot,
+    /// The request's arrival, until a renewal or a record of its own confirms the owner (I6).
+    pub unconfirmed_arrival: Option<Time>,
 }
 
 impl Deref for LockedSlot {
@@ -117,7 +119,9 @@ impl LockedSlot {
     }
 
     #[inline]
-    fn check_lease(self, arrival: ClockReading, waker: &Waker) -> Result<Self, AdmissionError> {
+    fn check_lease(mut self, arrival: ClockReading, waker: &Waker) -> Result<Self, AdmissionError> {
+        self.unconfirmed_arrival =
+            Some(arrival.monotonic).filter(|&time| self.log.needs_confirmation(time));
         match self.log.poll_lease(arrival, waker) {
             Poll::Ready(Ok(())) => Ok(self),
             Poll::Ready(Err(_)) => Err(AdmissionError::NotServed { since: None }),
@@ -159,7 +163,7 @@ impl Slots {
         if !cell.is_served.load(Relaxed) {
             return Err(AdmissionError::NotServed { since: Some(state.interruption_time) });
         }
-        LockedSlot { state, slot }.check_status(access, waker)
+        LockedSlot { state, slot, unconfirmed_arrival: None }.check_status(access, waker)
     }
 
     /// Drops a table that holds changes which will not be logged. The ownership module then loads

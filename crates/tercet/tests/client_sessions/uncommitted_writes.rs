@@ -41,7 +41,8 @@ pub fn resume_storage(cluster: &Cluster) {
 
 #[test]
 fn other_connections_read_the_committed_value_without_waiting() {
-    let cluster = start_single_node();
+    // A quorum read would wait for the paused replicas.
+    let cluster = configure_single_node().env("TERCET_READ_MODE", "lease").start();
     wait_until("a read within the lease", DEFAULT_TIMEOUT, || {
         let _writer = start_uncommitted_increment(&cluster);
         let reply = Client::connect_to_first(&cluster).call("GET k");

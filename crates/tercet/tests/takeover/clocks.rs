@@ -92,3 +92,30 @@ fn fast_clock_omits_no_key_from_a_scan_of_lost_slots() {
         }
     }
 }
+
+/// Within its lease, an owner cannot tell silent replicas from a pause that stopped its clocks.
+#[test]
+fn reply_without_a_record_waits_for_the_replicas() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "value"]);
+    let requests: [&[&str]; 5] = [
+        &["GET", "key"],
+        &["SET", "key", "other", "NX"],
+        &["EVAL", "return redis.call('GET', KEYS[1])", "1", "key"],
+        &["BLPOP", "{key}list", "0.001"],
+        &["DBSIZE"],
+    ];
+    let mut connections = requests.map(|request| {
+        client.call_until_success(request);
+        client.connect_to_owner("key").unwrap()
+    });
+    cluster.find_nodes(Role::Storage).into_iter().for_each(|index| cluster.pause(index));
+    for (connection, request) in connections.iter_mut().zip(requests) {
+        connection.send(request).unwrap();
+    }
+    for (connection, request) in connections.iter_mut().zip(requests) {
+        let reply = connection.receive();
+        assert!(matches!(reply, Err(_) | Ok(Value::Error(_))), "{request:?}: {reply:?}");
+    }
+}
