@@ -9,7 +9,9 @@ use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tercet_cluster::ClusterId;
 
-use crate::format::{Manifest, format_backup_name, format_manifest_path, format_time};
+use crate::format::{
+    Manifest, format_backup_name, format_manifest_path, format_time, parse_backup_name,
+};
 use crate::location::Location;
 
 const MAX_CONCURRENT_READS: usize = 32;
@@ -23,9 +25,7 @@ pub struct Backup {
 /// The names of complete and incomplete backups, oldest first.
 pub async fn list_backup_names(location: &Location) -> Result<Vec<String>> {
     let mut names = location.list_names("").await?;
-    names.retain(|name| {
-        name.ends_with('Z') && name.starts_with(|first: char| first.is_ascii_digit())
-    });
+    names.retain(|name| parse_backup_name(name).is_some());
     Ok(names)
 }
 

@@ -159,6 +159,36 @@ pub fn format_backup_name(start_ms: u64) -> String {
     format_time(start_ms).to_string().replace(['-', ':'], "")
 }
 
+/// Returns `None` unless `name` is a result of [`format_backup_name`].
+pub fn parse_backup_name(name: &str) -> Option<u64> {
+    let [year, month, day_and_hour, minute, rest] =
+        [0..4, 4..6, 6..11, 11..13, 13..name.len()].map(|range| name.get(range));
+    let text = format!("{}-{}-{}:{}:{}", year?, month?, day_and_hour?, minute?, rest?);
+    let time = humantime::parse_rfc3339(&text).ok()?.duration_since(UNIX_EPOCH).ok()?;
+    Some(time.as_millis() as u64).filter(|&time_ms| format_backup_name(time_ms) == name)
+}
+
+/// The directories of a backup, in the order of their deletion: a writer stops once its
+/// reservation is gone, and a backup without manifests is never restored.
+pub const OBJECT_DIRECTORIES: [&str; 3] = ["writers", "manifests", "data"];
+
+/// Whether a backup can have written `name` in one of its [`OBJECT_DIRECTORIES`].
+pub fn is_object_name(directory: &str, name: &str) -> bool {
+    let is_number = |text: &str, min_length| {
+        text.len() >= min_length && text.bytes().all(|byte| byte.is_ascii_digit())
+    };
+    match (directory, name.split_once('-')) {
+        ("writers", None) => is_number(name, 20),
+        ("manifests", None) => is_number(name, 8),
+        ("data", Some((increment, index))) => is_number(increment, 8) && is_number(index, 6),
+        _ => false,
+    }
+}
+
+pub fn format_reservation_path(backup_name: &str, writer_id: u64) -> String {
+    format!("{backup_name}/writers/{writer_id:020}")
+}
+
 pub fn format_manifest_path(backup_name: &str, increment: usize) -> String {
     format!("{backup_name}/manifests/{increment:08}")
 }
@@ -174,6 +204,16 @@ pub fn format_time(time_ms: u64) -> impl Display {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_exact_backup_names_are_parsed() {
+        for time_ms in (0..4_000_000_000_000).step_by(3_999_999_937) {
+            assert_eq!(parse_backup_name(&format_backup_name(time_ms)), Some(time_ms));
+        }
+        let foreign_names =
+            ["20261209T205156Z", "2026-12-09T20:51:56.000Z", "20261209T205156.0000Z", "20€1Z", ""];
+        assert_eq!(foreign_names.map(parse_backup_name), [None; 5]);
+    }
 
     #[test]
     fn manifest_rejects_every_bit_flip_and_truncation() {

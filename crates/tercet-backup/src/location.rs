@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
 const FIRST_TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -63,7 +62,7 @@ impl Location {
         Ok(Self::new(store, name.trim_end_matches('/').to_owned()))
     }
 
-    fn new(store: Arc<dyn ObjectStore>, name: String) -> Self {
+    pub fn new(store: Arc<dyn ObjectStore>, name: String) -> Self {
         Self { store, name, transfer_timeout: Arc::new(Mutex::new(FIRST_TRANSFER_TIMEOUT)) }
     }
 
@@ -113,32 +112,51 @@ impl Location {
         Ok(contents)
     }
 
-    /// Returns the Unix time of the latest object below `path`, or 0 if there is none.
-    pub async fn find_last_write_ms(&self, path: &str) -> Result<u64> {
-        let times = self
-            .store
-            .list(Some(&path.into()))
-            .map_ok(|object| object.last_modified.timestamp_millis());
-        let result = times.try_fold(0, async |last_ms, time_ms| Ok(time_ms.max(last_ms))).await;
-        Ok(result.with_context(|| self.describe_failure("list", path))? as u64)
+    pub async fn has_object(&self, path: &str) -> Result<bool> {
+        let object = path.into();
+        let result = self.transfer(|| async { ignore_not_found(self.store.head(&object).await) });
+        result.await.with_context(|| self.describe_failure("read", path))
     }
 
-    pub async fn delete_directory(&self, path: &str) -> Result<()> {
-        let objects = self.store.list(Some(&path.into())).map_ok(|object| object.location);
-        let result = self.store.delete_stream(objects.boxed()).try_for_each(async |_| Ok(())).await;
-        result.with_context(|| self.describe_failure("delete", path))
+    /// An absent object is no error.
+    pub async fn delete_object(&self, path: &str) -> Result<()> {
+        let object = path.into();
+        let result = self.transfer(|| async { ignore_not_found(self.store.delete(&object).await) });
+        result.await.map(drop).with_context(|| self.describe_failure("delete", path))
+    }
+
+    async fn list_directory(&self, path: &str) -> Result<ListResult> {
+        let prefix = path.into();
+        let result = self.transfer(|| self.store.list_with_delimiter(Some(&prefix))).await;
+        result.with_context(|| self.describe_failure("list", path))
+    }
+
+    /// Returns the name of each object in `path`, and the Unix time of its last write.
+    pub async fn list_objects(&self, path: &str) -> Result<Vec<(String, u64)>> {
+        let objects = self.list_directory(path).await?.objects.into_iter();
+        let describe = |object: ObjectMeta| {
+            let time_ms = object.last_modified.timestamp_millis().try_into().unwrap_or(0);
+            Some((object.location.filename()?.to_owned(), time_ms))
+        };
+        Ok(objects.filter_map(describe).collect())
     }
 
     /// Returns the names of the objects and directories in `path`, in ascending order.
     pub async fn list_names(&self, path: &str) -> Result<Vec<String>> {
-        let prefix = path.into();
-        let result = self.transfer(|| self.store.list_with_delimiter(Some(&prefix))).await;
-        let listing = result.with_context(|| self.describe_failure("list", path))?;
+        let listing = self.list_directory(path).await?;
         let paths =
             listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
         let mut names: Vec<_> = paths.filter_map(Path::filename).map(String::from).collect();
         names.sort_unstable();
         Ok(names)
+    }
+}
+
+/// Returns whether the object exists.
+fn ignore_not_found<T>(result: object_store::Result<T>) -> object_store::Result<bool> {
+    match result {
+        Err(object_store::Error::NotFound { .. }) => Ok(false),
+        result => result.map(|_| true),
     }
 }
 

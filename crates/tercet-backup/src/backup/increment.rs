@@ -10,8 +10,8 @@ use tokio::time::timeout;
 
 use super::object_writer::{Destination, ObjectWriter};
 use super::progress::Progress;
-use crate::format::{Manifest, format_backup_name, format_manifest_path};
-use crate::location::Location;
+use super::reservation::Reservation;
+use crate::format::{Manifest, format_manifest_path};
 use crate::reader::{Positions, Source};
 
 pub struct BackupWriter {
@@ -31,15 +31,14 @@ pub struct BackupWriter {
 impl BackupWriter {
     pub fn new(
         source: Source,
-        location: Location,
+        reservation: Reservation,
         progress: Progress,
         progress_timeout: Duration,
     ) -> Self {
-        let name = format_backup_name(read_wall_clock_ms());
+        let name = reservation.backup_name.clone();
         Self {
             destination: Destination {
-                location,
-                backup_name: name.clone(),
+                reservation,
                 increment: 0,
                 next_object_index: Arc::default(),
                 upload_notifier: Arc::default(),
@@ -99,8 +98,13 @@ impl BackupWriter {
 
     async fn write_pending_manifest(&mut self) -> Result<()> {
         if let Some(manifest) = self.pending_manifest.clone() {
-            let path = format_manifest_path(&self.name, self.destination.increment);
-            self.destination.location.write_object(&path, manifest).await?;
+            let Destination { reservation, increment, .. } = &self.destination;
+            reservation
+                .write_object(&format_manifest_path(&self.name, *increment), manifest)
+                .await?;
+            for earlier in [0, increment.saturating_sub(1)] {
+                reservation.check_object(&format_manifest_path(&self.name, earlier)).await?;
+            }
             self.destination.increment += 1;
             self.pending_manifest = None;
         }

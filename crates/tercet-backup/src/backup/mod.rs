@@ -3,6 +3,7 @@
 mod increment;
 mod object_writer;
 mod progress;
+mod reservation;
 mod retention;
 
 use std::cell::Cell;
@@ -13,6 +14,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use increment::BackupWriter;
 use progress::Progress;
+use reservation::Reservation;
 use retention::delete_old_backups;
 use tercet_loader::{CONTROLLER_TIMEOUT, connect_to_cluster};
 use tercet_net::NetworkConfig;
@@ -100,12 +102,11 @@ async fn create_backup(
     location: &Location,
     progress: &Progress,
 ) -> Result<BackupWriter> {
-    let mut backup = BackupWriter::new(
-        source.clone(),
-        location.clone(),
-        progress.clone(),
-        args.progress_timeout,
-    );
+    let reserve = Reservation::acquire(location, tercet_net::clock::read_wall_clock_ms());
+    let reservation = tokio::time::timeout(args.progress_timeout, reserve).await;
+    let reservation = reservation.context("no upload completed within --progress-timeout")??;
+    let mut backup =
+        BackupWriter::new(source.clone(), reservation, progress.clone(), args.progress_timeout);
     let size = ByteSize(backup.write_increment().await?.count_stored_bytes());
     writeln!(std::io::stdout(), "Created backup {} ({size}) in {}.", backup.name, location.name)?;
     Ok(backup)

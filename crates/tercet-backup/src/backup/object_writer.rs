@@ -8,8 +8,8 @@ use anyhow::Result;
 use tokio::sync::Notify;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use super::reservation::Reservation;
 use crate::format::{Frame, Item, SlotGroup, format_data_path, get_slot_group};
-use crate::location::Location;
 use crate::reader::ItemSink;
 
 const OBJECT_BYTES: usize = 16 << 20;
@@ -18,8 +18,7 @@ const MAX_CONCURRENT_UPLOADS: usize = 3;
 /// Where the objects of one increment go.
 #[derive(Clone)]
 pub struct Destination {
-    pub location: Location,
-    pub backup_name: String,
+    pub reservation: Reservation,
     pub increment: usize,
     /// Never reset, so that a late upload of a failed attempt cannot replace a later object.
     pub next_object_index: Arc<AtomicU32>,
@@ -102,8 +101,9 @@ async fn upload_object(
         frames.map(|frames| (frames, object))
     };
     let (frames, object) = spawn_blocking(compress).await??;
-    let path = format_data_path(&destination.backup_name, destination.increment, object_index);
-    destination.location.write_object(&path, object).await?;
+    let Destination { reservation, increment, .. } = &destination;
+    let path = format_data_path(&reservation.backup_name, *increment, object_index);
+    reservation.write_object(&path, object).await?;
     destination.upload_notifier.notify_waiters();
     Ok(frames)
 }

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tercet_cluster::ClusterId;
 use tercet_net::clock::read_wall_clock_ms;
 
 use crate::catalog::{list_backup_names, read_last_manifest};
+use crate::format::{OBJECT_DIRECTORIES, is_object_name, parse_backup_name};
 use crate::location::Location;
 
+const MAX_CONCURRENT_DELETIONS: usize = 32;
 /// An incomplete backup names no cluster, and could be another's that is still being written.
 const MIN_INCOMPLETE_AGE: Duration = Duration::from_hours(24);
 
@@ -29,7 +32,7 @@ pub async fn delete_old_backups(
         let is_obsolete = match read_last_manifest(location, &name).await {
             Ok(Some(last)) => last.cluster_id == cluster_id.0 && is_older(last.start_ms, retention),
             Ok(None) => is_older(
-                location.find_last_write_ms(&name).await?,
+                find_last_write_ms(location, &name).await?,
                 retention.max(MIN_INCOMPLETE_AGE),
             ),
             Err(error) => {
@@ -38,11 +41,43 @@ pub async fn delete_old_backups(
             }
         };
         if is_obsolete {
-            // Without its manifests, a backup that is partly deleted is never restored.
-            location.delete_directory(&format!("{name}/manifests")).await?;
-            location.delete_directory(&name).await?;
+            delete_backup(location, &name).await?;
             tracing::info!(name, "deleted a backup that is older than --retention");
         }
+    }
+    Ok(())
+}
+
+/// Returns the path and the time of each object in `directory` that a backup can have written.
+async fn list_backup_objects(
+    location: &Location,
+    backup_name: &str,
+    directory: &str,
+) -> Result<impl Iterator<Item = (String, u64)>> {
+    let path = format!("{backup_name}/{directory}");
+    let objects = location.list_objects(&path).await?.into_iter();
+    Ok(objects
+        .filter(move |(name, _)| is_object_name(directory, name))
+        .map(move |(name, time_ms)| (format!("{path}/{name}"), time_ms)))
+}
+
+/// The name counts as a write, since listings omit uploads that are in progress.
+async fn find_last_write_ms(location: &Location, name: &str) -> Result<u64> {
+    let mut last_ms = parse_backup_name(name).unwrap_or(u64::MAX);
+    for directory in OBJECT_DIRECTORIES {
+        let objects = list_backup_objects(location, name, directory).await?;
+        last_ms = objects.fold(last_ms, |last_ms, (_, time_ms)| last_ms.max(time_ms));
+    }
+    Ok(last_ms)
+}
+
+async fn delete_backup(location: &Location, name: &str) -> Result<()> {
+    for directory in OBJECT_DIRECTORIES {
+        stream::iter(list_backup_objects(location, name, directory).await?)
+            .map(async |(path, _)| location.delete_object(&path).await)
+            .buffer_unordered(MAX_CONCURRENT_DELETIONS)
+            .try_collect::<()>()
+            .await?;
     }
     Ok(())
 }

@@ -21,7 +21,7 @@ impl Archiver {
         Self::start_with_flags(cluster, &["--snapshot-interval", snapshot_interval])
     }
 
-    fn start_with_flags(cluster: &mut Cluster, flags: &[&str]) -> Self {
+    pub fn start_with_flags(cluster: &mut Cluster, flags: &[&str]) -> Self {
         let location = cluster.directory().join("backups").display().to_string();
         let mut command = cluster.build_command(&["backup", &location, "--continuous"]);
         command.args(["--archive-interval", "200ms"]).args(flags);
@@ -31,7 +31,7 @@ impl Archiver {
         archiver
     }
 
-    fn wait_for_time_ranges(&self, cluster: &Cluster, range_count: usize) {
+    pub fn wait_for_time_ranges(&self, cluster: &Cluster, range_count: usize) {
         wait_until("a restorable time range", DEFAULT_TIMEOUT, || {
             std::fs::exists(&self.location).unwrap()
                 && cluster.run_command(&["list-backups", &self.location]).matches("--time").count()
@@ -39,7 +39,7 @@ impl Archiver {
         });
     }
 
-    fn send_signal(&self, signal: Signal) {
+    pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_raw(self.pid as i32).unwrap(), signal).unwrap();
     }
 
@@ -49,14 +49,14 @@ impl Archiver {
         assert!(status.success(), "{}", cluster.processes_mut().read_log("backup"));
     }
 
-    fn wait_for_exit(&self, cluster: &mut Cluster) -> ExitStatus {
+    pub fn wait_for_exit(&self, cluster: &mut Cluster) -> ExitStatus {
         wait_for_value("the archiver's exit", DEFAULT_TIMEOUT, || {
             cluster.processes_mut().get_exit_status(self.pid)
         })
     }
 }
 
-fn increment_counters(client: &mut ClusterClient) {
+pub fn increment_counters(client: &mut ClusterClient) {
     for index in 0..COUNTER_COUNT {
         // A write is not retried, since it might be applied twice.
         client.call_until_success(["GET", &format!("counter:{index}")]);
@@ -65,7 +65,7 @@ fn increment_counters(client: &mut ClusterClient) {
 }
 
 #[track_caller]
-fn assert_counters_equal(client: &mut ClusterClient, expected: &str) {
+pub fn assert_counters_equal(client: &mut ClusterClient, expected: &str) {
     for index in 0..COUNTER_COUNT {
         assert_eq!(
             client.call_until_success(["GET", &format!("counter:{index}")]).as_str(),

@@ -56,7 +56,10 @@ fn retention_deletes_only_this_clusters_old_backups() {
     for (name, age_hours) in [("20200101T000000.000Z", 25), ("20200102T000000.000Z", 0)] {
         fs::create_dir_all(directory.join(name).join("data")).unwrap();
         let time = std::time::SystemTime::now() - std::time::Duration::from_hours(age_hours);
-        fs::File::create(directory.join(name).join("data/0")).unwrap().set_modified(time).unwrap();
+        fs::File::create(directory.join(name).join("data/00000000-000000"))
+            .unwrap()
+            .set_modified(time)
+            .unwrap();
     }
     cluster.run_command(&["backup", &location, "--retention", "1h"]);
     assert_eq!(count_backups(), 4);

@@ -1,0 +1,88 @@
+//! The exclusive right to write the objects of one backup.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::sleep;
+
+use crate::format::{format_backup_name, format_reservation_path};
+use crate::location::Location;
+
+const MAX_ATTEMPTS: u32 = 20;
+
+/// An object that only this process has written. It also shows that the location still leads to
+/// the backup: a write to a directory succeeds even if its volume is not mounted.
+#[derive(Clone)]
+pub struct Reservation {
+    location: Location,
+    pub backup_name: String,
+    path: String,
+}
+
+impl Reservation {
+    /// Takes the name of `time_ms`, or of a slightly later time if another backup has that.
+    ///
+    /// Of two writers, the one that lists later sees both objects. Unlike a conditional write,
+    /// this works with every file system and S3-compatible store.
+    pub async fn acquire(location: &Location, mut time_ms: u64) -> Result<Self> {
+        for _ in 0..MAX_ATTEMPTS {
+            let backup_name = format_backup_name(time_ms);
+            let path = format_reservation_path(&backup_name, rand::random());
+            location.write_object(&path, Vec::new()).await?;
+            if location.list_names(&format!("{backup_name}/writers")).await?.len() == 1
+                && location.list_names(&backup_name).await? == ["writers"]
+            {
+                return Ok(Self { location: location.clone(), backup_name, path });
+            }
+            if let Err(error) = location.delete_object(&path).await {
+                tracing::warn!("{error:#}");
+            }
+            let delay_ms = rand::random_range(1..50);
+            sleep(Duration::from_millis(delay_ms)).await;
+            time_ms += delay_ms;
+        }
+        anyhow::bail!("cannot reserve a name in {} in {MAX_ATTEMPTS} attempts", location.name)
+    }
+
+    pub async fn check_object(&self, path: &str) -> Result<()> {
+        ensure!(
+            self.location.has_object(path).await?,
+            "{}/{path} is missing: the backup was deleted, or its volume is not mounted",
+            self.location.name
+        );
+        Ok(())
+    }
+
+    /// Succeeds only if the object is stored beside the reservation.
+    pub async fn write_object(&self, path: &str, contents: Vec<u8>) -> Result<()> {
+        let describe_failure = || format!("cannot write {}/{path}", self.location.name);
+        self.check_object(&self.path).await.with_context(describe_failure)?;
+        self.location.write_object(path, contents).await?;
+        self.check_object(&self.path).await.with_context(describe_failure)?;
+        // The volume may have been absent only during the write.
+        self.check_object(path).await.with_context(describe_failure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::Arc;
+
+    use futures_util::future::try_join_all;
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn simultaneous_writers_get_distinct_names() {
+        let config =
+            ThrottleConfig { wait_put_per_call: Duration::from_millis(3), ..Default::default() };
+        let store = ThrottledStore::new(InMemory::new(), config);
+        let location = Location::new(Arc::new(store), "shared".to_owned());
+        let reservations = try_join_all((0..8).map(|_| Reservation::acquire(&location, 1000)));
+        let names = reservations.await.unwrap().into_iter().map(|entry| entry.backup_name);
+        assert_eq!(BTreeSet::from_iter(names).len(), 8);
+    }
+}
