@@ -4,7 +4,6 @@
 //! at a time. It keeps its slot locked meanwhile. The budget is therefore separate from that of the
 //! connections, whose permit may belong to a request for the same slot.
 
-use tercet_commands::CommandError;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Charges are multiples of this size, and the first unit of each script is free.
@@ -37,21 +36,12 @@ pub(crate) struct ScriptCharge {
     pub interpreter_bytes: usize,
     /// The reply of the script's last command.
     pub reply_bytes: usize,
-    /// Set if a wait for memory has failed in the script's last command.
-    pub error: Option<CommandError>,
 }
 
 impl ScriptCharge {
     pub fn new(memory: &'static ScriptMemory) -> Self {
         let units = memory.units.try_acquire_many(0).expect("the semaphore is never closed");
-        Self {
-            memory,
-            units,
-            overcommit_permit: None,
-            interpreter_bytes: 0,
-            reply_bytes: 0,
-            error: None,
-        }
+        Self { memory, units, overcommit_permit: None, interpreter_bytes: 0, reply_bytes: 0 }
     }
 
     /// Raises the charge to cover both fields and `other_bytes`, unless that needs a wait.

@@ -12,7 +12,7 @@ pub(crate) use self::selector::Selector;
 pub(crate) use self::user::User;
 use crate::clients::Client;
 use crate::diagnostics::quote_argument;
-use crate::metadata_encoding::{decode_value, encode_value};
+use crate::metadata_encoding::{decode_prefix, encode_value};
 use crate::pubsub::ChannelKind;
 
 pub(crate) const DEFAULT_USER_NAME: &str = "default";
@@ -78,15 +78,21 @@ impl Users {
 
     pub fn encode(&self) -> Vec<u8> {
         let changed = self.iter().filter(|user| !Arc::ptr_eq(user, &self.initial_default_user));
-        let stored = changed.map(|user| (user.name.clone(), user.collect_rules()));
-        encode_value(&stored.collect::<StoredUsers>())
+        let (stored, creation_ids): (StoredUsers, Vec<_>) = changed
+            .map(|user| ((user.name.clone(), user.collect_rules()), user.creation_id.to_le_bytes()))
+            .unzip();
+        // Older releases ignore the bytes after the value.
+        [encode_value(&stored), creation_ids.concat()].concat()
     }
 
     /// Returns the users in `bytes`, with the same initial default user as `self`.
     pub fn decode(&self, bytes: &[u8]) -> anyhow::Result<Self> {
         let mut decoded = Self::from_default_user(self.initial_default_user.clone());
-        for (name, rules) in decode_value::<StoredUsers>(bytes)? {
+        let (stored, suffix) = decode_prefix::<StoredUsers>(bytes)?;
+        let mut creation_ids = suffix.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        for (name, rules) in stored {
             let mut user = User::new(&name);
+            user.creation_id = creation_ids.next().unwrap_or(0);
             let rules: Vec<_> = rules.iter().map(Vec::as_slice).collect();
             user.apply_rules(&rules).map_err(anyhow::Error::msg)?;
             decoded.users.insert(name.into(), Arc::new(user));
@@ -102,6 +108,12 @@ impl Users {
         self.users.get(name)
     }
 
+    /// The current version of `user`, unless it was deleted, even if its name is in use again.
+    pub fn find_current_version(&self, user: &User) -> Option<&Arc<User>> {
+        let current = self.find(user.name.as_bytes());
+        current.filter(|current| [0, user.creation_id].contains(&current.creation_id))
+    }
+
     pub fn get_default(&self) -> &Arc<User> {
         self.find(DEFAULT_USER_NAME.as_bytes()).expect("the default user cannot be removed")
     }
@@ -111,7 +123,12 @@ impl Users {
         let is_invalid = |character: char| character.is_whitespace() || character.is_control();
         let text = (str::from_utf8(name).ok().filter(|text| !text.contains(is_invalid)))
             .ok_or("Usernames can't contain spaces or null characters")?;
-        let mut user = self.find(name).map_or_else(|| User::new(text), |user| User::clone(user));
+        let create_user = || {
+            let mut user = User::new(text);
+            user.creation_id = rand::random_range(1..=u64::MAX);
+            user
+        };
+        let mut user = self.find(name).map_or_else(create_user, |user| User::clone(user));
         user.apply_rules(rules)?;
         self.users.insert(name.to_vec(), Arc::new(user));
         Ok(())
@@ -124,9 +141,12 @@ impl Users {
         Ok(names.iter().filter_map(|name| self.users.remove(*name)).count())
     }
 
-    /// Whether the client's user exists and may use all of the client's subscriptions.
-    pub fn permits_connection(&self, client: &Client) -> bool {
-        let Some(user) = self.find(client.details.lock().user_name.as_bytes()) else {
+    /// Whether the client's user, one of `previous`, still exists and may use all of the client's
+    /// subscriptions.
+    pub fn permits_connection(&self, previous: &Self, client: &Client) -> bool {
+        let name = client.details.lock().user_name.clone();
+        let user = previous.find(name.as_bytes()).or_else(|| self.find(name.as_bytes()));
+        let Some(user) = user.and_then(|user| self.find_current_version(user)) else {
             return false;
         };
         ChannelKind::ALL.into_iter().zip(&*client.subscriptions.lock()).all(|(kind, channels)| {

@@ -9,6 +9,9 @@ use super::{Denial, Selector, describe_object};
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct User {
     pub name: String,
+    /// Distinguishes this user from a deleted one with the same name. It is 0 for the default user,
+    /// and for users that an older release has stored.
+    pub(super) creation_id: u64,
     pub is_enabled: bool,
     pub accepts_any_password: bool,
     skips_payload_sanitization: bool,
@@ -37,6 +40,7 @@ impl User {
     pub fn new(name: &str) -> Self {
         Self {
             name: name.to_owned(),
+            creation_id: 0,
             is_enabled: false,
             accepts_any_password: false,
             skips_payload_sanitization: false,
@@ -100,7 +104,9 @@ impl User {
                 self.password_digests.clear();
             }
             (b"clearselectors", _) => self.selectors.truncate(1),
-            (b"reset", _) => *self = Self::new(&self.name),
+            (b"reset", _) => {
+                *self = Self { creation_id: self.creation_id, ..Self::new(&self.name) }
+            }
             (_, [b'>', password @ ..]) => self.add_digest(compute_digest(password)),
             (_, [b'#', digest @ ..]) => self.add_digest(parse_digest(digest)?),
             (_, [b'<', password @ ..]) => self.remove_digest(&compute_digest(password))?,

@@ -91,7 +91,8 @@ impl ServerContext<'_> {
                 self.execute_server_command(command, spec, arguments).await.map(|()| None)
             }
             _ if self.execution.get_slot().is_some() => {
-                self.execute_data_command(spec, arguments).await
+                let result = self.execute_data_command(spec, arguments).await;
+                result.inspect_err(|_| self.abort_enclosing_execution())
             }
             _ => self.execute_without_slot(spec, arguments).await.map(|()| None),
         };
@@ -110,12 +111,23 @@ impl ServerContext<'_> {
         None
     }
 
+    /// Call for a failure that Redis does not have. Applications do not expect one between two
+    /// commands, so it undoes the enclosing transaction or script, if any.
+    pub(super) fn abort_enclosing_execution(&mut self) {
+        if self.origin != Origin::Client {
+            self.execution.roll_back();
+        }
+    }
+
     #[cold]
     fn write_error(&mut self, mut error: CommandError) {
         match self.origin {
+            Origin::Script | Origin::Transaction if self.execution.is_rolled_back() => {
+                self.execution.rollback_error = Some(Box::new(error.clone()));
+            }
             Origin::Script => {}
             // The rest of the transaction executes, so the client must not retry it (I7).
-            Origin::Transaction if error.is_retryable() && !self.execution.is_rolled_back() => {
+            Origin::Transaction if error.is_retryable() => {
                 error = format!("the command was not executed: {error}").into();
             }
             _ => self.session.record_operation_error(&error),

@@ -64,6 +64,9 @@ impl ServerContext<'_> {
                     measured_bytes = Some(length);
                     continue;
                 }
+                Outcome::ReplyTooLarge { .. } if self.origin != Origin::Client => {
+                    return Err(make_memory_error());
+                }
                 Outcome::ReplyTooLarge { length } => {
                     let message = format!(
                         "The command was executed, but its reply of {length} bytes exceeds --max-client-memory"
@@ -86,7 +89,7 @@ impl ServerContext<'_> {
         measured_bytes: Option<usize>,
     ) -> CommandResult<Option<usize>> {
         let (memory, offset) = (&self.node.client_memory, self.reply.get_offset());
-        let table_bytes = self.execution.get_locked_slot().table.memory_bytes();
+        let table_bytes = self.execution.measure_peak_table_bytes();
         let max_total_bytes = memory.limit_bytes.max(MAX_ENCODING_RATIO * table_bytes);
         let max_bytes = max_total_bytes.saturating_sub(offset);
         if let Some(length) = measured_bytes.filter(|&length| length > max_bytes) {
@@ -99,10 +102,15 @@ impl ServerContext<'_> {
         // A repeated read may find other elements.
         let bytes = cost.saturating_add(measured_bytes.unwrap_or(0) / 8).min(max_bytes);
         let is_read = spec.is_pure_read();
-        let is_restartable = self.origin == Origin::Client
-            && (is_read || matches!(self.session.operation_scope, Some(SlotScope::One(_))));
-        let max_used_bytes =
-            if is_restartable { memory.get_threshold_bytes() } else { memory.limit_bytes };
+        let (is_restartable, max_used_bytes) = match self.origin {
+            Origin::Client
+                if is_read || matches!(self.session.operation_scope, Some(SlotScope::One(_))) =>
+            {
+                (true, memory.get_threshold_bytes())
+            }
+            Origin::Transaction => (self.can_restart_transaction(), memory.limit_bytes),
+            Origin::Client | Origin::Script => (false, memory.limit_bytes),
+        };
         let is_guess = is_read && measured_bytes.is_none();
         let account = &self.session.memory_account;
         let is_reserved = match self.origin {
@@ -115,13 +123,18 @@ impl ServerContext<'_> {
             (true, false) => Ok(Some(max_bytes.max(UNCHARGED_BYTES))),
             (false, true) if is_guess => Ok(Some(UNCHARGED_BYTES.saturating_sub(offset))),
             (false, _) if self.origin == Origin::Script => Ok(None),
-            // Refusing one write would split its transaction.
+            // `cost` is an upper bound, so the reply may still fit.
             (false, false) if !is_restartable => Ok(Some(UNCHARGED_BYTES)),
             (false, _) => {
                 self.session.awaited_reply_bytes = is_restartable.then_some(offset + bytes);
                 Err(make_memory_error())
             }
         }
+    }
+
+    fn can_restart_transaction(&self) -> bool {
+        self.execution.side_effects.irreversible_command.is_none()
+            && (!self.execution.has_written() || self.execution.can_undo_writes())
     }
 
     fn try_reserve_script_reply(&mut self, bytes: usize) -> bool {
@@ -136,8 +149,13 @@ impl ServerContext<'_> {
             Origin::Client => self.session.wait_for_reply_memory(total_bytes).await,
             Origin::Transaction => {
                 let account = &self.session.memory_account;
-                let is_reserved = account.poll_reservation(total_bytes, memory.limit_bytes);
-                is_reserved.then_some(()).ok_or_else(make_memory_error)
+                if account.poll_reservation(total_bytes, memory.limit_bytes) {
+                    return Ok(());
+                }
+                self.session.awaited_reply_bytes =
+                    self.can_restart_transaction().then_some(total_bytes);
+                self.abort_enclosing_execution();
+                Err(make_memory_error())
             }
             Origin::Script => {
                 self.execution.get_script_charge().reply_bytes = bytes;
@@ -166,7 +184,6 @@ impl ServerContext<'_> {
                 ),
                 _ => continue,
             };
-            self.execution.get_script_charge().error = Some(error.clone());
             self.execution.roll_back();
             return Err(error);
         }

@@ -125,7 +125,7 @@ impl<'a> Host<'a> {
             (Some(slot), None) => {
                 let access = if self.script.is_read_only { Access::Read } else { Access::Modify };
                 self.run_with_context(reply, async |context| {
-                    context.attach_slot(slot, access, &[]).await
+                    context.attach_script_slot(slot, access).await
                 })?;
                 if self.execution.side_effects.has_pending_flush {
                     self.execution.clear_slot();
@@ -234,8 +234,9 @@ impl ScriptHost for Host<'_> {
         self.execution.get_script_charge().reply_bytes = 0;
         if let Err(error) = self.admit_command(spec, arguments, reply) {
             self.session.worker.statistics.commands[spec.index].rejection_count.add(1);
-            // The client may send the script again, so nothing of it may remain.
-            if error.is_retryable() {
+            // The client may send the script again, so nothing of it may remain. Redis has no
+            // DISKFULL, so the script or transaction does not expect to continue without the write.
+            if error.is_retryable() || matches!(error, CommandError::DiskFull { .. }) {
                 return Err(self.abort_script(error));
             }
             error.write_to(reply);
@@ -245,8 +246,8 @@ impl ScriptHost for Host<'_> {
             });
         }
         if self.execution.is_rolled_back() {
-            let error = self.execution.get_script_charge().error.take();
-            return Err(self.abort_script(error.unwrap_or(CommandError::NotResident)));
+            let error = self.execution.rollback_error.take();
+            return Err(self.abort_script(error.map_or(CommandError::NotResident, |error| *error)));
         }
         self.execution.get_script_charge().reply_bytes = reply.get_offset();
         self.raise_charge()?;

@@ -2,16 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use quanta::Instant;
-use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec};
+use tercet_commands::{
+    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand,
+};
 use tercet_log::Slot;
 
 use super::{Origin, ServerContext, make_coded_error};
+use crate::execution::Execution;
 use crate::owned_command::OwnedCommand;
+use crate::replication::read_clocks;
 use crate::session::{SessionState, SlotScope};
 use crate::slots::{Access, Slots, WatchFlag};
 use crate::worker::TimeSlice;
+
+/// How often EXEC tries to lock its slot together with the watched ones before it replies null.
+const MAX_LOCK_ATTEMPTS: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct QueuedTransaction {
@@ -33,6 +41,21 @@ pub(crate) struct Watches {
 }
 
 impl Watches {
+    fn collect_other_slots(&self, slot: Option<Slot>) -> BTreeSet<Slot> {
+        let slots = self.commands.iter().filter_map(|command| command.slot);
+        slots.filter(|&other| Some(other) != slot).collect()
+    }
+
+    /// Expiry counts as a modification, even if nothing has deleted the key yet.
+    fn expire_keys(&self, execution: &mut Execution) {
+        let slot = execution.get_slot();
+        for command in self.commands.iter().filter(|command| command.slot == slot) {
+            if !execution.expire_keys(&command.get_arguments()[1..]) {
+                self.flag.store(true, Relaxed);
+            }
+        }
+    }
+
     pub async fn unregister(self, slots: &Slots) {
         for command in &self.commands {
             let slot = command.slot.expect("WATCH has keys");
@@ -52,6 +75,7 @@ pub(crate) fn queue_command(state: &mut SessionState, command: OwnedCommand) -> 
     if let Some(slot) = command.slot
         && !state.node.slots.is_served(slot)
         && !state.may_forward_transaction(slot)
+        && !state.defers_refusal(command.spec, slot)
         && let Some(redirect) = state.node.find_redirect(slot)
     {
         return Err(state.refuse_slot(slot, redirect));
@@ -73,6 +97,18 @@ pub(crate) fn queue_command(state: &mut SessionState, command: OwnedCommand) -> 
     state.client.activity.transaction_length.add(1);
     state.client.activity.transaction_bytes.set(transaction.size_bytes);
     Ok(())
+}
+
+impl SessionState {
+    /// Whether a command for `slot` is queued although the slot refuses requests. EXEC then replies
+    /// null: a client that repeats a refused transaction by itself does not repeat its WATCH.
+    pub fn defers_refusal(&self, spec: &CommandSpec, slot: Slot) -> bool {
+        let is_watched =
+            |watches: &Watches| watches.commands.iter().any(|command| command.slot == Some(slot));
+        self.transaction.is_some()
+            && !matches!(spec.handler, Handler::Server(ServerCommand::Watch))
+            && self.watches.as_ref().is_some_and(is_watched)
+    }
 }
 
 /// The reply to an EXEC that is rejected with `error`.
@@ -99,7 +135,9 @@ impl ServerContext<'_> {
     }
 
     pub(super) async fn execute_unwatch(&mut self) {
-        self.session.remove_watches().await;
+        if self.origin == Origin::Client {
+            self.session.remove_watches().await;
+        }
         self.reply.write_ok();
     }
 
@@ -141,31 +179,69 @@ impl ServerContext<'_> {
             return Ok(());
         };
         let mut watches = self.session.watches.take();
-        let result = self.prepare_transaction(&transaction, watches.as_mut()).await;
-        if let Some(watches) = watches.filter(|watches| !watches.commands.is_empty()) {
-            // Waiting for other slots' locks while holding this one could deadlock.
-            tokio::spawn(watches.unregister(&self.node.slots));
-        }
+        let has_watches = watches.is_some();
+        // See `defers_refusal`.
+        let is_conflict = |error: &CommandError| has_watches && error.is_retryable();
         let (offset, start) = (self.reply.get_offset(), Instant::now());
-        match result {
-            Ok(true) => {
-                let _scripts = self.resolve_queued_scripts(&transaction.commands)?;
-                self.execute_queued_commands(&transaction.commands).await;
+        let mut reserved_bytes = 0;
+        let result = loop {
+            let result = self.attempt_transaction(&transaction, &mut watches).await;
+            let Some(bytes) = self.session.awaited_reply_bytes.take() else { break result };
+            // The holder of the memory may be waiting for the slot, so the transaction starts over.
+            _ = self.execution.finish();
+            *self.execution = self.session.create_execution(read_clocks(), false);
+            self.reply.buffer.truncate(offset);
+            // Doubling bounds the attempts: nothing is refused once the reservation is the limit.
+            reserved_bytes = bytes.max(2 * reserved_bytes);
+            if let Err(error) = Box::pin(self.session.wait_for_reply_memory(reserved_bytes)).await {
+                break Err(error);
             }
-            Ok(false) => self.reply.write_null_array(),
-            Err(error) if transaction.has_error => error.write_to(&mut self.reply),
-            Err(error) => return Err(error),
+        };
+        if let Some(watches) = watches {
+            self.end_watches(watches);
+        }
+        match (result, self.execution.rollback_error.take()) {
+            (_, Some(error))
+                if is_conflict(&error)
+                    && self.execution.side_effects.irreversible_command.is_none() =>
+            {
+                self.reply.buffer.truncate(offset);
+                self.reply.write_null_array();
+            }
+            (_, Some(error)) => self.session.record_operation_error(&error),
+            (Ok(true), None) => {}
+            (Ok(false), None) => self.reply.write_null_array(),
+            (Err(error), None) if is_conflict(&error) => self.reply.write_null_array(),
+            (Err(error), None) if transaction.has_error => error.write_to(&mut self.reply),
+            (Err(error), None) => return Err(error),
         }
         self.start_call(spec, arguments);
         self.record_call(spec, arguments, offset, start);
         Ok(())
     }
 
+    /// Returns whether every watched key was unchanged, so that the commands were executed.
+    async fn attempt_transaction(
+        &mut self,
+        transaction: &QueuedTransaction,
+        watches: &mut Option<Watches>,
+    ) -> CommandResult<bool> {
+        if !self.prepare_transaction(transaction, watches.as_ref()).await? {
+            return Ok(false);
+        }
+        let _scripts = self.resolve_queued_scripts(&transaction.commands)?;
+        // `attach_script_slot` needs them, if no slot is attached so far.
+        self.session.watches = watches.take();
+        self.execute_queued_commands(&transaction.commands).await;
+        *watches = self.session.watches.take();
+        Ok(true)
+    }
+
     /// Attaches the transaction's slot. Returns whether every watched key is unchanged.
     async fn prepare_transaction(
         &mut self,
         transaction: &QueuedTransaction,
-        watches: Option<&mut Watches>,
+        watches: Option<&Watches>,
     ) -> CommandResult<bool> {
         let slot = transaction.commands.iter().find_map(|command| command.slot);
         if transaction.commands.iter().any(|command| command.slot.or(slot) != slot) {
@@ -184,46 +260,74 @@ impl ServerContext<'_> {
             }
             return Ok(true);
         };
-        let watched_slots = watches.commands.iter().filter_map(|command| command.slot);
-        let other_slots: BTreeSet<_> = watched_slots.filter(|&other| Some(other) != slot).collect();
-        for other_slot in other_slots {
-            if self.attach_slot(other_slot, Access::Read, &[&watches.commands]).await.is_err() {
-                return Ok(false);
+        for attempt in 0..MAX_LOCK_ATTEMPTS {
+            for other_slot in watches.collect_other_slots(slot) {
+                self.attach_slot(other_slot, Access::Read, &[&watches.commands]).await?;
+                watches.expire_keys(self.execution);
+                if watches.flag.load(Relaxed) {
+                    return Ok(false);
+                }
+                self.execution.finish()?;
             }
-            self.expire_watched_keys(other_slot, watches);
-            if watches.flag.load(Relaxed) {
-                return Ok(false);
-            }
-            self.execution.finish()?;
-        }
-        if let Some(slot) = slot {
+            let Some(slot) = slot else { return Ok(!watches.flag.load(Relaxed)) };
             let commands = [&transaction.commands[..], &watches.commands];
             self.attach_slot(slot, transaction.access, &commands).await?;
-            self.end_watches(slot, watches);
+            if let Some(is_unchanged) = self.try_validate_watches(slot, watches) {
+                return Ok(is_unchanged);
+            }
+            self.execution.finish()?;
+            tokio::time::sleep(Duration::from_millis(rand::random_range(0..=attempt))).await;
+            self.session.check_connected_after_delay()?;
         }
-        Ok(!watches.flag.load(Relaxed))
+        Ok(false)
     }
 
-    /// Expiry counts as a modification, even if nothing has deleted the key yet.
-    fn expire_watched_keys(&mut self, slot: Slot, watches: &Watches) {
-        for command in watches.commands.iter().filter(|command| command.slot == Some(slot)) {
-            self.execution.expire_keys(&command.get_arguments()[1..]);
+    /// Attaches the slot of a script that declares no key, and validates the watches of the
+    /// enclosing transaction, whose keys may have changed since it began.
+    pub(super) async fn attach_script_slot(&mut self, slot: Slot, access: Access) -> CommandResult {
+        let is_in_transaction = self.execution.is_transaction;
+        let Some(watches) = self.session.watches.take_if(|_| is_in_transaction) else {
+            return self.attach_slot(slot, access, &[]).await;
+        };
+        let mut result = self.attach_slot(slot, access, &[&watches.commands]).await;
+        if result.is_ok() && self.try_validate_watches(slot, &watches) != Some(true) {
+            result = Err(CommandError::TryAgain("A watched key may have changed".into()));
         }
+        self.session.watches = Some(watches);
+        result
     }
 
-    fn end_watches(&mut self, slot: Slot, watches: &mut Watches) {
-        self.expire_watched_keys(slot, watches);
-        for command in watches.commands.extract_if(.., |command| command.slot == Some(slot)) {
+    /// Returns whether every watched key was unchanged when `slot` was attached. Returns `None` if
+    /// another watched slot is locked: its holder fails a watch only when it logs its record, and
+    /// may be waiting for `slot`.
+    fn try_validate_watches(&mut self, slot: Slot, watches: &Watches) -> Option<bool> {
+        for other_slot in watches.collect_other_slots(Some(slot)) {
+            let (locked, now) = (self.session.try_acquire_for_read(other_slot)?, read_clocks());
+            let mut execution = self.session.create_execution(now, false);
+            execution.attach_slot(locked, now);
+            watches.expire_keys(&mut execution);
+        }
+        watches.expire_keys(self.execution);
+        Some(!watches.flag.load(Relaxed))
+    }
+
+    fn end_watches(&mut self, mut watches: Watches) {
+        let slot = self.execution.get_slot();
+        for command in watches.commands.extract_if(.., |command| command.slot == slot) {
             for key in &command.get_arguments()[1..] {
                 self.execution.get_observers().remove_watch(key, &watches.flag);
             }
+        }
+        // Waiting for another slot while this one is locked could deadlock.
+        if !watches.commands.is_empty() {
+            tokio::spawn(watches.unregister(&self.node.slots));
         }
     }
 
     async fn execute_queued_commands(&mut self, commands: &[OwnedCommand]) {
         let array_offset = self.reply.get_offset();
         self.reply.write_array_header(commands.len());
-        self.origin = Origin::Transaction;
+        (self.origin, self.execution.is_transaction) = (Origin::Transaction, true);
         let mut time_slice = TimeSlice::start();
         for command in commands {
             let (spec, arguments) = (command.spec, command.get_arguments());

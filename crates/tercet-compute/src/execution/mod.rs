@@ -106,11 +106,16 @@ pub(crate) struct Execution {
     pub max_reply_bytes: usize,
     /// Holds the next command's arguments, if they are large.
     pub input: Option<Arc<SharedInput>>,
+    /// Set once EXEC executes its queued commands.
+    pub is_transaction: bool,
+    peak_table_bytes: usize,
     was_offloaded: bool,
     /// Indexed like [`KEY_TOTALS`]. Added to the statistics on the execution's own thread.
     key_counts: [usize; 3],
     is_serving_waiters: bool,
     is_rolled_back: bool,
+    /// The error of the command that caused the rollback.
+    pub rollback_error: Option<Box<CommandError>>,
     /// Set by FLUSHALL. The message is sent last, so that it follows the replies of earlier reads.
     pub invalidates_all_caches: bool,
     pub side_effects: SideEffects,
@@ -150,10 +155,13 @@ impl Execution {
             is_no_touch: false,
             max_reply_bytes: usize::MAX,
             input: None,
+            is_transaction: false,
+            peak_table_bytes: 0,
             was_offloaded: false,
             key_counts: [0; 3],
             is_serving_waiters: false,
             is_rolled_back: false,
+            rollback_error: None,
             invalidates_all_caches: false,
             side_effects: SideEffects::default(),
             missed_key: None,
@@ -178,6 +186,14 @@ impl Execution {
     #[inline]
     pub fn get_locked_slot(&mut self) -> &mut LockedSlot {
         self.locked_slot.as_mut().expect("a slot is attached")
+    }
+
+    /// The largest size of the slot's table at any call. A transaction's reply may hold a key that
+    /// the transaction has deleted since.
+    pub fn measure_peak_table_bytes(&mut self) -> usize {
+        let table_bytes = self.get_locked_slot().table.memory_bytes();
+        self.peak_table_bytes = self.peak_table_bytes.max(table_bytes);
+        self.peak_table_bytes
     }
 
     pub fn get_observers(&mut self) -> &mut Observers {
@@ -263,6 +279,16 @@ impl Execution {
         let outcome;
         (outcome, self.missed_key) = self.access_table(|transaction, events, _| {
             transaction.allow_partial_keys(uses_partial_key);
+            // A write of several keys must not find one undecided after it has changed another.
+            if uses_partial_key && spec.is_write() {
+                let mut is_decided = true;
+                spec.visit_requirements(arguments, |key, _| {
+                    is_decided = is_decided && transaction.contains_key(key).is_ok();
+                });
+                if !is_decided {
+                    return (Outcome::NotResident, transaction.take_missed_key());
+                }
+            }
             if uses_committed_view {
                 transaction.use_committed_view();
             }
@@ -291,11 +317,16 @@ impl Execution {
     }
 
     /// Logs the deletion of those of `keys` that have expired. Call it before any command.
-    pub fn expire_keys(&mut self, keys: &[&[u8]]) {
-        self.with_transaction(|transaction| {
-            keys.iter().for_each(|key| _ = transaction.contains_key(key));
+    /// Returns false if a key that is not resident may have a passed deadline.
+    pub fn expire_keys(&mut self, keys: &[&[u8]]) -> bool {
+        // Those of a transaction's commands without keys await its end.
+        let deferred_messages = std::mem::take(&mut self.messages);
+        let undecided_count = self.with_transaction(|transaction| {
+            keys.iter().filter(|key| !transaction.try_expire_key(key)).count()
         });
         self.log_changes();
+        self.messages = deferred_messages;
+        undecided_count == 0
     }
 
     /// Removes every key of the slot.
@@ -383,7 +414,7 @@ impl Execution {
         dependency
     }
 
-    fn can_undo_writes(&self) -> bool {
+    pub fn can_undo_writes(&self) -> bool {
         self.effects.len() <= MAX_UNDONE_BYTES
             && self.locked_slot.as_ref().is_some_and(|locked| locked.table.can_roll_back_unsealed())
     }

@@ -6,12 +6,16 @@ use std::collections::VecDeque;
 
 use tercet_commands::{CommandSpec, Outcome};
 use tercet_data::Residency;
+use tercet_log::Record;
 use tercet_resp::ReplyWriter;
 
 use super::Execution;
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::BlockState;
 use crate::slots::{Access, LockedSlot, Waiter, WaiterState};
+
+/// The most that an effect adds to its key and element.
+const EFFECT_OVERHEAD_BYTES: usize = 32;
 
 /// Calls `visit_missing` for each key that is not resident, and that a blocked command may need once
 /// the given command has executed.
@@ -51,15 +55,36 @@ impl Execution {
         self.append_record(ready_keys);
     }
 
+    /// Whether the user still has the permissions, and the record cannot exceed its limit. Only the
+    /// waiter's own connection can log a denial or roll the command back.
+    fn can_serve_waiter(&mut self, waiter: &Waiter, arguments: &[&[u8]]) -> bool {
+        let (spec, now_ms) = (waiter.command.spec, self.now_ms);
+        let metadata = self.worker.node.metadata.get_current();
+        let user = metadata.users.find(waiter.client.details.lock().user_name.as_bytes());
+        if user.is_none_or(|user| user.check_command(spec, arguments).is_err()) {
+            return false;
+        }
+        // Each effect repeats its key, and each element costs at least 1.
+        let key_length = spec.get_keys(arguments).map(<[u8]>::len).max().unwrap_or(0);
+        let max_cost = Record::MAX_PAYLOAD_LENGTH / (key_length + EFFECT_OVERHEAD_BYTES);
+        !spec.is_write()
+            || spec.estimate_cost(&self.get_locked_slot().table, now_ms, arguments) <= max_cost
+    }
+
     /// Returns whether the wait is over.
     fn retry_waiter(&mut self, waiter: &Waiter, ready_keys: &mut VecDeque<Vec<u8>>) -> bool {
         let mut state = waiter.state.lock();
         if !matches!(*state, WaiterState::Waiting) || waiter.client.is_input_closed() {
             return true;
         }
+        let arguments = waiter.command.get_arguments();
+        if !self.can_serve_waiter(waiter, &arguments) {
+            drop(state);
+            waiter.request_retry();
+            return true;
+        }
         let mut reply = Vec::new();
         let writer = &mut ReplyWriter::new(&mut reply, waiter.protocol);
-        let arguments = waiter.command.get_arguments();
         self.writer = Some(waiter.client.id);
         // A read loses nothing by a retry, which reserves memory for its reply.
         self.max_reply_bytes =

@@ -19,7 +19,7 @@ impl Node {
             self.apply_memory_limit(next.settings.max_memory_bytes);
             if !Arc::ptr_eq(&previous.users, &next.users) {
                 for client in self.clients.collect_all() {
-                    if !next.users.permits_connection(&client) {
+                    if !next.users.permits_connection(&previous.users, &client) {
                         client.request_close();
                     }
                 }

@@ -173,7 +173,9 @@ impl Batch {
             }
             _ => spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?,
         };
-        if let Some(slot) = slot {
+        if let Some(slot) = slot
+            && !state.defers_refusal(spec, slot)
+        {
             state.refusals.check_slot(slot)?;
         }
         if let Err(error) = check_node_state(state, spec, slot) {

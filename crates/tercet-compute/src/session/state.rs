@@ -140,7 +140,7 @@ impl SessionState {
         if self.metadata.generation != self.node.metadata.get_generation() {
             self.metadata = self.node.metadata.get_current();
             // A deleted user has no permissions until its connections are closed.
-            let user = self.metadata.users.find(self.user.name.as_bytes()).cloned();
+            let user = self.metadata.users.find_current_version(&self.user).cloned();
             self.user = user.unwrap_or_else(|| Arc::new(User::new(&self.user.name)));
         }
     }

@@ -19,7 +19,8 @@ pub(crate) enum WaiterState {
         dependency: Option<CommitDependency>,
     },
     /// The connection must execute the command again itself, because the slot has moved, a stream has
-    /// expired while another is not resident, or the reply of a read is large.
+    /// expired while another is not resident, the reply or record is large, or the user has lost
+    /// a permission.
     RetryRequested,
     Finished,
 }

@@ -304,7 +304,7 @@ impl<'a> Transaction<'a> {
             && (entry.is_resident() || self.has_live_field(entry))
     }
 
-    /// `entry` is a hash with field deadlines.
+    /// `entry` is a hash that is partial or has field deadlines.
     fn has_live_field(&self, entry: &Entry) -> bool {
         matches!(entry.as_large(), Some(LargeValue::Map(map))
             if map.count_expired_fields(self.now_ms) < map.len())
@@ -324,9 +324,9 @@ impl<'a> Transaction<'a> {
         match self.table.get_residency_at(lookup.key_hash, key, lookup.position) {
             Residency::Resident => Ok(lookup),
             Residency::Partial if self.allows_partial_keys => {
+                // Only a live field proves that a hash exists: the unfetched ones may have expired.
                 let may_have_expired = |entry: &Entry| {
-                    has_passed(entry.earliest_field_deadline_ms(), self.now_ms)
-                        && !self.has_live_field(entry)
+                    entry.value_type() == ValueType::Hash && !self.has_live_field(entry)
                 };
                 if self.get_entry(lookup).is_some_and(may_have_expired) {
                     return Err(self.request_sample(lookup));
@@ -435,6 +435,17 @@ impl<'a> Transaction<'a> {
 
     pub fn contains_key(&mut self, key: &[u8]) -> Result<bool> {
         Ok(self.read_version(key)?.is_some())
+    }
+
+    /// Applies the passed deadlines of `key`. Returns false if too little of it is resident for that.
+    pub fn try_expire_key(&mut self, key: &[u8]) -> bool {
+        let lookup = self.find_live_key(key);
+        match self.table.get_residency_at(lookup.key_hash, key, lookup.position) {
+            Residency::Resident => true,
+            Residency::Partial => (self.get_entry(lookup))
+                .is_some_and(|entry| !has_passed(entry.earliest_field_deadline_ms(), self.now_ms)),
+            Residency::Missing => false,
+        }
     }
 
     pub fn get_metadata(&mut self, key: &[u8]) -> Result<Option<KeyMetadata>> {

@@ -116,3 +116,15 @@ fn node_wide_busy_refuses_the_rest_of_a_pipeline() {
     (0..5000).for_each(|_| other.assert_received("+OK"));
     other.assert_received("-BUSY...");
 }
+
+#[test]
+fn purchase_example_grants_nothing_if_the_balance_is_not_an_integer() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let script = include_str!("../../../../examples/purchase/purchase.lua");
+    let purchase = ["EVAL", script, "3", "{p}balance", "{p}inventory", "{p}receipt", "sword", "10"];
+    client.assert_replies("SET {p}balance 100.0", "+OK");
+    assert!(client.0.call(purchase).as_error().is_some());
+    client.assert_replies("EXISTS {p}inventory\nSET {p}balance 100", "0 | +OK");
+    assert_eq!(client.0.call(purchase), "charged".into());
+}

@@ -8,7 +8,7 @@ use tercet_commands::{CommandError, CommandResult};
 use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
-use crate::commands::{Origin, ServerContext};
+use crate::commands::ServerContext;
 use crate::commit_dependency::CommitDependency;
 use crate::execution::Execution;
 use crate::node::Node;
@@ -164,11 +164,13 @@ impl ServerContext<'_> {
                 }
             }
         }
-        result.map_err(|error| match (self.origin, access, error) {
-            (Origin::Client, Access::Read, CommandError::Moved { .. }) => make_move_error(),
-            (Origin::Client, Access::Read, error) => error,
-            // Something may have been written, so the client must not retry by itself (I7).
-            (_, _, error) => format!("the command did not reach every slot: {error}").into(),
+        result.inspect_err(|_| self.abort_enclosing_execution()).map_err(|error| {
+            match (access, error) {
+                (Access::Read, CommandError::Moved { .. }) => make_move_error(),
+                (Access::Read, error) => error,
+                // Something may have been written, so the client must not retry by itself (I7).
+                (_, error) => format!("the command did not reach every slot: {error}").into(),
+            }
         })
     }
 

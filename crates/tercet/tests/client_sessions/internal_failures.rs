@@ -1,0 +1,134 @@
+//! A failure that Redis does not have undoes the whole command, transaction or script.
+
+use std::time::{Duration, SystemTime};
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
+
+use crate::support::{Client, configure_single_node, start_single_node};
+
+#[test]
+fn lock_timeout_undoes_the_script_or_transaction() {
+    let cluster = start_single_node();
+    let [mut client, mut holder] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    client.assert_replies("MSET a 1 b 1", "+OK");
+    holder.send("EVAL 'redis.call(\"ECHO\", 1) while true do end' 1 b");
+    client.wait_for_reply("INFO commandstats", "cmdstat_echo");
+    for (commands, expected) in [
+        ("EVAL 'redis.call(\"INCR\", \"a\") redis.pcall(\"KEYS\", \"*\")' 1 a", "-TRYAGAIN..."),
+        ("MULTI\nINCR a\nDBSIZE\nEXEC", "+OK | +QUEUED | +QUEUED | -TRYAGAIN..."),
+    ] {
+        Client::connect_to_first(&cluster).assert_replies(commands, expected);
+        client.assert_replies("GET a", "'1'");
+    }
+}
+
+#[test]
+fn heap_limit_undoes_the_script_even_in_pcall() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let allocate = "local text = \"x\" while true do text = text .. text end";
+    for body in [allocate.to_owned(), format!("pcall(function() {allocate} end)")] {
+        client.assert_replies(
+            &format!("EVAL 'redis.call(\"INCR\", \"a\") {body}' 1 a\nGET a"),
+            "-ERR Script exceeded the memory limit... | null",
+        );
+    }
+}
+
+#[test]
+fn transaction_waits_for_the_memory_of_its_reply() {
+    const VALUE_BYTES: usize = 12 << 20;
+    let cluster = configure_single_node().env("TERCET_MAX_CLIENT_MEMORY", 8 << 20).start();
+    let keys = ["a", "b", "c", "d"];
+    let mut clients = keys.map(|_| Client::connect_to_first(&cluster));
+    for key in keys {
+        clients[0].call(&format!("SETRANGE {key} {} x", VALUE_BYTES - 1));
+    }
+    for (client, key) in clients.iter_mut().zip(keys) {
+        let commands = format!("MULTI\nINCR {{{key}}}count\nGET {key}\nDEL {key}");
+        client.assert_replies(&commands, "+OK | +QUEUED | +QUEUED | +QUEUED");
+    }
+    clients.iter_mut().for_each(|client| client.send("EXEC"));
+    std::thread::scope(|scope| {
+        for client in &mut clients {
+            scope.spawn(|| {
+                let reply = client.receive();
+                let [count, value, _] = reply.as_array().unwrap() else { panic!("{reply:?}") };
+                assert_eq!(*count, Value::Integer(1));
+                assert_eq!(value.as_error(), None);
+                assert_eq!(value.as_bytes().unwrap().len(), VALUE_BYTES);
+            });
+        }
+    });
+}
+
+#[test]
+fn transaction_reads_a_key_after_it_has_deleted_a_large_one() {
+    let cluster = configure_single_node().env("TERCET_MAX_CLIENT_MEMORY", 8 << 20).start();
+    let mut client = Client::connect_to_first(&cluster);
+    let fill = "for _ = 1, 12 do redis.call(\"RPUSH\", KEYS[1], string.rep(\"x\", 2^20)) end";
+    client.assert_replies(&format!("EVAL '{fill}' 1 a\nRPUSH {{a}}2 x"), "null | 1");
+    client.assert_replies(
+        "MULTI\nLRANGE a 0 -1\nDEL a\nLRANGE {a}2 0 -1",
+        "+OK | +QUEUED | +QUEUED | +QUEUED",
+    );
+    assert_eq!(format!("{:?}", &client.call("EXEC").as_array().unwrap()[1..]), "[1, [\"x\"]]");
+}
+
+/// Returns a node that needs 20 s to load the hash `h`, and the deadline of its field `offer`.
+fn start_with_loading_hash() -> (Cluster, Client, SystemTime) {
+    let mut cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let fill =
+        "for index = 1, 20000 do redis.call(\"HSET\", KEYS[1], index, string.rep(\"v\", 1000)) end";
+    client.assert_replies(&format!("EVAL '{fill}' 1 h\nSET {{h}}small 1"), "null | +OK");
+    let index = cluster.find_nodes(Role::Compute)[0];
+    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    cluster.restart(index);
+    let mut cluster_client = cluster.connect();
+    cluster_client.call_until_success(["GET", "{h}small"]);
+    cluster_client.call_until_success(["HSETEX", "h", "PX", "1500", "FIELDS", "1", "offer", "1"]);
+    let client = Client::connect_to_first(&cluster);
+    (cluster, client, SystemTime::now() + Duration::from_millis(1600))
+}
+
+#[test]
+fn watch_fails_when_a_field_of_a_loading_hash_expires() {
+    let (_cluster, mut client, deadline) = start_with_loading_hash();
+    client.assert_replies("WATCH h", "+OK");
+    let was_live = client.call("HGET h offer") == "1".into();
+    wait_until("the field has expired", DEFAULT_TIMEOUT, || SystemTime::now() > deadline);
+    client.assert_replies("MULTI\nSET {h}receipt 1", "+OK | +QUEUED");
+    assert!(client.call("EXEC") == Value::Null || !was_live);
+}
+
+#[test]
+fn refused_deletion_of_two_keys_deletes_neither() {
+    let (cluster, mut client, deadline) = start_with_loading_hash();
+    wait_until("the field has expired", DEFAULT_TIMEOUT, || SystemTime::now() > deadline);
+    let reply = client.call("DEL {h}small h");
+    let value = cluster.connect().call_until_success(["GET", "{h}small"]);
+    match reply.as_error() {
+        Some(_) => assert_eq!(value, "1".into()),
+        None => assert_eq!((reply, value), (Value::Integer(2), Value::Null)),
+    }
+}
+
+/// Each logged member repeats the destination's name, so the changes exceed 1 GiB.
+#[test]
+fn oversized_record_fails_only_its_own_command() {
+    let cluster = start_single_node();
+    let [mut client, mut mover] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let destination = format!("{:d<4096}", "{a}");
+    let fill = "for index = 1, 270000 do redis.call(\"ZADD\", KEYS[1], index, index) end";
+    client.assert_replies(&format!("EVAL '{fill}' 1 a"), "null");
+    mover.send(&format!("BZMOVE {{a}}source {destination} MIN 0 COUNT 270000"));
+    client.wait_for_blocked_clients(1);
+    client.assert_replies("RENAME a {a}source", "+OK");
+    mover.assert_received("-ERR the changes exceed...");
+    client.wait_for_reply("ZCARD {a}source", "270000");
+    client.assert_replies(
+        &format!("MULTI\nACL SETUSER created\nCOPY {{a}}source {destination}\nEXEC"),
+        "+OK | +QUEUED | +QUEUED | -UNKNOWNOUTCOME The writes were undone, but 'acl|setuser'...",
+    );
+}

@@ -1,0 +1,36 @@
+//! Connections of a user whose permissions change, or who is deleted.
+
+use tercet_testkit::{Cluster, Role};
+
+use crate::support::{Client, start_single_node};
+
+#[test]
+fn blocked_command_is_checked_against_the_current_permissions() {
+    let cluster = start_single_node();
+    let [mut administrator, mut worker] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    administrator.assert_replies("ACL SETUSER worker on >secret ~* +@all", "+OK");
+    worker.assert_replies("AUTH worker secret\nBLPOP jobs 0", "+OK");
+    administrator.wait_for_blocked_clients(1);
+    administrator.assert_replies("ACL SETUSER worker resetkeys\nRPUSH jobs job", "+OK | 1");
+    worker.assert_received("-NOPERM...");
+    administrator.assert_replies("LLEN jobs", "1");
+}
+
+#[test]
+fn connection_of_a_deleted_user_closes_although_its_name_is_in_use_again() {
+    let cluster = Cluster::start();
+    let mut clients = Client::connect_to_all(&cluster);
+    let [administrator, service, ..] = &mut clients[..] else { unreachable!() };
+    let index = cluster.find_nodes(Role::Compute)[1];
+    // The paused node usually sees both changes in one refresh.
+    for round in 0..5 {
+        administrator.assert_replies(&format!("ACL SETUSER service on >{round} +ping"), "+OK");
+        *service = Client::connect(&cluster.node(index).address);
+        service.wait_for_reply(&format!("AUTH service {round}"), "+OK");
+        cluster.pause(index);
+        administrator.send("ACL DELUSER service\nACL SETUSER service on >new ~* +@all");
+        administrator.assert_received("1 | +OK");
+        cluster.resume(index);
+        service.assert_closed();
+    }
+}
