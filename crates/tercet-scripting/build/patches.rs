@@ -43,6 +43,17 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
     ("lgc.c", "if ((curr->gch.marked ^ WHITEBITS) & deadmask) {",
         "if (((curr->gch.marked ^ WHITEBITS) & deadmask) ||
              (curr->gch.tt == LUA_TSTRING && curr->ts.tsv.pin_count && (deadmask & WHITEBITS))) {"),
+    // Resuming a coroutine allocates in it before it has an error handler, so a failure there
+    // ended the process. Errors unwind to the innermost handler, whichever thread it belongs to.
+    ("lstate.h", "struct lua_State *mainthread;", "$0 struct lua_longjmp *innermost_handler;"),
+    ("lstate.c", "g->mainthread = L;", "$0 g->innermost_handler = NULL;"),
+    ("ldo.c", "  LUAI_TRY(L, &lj,", "struct lua_longjmp *outer_handler = G(L)->innermost_handler; G(L)->innermost_handler = &lj; $0"),
+    ("ldo.c", "L->errorJmp = lj.previous;", "$0 G(L)->innermost_handler = outer_handler;"),
+    ("ldo.c", "void luaD_throw (lua_State *L, int errcode) {",
+        "$0 if (G(L)->innermost_handler && G(L)->innermost_handler != L->errorJmp) {
+           G(L)->innermost_handler->status = LUA_ERRMEM;
+           LUAI_THROW(L, G(L)->innermost_handler);
+         }"),
     // A safe Rust function can return any result count.
     ("ldo.c", "n = (*curr_func(L)->c.f)(L);",
         "$0 if (L->status != LUA_YIELD && (n < 0 || n > L->top - L->base)) luaG_runerror(L, \"invalid result count\");"),

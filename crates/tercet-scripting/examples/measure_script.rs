@@ -51,7 +51,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         reply.buffer.clear();
         let script =
             interpreter.prepare(Invocation::EvalSha, false, &arguments, &cache, &libraries)?;
-        interpreter.run(script, &arguments, &mut EchoHost, reply)?;
+        interpreter.run(script, &arguments, &mut EchoHost, reply)??;
     }
     println!(
         "{:?} per run; reply {}",

@@ -179,7 +179,8 @@ impl Interpreter {
         Ok(PreparedScript { flags, key_count, is_read_only, registry_index, digest })
     }
 
-    /// Runs `script` and writes its result or its error. If the host aborts it, writes nothing.
+    /// Runs `script` and writes its result or its error. Writes nothing if the host aborts it,
+    /// or if a memory limit does, which gives the inner error. The caller must then undo its writes.
     /// The caller provides a stack of [`REQUIRED_STACK_BYTES`].
     pub fn run(
         &mut self,
@@ -187,23 +188,27 @@ impl Interpreter {
         arguments: &[&[u8]],
         host: &mut dyn ScriptHost,
         reply: &mut ReplyWriter,
-    ) -> Result<(), Abort> {
+    ) -> Result<Result<(), ScriptError>, Abort> {
         let start_offset = reply.get_offset();
         let result =
             self.state.enter_with_host(host, |lua| execute_script(lua, &script, arguments, reply));
         if result != Ok(Ok(())) {
             reply.buffer.truncate(start_offset);
         }
+        let limit_error = self.state.take_limit_error();
         // An aborted function may have left the local variables of its library half updated. Lua
         // 5.1 does not collect when an allocation fails, so garbage must not be left to count
         // against the next script.
         if (result.is_err() && script.digest.is_none()) || self.is_state_large() {
             host.offload_step(&mut || *self = Self::new(self.memory_limit_bytes));
         }
+        if let Some(message) = limit_error {
+            return Ok(Err(ScriptError::new(message)));
+        }
         if let Err(message) = result? {
             reply.write_error(format!("ERR {message}"));
         }
-        Ok(())
+        Ok(Ok(()))
     }
 
     /// Executes SCRIPT LOAD, EXISTS or FLUSH, whose arity is valid, and writes its reply or error.
@@ -247,6 +252,7 @@ impl Interpreter {
 
     fn is_state_large(&self) -> bool {
         self.get_heap_bytes() > self.memory_limit_bytes / 4
+            || self.state.has_failed_allocation()
             || self.scripts.len() + self.libraries.len() >= MAX_COMPILED_COUNT
     }
 
@@ -295,6 +301,7 @@ impl Interpreter {
             })
         });
         result.map_err(|message| {
+            self.recycle_state();
             ScriptError::new(format!("Error compiling script (new function): {message}"))
         })?;
         self.next_registry_index += 1;
@@ -338,7 +345,8 @@ impl Interpreter {
     ) -> Result<Vec<Function>, ScriptError> {
         let functions = on_stack(&mut self.compiler_stack, || {
             load_library(&mut self.state, source, self.next_registry_index, timeout)
-        })?;
+        })
+        .inspect_err(|_| self.recycle_state())?;
         self.next_registry_index += functions.len();
         Ok(functions)
     }

@@ -79,7 +79,10 @@ pub(crate) fn load_library(
             format!("Error registering functions: {}", String::from_utf8_lossy(&message))
         }
         Ok(Err(message)) => format!("Error compiling function: {message}"),
-        Err(Abort) => "Error registering functions: ERR FUNCTION LOAD timeout".to_owned(),
+        Err(Abort) => format!(
+            "Error registering functions: ERR {}",
+            state.take_limit_error().as_deref().unwrap_or("FUNCTION LOAD timeout")
+        ),
     };
     Err(ScriptError::new(message))
 }

@@ -110,6 +110,7 @@ fn execute_command(lua: Lua) -> Result<bool, &'static str> {
     {
         return Err("Write commands are not allowed from read-only scripts.");
     }
+    lua.check_arguments(arguments.iter().map(|argument| argument.len()).sum());
     let protocol = state.protocol.get();
     let mut buffer = state.reply_buffer.take();
     buffer.clear();

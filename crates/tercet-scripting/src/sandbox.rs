@@ -116,8 +116,5 @@ pub(crate) fn call_user_function(lua: Lua, argument_count: c_int) -> Result<(), 
     if lua.get_type(-1) == Type::Table && lua.push_field(-1, "err") == Type::String {
         return Err(lua.check_string(-1).to_vec());
     }
-    Err(match lua.get_string(-1).as_deref() {
-        Some(b"not enough memory") => format!("ERR {}", lua.describe_memory_error()).into(),
-        message => [b"ERR ", message.unwrap_or(b"unknown error")].concat(),
-    })
+    Err([b"ERR ", lua.get_string(-1).as_deref().unwrap_or(b"unknown error")].concat())
 }

@@ -96,7 +96,10 @@ impl ServerContext<'_> {
                 Host::new(self.session, self.execution, yielder, script, function_call, offset);
             let result = interpreter.run(script, arguments, &mut host, &mut self.reply);
             host.count_last_error(&self.reply.buffer[offset..]);
-            result.map_err(|_| host.abort_error.take().expect("only the host aborts a script"))
+            match result {
+                Ok(result) => result.map_err(make_coded_error),
+                Err(_) => Err(host.abort_error.take().expect("only the host aborts a script")),
+            }
         };
         let result = run_on_stack(stack, body).await;
         // A reply that the connection has no memory for yet keeps the script's charge.

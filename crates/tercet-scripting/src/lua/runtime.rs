@@ -25,6 +25,8 @@ const ALLOCATION_ALIGNMENT: usize = 8;
 const MAX_INLINE_BYTES: usize = 1 << 20;
 /// More than an encoder appends between two calls of [`Lua::check_buffer`], strings aside.
 const BUFFER_MARGIN_BYTES: usize = 4096;
+/// The limit of a command's arguments, relative to that of the heap.
+const MAX_ARGUMENT_RATIO: usize = 4;
 
 type ProtectedBody = unsafe extern "C-unwind" fn(Lua, *mut c_void);
 
@@ -61,6 +63,10 @@ struct Runtime {
     host: Cell<Option<NonNull<dyn ScriptHost>>>,
     last_interrupt_time: Cell<Option<Instant>>,
     is_aborted: Cell<bool>,
+    /// Lua does not restore a table whose resizing fails, so the state must then be replaced.
+    has_failed_allocation: Cell<bool>,
+    /// The message of the memory limit that aborted the running script.
+    limit_error: Cell<Option<String>>,
     script_state: ScriptState,
 }
 
@@ -96,6 +102,8 @@ impl State {
             host: Cell::new(None),
             last_interrupt_time: Cell::new(None),
             is_aborted: Cell::new(false),
+            has_failed_allocation: Cell::new(false),
+            limit_error: Cell::new(None),
             script_state: ScriptState::default(),
         });
         // SAFETY: `runtime` starts with `Hooks` and outlives the state, which `drop` closes.
@@ -108,6 +116,15 @@ impl State {
     /// Includes garbage.
     pub(crate) fn get_heap_bytes(&self) -> usize {
         self.runtime.used_bytes.get()
+    }
+
+    pub(crate) fn has_failed_allocation(&self) -> bool {
+        self.runtime.has_failed_allocation.get()
+    }
+
+    /// After an abort, returns its message if the cause was a memory limit and not the host.
+    pub(crate) fn take_limit_error(&self) -> Option<String> {
+        self.runtime.limit_error.take()
     }
 
     /// Runs `body` on an empty stack, and returns the message of any Lua error that it raises.
@@ -138,7 +155,7 @@ impl State {
         }
         result.ok_or_else(|| {
             let message = match status {
-                ffi::LUA_ERRMEM => lua.describe_memory_error(),
+                ffi::LUA_ERRMEM => describe_memory_error(self.runtime.limit_bytes),
                 _ => String::from_utf8_lossy(
                     lua.get_string(-1).as_deref().unwrap_or(b"unknown error"),
                 )
@@ -222,18 +239,32 @@ impl<'a> Lua<'a> {
         added_bytes: usize,
     ) {
         let (runtime, length) = (self.get_runtime(), buffer.len() - ignored_bytes + added_bytes);
-        if length > runtime.limit_bytes {
-            self.raise(self.describe_memory_error());
-        }
-        runtime.buffer_bytes.set(length);
-        if !runtime.reserve_memory(runtime.used_bytes.get()) {
-            self.raise("the script was aborted");
-        }
+        self.reserve_buffer(length, runtime.limit_bytes);
         let margin_bytes = added_bytes + BUFFER_MARGIN_BYTES;
         if length > MAX_INLINE_BYTES && buffer.capacity() - buffer.len() < margin_bytes {
             runtime.run_step(buffer.len(), || buffer.reserve(margin_bytes));
         }
         self.poll_interrupt(added_bytes);
+    }
+
+    /// Applies the memory limits to the arguments of a command, which the host may copy. They may
+    /// repeat one string, so the heap's limit does not bound them.
+    pub(crate) fn check_arguments(self, total_bytes: usize) {
+        let runtime = self.get_runtime();
+        self.reserve_buffer(total_bytes, MAX_ARGUMENT_RATIO * runtime.limit_bytes);
+        runtime.buffer_bytes.set(0);
+    }
+
+    #[inline]
+    fn reserve_buffer(self, length: usize, limit_bytes: usize) {
+        let runtime = self.get_runtime();
+        runtime.buffer_bytes.set(length);
+        if length > limit_bytes {
+            runtime.abort_at_limit(limit_bytes);
+        }
+        if length > limit_bytes || !runtime.reserve_memory(runtime.used_bytes.get()) {
+            self.raise("the script was aborted");
+        }
     }
 
     /// Appends `bytes`, which may be long, to a buffer outside the Lua heap.
@@ -253,13 +284,30 @@ impl<'a> Lua<'a> {
         self.push_string(&buffer);
         self.drop_buffer(buffer);
     }
+}
 
-    pub(crate) fn describe_memory_error(self) -> String {
-        format!("Script exceeded the memory limit of {} bytes", self.get_runtime().limit_bytes)
-    }
+fn describe_memory_error(limit_bytes: usize) -> String {
+    format!("Script exceeded the memory limit of {limit_bytes} bytes")
 }
 
 impl Runtime {
+    /// Redis has no such limit, so no script expects to continue after it.
+    #[cold]
+    fn abort_at_limit(&self, limit_bytes: usize) {
+        self.call_host(|_| {
+            self.limit_error.set(Some(describe_memory_error(limit_bytes)));
+            Err::<(), _>(Abort)
+        });
+    }
+
+    /// Returns the allocator's result for a failure.
+    #[cold]
+    fn fail_allocation(&self) -> *mut u8 {
+        self.has_failed_allocation.set(true);
+        self.abort_at_limit(self.limit_bytes);
+        ptr::null_mut()
+    }
+
     /// Returns false if the script is aborted instead of getting memory for a heap of `heap_bytes`.
     #[inline]
     fn reserve_memory(&self, heap_bytes: usize) -> bool {
@@ -353,11 +401,11 @@ unsafe extern "C-unwind" fn reallocate(
     let used_bytes = (runtime.used_bytes.get() - old_size).saturating_add(new_size);
     let layouts =
         [old_size, new_size].map(|size| Layout::from_size_align(size, ALLOCATION_ALIGNMENT));
-    let [Ok(old_layout), Ok(new_layout)] = layouts else { return ptr::null_mut() };
+    let [Ok(old_layout), Ok(new_layout)] = layouts else { return runtime.fail_allocation() };
     if used_bytes > runtime.limit_bytes
         || (new_size > old_size && !runtime.reserve_memory(used_bytes))
     {
-        return ptr::null_mut();
+        return runtime.fail_allocation();
     }
     // Unlike a raw pointer, an `AtomicPtr` can be sent to the thread that copies or frees the block.
     let block = AtomicPtr::new(block);
@@ -375,8 +423,9 @@ unsafe extern "C-unwind" fn reallocate(
         })
     };
     let new_block = runtime.run_step(old_size, resize_block).into_inner();
-    if new_size == 0 || !new_block.is_null() {
-        runtime.used_bytes.set(used_bytes);
+    if new_size > 0 && new_block.is_null() {
+        return runtime.fail_allocation();
     }
+    runtime.used_bytes.set(used_bytes);
     new_block
 }

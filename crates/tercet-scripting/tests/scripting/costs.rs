@@ -81,7 +81,7 @@ fn run_script(source: &str, max_reserved_bytes: usize) -> (Result<String, Abort>
     let result = interpreter.run(script.unwrap(), &arguments, &mut host, writer);
     host.end_step(|| {});
     let start = String::from_utf8_lossy(&reply[..reply.len().min(100)]).into_owned();
-    (result.map(|()| start), host)
+    (result.map(|_| start), host)
 }
 
 #[test]

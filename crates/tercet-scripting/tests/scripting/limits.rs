@@ -121,6 +121,39 @@ fn limits_heap_and_encoded_output() {
     }
 }
 
+/// A table whose resizing fails loses keys, so no code may see it afterwards.
+#[test]
+fn memory_limit_cannot_be_caught() {
+    let mut node = Node::new();
+    let source = "local t = {} pcall(function() for index = 1, 1e9 do t[-index] = 1 end end)
+        redis.call('echo', 'x')";
+    node.assert_error(source, "exceeded the memory limit");
+    assert_eq!(node.host.command_count, 0);
+}
+
+/// The allocation that fails is that of a coroutine's stack, before the coroutine runs.
+#[test]
+fn survives_memory_limit_while_resuming_a_coroutine() {
+    let source = "collectgarbage('stop')
+        local values, threads = {}, {}
+        for index = 1, 7000 do values[index] = index end
+        for index = 1, 1000 do threads[index] = coroutine.create(function() coroutine.yield() end) end
+        coroutine.wrap(function()
+            for _, thread in ipairs(threads) do coroutine.resume(thread, unpack(values)) end
+        end)()";
+    Node::new().assert_error(source, "exceeded the memory limit");
+}
+
+#[test]
+fn limits_arguments_that_repeat_a_string() {
+    let mut node = Node::new();
+    let source = "local text, values = string.rep('x', 1e6), {}
+        for index = 1, 200 do values[index] = text end
+        redis.call('rpush', 'key', unpack(values))";
+    node.assert_error(source, "exceeded the memory limit of 134217728 bytes");
+    assert_eq!(node.host.command_count, 0);
+}
+
 #[test]
 fn bounds_recursion_within_required_stack() {
     let check_recursion = || {

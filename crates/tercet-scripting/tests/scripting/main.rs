@@ -90,7 +90,10 @@ impl Node {
                     &self.cache,
                     &self.libraries,
                 ) {
-                    Ok(script) => self.interpreter.run(script, arguments, &mut self.host, reply)?,
+                    Ok(script) => {
+                        (self.interpreter.run(script, arguments, &mut self.host, reply)?)
+                            .unwrap_or_else(|error| reply.write_error(error.0))
+                    }
                     Err(error) => reply.write_error(error.0),
                 }
             }

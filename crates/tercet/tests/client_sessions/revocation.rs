@@ -1,6 +1,6 @@
 //! Connections of a user whose permissions change, or who is deleted.
 
-use tercet_testkit::{Cluster, Role};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value};
 
 use crate::support::{Client, start_single_node};
 
@@ -19,14 +19,17 @@ fn blocked_command_is_checked_against_the_current_permissions() {
 #[test]
 fn connection_of_a_deleted_user_closes_although_its_name_is_in_use_again() {
     let cluster = Cluster::start();
-    let mut clients = Client::connect_to_all(&cluster);
-    let [administrator, service, ..] = &mut clients[..] else { unreachable!() };
+    let mut administrator = Client::connect_to_first(&cluster);
     let index = cluster.find_nodes(Role::Compute)[1];
     // The paused node usually sees both changes in one refresh.
     for round in 0..5 {
         administrator.assert_replies(&format!("ACL SETUSER service on >{round} +ping"), "+OK");
-        *service = Client::connect(&cluster.node(index).address);
-        service.wait_for_reply(&format!("AUTH service {round}"), "+OK");
+        // After a long pause, the node also closes connections because it has lost its leases.
+        let mut service = wait_for_value("the user can log in", DEFAULT_TIMEOUT, || {
+            let mut client = Client::connect(&cluster.node(index).address);
+            let reply = client.0.try_call(["AUTH", "service", &round.to_string()]).ok()?;
+            reply.as_error().is_none().then_some(client)
+        });
         cluster.pause(index);
         administrator.send("ACL DELUSER service\nACL SETUSER service on >new ~* +@all");
         administrator.assert_received("1 | +OK");
