@@ -68,8 +68,15 @@ impl StorageNode {
     }
 }
 
-/// The key of the replicated map whose value is the cluster version, in one byte. It is not backed up.
+/// Keys of the replicated map with this prefix describe the cluster itself, and are not backed up.
+pub const CLUSTER_KEY_PREFIX: &str = "cluster/";
+/// The key of the replicated map whose value is the cluster version, in one byte.
 pub const CLUSTER_VERSION_KEY: &str = "cluster/version";
+
+/// The key whose revision is the boot count of a storage node that has restarted.
+pub(crate) fn format_boot_count_key(node: NodeId) -> String {
+    format!("{CLUSTER_KEY_PREFIX}boot-count/{}", node.0)
+}
 
 /// A value of the replicated key-value map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +109,12 @@ impl Topology {
         entry
             .and_then(|entry| entry.value.first())
             .map_or(ClusterVersion::FIRST, |&byte| ClusterVersion(byte))
+    }
+
+    /// A process of the storage node with a lower boot count has been replaced, possibly by one on a
+    /// copy of its disk, and may lack what that has acknowledged (I9).
+    pub fn get_min_boot_count(&self, node: NodeId) -> u64 {
+        self.metadata.get(&format_boot_count_key(node)).map_or(0, |entry| entry.revision)
     }
 
     /// The node that MOVED names for `slot`.

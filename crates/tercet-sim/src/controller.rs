@@ -11,6 +11,7 @@ use tercet_cluster::{
     ClientCommand, ClusterId, ClusterState, Command, CommandResult, LeaderCommand, Topology,
 };
 use tercet_log::{Incarnation, NodeId};
+use tercet_wire::ClusterVersion;
 
 use crate::context::{CONTROLLER_HOST, Context, HostId, Timer};
 use crate::network::{Packet, Socket};
@@ -28,7 +29,8 @@ impl ControllerHost {
         let mut state = ClusterState::default();
         let command =
             LeaderCommand::CreateCluster { cluster_id: ClusterId(1), hash_seed: HASH_SEED };
-        state.apply_commands(vec![Command::Leader(command)]);
+        let upgrade = ClientCommand::RaiseClusterVersion(ClusterVersion::MAX);
+        state.apply_commands(vec![Command::Leader(command), Command::Client(upgrade)]);
         Self { config, state, planner: None, sessions: BTreeMap::new() }
     }
 

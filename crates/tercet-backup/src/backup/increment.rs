@@ -84,7 +84,7 @@ impl BackupWriter {
         manifest.metadata = topology
             .metadata
             .iter()
-            .filter(|(key, _)| *key != tercet_cluster::CLUSTER_VERSION_KEY)
+            .filter(|(key, _)| !key.starts_with(tercet_cluster::CLUSTER_KEY_PREFIX))
             .map(|(key, entry)| (key.clone(), entry.value.clone()))
             .collect();
         manifest.end_ms = read_wall_clock_ms();

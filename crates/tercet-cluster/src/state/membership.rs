@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tercet_log::{DiskMark, Incarnation, NodeId, SlotRange};
+use tercet_wire::ClusterVersion;
 
 use super::{Batch, ClusterState, Registry};
+use crate::topology::format_boot_count_key;
 use crate::{
-    CommandOutput, CommandResult, ComputeNode, ComputeRegistration, ControllerError, StorageNode,
-    StorageRegistration,
+    CommandOutput, CommandResult, ComputeNode, ComputeRegistration, ControllerError, MetadataEntry,
+    StorageNode, StorageRegistration,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +94,10 @@ impl Batch<'_> {
         self.registry
             .disks
             .insert(node, DiskRecord { zone: zone.clone(), mark, incarnation, previous_mark });
+        if mark.boot_count > 1 && self.topology.get_cluster_version() >= ClusterVersion(5) {
+            let entry = MetadataEntry { revision: mark.boot_count, value: Default::default() };
+            self.topology.metadata.insert(format_boot_count_key(node), Arc::new(entry));
+        }
 
         let nodes = &mut self.topology.storage_nodes;
         for other in nodes.values_mut().filter(|other| other.address == address) {
@@ -187,6 +193,7 @@ impl Batch<'_> {
         }
         topology.compute_nodes.remove(&node);
         topology.storage_nodes.remove(&node);
+        topology.metadata.remove(&format_boot_count_key(node));
         self.slot_histories.remove(&node);
         for placement in self.slots.iter_mut(SlotRange::ALL) {
             if placement.preferred_node == node {

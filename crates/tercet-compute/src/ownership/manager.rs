@@ -152,8 +152,7 @@ impl Manager {
     fn handle_topology(&mut self, topology: &Topology) {
         self.lifecycle.handle_topology(topology, SlotRange::iter);
         let nodes = self.lifecycle.collect_storage_nodes(topology);
-        let get_address = |&node| (node, topology.storage_nodes[&node].address.clone());
-        self.replicator.set_storage_nodes(&nodes.iter().map(get_address).collect());
+        self.replicator.set_storage_nodes(&nodes, topology);
         self.residency.set_storage_nodes(nodes);
     }
 

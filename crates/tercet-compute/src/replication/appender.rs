@@ -216,6 +216,14 @@ impl Appender {
         _ = self.state.lock().claim_events.send(event);
     }
 
+    pub fn set_min_boot_counts(&self, boot_counts: &[(NodeId, u64)]) {
+        self.update_state(|state, _| {
+            for &(node, boot_count) in boot_counts {
+                state.writer.set_min_boot_count(node, boot_count);
+            }
+        });
+    }
+
     pub fn witnessed_mark(&self, node: NodeId) -> DiskMark {
         self.state.lock().writer.witnessed_mark(node)
     }

@@ -8,13 +8,14 @@ mod slot_log;
 mod staging;
 mod storage_time;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tercet_cluster::Topology;
 pub use tercet_log::lease_holder::ClockReading;
 use tercet_log::message::{HandoffNotice, Hello};
 pub use tercet_log::writer::SlotStatus;
@@ -125,7 +126,11 @@ impl Replicator {
     }
 
     /// Keeps links open to exactly these storage nodes.
-    pub fn set_storage_nodes(&self, addresses: &BTreeMap<NodeId, String>) {
+    pub fn set_storage_nodes(&self, nodes: &BTreeSet<NodeId>, topology: &Topology) {
+        let get_boot_count = |&node| (node, topology.get_min_boot_count(node));
+        self.shared.appender.set_min_boot_counts(&Vec::from_iter(nodes.iter().map(get_boot_count)));
+        let get_address = |&node| (node, topology.storage_nodes[&node].address.clone());
+        let addresses = BTreeMap::from_iter(nodes.iter().map(get_address));
         let mut link_addresses = self.link_addresses.lock();
         for &node in addresses.keys() {
             let runtime = &self.append_runtimes[link_addresses.len() % self.append_runtimes.len()];

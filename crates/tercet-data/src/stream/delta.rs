@@ -157,6 +157,12 @@ impl Stream {
                 bytes,
             });
         }
+        self.encode_groups_as_deltas(emit);
+    }
+
+    /// The part of [`Self::encode_as_deltas`] that rebuilds the consumer groups.
+    pub fn encode_groups_as_deltas(&self, mut emit: impl FnMut(&[u8])) {
+        let mut emit_delta = |delta: StreamDelta| emit(&delta.encode());
         for (group, state) in &self.groups {
             emit_delta(StreamDelta::SetGroup { group, position: state.position });
             for (consumer, state) in &state.consumers {

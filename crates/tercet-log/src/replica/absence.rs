@@ -1,17 +1,17 @@
 //! A process that was unreachable, while a copy of its disk may have run in its place (I9).
 //!
 //! Such a process lacks what the copy has acknowledged, like a rolled-back disk. So it stops once
-//! another node presents a mark of the copy.
+//! the controller or a compute node names a later boot. Until then, owners that know of that boot
+//! ignore it.
 
 use super::{ProtocolError, Replica};
-use crate::DiskMark;
 use crate::message::{RejectionReason, Trust};
 
 impl Replica {
-    /// Fails, and withdraws every vote, if `witnessed_mark` is from a later boot of this disk. The
+    /// Fails, and withdraws every vote, if `boot_count` is that of a later boot of this disk. The
     /// verdict is not persisted: the next start gets it from the controller.
-    pub fn check_boot_count(&mut self, witnessed_mark: DiskMark) -> Result<(), ProtocolError> {
-        if witnessed_mark.boot_count <= self.mark.boot_count {
+    pub fn check_boot_count(&mut self, boot_count: u64) -> Result<(), ProtocolError> {
+        if boot_count <= self.mark.boot_count {
             return Ok(());
         }
         self.is_superseded = true;
@@ -25,8 +25,8 @@ impl Replica {
         Err(ProtocolError::Superseded)
     }
 
-    /// Whether the driver must stop the process.
-    pub fn is_superseded(&self) -> bool {
-        self.is_superseded
+    /// After an error the driver must stop the process.
+    pub fn check_not_superseded(&self) -> Result<(), ProtocolError> {
+        if self.is_superseded { Err(ProtocolError::Superseded) } else { Ok(()) }
     }
 }

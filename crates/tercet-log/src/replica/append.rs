@@ -255,6 +255,7 @@ impl Replica {
         attachment: Attachment,
         now: Time,
     ) -> Result<(), ProtocolError> {
+        self.check_not_superseded()?;
         let start = find_epoch_start(&attachment)?;
         let Attachment { slot, history, next_lsn } = attachment;
         if !self.fence_slot(connection, slot, start.epoch) {

@@ -361,7 +361,7 @@ impl Replica {
         state.log.history = history.clone();
         (state.log.last_lsn, state.log.commit_lsn) = (lsn, lsn);
         state.mark_changed(&mut self.queue);
-        state.catch_up.has_slow_snapshot = false;
+        (state.catch_up.has_slow_snapshot, state.catch_up.is_disputed) = (false, false);
         self.counters.installed_snapshots += 1;
         self.counters.repaired_slots += u64::from(std::mem::take(&mut state.catch_up.is_corrupt));
 

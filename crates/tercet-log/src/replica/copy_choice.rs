@@ -39,6 +39,8 @@ impl CopyKind {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct SlotCatchUp {
     pub is_corrupt: bool,
+    /// The contents differ from a peer's, and the other peer has not confirmed them.
+    pub is_disputed: bool,
     pub is_learner_ready: bool,
     pub has_slow_snapshot: bool,
     /// The `last_lsn` whose successor a peer had already folded.

@@ -146,7 +146,7 @@ impl Replica {
                 actual: self.node,
             });
         }
-        self.check_boot_count(hello.witnessed_mark)?;
+        self.check_boot_count(hello.witnessed_mark.boot_count)?;
         if self.boots.is_behind(hello.witnessed_mark) {
             tracing::error!(
                 witness = %hello.compute_node,
@@ -213,7 +213,8 @@ impl Replica {
             status.stale_slot_count += u32::from(state.trust == Trust::Stale);
             status.lagging_slot_count += u32::from(state.count_missing_records() > 0);
             status.witness_slot_count += u32::from(state.get_obligation().is_some());
-            status.corrupt_slot_count += u32::from(state.catch_up.is_corrupt);
+            status.corrupt_slot_count +=
+                u32::from(state.catch_up.is_corrupt || state.catch_up.is_disputed);
         }
         if status.learner_slot_count > 0 {
             status.ready_learner_slots =

@@ -6,6 +6,17 @@ use crate::message::{ReadError, ReadTarget, RejectionReason, Trust};
 use crate::{Lsn, Slot};
 
 impl Replica {
+    /// While a slot is disputed, the driver reads its contents only to compare them.
+    pub fn set_disputed(&mut self, slot: Slot, is_disputed: bool) {
+        if let Some(state) = self.slots.get_mut(slot) {
+            state.catch_up.is_disputed = is_disputed;
+        }
+    }
+
+    pub fn is_disputed(&self, slot: Slot) -> bool {
+        self.slots.get(slot).is_some_and(|state| state.catch_up.is_disputed)
+    }
+
     /// Admits a `Fetch` or `Scan`. Returns an LSN, at least `target.min_lsn`, up to which the
     /// engine's records are committed.
     pub fn admit_read(&mut self, target: &ReadTarget) -> Result<Lsn, ReadError> {

@@ -14,6 +14,10 @@ pub(super) struct Link {
     pub outbox: Option<Outbox>,
     pub slots: BTreeSet<Slot>,
     pub witnessed_mark: DiskMark,
+    /// The boot count in the last mark of the current connection.
+    pub connected_boot_count: Option<u64>,
+    /// See [`super::Writer::set_min_boot_count`].
+    pub min_boot_count: u64,
     pub is_disk_full: bool,
     /// The driver has been told to send, and has not emptied the outbox yet.
     pub is_scheduled: bool,

@@ -97,7 +97,8 @@ pub enum Event {
         epoch: Epoch,
         status: SlotStatus,
     },
-    /// The replica lags by too much, or broke the protocol. The driver closes the connection and opens a new one.
+    /// The replica lags by too much, broke the protocol, or has been replaced by a later process. The
+    /// driver closes the connection and opens a new one.
     Disconnect(NodeId),
     Notice(HandoffNotice),
 }
@@ -244,12 +245,16 @@ impl Writer {
 
     /// Handles a message of the current connection to `node`.
     pub fn handle_message(&mut self, node: NodeId, message: ReplicaMessage, now: Time) {
+        if let ReplicaMessage::Acknowledged { mark, .. } | ReplicaMessage::Promised { mark, .. } =
+            message
+        {
+            self.handle_mark(node, mark);
+        }
         let link = self.links.get_mut(node);
         // The driver may still deliver messages of a connection that it was told to close.
         let Some(outbox) = &mut link.outbox else { return };
         match message {
-            ReplicaMessage::Acknowledged { slots, mark, processed_bytes } => {
-                link.witnessed_mark = link.witnessed_mark.max(mark);
+            ReplicaMessage::Acknowledged { slots, processed_bytes, .. } => {
                 outbox.delivery.processed_bytes = processed_bytes;
                 outbox.delivery.progress_time = now;
                 self.handle_acknowledgements(node, slots, now);
@@ -264,10 +269,7 @@ impl Writer {
             ReplicaMessage::Witnessed(slots) => self.handle_witnessed(node, slots, now),
             ReplicaMessage::Obligated(slots) => self.handle_obligated(node, slots),
             ReplicaMessage::Throttled => outbox.delivery.progress_time = now,
-            ReplicaMessage::Promised { promises, mark } => {
-                link.witnessed_mark = link.witnessed_mark.max(mark);
-                self.handle_promises(node, promises, now);
-            }
+            ReplicaMessage::Promised { promises, .. } => self.handle_promises(node, promises, now),
             ReplicaMessage::Rejected(rejections) => {
                 for rejection in rejections {
                     self.handle_rejection(node, rejection, now);

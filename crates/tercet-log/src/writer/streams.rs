@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::outbox::{Entry, Outbox};
 use super::{Event, SlotStatus, Writer};
 use crate::message::{Rejection, RejectionReason, SlotProgress};
-use crate::{NodeId, RecordBatch, Slot, Time};
+use crate::{DiskMark, NodeId, RecordBatch, Slot, Time};
 
 /// The delay before repeating a rejected request that the slot's service depends on.
 const URGENT_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -26,11 +26,39 @@ impl Writer {
         if link.outbox.take().is_none() {
             return;
         }
-        (link.is_disk_full, link.is_scheduled) = (false, false);
+        (link.is_disk_full, link.is_scheduled, link.connected_boot_count) = (false, false, None);
         for slot in link.slots.clone() {
             self.detach(node, slot);
         }
         self.retries.retain(|&(_, retry_node, _)| retry_node != node);
+    }
+
+    /// Ignores the processes of `node` that have a lower boot count. The driver passes the value of
+    /// each topology before the claims that the topology causes.
+    ///
+    /// That suffices for a claim: a later boot restores the claim's promise from the controller, so it
+    /// acknowledges nothing of an earlier epoch.
+    pub fn set_min_boot_count(&mut self, node: NodeId, boot_count: u64) {
+        self.links.get_mut(node).min_boot_count = boot_count;
+        self.disconnect_superseded_process(node);
+    }
+
+    pub(super) fn handle_mark(&mut self, node: NodeId, mark: DiskMark) {
+        let link = self.links.get_mut(node);
+        if link.outbox.is_some() {
+            link.witnessed_mark = link.witnessed_mark.max(mark);
+            if link.connected_boot_count.replace(mark.boot_count).is_none() {
+                self.disconnect_superseded_process(node);
+            }
+        }
+    }
+
+    fn disconnect_superseded_process(&mut self, node: NodeId) {
+        let link = self.links.get_mut(node);
+        if link.connected_boot_count.is_some_and(|boot_count| boot_count < link.min_boot_count) {
+            self.handle_disconnected(node);
+            self.events.push_back(Event::Disconnect(node));
+        }
     }
 
     pub(super) fn handle_rejection(&mut self, node: NodeId, rejection: Rejection, now: Time) {

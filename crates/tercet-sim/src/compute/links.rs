@@ -25,6 +25,9 @@ impl ComputeProcess {
             link.append.into_iter().chain(link.lease).for_each(|socket| context.close(socket));
             self.writer.handle_disconnected(node);
         }
+        for &node in &nodes {
+            self.writer.set_min_boot_count(node, self.session.topology.get_min_boot_count(node));
+        }
         if nodes.len() > self.links.len() {
             for node in nodes {
                 self.links.entry(node).or_default();

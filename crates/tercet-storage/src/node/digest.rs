@@ -11,18 +11,28 @@ use serde::{Deserialize, Serialize};
 use tercet_data::effect::{Effect, EffectClass, EffectEncoder, Opcode, decode_effects};
 use tercet_data::stream::StreamId;
 use tercet_data::{EffectError, KeyHasher, SlotTable, ValueView};
+use tercet_engine::Selection;
 use tercet_engine::fs::FileSystem;
 use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadTarget};
-use tercet_log::{HashRange, Lsn, Slot};
+use tercet_log::{Lsn, Slot};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::StorageNode;
+use super::read::admit_unchecked_scan;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotDigest {
     lsn: Lsn,
     /// Sums of hashes. An empty bucket is omitted.
     buckets: BTreeMap<u8, u64>,
+}
+
+/// Only digests of one scope are comparable.
+#[derive(Clone, Copy, PartialEq)]
+pub enum DigestScope {
+    /// What cluster version 4 compares: of a stream's consumer groups, only the names.
+    WithoutConsumers,
+    Complete,
 }
 
 fn select_bucket(key_hash: u64) -> u8 {
@@ -32,6 +42,7 @@ fn select_bucket(key_hash: u64) -> u8 {
 /// Consumes the effects of a scan. Member updates are hashed as they pass, so a large sorted set
 /// needs no memory.
 struct DigestBuilder {
+    scope: DigestScope,
     buckets: BTreeMap<u8, u64>,
     key: Option<(u64, Vec<u8>)>,
     /// Holds the result of the current key's replacement and deltas.
@@ -41,9 +52,9 @@ struct DigestBuilder {
 }
 
 impl DigestBuilder {
-    fn new(hasher: KeyHasher) -> Self {
+    fn new(hasher: KeyHasher, scope: DigestScope) -> Self {
         let (buckets, key, base_members) = Default::default();
-        Self { buckets, key, table: SlotTable::new(hasher), base_members }
+        Self { scope, buckets, key, table: SlotTable::new(hasher), base_members }
     }
 
     fn add_hash(&mut self, key_hash: u64, hash: u64) {
@@ -107,7 +118,10 @@ impl DigestBuilder {
                         .flat_map(|(field, value)| [field, value])
                         .for_each(&mut add_bytes);
                 }
-                stream.get_groups().keys().for_each(|name| add_bytes(name));
+                match self.scope {
+                    DigestScope::Complete => stream.encode_groups_as_deltas(add_bytes),
+                    _ => stream.get_groups().keys().for_each(|name| add_bytes(name)),
+                }
             }
         }
         transaction.delete(key).expect("the key is resident");
@@ -145,11 +159,16 @@ impl<F: FileSystem> StorageNode<F> {
     }
 
     /// Returns `None` if the replica cannot serve the slot. `pace` is called with the bytes read.
-    pub fn compute_digest(&self, slot: Slot, pace: &mut dyn FnMut(usize)) -> Option<SlotDigest> {
-        let (mut builder, mut snapshot_lsn) = (DigestBuilder::new(self.hasher), None);
-        let targets = vec![ReadTarget { slot, owner_epoch: None, min_lsn: 0 }];
-        let scan = ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None };
-        self.visit_items(scan, |item| match item {
+    pub fn compute_digest(
+        &self,
+        slot: Slot,
+        scope: DigestScope,
+        pace: &mut dyn FnMut(usize),
+    ) -> Option<SlotDigest> {
+        let (mut builder, mut snapshot_lsn) = (DigestBuilder::new(self.hasher, scope), None);
+        let target = ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
+        let scan = admit_unchecked_scan(&mut self.lock_replica(), &target, Selection::ALL).ok()?;
+        let mut visit_item = |item| match item {
             ReadItem::Effects { effects, .. } => {
                 pace(effects.len());
                 let result = builder.add_effects(&effects);
@@ -162,7 +181,10 @@ impl<F: FileSystem> StorageNode<F> {
                 Some(())
             }
             _ => None,
-        });
+        };
+        let emit =
+            &mut |item| visit_item(item).map_or(ControlFlow::Break(()), ControlFlow::Continue);
+        self.engine.create_scanner(Default::default()).scan(scan, emit).ok()?;
         builder.finish_key();
         Some(SlotDigest { lsn: snapshot_lsn?, buckets: builder.buckets })
     }
@@ -195,21 +217,23 @@ impl<F: FileSystem> StorageNode<F> {
         (older.lsn == newer.lsn).then(|| older == newer)
     }
 
-    /// Schedules the replacement of `slot` by a snapshot if both peers agree with each other and
-    /// differ from `local`. Returns whether they do.
-    pub fn repair_outvoted_slot(
+    /// Decides on a slot whose `local` digest differs from the first of `peers`. Its contents are not
+    /// served unless the second confirms them, and are replaced by a snapshot if both peers agree.
+    /// Returns whether they are replaced.
+    pub fn resolve_difference(
         &self,
         slot: Slot,
         local: &SlotDigest,
-        peers: [SlotDigest; 2],
+        peers: (SlotDigest, Option<SlotDigest>),
     ) -> bool {
-        let is_different = |peer: &SlotDigest| {
-            self.compare_digests(slot, [local.clone(), peer.clone()]) == Some(false)
-        };
-        let is_outvoted =
-            peers.iter().all(is_different) && self.compare_digests(slot, peers) == Some(true);
+        let compare =
+            |digest: &SlotDigest| self.compare_digests(slot, [digest.clone(), peers.1.clone()?]);
+        let is_confirmed = compare(local);
+        let is_outvoted = is_confirmed == Some(false) && compare(&peers.0) == Some(true);
+        let mut replica = self.lock_replica();
+        replica.set_disputed(slot, is_confirmed != Some(true));
         if is_outvoted {
-            self.lock_replica().handle_corrupt_slot(slot);
+            replica.handle_corrupt_slot(slot);
         }
         is_outvoted
     }
@@ -267,7 +291,8 @@ mod tests {
         let newer = create_node(&[("cold", "1"), ("hot", "1"), ("hot", "2")]);
         for (cold_value, expected) in [("1", true), ("wrong", false)] {
             let older = create_node(&[("cold", cold_value), ("hot", "1")]);
-            let digests = [&newer, &older].map(|node| node.compute_digest(0, &mut drop).unwrap());
+            let digests = [&newer, &older]
+                .map(|node| node.compute_digest(0, DigestScope::Complete, &mut drop).unwrap());
             assert_eq!(newer.compare_digests(0, digests.clone()), Some(expected));
             assert_eq!(older.compare_digests(0, digests), None);
         }
@@ -278,11 +303,15 @@ mod tests {
         for (peer_values, expected) in
             [(["b", "b"], true), (["b", "a"], false), (["b", "c"], false)]
         {
-            let compute_digest =
-                |value| create_node(&[("key", value)]).compute_digest(0, &mut drop).unwrap();
+            let compute_digest = |value| {
+                create_node(&[("key", value)])
+                    .compute_digest(0, DigestScope::Complete, &mut drop)
+                    .unwrap()
+            };
             let node = create_node(&[("key", "a")]);
-            let peers = peer_values.map(compute_digest);
-            assert_eq!(node.repair_outvoted_slot(0, &compute_digest("a"), peers), expected);
+            let peers = (compute_digest(peer_values[0]), Some(compute_digest(peer_values[1])));
+            assert_eq!(node.resolve_difference(0, &compute_digest("a"), peers), expected);
+            assert_eq!(node.lock_replica().is_disputed(0), peer_values[1] != "a");
             let requests = node.lock_replica().poll_copy_requests(Time(0));
             let is_scan =
                 |request: &ReadRequest| matches!(request.operation, ReadOperation::Scan { .. });
@@ -291,7 +320,7 @@ mod tests {
     }
 
     fn compute_buckets(effects: &[u8]) -> BTreeMap<u8, u64> {
-        let mut builder = DigestBuilder::new(KeyHasher::new(1));
+        let mut builder = DigestBuilder::new(KeyHasher::new(1), DigestScope::Complete);
         builder.add_effects(effects).unwrap();
         builder.finish_key();
         builder.buckets

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use batch::{BatchOutcome, BatchWriter};
 pub use copy::CopyReceiver;
-pub use digest::SlotDigest;
+pub use digest::{DigestScope, SlotDigest};
 pub use fragments::{FragmentAssembler, FragmentError};
 use parking_lot::{Mutex, MutexGuard};
 pub use recovery::RecoveredDisk;
@@ -189,6 +189,10 @@ impl<F: FileSystem> StorageNode<F> {
         self.has_down_peer.store(has_down_peer, Ordering::Relaxed);
         let lost_nodes = topology.storage_nodes.iter().filter(|(_, node)| node.is_superseded);
         let mut replica = self.lock_replica();
+        // The driver polls for this verdict.
+        if replica.check_boot_count(topology.get_min_boot_count(self.id)).is_err() {
+            return;
+        }
         replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
         replica.handle_topology(&hostings, down_nodes, now);
     }

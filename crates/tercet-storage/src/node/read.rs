@@ -177,10 +177,8 @@ impl<F: FileSystem> StorageNode<F> {
         selection: Selection<'a>,
     ) -> Result<ScanRequest<'a>, ReadError> {
         self.check_node(storage_node)?;
-        let commit_lsn = replica.admit_read(target)?;
-        // Requiring `commit_lsn` detects a slot that was dropped since the admission.
-        let min_lsn = target.min_lsn.max(commit_lsn);
-        Ok(ScanRequest { slot: target.slot, commit_lsn, min_lsn, selection, max_key_bytes: None })
+        let scan = admit_unchecked_scan(replica, target, selection)?;
+        if replica.is_disputed(target.slot) { Err(ReadError::Unreadable) } else { Ok(scan) }
     }
 
     fn read_logs(
@@ -200,6 +198,18 @@ impl<F: FileSystem> StorageNode<F> {
         });
         self.engine.read_log(&starts, committed_only, pacer, &mut |item| writer.add_item(item));
     }
+}
+
+/// Admits a scan even if the slot is disputed.
+pub(super) fn admit_unchecked_scan<'a>(
+    replica: &mut Replica,
+    target: &ReadTarget,
+    selection: Selection<'a>,
+) -> Result<ScanRequest<'a>, ReadError> {
+    let commit_lsn = replica.admit_read(target)?;
+    // Requiring `commit_lsn` detects a slot that was dropped since the admission.
+    let min_lsn = target.min_lsn.max(commit_lsn);
+    Ok(ScanRequest { slot: target.slot, commit_lsn, min_lsn, selection, max_key_bytes: None })
 }
 
 type ReadSlot<F> = dyn Fn(

@@ -131,6 +131,10 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
         scrub::run_pass(server)?;
         Ok(false)
     })?;
+    spawn_task(server, "disputes", scrub::RECHECK_INTERVAL, |server| {
+        scrub::recheck_slots(server);
+        Ok(false)
+    })?;
     Ok(())
 }
 

@@ -8,9 +8,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tercet_log::{NodeId, Slot};
 use tercet_net::{Connection, Service};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::{Server, scrub};
+use crate::node::DigestScope;
 
 const PEER_POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -22,6 +24,28 @@ pub(super) enum ControlRequest {
     ComputeDigest(Slot),
     /// Answered, once the append thread is running, by whether any slot lacks records.
     CheckLag,
+    /// Like `ComputeDigest`, with [`DigestScope::Complete`]. Since cluster version 5.
+    ComputeCompleteDigest(Slot),
+    /// The sender has found a difference, which the recipient must check too. It has no answer.
+    /// Since cluster version 5.
+    VerifySlot(Slot),
+}
+
+impl Server {
+    /// Opens a connection if there is none, and returns it for the answer.
+    pub(super) async fn send_control_request(
+        &self,
+        peer: NodeId,
+        connection: Option<Connection>,
+        request: &ControlRequest,
+    ) -> io::Result<Connection> {
+        let mut connection = match connection {
+            Some(connection) => connection,
+            None => self.connect_to_peer(peer, Service::StorageControl).await?,
+        };
+        connection.send(request).await?;
+        Ok(connection)
+    }
 }
 
 pub(super) async fn serve_connection(
@@ -30,12 +54,17 @@ pub(super) async fn serve_connection(
 ) -> anyhow::Result<()> {
     loop {
         match connection.receive().await? {
-            ControlRequest::ComputeDigest(slot) => {
+            request @ (ControlRequest::ComputeDigest(slot)
+            | ControlRequest::ComputeCompleteDigest(slot)) => {
+                let scope = match request {
+                    ControlRequest::ComputeDigest(_) => DigestScope::WithoutConsumers,
+                    _ => DigestScope::Complete,
+                };
                 let server = server.clone();
-                let task =
-                    tokio::task::spawn_blocking(move || scrub::compute_digest(&server, slot));
+                let task = spawn_blocking(move || scrub::compute_digest(&server, slot, scope));
                 connection.send(&task.await?).await?;
             }
+            ControlRequest::VerifySlot(slot) => _ = server.suspect_slots.lock().insert(slot),
             ControlRequest::CheckLag => {
                 server.append.wait_for_batch().await;
                 connection.send(&(server.node.get_status().replica.lagging_slot_count > 0)).await?;
@@ -58,12 +87,17 @@ pub(super) async fn watch_peers(server: Arc<Server>) {
             .filter(|&peer| peer != id)
             .collect();
         connections.retain(|peer, _| peers.contains(peer));
+        let mut is_isolated = !peers.is_empty();
         for peer in peers {
-            match timeout(PEER_TIMEOUT, check_lag(&server, peer, connections.remove(&peer))).await {
+            let result = check_lag(&server, peer, connections.remove(&peer));
+            let result = timeout(PEER_TIMEOUT, result).await;
+            is_isolated &= !matches!(result, Ok(Ok(_)));
+            match result {
                 Ok(Ok((connection, false))) => _ = connections.insert(peer, connection),
                 _ => server.node.handle_lagging_peer(),
             }
         }
+        server.contacts.lock().is_isolated = is_isolated;
     }
 }
 
@@ -72,11 +106,8 @@ pub(super) async fn check_lag(
     peer: NodeId,
     connection: Option<Connection>,
 ) -> io::Result<(Connection, bool)> {
-    let mut connection = match connection {
-        Some(connection) => connection,
-        None => server.connect_to_peer(peer, Service::StorageControl).await?,
-    };
-    connection.send(&ControlRequest::CheckLag).await?;
+    let request = ControlRequest::CheckLag;
+    let mut connection = server.send_control_request(peer, connection, &request).await?;
     let is_lagging = connection.receive().await?;
     Ok((connection, is_lagging))
 }

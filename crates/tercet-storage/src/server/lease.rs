@@ -51,6 +51,7 @@ pub(super) async fn send_reports(server: Arc<Server>) {
     loop {
         let now = read_clock();
         let report = server.node.build_report(now);
+        server.contacts.lock().record_healthy_processes(&report.healthy, now);
         if report.expired != previous.expired {
             tracing::info!(expired = ?report.expired, "the set of expired compute nodes changed");
         }

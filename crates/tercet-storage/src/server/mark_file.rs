@@ -1,18 +1,14 @@
 //! Keeps a disk's [`VolatileMark`] in a file on tmpfs, as three little-endian integers.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 
-use rustix::fs::OFlags;
 use tercet_log::DiskMark;
-use tercet_net::data_directory::is_volatile;
+use tercet_net::data_directory::open_volatile_file;
 
 use crate::node::{MarkStore, VolatileMark};
-
-const MARK_DIRECTORY: &str = "/dev/shm";
 
 /// Serves one disk.
 #[derive(Debug, Default)]
@@ -21,24 +17,11 @@ pub(super) struct MarkFile(OnceLock<Option<File>>);
 impl MarkFile {
     fn get_file(&self, disk_uuid: u128) -> Option<&File> {
         let log_error = |error: &io::Error| {
-            tracing::warn!(%error, "cannot use {MARK_DIRECTORY}; each restart counts as a reboot");
+            tracing::warn!(%error, "cannot use /dev/shm; each restart counts as a reboot");
         };
-        self.0.get_or_init(|| open_file(disk_uuid).inspect_err(log_error).ok()).as_ref()
+        let open_file = || open_volatile_file(&format!("tercet-storage-{disk_uuid:032x}"));
+        self.0.get_or_init(|| open_file().inspect_err(log_error).ok()).as_ref()
     }
-}
-
-fn open_file(disk_uuid: u128) -> io::Result<File> {
-    let path = Path::new(MARK_DIRECTORY).join(format!("tercet-storage-{disk_uuid:032x}"));
-    if !is_volatile(&path)? {
-        return Err(io::Error::other("its file system is not in memory"));
-    }
-    let mut options = OpenOptions::new();
-    options.read(true).write(true).create(true).mode(0o600);
-    let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(&path)?;
-    if file.metadata()?.uid() != rustix::process::geteuid().as_raw() {
-        return Err(io::Error::other(format!("another user owns {}", path.display())));
-    }
-    Ok(file)
 }
 
 impl MarkStore for MarkFile {

@@ -25,6 +25,7 @@ mod readiness;
 mod scrub;
 mod throttle;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -36,7 +37,7 @@ use tercet_controller_client::ControllerClient;
 use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_log::replica::{ConnectionId, ProtocolError};
-use tercet_log::{Incarnation, NodeId, Time};
+use tercet_log::{Incarnation, NodeId, Slot, Time};
 use tercet_net::data_directory::prepare_data_directory;
 use tercet_net::threads::spawn_runtime;
 use tercet_net::{Listener, Network, Service, clock};
@@ -68,8 +69,9 @@ struct Server {
     background: BackgroundState,
     disk: Arc<Disk>,
     report_requested: Notify,
-    /// The other storage nodes of this zone that answered the last poll.
-    responsive_zone_nodes: Mutex<Vec<NodeId>>,
+    /// The slots whose digests are compared again soon.
+    suspect_slots: Mutex<BTreeSet<Slot>>,
+    contacts: Mutex<readiness::Contacts>,
     fatal_errors: mpsc::Sender<EngineError>,
 }
 
@@ -140,7 +142,8 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         background: BackgroundState::new(disk.clone(), release_queue),
         disk,
         report_requested: Notify::new(),
-        responsive_zone_nodes: Mutex::default(),
+        suspect_slots: Mutex::default(),
+        contacts: Mutex::default(),
         fatal_errors,
         config,
     });
@@ -193,14 +196,14 @@ async fn maintain_registration(
 ) -> anyhow::Result<()> {
     loop {
         sleep(REGISTRATION_CHECK_INTERVAL).await;
-        anyhow::ensure!(!server.node.lock_replica().is_superseded(), ProtocolError::Superseded);
+        server.node.lock_replica().check_not_superseded()?;
         let topology = server.controller.get_topology();
         // A copy of this disk can have registered at another address.
         let has_other_address = (topology.storage_nodes.get(&server.node.id()))
             .is_some_and(|node| node.address != server.config.node.advertised_address());
         if has_other_address || server.node.needs_registration(&topology) {
             let (_, mark) = server.controller.register_storage(registration.clone()).await?;
-            server.node.lock_replica().check_boot_count(mark.unwrap_or_default())?;
+            server.node.lock_replica().check_boot_count(mark.unwrap_or_default().boot_count)?;
             tracing::warn!("registered again, because this node was removed or superseded");
         }
     }

@@ -56,3 +56,33 @@ fn other_users_cannot_read_data_files() {
     wait_for_metric(&cluster, a, "member_slots", 1);
     list_files(&directory, "").iter().for_each(|path| assert!(is_private(path), "{path:?}"));
 }
+
+#[test]
+fn resumed_process_exits_after_its_copy_has_run_at_its_address() {
+    let (mut cluster, [a, ..]) = start_cluster(configure_cluster());
+    // No compute node can then present a mark of the copy.
+    let compute_nodes = cluster.find_nodes(Role::Compute);
+    cluster.kill_nodes(&compute_nodes);
+    cluster.pause(a);
+    let copy_directory = cluster.directory().join("copy");
+    fs::create_dir(&copy_directory).unwrap();
+    for path in list_files(&get_data_directory(&cluster, a), "") {
+        fs::copy(&path, copy_directory.join(path.file_name().unwrap())).unwrap();
+    }
+    let mut copy = cluster.node(a).clone();
+    copy.set_flag("--advertise", copy.address.clone());
+    copy.set_flag("--data-dir", copy_directory.display());
+    for flag in ["--listen", "--metrics-listen"] {
+        copy.set_flag(flag, format!("127.0.0.1:{}", cluster.allocate_port()));
+    }
+    // The ID of an ended process, so that the restart leaves the original alone.
+    copy.pid = cluster.node(compute_nodes[0]).pid;
+    let original = std::mem::replace(cluster.node_mut(a), copy);
+    cluster.restart(a);
+    wait_for_metric(&cluster, a, "member_slots", 16_384);
+    cluster.kill(a);
+
+    *cluster.node_mut(a) = original;
+    cluster.resume(a);
+    cluster.wait_for_exit(a);
+}

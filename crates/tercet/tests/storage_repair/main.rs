@@ -1,6 +1,7 @@
 //! Storage nodes that fall behind, lose data or fill up, in a real cluster.
 
 mod data_directory;
+mod differing_replicas;
 mod fencing;
 mod readiness;
 mod reads;
@@ -85,14 +86,19 @@ fn wait_for_metric(cluster: &Cluster, node: NodeIndex, name: &str, min_value: u6
     });
 }
 
-/// Shows that `node` holds `generation`: without `peer` every claim needs its vote, and the compute
-/// node of its zone loads from it.
-fn verify_rebuilt_node(cluster: &mut Cluster, node: NodeIndex, peer: NodeIndex, generation: u64) {
-    wait_for_metric(cluster, node, "member_slots", 16_384);
+#[track_caller]
+fn wait_until_ready(cluster: &Cluster, node: NodeIndex) {
     wait_until("the storage node is ready", DEFAULT_TIMEOUT, || {
         send_http_request(cluster, node, "/ready")
             .is_ok_and(|response| response.ends_with("\nready\n"))
     });
+}
+
+/// Shows that `node` holds `generation`: without `peer` every claim needs its vote, and the compute
+/// node of its zone loads from it.
+fn verify_rebuilt_node(cluster: &mut Cluster, node: NodeIndex, peer: NodeIndex, generation: u64) {
+    wait_for_metric(cluster, node, "member_slots", 16_384);
+    wait_until_ready(cluster, node);
     let compute_nodes = cluster.find_nodes(Role::Compute);
     cluster.kill(peer);
     cluster.kill_nodes(&compute_nodes);

@@ -26,3 +26,15 @@ fn replacement_at_new_address_is_not_ready_while_its_zone_lacks_replicas() {
         request_readiness(&cluster).contains(" 200 ")
     });
 }
+
+#[test]
+fn node_that_hears_from_no_other_zone_is_not_ready() {
+    let (cluster, [a, ..]) = start_cluster(configure_cluster());
+    let has_status = |status| send_http_request(&cluster, a, "/ready").unwrap().contains(status);
+    wait_until("the node is ready", DEFAULT_TIMEOUT, || has_status(" 200 "));
+    let other_nodes = ["b", "c"].map(|zone| cluster.find_nodes_in_zone(zone)).concat();
+    other_nodes.iter().for_each(|&node| cluster.pause(node));
+    wait_until("the node is not ready", DEFAULT_TIMEOUT, || has_status(" 503 "));
+    other_nodes.iter().for_each(|&node| cluster.resume(node));
+    wait_until("the node is ready again", DEFAULT_TIMEOUT, || has_status(" 200 "));
+}

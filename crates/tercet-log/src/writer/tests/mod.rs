@@ -390,3 +390,23 @@ fn confirmation_of_unsent_data_closes_the_connection() {
     assert_eq!(writer.count_protocol_errors(), 2);
     assert_eq!(send_acknowledgement(&mut writer, C, 2), Some(2));
 }
+
+#[test]
+fn process_with_outdated_boot_count_neither_promises_nor_acknowledges() {
+    let mut writer = claim_slots(None);
+    writer.set_min_boot_count(A, 2);
+    [A, B].into_iter().for_each(|node| send_promise(&mut writer, node, &[], 0, 0));
+    assert_eq!(writer.poll_event(), Some(Event::Disconnect(A)));
+    assert_eq!(writer.slots.get(0).unwrap().phase, Phase::Fencing);
+
+    writer.handle_connected(A);
+    let (promises, mark) =
+        (vec![build_empty_promise(0)], DiskMark { boot_count: 2, wal_position: 0 });
+    writer.handle_message(A, ReplicaMessage::Promised { promises, mark }, START);
+    assert_eq!(writer.slots.get(0).unwrap().phase, Phase::Starting);
+
+    assert_eq!(send_acknowledgement(&mut writer, B, 1), None);
+    writer.set_min_boot_count(B, 2);
+    assert_eq!(writer.poll_event(), Some(Event::Disconnect(B)));
+    assert_eq!(send_acknowledgement(&mut writer, C, 1), None);
+}

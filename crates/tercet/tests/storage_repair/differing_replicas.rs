@@ -1,0 +1,105 @@
+//! Replicas whose contents differ under valid checksums, as after a fault of a machine's memory.
+
+use crc_fast::crc32_iscsi;
+use tercet_log::Record;
+use tercet_testkit::expect_known_failure;
+
+use super::*;
+
+const FRAME_HEADER_LENGTH: usize = 32;
+
+fn find_bytes(data: &[u8], pattern: &[u8]) -> Option<usize> {
+    data.windows(pattern.len()).position(|window| window == pattern)
+}
+
+/// Replaces the first byte of `text` in the stopped node's WAL, and corrects both checksums.
+fn change_records(cluster: &Cluster, node: NodeIndex, text: &str, new_byte: u8) {
+    let path = list_files(&get_data_directory(cluster, node), "wal-0").into_iter().min().unwrap();
+    let mut data = fs::read(&path).unwrap();
+    assert!(find_bytes(&data, text.as_bytes()).is_some(), "{path:?} lacks {text}");
+    while let Some(offset) = find_bytes(&data, text.as_bytes()) {
+        let read_u32 = |index: usize| u32::from_le_bytes(data[index..][..4].try_into().unwrap());
+        let frame = data[..offset].windows(4).rposition(|window| window == b"TCTW").unwrap();
+        let frame_end = frame + FRAME_HEADER_LENGTH + read_u32(frame + 24) as usize;
+        let mut records = (frame..offset)
+            .map(|start| (start, start + Record::HEADER_LENGTH + read_u32(start + 4) as usize));
+        let (start, end) = records
+            .find(|&(start, end)| {
+                (offset..=frame_end).contains(&end)
+                    && crc32_iscsi(&data[start + 4..end]) == read_u32(start)
+            })
+            .unwrap();
+        data[offset] = new_byte;
+        for (start, end) in [(start, end), (frame + 4, frame_end)] {
+            let checksum = crc32_iscsi(&data[start + 4..end]);
+            data[start..start + 4].copy_from_slice(&checksum.to_le_bytes());
+        }
+    }
+    fs::write(path, data).unwrap();
+}
+
+/// Changes `text` in as many zones as there are `new_bytes`. Only the last zone runs the scrubber.
+fn start_changed_cluster(
+    text: &str,
+    new_bytes: &[u8],
+    has_scrubber: bool,
+) -> (Cluster, Vec<NodeIndex>) {
+    let mut cluster = Cluster::builder().threads(1).compute_nodes(1).start();
+    let mut client = cluster.connect();
+    for command in [
+        "SET gold 1000-coins",
+        "XADD jobs 1-1 field value",
+        "XGROUP CREATE jobs group 0",
+        "XGROUP CREATECONSUMER jobs group 1st-worker",
+    ] {
+        client.call_until_success(Vec::from_iter(command.split(' ')));
+    }
+    let nodes = cluster.find_nodes(Role::Storage);
+    for &node in &nodes {
+        wait_for_metric(&cluster, node, "appended_records_total", 16_384 + 4);
+    }
+    cluster.kill_nodes(&nodes);
+    for (&node, &new_byte) in nodes.iter().zip(new_bytes) {
+        change_records(&cluster, node, text, new_byte);
+    }
+    if has_scrubber {
+        cluster.node_mut(nodes[2]).set_flag("--scrub-interval", "1s");
+    }
+    nodes.iter().for_each(|&node| cluster.restart(node));
+    (cluster, nodes)
+}
+
+fn restart_compute_node(cluster: &mut Cluster) {
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    cluster.connect().call_until_success(["GET", "other"]);
+}
+
+#[test]
+fn consumer_that_a_peer_finds_to_differ_is_repaired() {
+    let (cluster, nodes) = start_changed_cluster("1st-worker", b"9", true);
+    wait_for_metric(&cluster, nodes[0], "repaired_slots_total", 1);
+}
+
+#[test]
+fn slot_with_three_different_replicas_is_not_served() {
+    let (mut cluster, nodes) = start_changed_cluster("1000-coins", b"98", true);
+    nodes.iter().for_each(|&node| wait_for_metric(&cluster, node, "corrupt_slots", 1));
+    restart_compute_node(&mut cluster);
+    let mut connection = cluster.connect().connect_to_owner("gold").unwrap();
+    let reply = connection.call(["GET", "gold"]);
+    assert!(reply.as_error().is_some(), "{reply:?}");
+}
+
+/// A load reads one replica.
+#[test]
+fn difference_is_served_until_the_scrubber_finds_it() {
+    let (mut cluster, nodes) = start_changed_cluster("1000-coins", b"98", false);
+    for &node in &nodes {
+        wait_until_ready(&cluster, node);
+    }
+    cluster.kill(nodes[2]);
+    restart_compute_node(&mut cluster);
+    let reply = cluster.connect().call_until_success(["GET", "gold"]);
+    let is_written_value = reply.as_bytes().is_some_and(|value| value == b"1000-coins");
+    expect_known_failure(is_written_value.then_some(()).ok_or(format!("GET returned {reply:?}")));
+}
