@@ -74,7 +74,8 @@ fn run_step<R>(
         return None;
     }
     let settings = &node.metadata.get_current().settings;
-    let locked = node.slots.try_admit_without_lease(slot, Access::Modify, Waker::noop()).ok()?;
+    // The lease shows that the replicas' clocks were read since any step of the monotonic clock.
+    let locked = node.slots.try_admit(slot, Access::Modify, now, Waker::noop()).ok()?;
     let mut execution = Execution::new(worker, None, settings, now);
     execution.attach_slot(locked, now);
     let result = action(&mut execution);

@@ -1,6 +1,7 @@
 //! Compares a history with the promises.
 
 mod linearizability;
+mod partial_outages;
 mod retry_order;
 mod search;
 
@@ -13,6 +14,7 @@ use rayon::prelude::*;
 use tercet_bench::statistics::add_count;
 
 use self::linearizability::{GroupResult, SearchConfig, check_group};
+use self::partial_outages::find_partial_outages;
 use self::retry_order::find_reordered_refusals;
 use crate::history::{GroupId, History, Operation, Outcome, Timestamp};
 use crate::model::{Command, SNAPSHOT};
@@ -174,6 +176,7 @@ pub fn check_history(history: &History, config: &CheckConfig) -> Verdict {
             verdict.violations.push(Violation { kind: ViolationKind::Unavailable, description });
         }
     }
+    verdict.violations.extend(find_partial_outages(history, config));
     verdict.violations.par_extend(
         groups
             .into_par_iter()

@@ -213,6 +213,21 @@ fn unavailability_is_limited_outside_outages() {
 }
 
 #[test]
+fn acknowledged_writes_do_not_hide_lasting_errors() {
+    for (duration_ms, code, expected) in
+        [(12_000, "TRYAGAIN", &[Unavailable][..]), (9000, "TRYAGAIN", &[]), (12_000, "MOVED", &[])]
+    {
+        let build_pair = |time| {
+            let refusal =
+                build_operation(time..time + 1, &[GetRegister], Outcome::Refused(code.into()));
+            [refusal, build_success(time + 2..time + 3, SetRegister(1), OK)]
+        };
+        let operations = Vec::from_iter((0..duration_ms).step_by(500).flat_map(build_pair));
+        assert_eq!(find_violations(&operations), expected);
+    }
+}
+
+#[test]
 fn write_acknowledged_without_a_quorum_is_rejected() {
     let mut config = CheckConfig::default();
     config.quorum_losses.push(5000..9000);

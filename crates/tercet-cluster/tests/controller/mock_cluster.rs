@@ -33,6 +33,7 @@ pub struct MockNode {
     pub has_rejoined: bool,
     pub is_disk_stalled: bool,
     pub lagging_slot_count: u32,
+    pub stale_slot_count: u32,
     pub is_disk_full: bool,
     /// The disk is too slow for a claim, but is not reported as stalled.
     pub withholds_promises: bool,
@@ -411,6 +412,7 @@ impl MockCluster {
                         has_rejoined,
                         is_disk_stalled,
                         lagging_slot_count: self.nodes[&id].lagging_slot_count,
+                        stale_slot_count: self.nodes[&id].stale_slot_count,
                         is_disk_full: self.nodes[&id].is_disk_full,
                         mark: self.nodes[&id].mark,
                         ..report

@@ -3,7 +3,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_log::SLOT_COUNT;
 
-use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
+use crate::mock_cluster::{MILLISECOND, MockCluster, MockNode, ProcessState, SECOND, ZONES};
 
 #[test]
 fn moves_slots_of_killed_node_at_once_and_returns_them_after_restart() {
@@ -120,6 +120,15 @@ fn check_zone_loss_keeps_connections(node_count: usize) {
 
 #[test]
 fn replaces_owner_whose_quorum_includes_stalled_disk() {
+    check_owner_replacement(|replica, has_failed| replica.is_disk_stalled = has_failed);
+}
+
+#[test]
+fn replaces_owner_whose_quorum_includes_rebuilding_replica() {
+    check_owner_replacement(|replica, has_failed| replica.stale_slot_count = has_failed.into());
+}
+
+fn check_owner_replacement(set_failure: fn(&mut MockNode, bool)) {
     let mut cluster = MockCluster::start(6, 6);
     let original_ranges = cluster.get_topology().get_advertised_ranges();
     let slot =
@@ -128,7 +137,7 @@ fn replaces_owner_whose_quorum_includes_stalled_disk() {
     cluster.iter_zone_mut("b").for_each(|node| node.unreachable_zones = vec!["a"]);
     cluster.assert_no_slot_moves(5 * SECOND);
 
-    cluster.get_node_mut(replica).is_disk_stalled = true;
+    set_failure(cluster.get_node_mut(replica), true);
     cluster.run_for(1500 * MILLISECOND);
     // Neither a takeover nor a handoff may give the replica's slots to a node of zone b.
     for _ in 0..900 {
@@ -139,7 +148,7 @@ fn replaces_owner_whose_quorum_includes_stalled_disk() {
         cluster.run_for(100 * MILLISECOND);
     }
 
-    cluster.get_node_mut(replica).is_disk_stalled = false;
+    set_failure(cluster.get_node_mut(replica), false);
     cluster.run_until(|cluster| cluster.count_zone_slots("b") >= SLOT_COUNT * 3 / 10);
 }
 

@@ -34,6 +34,7 @@ fn run_expensive_commands(length: usize) {
         "ZRANGEBYLEX {t}z - [a",
         "ZSCAN {t}z 0 COUNT 99999999",
         "GEOSEARCH {t}z FROMLONLAT -180 -85 BYRADIUS 999 km",
+        "EVAL 'return #redis.call(\"DUMP\", KEYS[1])' 1 {t}z",
         "EVAL 'return redis.call(\"ZINTERCARD\", 2, KEYS[1], KEYS[1])' 1 {t}z",
         &format!("SETRANGE {{t}}s {last_offset} x"),
         "MGET {t}s {t}s {t}s",

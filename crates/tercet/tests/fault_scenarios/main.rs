@@ -117,10 +117,21 @@ fn storage_rejects_the_appends_of_a_paused_owner() {
 /// P5, under the `game` workload.
 #[test]
 fn takeover_fails_no_operation_on_other_slots() {
-    let flags = "--compute-nodes 3 --storage-nodes 3 --players 5000 --leaderboard-members 5000 \
-        --rate 2000 --threads 1 --connections 60 --no-busy-poll --timeout 10s --warmup 0s \
-        --duration 4s --fault kill:compute-0@1s";
-    let report = Experiment::parse_flags(flags).unwrap().run(System::Tercet).unwrap().remove(0);
+    check_other_slots("--duration 4s --fault kill:compute-0@1s");
+}
+
+/// The slots are unserved for longer than the timeout, so other slots cannot pass by waiting.
+#[test]
+fn delayed_takeover_fails_no_operation_on_other_slots() {
+    check_other_slots("--duration 7s --fault kill:controller@900ms+3s --fault kill:compute-0@1s");
+}
+
+fn check_other_slots(fault_flags: &str) {
+    let flags = format!(
+        "--compute-nodes 3 --storage-nodes 3 --players 5000 --leaderboard-members 5000 --rate 2000 \
+         --threads 1 --connections 60 --no-busy-poll --timeout 2s --warmup 0s {fault_flags}"
+    );
+    let report = Experiment::parse_flags(&flags).unwrap().run(System::Tercet).unwrap().remove(0);
     println!("{}", report.format_details());
     assert_eq!(report.summary.wrong_answer_count, 0);
     assert!(report.max_unavailability_seconds < 10.0);

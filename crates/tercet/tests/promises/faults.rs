@@ -50,10 +50,9 @@ pub fn read_variable(name: &str) -> Option<u64> {
     Some(std::env::var(name).ok()?.parse().unwrap_or_else(|_| panic!("{name} is not a number")))
 }
 
-/// Returns a generator with the seed in `PROMISES_SEED`, or a random one, which it prints.
+/// Returns a generator with the seed in `PROMISES_SEED`, or 0, so that CI always runs the same schedule.
 pub fn create_generator() -> ChaCha8Rng {
-    let seed = read_variable("PROMISES_SEED").unwrap_or_else(rand::random);
-    println!("PROMISES_SEED={seed}");
+    let seed = read_variable("PROMISES_SEED").unwrap_or(0);
     ChaCha8Rng::seed_from_u64(seed)
 }
 

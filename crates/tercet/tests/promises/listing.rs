@@ -16,9 +16,9 @@ use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, Value, wait_for
 
 use crate::faults::{
     FAULTS, SlotConnection, StopGuard, create_generator, get_error_code, inject_fault,
-    restart_nodes, split_command,
+    restart_nodes, run_schedule, split_command,
 };
-use crate::sequences::{inject_owner_faults, run_sampled_schedule};
+use crate::sequences::inject_owner_faults;
 
 const SLOT_COUNT: usize = 6;
 const KEYS_PER_SLOT: usize = 2500;
@@ -289,6 +289,6 @@ fn listings_are_exact_while_owners_fail() {
 #[test]
 fn listings_are_exact_under_faults() {
     record_and_check(|cluster, generator, _| {
-        run_sampled_schedule(cluster, generator, FAULTS, inject_fault);
+        run_schedule(cluster, generator, FAULTS, inject_fault);
     });
 }

@@ -14,9 +14,9 @@ use tercet_testkit::{Cluster, ClusterBuilder, Connection, DEFAULT_TIMEOUT, Role,
 
 use crate::faults::{
     FAULTS, Fault, StopGuard, create_generator, get_error_code, inject_fault, is_retryable,
-    read_metric,
+    read_metric, run_schedule,
 };
-use crate::sequences::{inject_owner_faults, run_sampled_schedule};
+use crate::sequences::inject_owner_faults;
 
 /// The name and version that each client reports. The last two are never forwarded.
 const LIBRARIES: [(&str, &str); 7] = [
@@ -250,7 +250,7 @@ fn check_pipelines(builder: ClusterBuilder, inject_faults: fn(&mut Cluster, &mut
 #[test]
 fn forwarded_pipelines_with_evicted_keys_are_linearizable() {
     check_pipelines(Cluster::builder().env("TERCET_MAX_MEMORY", "1MB"), |cluster, generator| {
-        run_sampled_schedule(cluster, generator, FAULTS, |cluster, fault, generator| match fault {
+        run_schedule(cluster, generator, FAULTS, |cluster, fault, generator| match fault {
             // After SIGTERM, a node would forward for these clients for 35 s.
             Fault::DrainCompute => {
                 let address =

@@ -8,29 +8,13 @@ use rand_chacha::ChaCha8Rng;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until};
 
 use crate::faults::{
-    read_metric, read_variable, restart_nodes, run_schedule, shuffle_nodes, wait_until_ready,
-    with_paused_nodes,
+    read_metric, restart_nodes, run_schedule, shuffle_nodes, wait_until_ready, with_paused_nodes,
 };
 use crate::interruptions::assert_writes_resume;
 
 /// Far below the write rate, so that the replica is still behind at the end of the sequence.
 const SLOW_CATCH_UP_RATE: &str = "100KB";
 const FAST_CATCH_UP_RATE: &str = "200MB";
-
-/// Runs one of `faults`, to keep CI short. With `PROMISES_ROUNDS`, each round runs all of them.
-pub fn run_sampled_schedule<F: Copy + std::fmt::Debug, const COUNT: usize>(
-    cluster: &mut Cluster,
-    generator: &mut ChaCha8Rng,
-    faults: [F; COUNT],
-    inject_fault: impl Fn(&mut Cluster, F, &mut ChaCha8Rng),
-) {
-    if read_variable("PROMISES_ROUNDS").is_some() {
-        run_schedule(cluster, generator, faults, inject_fault);
-    } else {
-        let fault = *faults.choose(generator).unwrap();
-        run_schedule(cluster, generator, [fault], inject_fault);
-    }
-}
 
 fn sleep_randomly(generator: &mut ChaCha8Rng, max_duration_ms: u64) {
     sleep(Duration::from_millis(generator.random_range(0..max_duration_ms)));
@@ -64,7 +48,7 @@ const OWNER_FAULTS: [OwnerFault; 8] = [
 ];
 
 pub fn inject_owner_faults(cluster: &mut Cluster, generator: &mut ChaCha8Rng, keys: &[String]) {
-    run_sampled_schedule(cluster, generator, OWNER_FAULTS, |cluster, fault, generator| {
+    run_schedule(cluster, generator, OWNER_FAULTS, |cluster, fault, generator| {
         inject_owner_fault(cluster, fault, generator, keys);
     });
 }
@@ -162,7 +146,7 @@ pub fn inject_witness_faults(cluster: &mut Cluster, generator: &mut ChaCha8Rng, 
         ReplacePartnerWithPeerAndRestartAll,
         ReleaseThenKillPartnerAndOwner,
     ];
-    run_sampled_schedule(cluster, generator, faults, |cluster, fault, generator| {
+    run_schedule(cluster, generator, faults, |cluster, fault, generator| {
         let [compute, storage] = shuffle_nodes(cluster, generator);
         let [witness, peer, partner] = storage[..] else { panic!("expected 3 storage nodes") };
         for (index, rate) in [

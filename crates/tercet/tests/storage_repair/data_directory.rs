@@ -86,3 +86,23 @@ fn resumed_process_exits_after_its_copy_has_run_at_its_address() {
     cluster.resume(a);
     cluster.wait_for_exit(a);
 }
+
+/// The loop devices of the power-loss scenarios have no volatile cache, so they cannot show this.
+#[test]
+fn wal_is_written_synchronously() {
+    const O_DSYNC: i32 = 0o10000;
+    let (cluster, [a, ..]) = start_cluster(configure_cluster());
+    let process_directory = PathBuf::from(format!("/proc/{}", cluster.node(a).pid));
+    let read_wal_flags = |entry: fs::DirEntry| {
+        let path = fs::read_link(entry.path()).ok()?;
+        path.file_name()?.to_str().filter(|name| name.starts_with("wal-"))?;
+        let info =
+            fs::read_to_string(process_directory.join("fdinfo").join(entry.file_name())).ok()?;
+        let flags = info.lines().find_map(|line| line.strip_prefix("flags:"))?;
+        i32::from_str_radix(flags.trim(), 8).ok()
+    };
+    wait_until("a WAL segment with O_DSYNC", DEFAULT_TIMEOUT, || {
+        let descriptors = fs::read_dir(process_directory.join("fd")).unwrap().flatten();
+        descriptors.filter_map(read_wal_flags).any(|flags| flags & O_DSYNC != 0)
+    });
+}

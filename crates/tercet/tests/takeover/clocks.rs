@@ -93,6 +93,36 @@ fn fast_clock_omits_no_key_from_a_scan_of_lost_slots() {
     }
 }
 
+#[test]
+fn step_of_the_monotonic_clock_expires_nothing() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
+    let node = cluster.find_nodes(Role::Compute)[0];
+    clock.apply_to_node(cluster.node_mut(node));
+    restart_until_ready(&mut cluster, node);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "value", "EX", "3600"]);
+    // No grant corrects the time for several rounds of active expiry.
+    let storage_nodes = cluster.find_nodes(Role::Storage);
+    storage_nodes.iter().for_each(|&index| cluster.pause(index));
+    clock.set_offsets(0, 2 * HOUR_MS);
+    std::thread::sleep(Duration::from_millis(300));
+    storage_nodes.iter().for_each(|&index| cluster.resume(index));
+    assert_eq!(client.call_until_success(["GET", "key"]), "value".into());
+}
+
+#[test]
+fn owner_with_an_expired_lease_answers_no_read_in_lease_mode() {
+    let cluster = Cluster::builder().compute_nodes(1).env("TERCET_READ_MODE", "lease").start();
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "value"]);
+    let mut connection = client.connect_to_owner("key").unwrap();
+    cluster.find_nodes(Role::Storage).into_iter().for_each(|index| cluster.pause(index));
+    std::thread::sleep(tercet_log::LEASE_DURATION);
+    let reply = connection.try_call(["GET", "key"]);
+    assert!(matches!(reply, Err(_) | Ok(Value::Error(_))), "{reply:?}");
+}
+
 /// Within its lease, an owner cannot tell silent replicas from a pause that stopped its clocks.
 #[test]
 fn reply_without_a_record_waits_for_the_replicas() {

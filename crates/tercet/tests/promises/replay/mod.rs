@@ -17,11 +17,11 @@ use tercet_testkit::{Cluster, ClusterBuilder, ReferenceServer, Role};
 use self::recorder::{History, Outcome, Read, Recorder};
 use self::workload::KeyGroup;
 use crate::faults::{
-    FAULTS, StopGuard, create_generator, inject_fault, inject_faults, restart_nodes, split_command,
-    wait_until_ready,
+    FAULTS, StopGuard, create_generator, inject_fault, inject_faults, restart_nodes, run_schedule,
+    split_command, wait_until_ready,
 };
 use crate::interruptions::inject_interruptions;
-use crate::sequences::{inject_owner_faults, inject_witness_faults, run_sampled_schedule};
+use crate::sequences::{inject_owner_faults, inject_witness_faults};
 
 const WRITER_COUNT: usize = 2;
 const READER_COUNT: usize = 2;
@@ -173,7 +173,7 @@ fn witnessed_writes_are_linearizable() {
 #[test]
 fn large_records_are_linearizable_under_faults() {
     record_with_faults(Cluster::builder(), &[(12, 8); 2], 1, true, |cluster, generator, _| {
-        run_sampled_schedule(cluster, generator, FAULTS, inject_fault);
+        run_schedule(cluster, generator, FAULTS, inject_fault);
     });
 }
 
