@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures_util::future::try_join_all;
+use parking_lot::Mutex;
 use tercet_backup::Source;
 use tercet_loader::{
     ClusterClient, ReplacementWriter, StopSignals, release_import_clock, set_import_clock,
@@ -33,8 +34,8 @@ const CLOCK_MARGIN_MS: i64 = 60_000;
 struct Migration {
     followers: Vec<Arc<Follower>>,
     sink: Arc<Sink>,
-    /// Loaded before the keys, since Tercet could refuse one.
-    first_libraries: Libraries,
+    /// Every library that this import may have loaded, also in a cut-over that was refused.
+    loaded_libraries: Mutex<Libraries>,
 }
 
 pub async fn follow_source(
@@ -59,10 +60,11 @@ pub async fn follow_source(
     let session = Session::start(args, client.clone(), Some(clock_ms.try_into()?)).await?;
     let sink = session.sink.clone();
     let followers = shards.into_iter().map(|shard| Follower::new(shard, sink.clone())).collect();
-    let migration = Migration { followers, sink, first_libraries };
+    let migration = Migration { followers, sink, loaded_libraries: first_libraries.clone().into() };
     let is_clock_request_pending = Cell::new(false);
     let import = async {
-        migration.first_libraries.load_into(&migration.sink.client).await?;
+        // They precede the keys, since Tercet could refuse one.
+        first_libraries.load_into(&migration.sink.client).await?;
         // As on a replica, only the source may expire keys. Otherwise a key would be lost whenever
         // the command that extends its TTL arrives after the old deadline.
         is_clock_request_pending.set(true);
@@ -251,7 +253,9 @@ impl Migration {
     async fn copy_libraries(&self) -> Result<()> {
         let libraries =
             read_libraries(self.followers.iter().map(|follower| &follower.shard)).await?;
-        libraries.replace_in(&self.sink.client, &self.first_libraries).await
+        let previous = self.loaded_libraries.lock().clone();
+        self.loaded_libraries.lock().merge_from(&libraries);
+        libraries.replace_in(&self.sink.client, &previous).await
     }
 
     async fn format_progress(&self) -> String {

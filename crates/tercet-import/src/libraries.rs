@@ -1,9 +1,10 @@
 //! Function libraries. Each source primary has its own, and Tercet has one set for the cluster.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use anyhow::{Context, Result, ensure};
-use tercet_loader::{ClusterClient, quote_bytes};
+use tercet_loader::{ClusterClient, Retry, quote_bytes};
 use tercet_resp::Value;
 
 /// Source code by its first line, which names the library.
@@ -43,6 +44,11 @@ impl Libraries {
         self.0.values().map(Vec::as_slice)
     }
 
+    /// Adds the libraries of `other`, in place of those with the same first line.
+    pub fn merge_from(&mut self, other: &Self) {
+        self.0.extend(other.0.clone());
+    }
+
     /// Returns the payload of FUNCTION RESTORE.
     pub fn encode_payload(&self) -> Vec<u8> {
         tercet_rdb::encode_library_payload(self.iter_sources())
@@ -53,7 +59,7 @@ impl Libraries {
         let mut result = Self::read_from(client).await?;
         let current = result.clone();
         result.0.retain(|header, _| !previous.0.contains_key(header));
-        result.0.extend(self.0.clone());
+        result.merge_from(self);
         if result.0 == current.0 {
             return Ok(());
         }
@@ -63,9 +69,23 @@ impl Libraries {
     }
 
     pub async fn read_from(client: &ClusterClient) -> Result<Self> {
-        let mut libraries = Self::default();
-        libraries.add_dump(&client.query_metadata(&["FUNCTION", "DUMP"]).await?[0])?;
-        Ok(libraries)
+        let mut retry = Retry::default();
+        loop {
+            let mut versions = Vec::new();
+            for reply in client.query_metadata(&["FUNCTION", "DUMP"]).await? {
+                let mut libraries = Self::default();
+                libraries.add_dump(&reply)?;
+                versions.push(libraries);
+            }
+            // A node that cannot reach the controllers answers with the last version that it saw.
+            versions.dedup();
+            if let [_] = versions[..] {
+                return Ok(versions.remove(0));
+            }
+            let message =
+                "the compute nodes have different function libraries; see `tercet status`";
+            retry.wait_after(io::Error::other(message).into()).await?;
+        }
     }
 
     /// Returns the number of libraries.

@@ -24,6 +24,7 @@ const TRANSIENT_ERRORS: [&str; 12] = [
     "MOVED", "TRYAGAIN", "CLUSTERDOWN", "BUSY", "UNKNOWNOUTCOME", "FENCED",
     "ASK", "LOADING", "MASTERDOWN", "NOREPLICAS", "NOSCRIPT", "READONLY",
 ];
+const NO_CONTROLLERS_ERROR: &str = "ERR the controllers, which store this change, are unavailable";
 pub const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn connect_to_cluster(config: &NetworkConfig) -> Result<(Network, ControllerClient)> {
@@ -65,8 +66,10 @@ impl Retry {
 
 /// Turns a redirection, or an error reply that a failover causes, into a transient error.
 pub fn check_transient_errors(replies: &[Value]) -> Result<()> {
-    let is_transient =
-        |error: &&str| error.split(' ').next().is_some_and(|code| TRANSIENT_ERRORS.contains(&code));
+    let is_transient = |error: &&str| {
+        *error == NO_CONTROLLERS_ERROR
+            || error.split(' ').next().is_some_and(|code| TRANSIENT_ERRORS.contains(&code))
+    };
     match replies.iter().filter_map(Value::as_error).find(is_transient) {
         Some(error) => Err(io::Error::other(error).into()),
         None => Ok(()),
@@ -266,44 +269,53 @@ impl ClusterClient {
     ) -> Result<Vec<Value>> {
         let topology = self.controller.get_topology();
         ensure!(topology.is_fully_claimed(), io::Error::other("some slots have no owner"));
-        let mut replies = Vec::new();
-        for node in topology.compute_nodes.values() {
-            if node.is_down {
-                continue;
-            }
-            let mut connection = self.connector.connect(&node.address).await?;
-            let check_reply = |name: &[u8], reply: Value| {
-                check_transient_errors(std::slice::from_ref(&reply))?;
-                let (name, address) = (name.escape_ascii(), &node.address);
-                ensure!(reply.as_error().is_none(), "{address} answered {name} with {reply:?}");
-                Ok(reply)
-            };
-            match kind {
-                CallKind::Query => {}
-                // A user who only reads need not have the permission for this command.
-                CallKind::MetadataQuery => _ = connection.call(&["CLIENT", "FENCE"]).await?,
-                CallKind::MetadataChange(condition) => {
-                    check_reply(b"CLIENT FENCE", connection.call(&["CLIENT", "FENCE"]).await?)?;
-                    if let Some(guard) = self.guard {
-                        guard.check_value(
-                            &self.execute_pipelines(&[guard.encode_query("GET")]).await?[0][0],
-                        )?;
-                    }
-                    if let Some((query, is_met)) = condition
-                        && !is_met(&check_reply(
-                            query[0].as_bytes(),
-                            connection.call(query).await?,
-                        )?)
-                    {
-                        replies.push(Value::Null);
-                        continue;
-                    }
+        let (mut replies, mut transient_error) = (Vec::new(), None);
+        for node in topology.compute_nodes.values().filter(|node| !node.is_down) {
+            // A change that one node cannot make is still made through the others.
+            match self.call_node(&node.address, arguments, kind).await {
+                Ok(reply) => replies.push(reply),
+                Err(error) if error.is::<io::Error>() => {
+                    transient_error = Some(error.context(node.address.clone()));
                 }
+                Err(error) => return Err(error),
             }
-            replies.push(check_reply(arguments[0].as_ref(), connection.call(arguments).await?)?);
         }
+        transient_error.map_or(Ok(()), Err)?;
         ensure!(!replies.is_empty(), io::Error::other("every compute node is down"));
         Ok(replies)
+    }
+
+    async fn call_node(
+        &self,
+        address: &str,
+        arguments: &[impl AsRef<[u8]>],
+        kind: CallKind<'_>,
+    ) -> Result<Value> {
+        let mut connection = self.connector.connect(address).await?;
+        let check_reply = |name: &[u8], reply: Value| {
+            check_transient_errors(std::slice::from_ref(&reply))?;
+            let name = name.escape_ascii();
+            ensure!(reply.as_error().is_none(), "{address} answered {name} with {reply:?}");
+            Ok(reply)
+        };
+        match kind {
+            CallKind::Query => {}
+            // A user who only reads need not have the permission for this command.
+            CallKind::MetadataQuery => _ = connection.call(&["CLIENT", "FENCE"]).await?,
+            CallKind::MetadataChange(condition) => {
+                check_reply(b"CLIENT FENCE", connection.call(&["CLIENT", "FENCE"]).await?)?;
+                if let Some(guard) = self.guard {
+                    let replies = self.execute_pipelines(&[guard.encode_query("GET")]).await?;
+                    guard.check_value(&replies[0][0])?;
+                }
+                if let Some((query, is_met)) = condition
+                    && !is_met(&check_reply(query[0].as_bytes(), connection.call(query).await?)?)
+                {
+                    return Ok(Value::Null);
+                }
+            }
+        }
+        check_reply(arguments[0].as_ref(), connection.call(arguments).await?)
     }
 
     /// Returns the median of the compute nodes' Unix times.

@@ -34,6 +34,8 @@ pub struct LogSummary {
     pub last_log_id: Option<LogId>,
     /// The default value if the log has no committed ID.
     pub cluster_id: ClusterId,
+    /// Those of the log's newest membership. Set only in an answer to a peer.
+    pub voters: Vec<String>,
 }
 
 /// Returns the least log ID of a candidate that this member may support.
@@ -41,14 +43,30 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
     let local = node.store.get_summary();
     let volatile_summary = VolatileSummary::new(compute_member_id(&node.address));
     let is_disk_current = node.trusts_disk || volatile_summary.is_disk_current(&local);
-    let addresses = node.get_peer_addresses();
+    let (mut addresses, mut newest_log_id) = (node.get_peer_addresses(), local.last_log_id);
     let start_time = Instant::now();
     let mut warning_time = start_time + WARNING_INTERVAL;
     let peers = loop {
-        let peers = join_all(addresses.iter().map(async |address| {
+        let peers: Vec<Option<LogSummary>> = join_all(addresses.iter().map(async |address| {
             node.pool.call_peer(address, PeerRequest::GetLogSummary, ALL_PEERS_TIMEOUT).await.ok()
         }))
         .await;
+        // An old disk may name a member that has been replaced since, and never answers. A log with a
+        // later membership also has every entry that was committed with that member.
+        let newest_peer = peers.iter().flatten().max_by_key(|peer| peer.last_log_id);
+        if let Some(peer) = newest_peer.filter(|peer| peer.last_log_id > newest_log_id)
+            && !is_disk_current
+            && local.vote.is_some()
+            && peer.cluster_id == local.cluster_id
+            && peer.voters.contains(&node.address)
+        {
+            newest_log_id = peer.last_log_id;
+            let mut new_addresses = peer.voters.clone();
+            new_addresses.retain(|address| *address != node.address);
+            if std::mem::replace(&mut addresses, new_addresses) != addresses {
+                continue;
+            }
+        }
         let has_evidence = is_disk_current || peers.iter().all(Option::is_some);
         if has_evidence && is_admissible(&local, &peers, start_time.elapsed()) {
             break peers;

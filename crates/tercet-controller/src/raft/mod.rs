@@ -191,7 +191,8 @@ impl RaftNode {
             self.check_caller(caller, &request)?;
             match request {
                 PeerRequest::GetLogSummary => {
-                    let summary = self.store.get_summary();
+                    let mut summary = self.store.get_summary();
+                    summary.voters = self.store.get_voters().unwrap_or_default();
                     // The caller waits for this log ID, so it must not be lost in a crash.
                     self.store.flush_writes().await;
                     connection.send(&summary).await?;

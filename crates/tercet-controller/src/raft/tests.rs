@@ -219,6 +219,26 @@ async fn rolled_back_member_supports_no_candidate_with_older_log() {
 }
 
 #[tokio::test]
+async fn old_disk_does_not_wait_for_a_replaced_member() {
+    let listener = Network::default().bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_address().unwrap().to_string();
+    let removed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let summary = create_summary(Vote::new(2, 1), 9);
+    let voters = vec![address.clone(), spawn_mock_peer(summary.clone()).await];
+    let retained = spawn_mock_peer(LogSummary { voters, ..summary }).await;
+    let controllers = vec![address.clone(), retained, removed.local_addr().unwrap().to_string()];
+    let directory = TempDir::new().unwrap();
+    let network = NetworkConfig { controllers, ..Default::default() };
+    let config = NodeConfig { listen: address, network, ..Default::default() };
+    let node = RaftNode::open(&config, directory.path(), Network::default()).unwrap();
+    node.store.append_entries(vec![admission::create_first_entry(&node)], || {});
+    node.store.record_admission(Vote::new(1, 1), None).await;
+    let admission = admission::wait_for_admission(&node);
+    let result = tokio::time::timeout(Duration::from_secs(20), admission).await;
+    assert_eq!(result, Ok(Some(create_log_id(9))));
+}
+
+#[tokio::test]
 async fn does_not_count_itself_for_other_members() {
     let mut listener = Network::default().bind("127.0.0.1:0").await.unwrap();
     let port = listener.local_address().unwrap().port();

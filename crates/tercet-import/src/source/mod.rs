@@ -6,5 +6,6 @@ pub mod follower;
 pub mod replication;
 mod rewrite;
 pub mod snapshot;
+mod standalone;
 pub mod topology;
 pub mod upstream;

@@ -11,6 +11,7 @@ use tercet_loader::{Connection, Connector, check_transient_errors, parse_time_ms
 use tercet_resp::SLOT_COUNT;
 
 use super::replication::Position;
+use super::standalone::StandaloneReplicas;
 
 pub const RESHARDING_ERROR: &str = "Redis or Valkey must not move slots during a migration";
 pub const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -145,8 +146,7 @@ impl Info {
 }
 
 /// Returns the nodes that `address` knows. A standalone primary owns every slot.
-async fn read_nodes(connection: &mut Connection, address: &str) -> Result<Vec<Node>> {
-    let info = Info::read(connection).await?;
+async fn read_nodes(connection: &mut Connection, address: &str, info: &Info) -> Result<Vec<Node>> {
     if info.get_field("cluster_enabled")? == "0" {
         let myself = Node { address: address.to_owned(), is_myself: true, ..Node::default() };
         let slots = SlotSet(vec![0..=SLOT_COUNT - 1]);
@@ -173,12 +173,14 @@ pub struct Shard {
     addresses: Mutex<Vec<String>>,
     /// Some primaries of the cluster, which can name a primary that `addresses` lacks.
     seed_addresses: Vec<String>,
+    standalone_replicas: StandaloneReplicas,
 }
 
 /// What a node knows, and the connection on which it was read.
 struct NodeView {
     myself: Node,
     other_nodes: Vec<Node>,
+    info: Info,
     connection: Connection,
 }
 
@@ -190,7 +192,9 @@ fn list_shard_addresses(primary: &Node, nodes: &[Node]) -> Vec<String> {
 impl Shard {
     /// Returns the shards that `address` knows, after checking that each has a reachable primary.
     pub async fn discover_all(connector: &Connector, address: &str) -> Result<Vec<Self>> {
-        let nodes = read_nodes(&mut connector.connect(address).await?, address).await?;
+        let mut connection = connector.connect(address).await?;
+        let info = Info::read(&mut connection).await?;
+        let nodes = read_nodes(&mut connection, address, &info).await?;
         let mut shards = Vec::new();
         let primaries = nodes.iter().filter(|node| !node.slots.0.is_empty());
         for primary in primaries.clone() {
@@ -203,6 +207,7 @@ impl Shard {
                     .take(MAX_SEED_COUNT)
                     .map(|node| node.address.clone())
                     .collect(),
+                standalone_replicas: StandaloneReplicas::default(),
             };
             shard.connect_to_primary().await?;
             shards.push(shard);
@@ -234,11 +239,12 @@ impl Shard {
     async fn read_view(&self, address: &str) -> Result<NodeView> {
         let read = async {
             let mut connection = self.connector.connect(address).await?;
-            let mut other_nodes = read_nodes(&mut connection, address).await?;
+            let info = Info::read(&mut connection).await?;
+            let mut other_nodes = read_nodes(&mut connection, address, &info).await?;
             let index = other_nodes.iter().position(|node| node.is_myself);
             let myself =
                 other_nodes.swap_remove(index.context("CLUSTER NODES has no line with myself")?);
-            Ok(NodeView { myself, other_nodes, connection })
+            Ok(NodeView { myself, other_nodes, info, connection })
         };
         tokio::time::timeout(DISCOVERY_TIMEOUT, read).await.map_err(io::Error::from)?
     }
@@ -283,13 +289,14 @@ impl Shard {
             bail!("the slots of {} are changing; {RESHARDING_ERROR}", view.myself.address);
         }
         *self.addresses.lock() = list_shard_addresses(&view.myself, &view.other_nodes);
+        self.standalone_replicas.record_replicas(&view.info);
         Ok(view)
     }
 
     /// Returns a connection to the primary, and the number of its replicas that have not failed,
     /// whether or not their replication link is up.
     pub async fn count_replicas(&self) -> Result<(Connection, usize)> {
-        let NodeView { myself, mut other_nodes, connection } = self.find_primary().await?;
+        let NodeView { myself, mut other_nodes, connection, .. } = self.find_primary().await?;
         other_nodes.retain(|node| node.primary_id.as_ref() == Some(&myself.id));
         for node in other_nodes.extract_if(.., |node| node.is_failed) {
             tracing::warn!(node.address, "not waiting for a replica that has failed");
@@ -300,7 +307,12 @@ impl Shard {
     /// Fails unless a majority of the primaries names each of them as the owner of its slots. A
     /// deposed primary that is cut off from its successor still names itself.
     pub async fn confirm_primaries(shards: impl IntoIterator<Item = &Self>) -> Result<()> {
-        let views = try_join_all(shards.into_iter().map(Self::find_primary)).await?;
+        let find_view = async |shard: &Self| {
+            let view = shard.find_primary().await?;
+            shard.standalone_replicas.confirm_primary(&shard.connector, &view.info).await?;
+            anyhow::Ok(view)
+        };
+        let views = try_join_all(shards.into_iter().map(find_view)).await?;
         for NodeView { myself, .. } in &views {
             let is_match = |node: &Node| {
                 node.id == myself.id && node.slots == myself.slots && !node.is_unreachable

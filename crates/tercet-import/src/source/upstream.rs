@@ -36,14 +36,20 @@ impl Info {
             || self.find_field("master_link_status") == Some("down")
     }
 
-    /// Leaves out importers, which report port 0.
-    pub fn list_replica_addresses(&self) -> impl Iterator<Item = String> {
+    /// Returns each replica's address, and the seconds since its last acknowledgement. Leaves out
+    /// importers, which report port 0.
+    pub(super) fn list_replicas(&self) -> impl Iterator<Item = (String, Option<u64>)> {
         let replicas = (0..).map_while(|index| self.find_field(&format!("slave{index}")));
         replicas.filter_map(|replica| {
             let find_value = |prefix| replica.split(',').find_map(|pair| pair.strip_prefix(prefix));
             let (host, port) = (find_value("ip=")?, find_value("port=")?);
-            (port != "0").then(|| super::topology::format_address(host, port))
+            let lag_seconds = find_value("lag=").and_then(|text| text.parse().ok());
+            (port != "0").then(|| (super::topology::format_address(host, port), lag_seconds))
         })
+    }
+
+    pub fn list_replica_addresses(&self) -> impl Iterator<Item = String> {
+        self.list_replicas().map(|(address, _)| address)
     }
 }
 

@@ -13,6 +13,7 @@ mod import_values;
 mod late_requests;
 mod later_releases;
 mod live_source;
+mod partitions;
 mod source_failures;
 mod source_safety;
 mod standalone_source;

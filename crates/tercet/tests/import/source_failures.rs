@@ -53,6 +53,42 @@ fn refuses_the_cut_over_from_a_primary_that_the_others_do_not_confirm() {
 }
 
 #[test]
+fn refuses_the_cut_over_from_a_standalone_primary_whose_replica_was_promoted() {
+    let (mut cluster, primary, replica) =
+        (Cluster::builder().compute_nodes(1).start(), start_server(), start_server());
+    let attach_replica = || {
+        call_commands(
+            &mut replica.connect(),
+            &[&format!("REPLICAOF 127.0.0.1 {}", primary.port())],
+        );
+        wait_for_info(&mut replica.connect(), "master_link_status:up");
+    };
+    attach_replica();
+    let mut importer = Migration::start_import(&mut cluster, &[&primary.address()]);
+    call_commands(&mut replica.connect(), &["REPLICAOF NO ONE", "SET a 1"]);
+    assert!(importer.request_cut_over(|| {}));
+    attach_replica();
+    importer.cut_over_with_retries();
+}
+
+#[test]
+fn removes_a_library_that_a_refused_cut_over_loaded() {
+    let (mut cluster, mut client, server, mut source) = start_both_sides(&[]);
+    let mut importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    source.call_until_success(["FUNCTION", "LOAD", LIBRARY]);
+    std::thread::scope(|scope| {
+        let cut_over = scope.spawn(|| assert!(importer.request_cut_over(|| {})));
+        while !cut_over.is_finished() {
+            source.call_until_success(["INCR", "count"]);
+        }
+    });
+    assert_eq!(client.call(["FUNCTION", "LIST"]).as_array().unwrap().len(), 1);
+    source.call_until_success(["FUNCTION", "FLUSH"]);
+    importer.cut_over_with_retries();
+    assert_eq!(client.call(["FUNCTION", "LIST"]).as_array().unwrap(), []);
+}
+
+#[test]
 fn refuses_the_cut_over_while_libraries_change() {
     let (mut cluster, _, server, mut source) = start_both_sides(&[]);
     let mut importer = Migration::start_import(&mut cluster, &[&server.address()]);

@@ -98,6 +98,15 @@ impl<'a> Migration<'a> {
         Self { cluster, pid, log_name }
     }
 
+    /// Returns the arguments of [`Self::attach`], and ends the borrow of the cluster.
+    pub fn detach(self) -> (u32, String) {
+        (self.pid, self.log_name)
+    }
+
+    pub fn attach(cluster: &'a mut Cluster, pid: u32, log_name: &str) -> Self {
+        Self { cluster, pid, log_name: log_name.to_owned() }
+    }
+
     pub fn read_output(&mut self) -> String {
         self.cluster.processes_mut().read_log(&self.log_name)
     }
