@@ -7,6 +7,7 @@ use rustix::event::epoll::EventFlags;
 
 use super::ConnectionCountGuard;
 use super::transport::{CLOSE_EVENTS, Transport};
+use crate::replication::read_time;
 use crate::session::Session;
 
 /// Bounds the time for which one system call occupies the thread.
@@ -45,14 +46,15 @@ impl Connection {
         if !self.session.accepts_input() {
             return Ok(0);
         }
-        if self.session.may_refuse_command() {
-            // A refusal must cover input whose readiness event the reactor has not collected yet.
+        let check_time = self.session.must_check_input().then(read_time);
+        if check_time.is_some() {
             self.transport.add_readiness(EventFlags::IN);
         }
         if !self.transport.may_have_input() || !self.session.poll_input_space() {
             return Ok(0);
         }
         let length = self.transport.receive(buffer)?;
+        self.session.record_read(check_time.filter(|_| !self.transport.may_have_input()));
         if length == Some(0) {
             self.session.handle_end_of_input();
         }
@@ -70,6 +72,7 @@ impl Connection {
     fn execute_and_send(&mut self, input: &[u8]) -> io::Result<TurnEnd> {
         let session = &mut self.session;
         session.advance(input);
+        session.update_pipeline_end();
         let output = match session.get_output() {
             output if output.len() > MAX_UNDIVIDED_BYTES => &output[..MAX_WRITE_BYTES],
             output => output,
@@ -87,12 +90,9 @@ impl Connection {
         if session.is_runnable() || (is_writable && !session.get_output().is_empty()) {
             return Ok(TurnEnd::Yield);
         }
-        if session.accepts_input() {
-            if !self.transport.may_have_input() {
-                session.handle_input_drained();
-            } else if session.poll_input_space() {
-                return Ok(TurnEnd::Yield);
-            }
+        if session.accepts_input() && self.transport.may_have_input() && session.poll_input_space()
+        {
+            return Ok(TurnEnd::Yield);
         }
         Ok(TurnEnd::Wait)
     }

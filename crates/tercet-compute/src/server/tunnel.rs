@@ -55,7 +55,7 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
     }
 }
 
-/// The session is never told that its input is drained, so a refusal lasts for all of `commands`.
+/// The session never looks for the end of a pipeline, so a refusal lasts for all of `commands`.
 async fn execute_commands(
     session: &mut Session,
     mut commands: &[u8],

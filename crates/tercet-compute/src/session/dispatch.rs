@@ -66,6 +66,7 @@ impl Batch {
         }
         state.refresh_metadata();
         state.has_pending_commits = replies.has_pending_commits();
+        state.refusals.is_last_request_retried_here = false;
         let (spec, error) = match resolve_command(arguments) {
             Ok(spec) => match self.dispatch_command(state, replies, spec, arguments) {
                 Ok(dispatch) => return dispatch,
@@ -89,7 +90,12 @@ impl Batch {
     ) -> CommandResult<Dispatch> {
         use ServerCommand::*;
         state.client.activity.last_command.set(spec.index as u64 + 1);
-        let slot = self.validate_command(state, spec, arguments)?;
+        let slot = self.validate_command(state, spec, arguments).map_err(|error| match error {
+            CommandError::Moved { slot, .. } if replies.is_empty() => {
+                state.break_redirect_loop(slot).err().unwrap_or(error)
+            }
+            _ => error,
+        })?;
         match (spec.handler, slot) {
             (Handler::Server(Multi), _)
                 if state.transaction.is_none() && self.can_execute_inline(state, false) =>

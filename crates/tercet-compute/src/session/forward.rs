@@ -3,7 +3,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use ahash::{HashMap, HashSet};
+use ahash::HashMap;
 use tercet_commands::{
     CommandError, CommandFlags, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand,
     resolve_command,
@@ -12,7 +12,7 @@ use tercet_log::{Slot, Time};
 use tercet_resp::{Protocol, RequestParser, encode_request};
 
 use super::forwarded_pipeline::ForwardedPipeline;
-use super::{BatchEnd, ReplyMode, Session, SessionState};
+use super::{BatchEnd, ReplyMode, Session, SessionState, SlotScope};
 use crate::acl::User;
 use crate::execution::make_unserved_error;
 use crate::forwarding::{BACKLOG_DURATION, MAX_HOP_COUNT, Policy, Request};
@@ -29,9 +29,8 @@ const REDIRECT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Forwarding {
     /// The number of tunnels that the session's commands have passed.
     pub hop_count: u8,
-    /// Until `retry_deadline`, a command for these slots could overtake the retry of an earlier one.
-    redirected_slots: HashSet<Slot>,
-    retry_deadline: Time,
+    /// Until its time, a command for one of these slots could overtake the retry of an earlier one.
+    retry_deadlines: HashMap<Slot, Time>,
     /// When the connection was last given a reason to reload its map, or began to need one.
     last_redirect_time: Time,
     last_forwarding_time: Time,
@@ -40,11 +39,15 @@ pub(super) struct Forwarding {
 impl Forwarding {
     pub fn record_redirect(&mut self, slot: Slot) {
         let now = read_time();
-        if now > self.retry_deadline {
-            self.redirected_slots = HashSet::default();
+        if now > self.last_redirect_time + RETRY_DURATION {
+            self.retry_deadlines = HashMap::default();
         }
-        self.redirected_slots.insert(slot);
-        (self.retry_deadline, self.last_redirect_time) = (now + RETRY_DURATION, now);
+        // A deadline that its own redirects renewed would never pass. The refusal covers a pipeline
+        // that spans it.
+        if !self.is_retry_pending(slot) {
+            self.retry_deadlines.insert(slot, now + RETRY_DURATION);
+        }
+        self.last_redirect_time = now;
     }
 
     /// Whether requests have been forwarded all through [`REDIRECT_INTERVAL`], and none redirected.
@@ -56,7 +59,7 @@ impl Forwarding {
     }
 
     fn is_retry_pending(&self, slot: Slot) -> bool {
-        self.redirected_slots.contains(&slot) && read_time() <= self.retry_deadline
+        self.retry_deadlines.get(&slot).is_some_and(|&deadline| read_time() <= deadline)
     }
 }
 
@@ -127,7 +130,7 @@ impl SessionState {
     }
 
     /// The policy for a slot that is not served here.
-    fn find_slot_policy(&self, slot: Slot) -> Option<Policy> {
+    pub(super) fn find_slot_policy(&self, slot: Slot) -> Option<Policy> {
         let policy = self.find_policy().filter(|_| !self.forwarding.is_retry_pending(slot))?;
         let absence =
             match self.node.slots.try_admit_without_lease(slot, Access::Read, Waker::noop()) {
@@ -152,7 +155,7 @@ impl SessionState {
         let is_forwardable = !transaction.has_error
             && transaction.size_bytes <= MAX_INLINE_COST as u64
             && !self.node.slots.is_served(slot)
-            && !self.refusals.contains(super::SlotScope::One(slot))
+            && !self.refusals.contains(SlotScope::One(slot))
             && (transaction.commands.iter())
                 .all(|command| command.slot == Some(slot) && is_forwardable(command.spec));
         (is_forwardable && self.may_forward_transaction(slot)).then_some(slot)
@@ -248,7 +251,7 @@ impl SessionState {
                 Some(owner)
                     if is_forwardable(spec)
                         && !is_late_publish
-                        && self.refusals.check_slot(slot).is_ok()
+                        && !self.refusals.contains(SlotScope::One(slot))
                         && !self.forwarding.is_retry_pending(slot) =>
                 {
                     requests.push((owner, slot, length))

@@ -15,6 +15,7 @@ mod forwarded_pipeline;
 mod memory_account;
 mod operation;
 mod parking;
+mod pipeline_end;
 mod redirect_loop;
 mod refusals;
 mod replies;
@@ -35,6 +36,7 @@ use self::delegation::MAX_INLINE_ARGUMENT_COUNT;
 use self::dispatch::{Batch, Dispatch};
 use self::memory_account::MemoryAccount;
 use self::operation::{Completion, Operation};
+use self::pipeline_end::PipelineEnd;
 pub(crate) use self::refusals::SlotScope;
 use self::replies::ReplyQueue;
 pub(crate) use self::state::{ReplyMode, SessionState};
@@ -93,6 +95,7 @@ pub(crate) struct Session {
     batch_end: BatchEnd,
     /// The next request arrived before the reply to an earlier one was sent.
     is_inside_pipeline: bool,
+    pipeline_end: PipelineEnd,
     /// Since when the next request has been waiting for earlier commits.
     commit_wait_start: Option<Time>,
     has_read_all_input: bool,
@@ -127,6 +130,7 @@ impl Session {
             fetched_length: 0,
             batch_end: BatchEnd::InputExhausted,
             is_inside_pipeline: false,
+            pipeline_end: PipelineEnd::default(),
             commit_wait_start: None,
             has_read_all_input: false,
         }
@@ -159,13 +163,6 @@ impl Session {
             self.scanned_length = prefetcher.scan_requests(&self.worker.node.slots, received);
         }
         prefetcher.has_enough_lookups()
-    }
-
-    /// Whether a command that has been waiting may be refused in the next turn.
-    #[inline]
-    pub fn may_refuse_command(&self) -> bool {
-        self.operation.is_some()
-            || self.awaited_fetch.as_ref().is_some_and(|fetch| fetch.has_failed())
     }
 
     #[inline]
@@ -540,27 +537,6 @@ impl Session {
         self.client.activity.transferred_bytes.add(length as u64);
         self.replies.consume_output(length);
         self.client.activity.output_bytes.set(self.replies.get_unsent_length() as u64);
-    }
-
-    /// Call when the socket has no more input. The next request is then taken to start a new
-    /// pipeline, if the client has been sent every refusal.
-    #[inline]
-    pub fn handle_input_drained(&mut self) {
-        if let Some(state) = &mut self.state
-            && state.refusals.is_active()
-            && self.input.is_empty()
-        {
-            if self.replies.is_empty() {
-                state.refusals = Default::default();
-            } else {
-                let unsent_bytes = self.replies.get_unsent_length() as u64;
-                state.refusals.expire_errors(
-                    self.sent_bytes,
-                    unsent_bytes,
-                    read_clocks().monotonic,
-                );
-            }
-        }
     }
 
     /// Whether ready replies wait for the rest of their batch. The driver limits that delay.

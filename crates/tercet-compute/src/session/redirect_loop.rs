@@ -26,7 +26,7 @@ pub(super) struct RepeatedRedirects {
 }
 
 impl SessionState {
-    /// Call before a command for `slot` becomes an operation.
+    /// Call before a command for `slot` becomes an operation, or starts a pipeline with a MOVED.
     #[inline]
     pub(super) fn break_redirect_loop(&mut self, slot: Slot) -> CommandResult {
         // phpredis does not name itself.

@@ -1,9 +1,11 @@
 //! Keeps a client's retry from reordering its pipeline.
 //!
 //! Clients retry a refused command after the rest of its pipeline. So a retryable error is sent only
-//! if no later command has started on its slot, and it then refuses the later ones too.
+//! if no later command has started on its slot, and it then refuses the later ones too, until
+//! the [pipeline ends](super::pipeline_end).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Waker;
 use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
@@ -11,9 +13,9 @@ use tercet_log::{Slot, Time};
 
 use super::SessionState;
 use crate::commands::Aggregation;
-use crate::slots::Access;
+use crate::slots::{Access, AdmissionError};
 
-/// A multiplexed connection may never be idle, so a refusal ends this long after it was sent.
+/// A multiplexed connection may never be idle, so a refusal ends this long after it was last sent.
 const MAX_PIPELINE_DURATION: Duration = Duration::from_millis(500);
 
 /// The slots on which a command is ordered with the rest of its pipeline.
@@ -40,7 +42,11 @@ type Errors = BTreeMap<SlotScope, CommandError>;
 pub(super) struct Refusals {
     /// A command of the pipeline has waited for its whole timeout, so the others do not wait.
     pub has_timed_out: bool,
+    /// The latest request was refused, and its client will send it to this node again.
+    pub is_last_request_retried_here: bool,
     errors: Errors,
+    /// The keys of `errors` that have refused a request since their causes were last checked.
+    repeated_scopes: BTreeSet<SlotScope>,
     expiring: Option<Box<ExpiringRefusals>>,
 }
 
@@ -57,12 +63,24 @@ impl Refusals {
         !self.errors.is_empty() || self.expiring.is_some()
     }
 
+    /// Call for a request that an error of this function refuses. That renews the refusal.
     #[inline]
-    pub fn check_slot(&self, slot: Slot) -> CommandResult {
-        if !self.is_active() {
-            return Ok(());
-        }
-        self.find_error(SlotScope::One(slot)).cloned().map_or(Ok(()), Err)
+    pub fn check_slot(&mut self, slot: Slot) -> CommandResult {
+        if self.is_active() { self.repeat_error(slot) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn repeat_error(&mut self, slot: Slot) -> CommandResult {
+        let Some((&scope, error)) = self.find_error(SlotScope::One(slot)) else { return Ok(()) };
+        let error = error.clone();
+        self.repeated_scopes.insert(scope);
+        self.insert_error(scope, error.clone());
+        Err(error)
+    }
+
+    fn insert_error(&mut self, scope: SlotScope, error: CommandError) {
+        self.is_last_request_retried_here = !matches!(error, CommandError::Moved { .. });
+        self.errors.insert(scope, error);
     }
 
     #[inline]
@@ -70,15 +88,16 @@ impl Refusals {
         self.is_active() && self.find_error(scope).is_some()
     }
 
-    fn find_error(&self, scope: SlotScope) -> Option<&CommandError> {
+    fn find_error(&self, scope: SlotScope) -> Option<(&SlotScope, &CommandError)> {
         let mut maps = std::iter::once(&self.errors)
             .chain(self.expiring.as_ref().map(|expiring| &expiring.errors));
-        maps.find_map(|errors| errors.get(&scope).or_else(|| errors.get(&SlotScope::All)))
+        maps.find_map(|errors| {
+            errors.get_key_value(&scope).or_else(|| errors.get_key_value(&SlotScope::All))
+        })
     }
 
     /// Refuses the rest of the pipeline's commands in `scope`, if clients retry `error`.
     pub fn record_error(&mut self, scope: SlotScope, error: &CommandError) {
-        // A refusal that renewed itself would never end on a multiplexed connection.
         if !error.is_retryable() || self.contains(scope) {
             return;
         }
@@ -89,11 +108,11 @@ impl Refusals {
                 CommandError::TryAgain("An earlier command of the pipeline was refused".into())
             }
         };
-        self.errors.insert(scope, error);
+        self.insert_error(scope, error);
     }
 
-    /// Call only when all received input has been dispatched, so that a slow command does not end
-    /// its own pipeline. `sent_bytes` counts from the start of the connection.
+    /// All input that arrived before `now` must have been dispatched, so that a slow command does not
+    /// end its own pipeline. `sent_bytes` counts from the start of the connection.
     pub fn expire_errors(&mut self, sent_bytes: u64, unsent_bytes: u64, now: Time) {
         let expiring = self.expiring.get_or_insert_with(|| {
             let errors = std::mem::take(&mut self.errors);
@@ -123,6 +142,32 @@ impl SessionState {
         }
     }
 
+    /// Whether a request has been refused only because an earlier one was. It would get another
+    /// reply now, so its pipeline must be ended. The caller must not hold a slot lock.
+    pub(super) fn take_outdated_refusal(&mut self) -> bool {
+        std::mem::take(&mut self.refusals.repeated_scopes).into_iter().any(|scope| match scope {
+            SlotScope::One(slot) => !self.is_error_current(slot, &self.refusals.errors[&scope]),
+            SlotScope::All => true,
+        })
+    }
+
+    fn is_error_current(&self, slot: Slot, error: &CommandError) -> bool {
+        use AdmissionError::*;
+        let node = self.node;
+        if !node.slots.is_served(slot)
+            && let Some(redirect) = node.find_redirect(slot)
+        {
+            return redirect == *error && self.find_slot_policy(slot).is_none();
+        }
+        match (error, node.slots.try_admit(slot, Access::Modify, self.arrival, Waker::noop())) {
+            (CommandError::Moved { .. }, _) => false,
+            (CommandError::Busy(_), admission) => matches!(admission, Err(Locked)),
+            (_, admission) => {
+                matches!(admission, Err(NoLease | NotServed { .. } | NoQuorum | Stalled))
+            }
+        }
+    }
+
     /// The scope of a request, which for EXEC is that of the queued commands.
     pub(super) fn find_scope(&self, spec: &CommandSpec, slot: Option<Slot>) -> Option<SlotScope> {
         match (spec.handler, &self.transaction) {
@@ -144,7 +189,7 @@ mod tests {
     use super::*;
 
     fn get_refused(refusals: &Refusals) -> [bool; 2] {
-        [1, 2].map(|slot| refusals.check_slot(slot).is_err())
+        [1, 2].map(|slot| refusals.contains(SlotScope::One(slot)))
     }
 
     #[test]

@@ -38,6 +38,14 @@ struct PendingReply {
     sequence_number: u64,
 }
 
+/// The part of the ready output that waits for the [end of a pipeline](super::pipeline_end).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WithheldOutput {
+    Nothing,
+    LastByte,
+    Everything,
+}
+
 pub(super) struct ReplyQueue {
     worker: &'static Worker,
     /// Borrowed from the worker's pool while there is output.
@@ -49,6 +57,7 @@ pub(super) struct ReplyQueue {
     deferred: Option<Box<(Vec<u8>, Option<CommitDependency>)>>,
     /// False on the bulk loop, where a copy delays no other connection.
     pub may_defer_replies: bool,
+    pub withheld_output: WithheldOutput,
     next_sequence_number: u64,
     /// The pending replies of commands that wrote nothing.
     pending_read_count: usize,
@@ -72,6 +81,7 @@ impl ReplyQueue {
             pending: VecDeque::new(),
             deferred: None,
             may_defer_replies: true,
+            withheld_output: WithheldOutput::Nothing,
             next_sequence_number: 0,
             pending_read_count: 0,
             last_executions: BTreeMap::new(),
@@ -307,7 +317,17 @@ impl ReplyQueue {
             Some(reply) if self.is_coalescing() => reply.batch_offset,
             Some(reply) => reply.range.start,
         };
-        &self.buffer[self.sent_length..end]
+        let end = match self.withheld_output {
+            WithheldOutput::Nothing => end,
+            WithheldOutput::LastByte => end.min(self.buffer.len().saturating_sub(1)),
+            WithheldOutput::Everything => 0,
+        };
+        &self.buffer[self.sent_length..end.max(self.sent_length)]
+    }
+
+    /// Whether the next send is expected to complete every reply, if none is withheld.
+    pub fn is_output_complete(&self) -> bool {
+        self.pending.is_empty() && self.get_unsent_length() < MAX_COALESCED_BYTES
     }
 
     /// Whether ready replies are waiting for the rest of their batch.

@@ -217,7 +217,9 @@ impl SessionState {
     /// The case of [`Self::acquire_slot`] that needs no wait and no error.
     #[inline]
     pub fn try_acquire_for_read(&self, slot: Slot) -> Option<LockedSlot> {
-        self.refusals.check_slot(slot).ok()?;
+        if self.refusals.contains(SlotScope::One(slot)) {
+            return None;
+        }
         self.node.slots.try_admit(slot, Access::Read, self.arrival, &self.client.waker).ok()
     }
 

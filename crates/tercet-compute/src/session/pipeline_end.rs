@@ -1,0 +1,139 @@
+//! Finds the end of a client's pipeline, which RESP does not mark.
+//!
+//! An empty socket proves nothing, since the next segment may be in flight. So a pipeline ends only
+//! after [`MAX_SEGMENT_GAP`] without input. A busy connection has no such gap, but its callers cannot
+//! continue while their replies are withheld. A *barrier* withholds them until the gap occurs.
+
+use std::time::Duration;
+
+use tercet_log::Time;
+
+use super::Session;
+use super::parking::PARK_TIMEOUT;
+use super::replies::WithheldOutput;
+use crate::replication::read_time;
+
+/// Covers a delayed acknowledgement, or a round trip to a slow zone, of 40 ms.
+pub(super) const MAX_SEGMENT_GAP: Duration = Duration::from_millis(50);
+const BARRIER_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_BARRIER_DURATION: Duration = Duration::from_secs(5);
+
+struct Barrier {
+    start: Time,
+    /// The arrival of the latest request that has prolonged the barrier.
+    last_arrival: Time,
+    /// Replies are released then, even if the input has not been dispatched yet.
+    release_time: Time,
+}
+
+impl Barrier {
+    /// Callers that never wait for replies leave no gap, so the required one shrinks to zero.
+    fn get_required_gap(&self, now: Time) -> Duration {
+        let remaining = PARK_TIMEOUT.saturating_sub(now.duration_since(self.start));
+        MAX_SEGMENT_GAP.min(remaining)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PipelineEnd {
+    /// The connection has a refusal or a barrier, so each turn reads the socket.
+    is_awaited: bool,
+    /// Everything that arrived before this time has been read.
+    drain_time: Time,
+    /// The latest read has emptied the socket.
+    is_drained: bool,
+    barrier: Option<Barrier>,
+    wakeup_time: Time,
+}
+
+impl PipelineEnd {
+    fn prolong_barrier(&mut self, arrival: Time, now: Time) {
+        let barrier =
+            self.barrier.get_or_insert(Barrier { start: now, last_arrival: now, release_time: now });
+        barrier.last_arrival = arrival;
+        if now >= barrier.release_time {
+            // A backlog that outlasted the previous attempt needs a longer one.
+            let duration = now.duration_since(barrier.start);
+            barrier.release_time = now + duration.clamp(PARK_TIMEOUT, MAX_BARRIER_DURATION);
+        }
+    }
+}
+
+impl Session {
+    /// Whether the next turn must read the socket even without a readiness event, which the reactor
+    /// may not have collected yet: a refusal must cover that input.
+    #[inline]
+    pub fn must_check_input(&self) -> bool {
+        self.operation.is_some()
+            || self.pipeline_end.is_awaited
+            || self.awaited_fetch.as_ref().is_some_and(|fetch| fetch.has_failed())
+    }
+
+    /// Call after each read. `drain_time` is its start, if it was such a check and emptied the socket.
+    #[inline]
+    pub fn record_read(&mut self, drain_time: Option<Time>) {
+        let end = &mut self.pipeline_end;
+        (end.is_drained, end.drain_time) =
+            (drain_time.is_some(), drain_time.unwrap_or(end.drain_time));
+    }
+
+    /// Call between [`Self::advance`] and the send. Without these calls, a refusal never ends.
+    #[inline]
+    pub fn update_pipeline_end(&mut self) {
+        if self.pipeline_end.is_awaited
+            || self.state.as_ref().is_some_and(|state| state.refusals.is_active())
+        {
+            self.await_pipeline_end();
+        }
+    }
+
+    #[cold]
+    fn await_pipeline_end(&mut self) {
+        let (now, arrival) = (read_time(), self.arrival.monotonic);
+        let has_input_ended = self.has_input_ended();
+        let end = &mut self.pipeline_end;
+        let gap = end.drain_time.duration_since(arrival);
+        let mut is_last_byte_withheld = false;
+        if let Some(state) = &mut self.state {
+            if state.take_outdated_refusal() {
+                end.prolong_barrier(arrival, now);
+            }
+            if self.input.is_empty() {
+                let has_ended = match &end.barrier {
+                    Some(barrier) => {
+                        end.is_drained
+                            && end.drain_time.duration_since(barrier.last_arrival)
+                                >= barrier.get_required_gap(now)
+                    }
+                    None => gap >= MAX_SEGMENT_GAP && self.replies.is_output_complete(),
+                };
+                if has_ended {
+                    (state.refusals, end.barrier) = Default::default();
+                } else {
+                    let unsent_bytes = self.replies.get_unsent_length() as u64;
+                    state.refusals.expire_errors(self.sent_bytes, unsent_bytes, end.drain_time);
+                    // A client that retries at once would otherwise be refused again.
+                    is_last_byte_withheld =
+                        state.refusals.is_last_request_retried_here && gap < MAX_SEGMENT_GAP;
+                }
+            }
+            end.is_awaited = state.refusals.is_active() || end.barrier.is_some();
+        }
+        self.replies.withheld_output = match &end.barrier {
+            _ if has_input_ended || self.replies.is_full() => WithheldOutput::Nothing,
+            Some(barrier) if now < barrier.release_time => WithheldOutput::Everything,
+            _ if is_last_byte_withheld => WithheldOutput::LastByte,
+            _ => WithheldOutput::Nothing,
+        };
+        let delay = match self.replies.withheld_output {
+            WithheldOutput::Nothing if !end.is_awaited || self.state.is_none() => return,
+            WithheldOutput::Nothing if gap < MAX_SEGMENT_GAP => MAX_SEGMENT_GAP - gap,
+            WithheldOutput::Nothing => MAX_SEGMENT_GAP,
+            _ => BARRIER_CHECK_INTERVAL,
+        };
+        if now >= end.wakeup_time || now + delay + BARRIER_CHECK_INTERVAL < end.wakeup_time {
+            end.wakeup_time = now + delay;
+            self.client.wake_after(delay);
+        }
+    }
+}
