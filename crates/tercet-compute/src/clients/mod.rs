@@ -3,7 +3,7 @@
 mod description;
 mod self_redirects;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -25,6 +25,8 @@ use crate::replication::read_time;
 use crate::statistics::Counter;
 
 const MAX_EXPECTED_MAILBOX_BYTES: usize = 1 << 20;
+/// An older report may be wrong. Its client gets MOVED instead.
+const MAX_MOVE_REPORT_AGE: Duration = Duration::from_secs(5);
 
 pub(crate) type ClientId = u64;
 
@@ -124,6 +126,9 @@ pub(crate) struct Client {
     pub subscription_bytes: AtomicUsize,
     /// Until then, one read may be redirected to this node itself. `Time(0)` if none may.
     pub redirect_deadline: AtomicCell<Time>,
+    /// Encoded SMIGRATED pushes that wait for the end of a pipeline, with their creation times.
+    move_reports: Mutex<VecDeque<(Time, Vec<u8>)>>,
+    has_move_reports: AtomicBool,
     mailbox: Mutex<Mailbox>,
     max_mailbox_bytes: usize,
     memory: &'static ClientMemory,
@@ -177,6 +182,27 @@ impl Client {
     fn empty_mailbox(&self, mailbox: &mut Mailbox) -> Vec<u8> {
         self.memory.release_charge(std::mem::take(&mut mailbox.charged_bytes));
         std::mem::take(&mut mailbox.messages)
+    }
+
+    pub fn queue_move_report(&self, push: Vec<u8>) {
+        let (mut reports, now) = (self.move_reports.lock(), read_time());
+        reports.retain(|report| now < report.0 + MAX_MOVE_REPORT_AGE);
+        reports.push_back((now, push));
+        self.has_move_reports.store(true, Release);
+        self.waker.wake_by_ref();
+    }
+
+    #[inline]
+    pub fn has_move_reports(&self) -> bool {
+        self.has_move_reports.load(Acquire)
+    }
+
+    pub fn take_move_report(&self, now: Time) -> Option<Vec<u8>> {
+        let mut reports = self.move_reports.lock();
+        reports.retain(|report| now < report.0 + MAX_MOVE_REPORT_AGE);
+        let report = reports.pop_front();
+        self.has_move_reports.store(!reports.is_empty(), Release);
+        report.map(|report| report.1)
     }
 
     pub fn get_mailbox_bytes(&self) -> usize {
@@ -284,6 +310,8 @@ impl Clients {
             subscriptions: Mutex::default(),
             subscription_bytes: AtomicUsize::new(0),
             redirect_deadline: AtomicCell::new(Time(0)),
+            move_reports: Mutex::default(),
+            has_move_reports: AtomicBool::new(false),
             mailbox: Mutex::default(),
             max_mailbox_bytes: config.max_push_buffer.as_u64() as usize,
             memory,

@@ -213,7 +213,10 @@ impl ServerContext<'_> {
             (Ok(false), None) => self.reply.write_null_array(),
             (Err(error), None) if is_conflict(&error) => self.reply.write_null_array(),
             (Err(error), None) if transaction.has_error => error.write_to(&mut self.reply),
-            (Err(error), None) => return Err(error),
+            (Err(error), None) => {
+                self.session.reroute_transaction(transaction, &error);
+                return Err(error);
+            }
         }
         self.start_call(spec, arguments);
         self.record_call(spec, arguments, offset, start);

@@ -1,6 +1,9 @@
 //! Reports planned moves to clients whose requests are forwarded, and which therefore get no MOVED.
+//!
+//! On a report, node-redis sends its unwritten commands to the new owner, where they would overtake
+//! the written ones. So only a slot's former owner reports it, at the end of the client's pipeline.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tercet_cluster::Topology;
@@ -14,35 +17,37 @@ use crate::forwarding::Policy;
 use crate::node::Node;
 
 /// node-redis emits an error if a push concerns a node that it is still connecting to, or removing,
-/// because of another push. So one node reports on each, and leaves this much time in between.
+/// because of another push. So a node leaves this much time between its reports.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// For the same reason, one node introduces each new owner, and the others wait this long.
+const INTRODUCTION_DURATION: Duration = Duration::from_millis(1200);
 
 pub(crate) async fn announce_handoffs(node: &'static Node) {
     let (mut topologies, own_id) = (node.controller.watch_topology(), node.ownership.node_id);
     let mut previous = topologies.borrow_and_update().clone();
-    // By former owner. A slot that returns before the report is still reported by its other owner.
     let mut moved_ranges = Vec::new();
     let mut report_time = Instant::now();
     loop {
         tokio::select! {
             Ok(()) = topologies.changed() => {
                 let current = topologies.borrow_and_update().clone();
-                let is_reporter = list_reporters(&previous).contains(&own_id);
-                let moves = find_moves(&previous, &current, |owner| {
-                    owner.node == own_id || (is_reporter && current.is_owner_up(owner))
-                });
+                let moves = find_moves(&previous, &current, |owner| current.is_owner_up(owner));
                 if moved_ranges.is_empty() {
                     report_time = report_time.max(Instant::now() + PROPAGATION_DELAY);
                 }
                 // Clients may just have been told to connect to this node.
                 if is_draining(&current, own_id) && !is_draining(&previous, own_id) {
-                    report_time = Instant::now() + MIN_REPORT_INTERVAL;
+                    report_time = report_time.max(Instant::now() + MIN_REPORT_INTERVAL);
                 }
-                moved_ranges.extend(moves.into_iter().map(|((source, _), ranges)| (source, ranges)));
+                if find_introducers(&previous, &moves).values().any(|&id| id != own_id) {
+                    report_time = Instant::now() + INTRODUCTION_DURATION;
+                }
+                let own_moves = moves.into_iter().filter(|((source, _), _)| *source == own_id);
+                moved_ranges.extend(own_moves.flat_map(|(_, ranges)| ranges));
                 previous = current;
             }
             () = sleep_until(report_time), if !moved_ranges.is_empty() => {
-                let moves = take_moves(&mut moved_ranges, &previous);
+                let moves = take_moves(own_id, &mut moved_ranges, &previous);
                 report_handoffs(node, &previous, &moves);
                 report_time = Instant::now() + MIN_REPORT_INTERVAL;
             }
@@ -51,11 +56,12 @@ pub(crate) async fn announce_handoffs(node: &'static Node) {
     }
 }
 
-/// The two first nodes that have slots. node-redis is connected to every such node.
-fn list_reporters(topology: &Topology) -> Vec<NodeId> {
-    let owners = topology.slots.ranges().iter().filter_map(|range| range.1.advertised_owner);
-    let ids = owners.filter(|&owner| topology.is_owner_up(owner)).map(|owner| owner.node);
-    BTreeSet::from_iter(ids).into_iter().take(2).collect()
+/// The first source for each destination of `moves` that has no slots in `previous`.
+fn find_introducers(previous: &Topology, moves: &Moves) -> BTreeMap<NodeId, NodeId> {
+    let owners = previous.slots.ranges().iter().filter_map(|range| range.1.advertised_owner);
+    let owner_ids = BTreeSet::from_iter(owners.map(|owner| owner.node));
+    let pairs = moves.keys().rev().map(|&(source, destination)| (destination, source));
+    pairs.filter(|(destination, _)| !owner_ids.contains(destination)).collect()
 }
 
 fn is_draining(topology: &Topology, id: NodeId) -> bool {
@@ -63,51 +69,38 @@ fn is_draining(topology: &Topology, id: NodeId) -> bool {
 }
 
 /// Slots on a draining node stay in `moved_ranges` until they have left it.
-fn take_moves(moved_ranges: &mut Vec<(NodeId, Vec<SlotRange>)>, topology: &Topology) -> Moves {
+fn take_moves(source: NodeId, moved_ranges: &mut Vec<SlotRange>, topology: &Topology) -> Moves {
     let mut moves = Moves::new();
-    for (source, ranges) in moved_ranges.drain(..) {
-        if topology.compute_nodes.contains_key(&source) {
-            ranges.into_iter().for_each(|range| add_moves(&mut moves, source, range, topology));
-        }
+    for range in moved_ranges.drain(..).filter(|_| topology.compute_nodes.contains_key(&source)) {
+        add_moves(&mut moves, source, range, topology);
     }
     let deferred = moves.extract_if(.., |&(_, destination), _| is_draining(topology, destination));
-    moved_ranges.extend(deferred.map(|((source, _), ranges)| (source, ranges)));
+    moved_ranges.extend(deferred.flat_map(|(_, ranges)| ranges));
     moves
 }
 
 fn report_handoffs(node: &Node, topology: &Topology, moves: &Moves) {
-    let (own_id, reporters) = (node.ownership.node_id, list_reporters(topology));
-    let is_leaving = |id| topology.compute_nodes.get(&id).is_some_and(|entry| !entry.is_active());
-    let encode_selection = |is_selected: &dyn Fn(NodeId, NodeId) -> bool| {
-        let mut selection = moves.clone();
-        selection.retain(|&(source, destination), _| is_selected(source, destination));
-        // Each node reports other moves, and none may use the number of the takeovers.
-        encode_push((own_id.0 as u16).max(1), &selection, topology, topology)
+    let own_id = node.ownership.node_id;
+    // Each node reports other moves, and none may use the number of the takeovers.
+    let Some(push) = encode_push((own_id.0 as u16).max(1), moves, topology, topology) else {
+        return;
     };
-    let own_push = encode_selection(&|source, _| source == own_id);
-    let node_redis_push = encode_selection(&|source, destination| match is_leaving(source) {
-        true => source == own_id,
-        false => reporters.iter().find(|&&id| id != destination) == Some(&own_id),
-    });
-    if own_push.is_some() {
-        node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
-    }
+    let is_leaving = topology.compute_nodes.get(&own_id).is_some_and(|entry| !entry.is_active());
+    node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
     for client in node.clients.collect_all() {
         let details = client.details.lock();
-        let push = match Policy::from_client(&details) {
-            Some(Policy::Temporary(_)) => &node_redis_push,
-            Some(_) => &own_push,
+        match Policy::from_client(&details) {
+            _ if !details.accepts_maintenance_pushes => {}
+            Some(Policy::Temporary(_)) => client.queue_move_report(push.clone()),
+            Some(_) => send_push(&client, &push),
             // redis-py moves its shard channels only when it reloads the map.
             None if details.has_used_shard_channels
                 && details.get_library() == "redis-py"
-                && is_leaving(own_id) =>
+                && is_leaving =>
             {
-                &own_push
+                send_push(&client, &push)
             }
-            None => continue,
-        };
-        if let Some(push) = push.as_ref().filter(|_| details.accepts_maintenance_pushes) {
-            send_push(&client, push);
+            None => {}
         }
     }
 }

@@ -88,7 +88,7 @@ impl Session {
                 task.as_mut().poll(context)
             });
             let (transfer, reply) = result.await.flatten().expect("a panic ends the process");
-            Completion { state: transfer.receive(worker), reply, dependency: None, is_push: false }
+            Completion::from_reply(transfer.receive(worker), reply)
         }));
         self.poll_operation();
         Ok(length)
@@ -117,7 +117,7 @@ async fn run_delegate(
     let limits = Limits { max_collected_count: usize::MAX, ..get_request_limits(&state) };
     let mut delegate = Session::from_state(state);
     delegate.parser.set_limits(limits);
-    delegate.is_inside_pipeline = true;
+    (delegate.is_inside_pipeline, delegate.is_delegate) = (true, true);
     delegate.replies.may_defer_replies = false;
     // The connection's own session goes on accounting for the request and its reply.
     delegate.memory_account = Arc::new(MemoryAccount::new(&node.client_memory, client.clone()));

@@ -107,6 +107,9 @@ impl Batch {
                 replies.finish_reply(offset, None, state.finish_command());
                 return Ok(Dispatch::Completed);
             }
+            (Handler::Server(Watch), Some(slot)) if state.transaction.is_none() => {
+                state.check_watch_connection(slot, arguments)?
+            }
             (Handler::Server(Exec | Discard | Multi | Watch | Quit | Reset), _) => {}
             // Clients follow a MOVED for a queued command, but many fail on one for EXEC.
             (_, Some(slot))

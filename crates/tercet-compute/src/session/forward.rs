@@ -34,6 +34,10 @@ pub(super) struct Forwarding {
     /// When the connection was last given a reason to reload its map, or began to need one.
     last_redirect_time: Time,
     last_forwarding_time: Time,
+    /// A request of the current pipeline was forwarded, so a MOVED would leave it applied in part.
+    pub is_pipeline_forwarded: bool,
+    /// Only `is_pipeline_forwarded` has prevented a redirect.
+    pub is_redirect_due: bool,
 }
 
 impl Forwarding {
@@ -50,6 +54,10 @@ impl Forwarding {
         self.last_redirect_time = now;
     }
 
+    pub fn handle_pipeline_end(&mut self) {
+        (self.is_pipeline_forwarded, self.is_redirect_due) = (false, false);
+    }
+
     /// Whether requests have been forwarded all through [`REDIRECT_INTERVAL`], and none redirected.
     fn is_redirect_overdue(&mut self, now: Time) -> bool {
         if now > std::mem::replace(&mut self.last_forwarding_time, now) + REDIRECT_INTERVAL {
@@ -58,7 +66,12 @@ impl Forwarding {
         now > self.last_redirect_time + REDIRECT_INTERVAL
     }
 
-    fn is_retry_pending(&self, slot: Slot) -> bool {
+    /// Reverts [`Self::record_redirect`] for a MOVED that is not sent.
+    pub fn cancel_redirect(&mut self, slot: Slot) {
+        self.retry_deadlines.remove(&slot);
+    }
+
+    pub fn is_retry_pending(&self, slot: Slot) -> bool {
         self.retry_deadlines.get(&slot).is_some_and(|&deadline| read_time() <= deadline)
     }
 }
@@ -112,7 +125,7 @@ pub(super) fn has_only_slots(input: &[u8], is_accepted: impl Fn(Slot) -> bool) -
 
 impl SessionState {
     /// Returns `None` if no request may be forwarded now.
-    fn find_policy(&self) -> Option<Policy> {
+    pub(super) fn find_policy(&self) -> Option<Policy> {
         let policy = match self.forwarding.hop_count {
             0 => Policy::from_client(&self.client.details.lock())?,
             1..MAX_HOP_COUNT => Policy::Temporary(Duration::MAX),
@@ -132,14 +145,19 @@ impl SessionState {
     /// The policy for a slot that is not served here.
     pub(super) fn find_slot_policy(&self, slot: Slot) -> Option<Policy> {
         let policy = self.find_policy().filter(|_| !self.forwarding.is_retry_pending(slot))?;
-        let absence =
-            match self.node.slots.try_admit_without_lease(slot, Access::Read, Waker::noop()) {
-                Err(AdmissionError::NotServed { since: Some(since) }) => {
-                    read_time().duration_since(since)
-                }
-                _ => Duration::ZERO,
-            };
-        policy.apply_absence(absence)
+        let is_extended =
+            matches!(policy, Policy::Temporary(_)) && self.forwarding.is_pipeline_forwarded;
+        policy.apply_absence(if is_extended { Duration::ZERO } else { self.get_absence(slot) })
+    }
+
+    /// The time since this node last served `slot`.
+    fn get_absence(&self, slot: Slot) -> Duration {
+        match self.node.slots.try_admit_without_lease(slot, Access::Read, Waker::noop()) {
+            Err(AdmissionError::NotServed { since: Some(since) }) => {
+                read_time().duration_since(since)
+            }
+            _ => Duration::ZERO,
+        }
     }
 
     /// Whether the commands of a transaction are queued although `slot` has moved.
@@ -208,12 +226,16 @@ impl SessionState {
             && match self.find_slot_policy(slot) {
                 Some(Policy::MultiSlotPipelines) => {
                     let is_retried = is_first && has_only_slots(input, |other| other == slot);
-                    !is_retried && !self.forwarding.is_redirect_overdue(now)
+                    let is_due = is_retried || self.forwarding.is_redirect_overdue(now);
+                    let forwarding = &mut self.forwarding;
+                    forwarding.is_redirect_due |= is_due && forwarding.is_pipeline_forwarded;
+                    !is_due || forwarding.is_pipeline_forwarded
                 }
                 Some(Policy::Pipelines) => !is_first || request_length < input.len(),
                 Some(Policy::AllWithSelfRedirects) => {
                     let (request, later_input) = input.split_at(request_length);
-                    if spec.is_pure_read()
+                    if is_first
+                        && spec.is_pure_read()
                         && now > self.forwarding.last_redirect_time + REDIRECT_INTERVAL
                         && has_only_slots(later_input, |other| other != slot)
                         && let Some(redirect) = self.try_make_self_redirect(slot, request, now)
@@ -298,6 +320,10 @@ impl Session {
         let mut state = self.state.take().expect("no operation is running");
         match state.decide_forwarding(input, request_length, is_first) {
             Decision::Forward(pipeline, length) => {
+                state.forwarding.is_pipeline_forwarded = true;
+                state.forwarding.is_redirect_due |= state.find_policy().is_some_and(|policy| {
+                    policy.apply_absence(state.get_absence(pipeline.get_first_slot())).is_none()
+                });
                 (state.arrival, state.operation_scope) = (self.arrival, None);
                 self.memory_account.set_operation_bytes(length);
                 self.operation = Some(pipeline.start(state));

@@ -13,6 +13,7 @@ use std::task::Poll;
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::join_all;
 use tercet_cluster::{ComputeNode, Topology};
+use tercet_commands::CommandError;
 use tercet_log::{NodeId, Slot};
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
 use tokio::time::{sleep, timeout};
@@ -20,7 +21,6 @@ use tokio::time::{sleep, timeout};
 use super::SessionState;
 use super::operation::{Completion, Operation};
 use super::parking::RETRY_INTERVAL;
-use crate::execution::make_unserved_error;
 use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
 
 /// Replies of this size are sent before more are received.
@@ -57,11 +57,15 @@ impl ForwardedPipeline {
         self.encoded_commands.entry(owner).or_default()
     }
 
+    pub fn get_first_slot(&self) -> Slot {
+        self.commands[0].slot
+    }
+
     pub fn start(self, mut state: Box<SessionState>) -> Operation {
         Box::pin(async move {
             let reply = self.execute(&mut state).await;
             state.must_flush_messages = true;
-            Completion { state, reply, dependency: None, is_push: false }
+            Completion::from_reply(state, reply)
         })
     }
 
@@ -114,6 +118,16 @@ fn is_refusal(reply: &[u8]) -> bool {
     ["-MOVED ", "-TRYAGAIN ", "-CLUSTERDOWN ", "-BUSY "]
         .iter()
         .any(|prefix| reply.starts_with(prefix.as_bytes()))
+}
+
+/// The rest of the pipeline needs the same error, because clients retry each kind differently.
+fn parse_refusal(slot: Slot, reply: &[u8]) -> CommandError {
+    let text = String::from_utf8_lossy(reply);
+    match text.trim_end().split_once(' ') {
+        Some(("-TRYAGAIN", message)) => CommandError::TryAgain(message.to_owned().into()),
+        Some(("-BUSY", message)) => CommandError::Busy(message.to_owned().into()),
+        _ => CommandError::ClusterDown { slot },
+    }
 }
 
 impl SessionState {
@@ -208,7 +222,7 @@ impl SessionState {
         if reply.starts_with(b"-MOVED ") {
             self.redirect_slot(slot);
         } else if is_refusal(reply) {
-            self.refuse_slot(slot, make_unserved_error(slot));
+            self.refuse_slot(slot, parse_refusal(slot, reply));
         }
     }
 

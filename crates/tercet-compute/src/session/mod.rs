@@ -19,6 +19,7 @@ mod pipeline_end;
 mod redirect_loop;
 mod refusals;
 mod replies;
+mod reroute;
 mod self_redirect;
 mod state;
 
@@ -39,11 +40,12 @@ use self::operation::{Completion, Operation};
 use self::pipeline_end::PipelineEnd;
 pub(crate) use self::refusals::SlotScope;
 use self::replies::ReplyQueue;
+use self::reroute::Reroute;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::{BlockState, Client, Endpoints};
 use crate::execution::prefetch_requests;
-use crate::owned_command::SharedInput;
+use crate::owned_command::{OwnedCommand, SharedInput};
 use crate::replication::{ClockReading, read_clocks};
 use crate::residency::KeyFetch;
 use crate::statistics::Total;
@@ -78,6 +80,9 @@ pub(crate) struct Session {
     operation: Option<Operation>,
     /// `operation` is a [`delegation`]. Push messages wait, since they must not overtake its reply.
     is_delegating: bool,
+    /// This session executes one request of another, and has no `input`.
+    is_delegate: bool,
+    rerouted_command: Option<Box<OwnedCommand>>,
     awaited_fetch: Option<Rc<KeyFetch>>,
     replies: ReplyQueue,
     memory_account: Arc<MemoryAccount>,
@@ -121,6 +126,8 @@ impl Session {
             state: Some(state),
             operation: None,
             is_delegating: false,
+            is_delegate: false,
+            rerouted_command: None,
             awaited_fetch: None,
             replies: ReplyQueue::new(worker),
             sent_bytes: 0,
@@ -181,6 +188,7 @@ impl Session {
         let now = (!received.is_empty()).then(|| self.record_arrival(received));
         self.replies.start_batch();
         self.poll_operation();
+        self.restore_rerouted_request();
         if self.input.is_empty() {
             let consumed_length = self.execute_batch(received, None, now);
             self.input.extend_from_slice(&received[consumed_length..]);
@@ -314,6 +322,7 @@ impl Session {
                     break BatchEnd::FetchPending;
                 }
                 Dispatch::Moved(spec) => {
+                    state.reroute = Reroute::Forbidden;
                     let is_first = offset == 0 && !self.is_inside_pipeline;
                     length = self.forward_requests(spec, &input[offset..], length, is_first);
                     batch.command_start = Instant::now();
@@ -330,9 +339,16 @@ impl Session {
                     self.replies.running_scope = state.operation_scope.filter(|_| !is_read);
                     self.memory_account
                         .set_operation_bytes(command.get_size_bytes() + state.get_retained_bytes());
+                    let may_reroute = state.reroute != Reroute::Requested
+                        && !self.is_delegate
+                        && state.may_reroute(&command);
+                    state.reroute = if may_reroute { Reroute::Allowed } else { Reroute::Forbidden };
                     let slot = command.slot;
                     self.operation = Some(operation::start(state, command, now));
                     self.poll_operation();
+                    if self.rerouted_command.take().is_some() {
+                        continue;
+                    }
                     if let Some(slot) = slot.filter(|_| self.operation.is_some()) {
                         self.prefetch_pipeline(slot, &input[offset..], length);
                     }
@@ -386,7 +402,9 @@ impl Session {
     fn poll_fetch(&mut self) -> Poll<()> {
         if let (Some(fetch), Some(state)) = (&self.awaited_fetch, &mut self.state) {
             let result = ready!(fetch.poll_response(&self.client.waker));
-            _ = state.conclude_fetch(fetch.slot, result);
+            // If the slot has left, the dispatch forwards or redirects the request.
+            let has_left = result.is_err() && state.node.find_redirect(fetch.slot).is_some();
+            _ = state.conclude_fetch(fetch.slot, if has_left { Ok(()) } else { result });
         }
         (self.awaited_fetch, self.batch_end) = (None, BatchEnd::Interrupted);
         Poll::Ready(())
@@ -403,10 +421,18 @@ impl Session {
     }
 
     fn finish_operation(&mut self, completion: Completion) {
-        let Completion { mut state, mut reply, mut dependency, is_push } = completion;
+        let Completion { mut state, mut reply, mut dependency, is_push, rerouted_command } =
+            completion;
         self.operation = None;
         if self.is_delegating {
             return self.finish_delegation(state, reply);
+        }
+        if rerouted_command.is_some() {
+            (self.rerouted_command, self.replies.running_scope) = (rerouted_command, None);
+            self.worker.recycle_buffer(reply);
+            self.memory_account.set_operation_bytes(0);
+            self.state = Some(state);
+            return self.apply_late_refusals();
         }
         if std::mem::take(&mut state.must_flush_messages) {
             self.replies.append_buffer(self.client.take_messages());

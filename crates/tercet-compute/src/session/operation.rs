@@ -7,6 +7,7 @@ use tercet_resp::ReplyWriter;
 
 use super::SessionState;
 use super::blocking::{BlockedCommand, Wakeup};
+use super::reroute::Reroute;
 use crate::clients::Origin;
 use crate::commands::ServerContext;
 use crate::commit_dependency::CommitDependency;
@@ -26,18 +27,31 @@ pub(super) struct Completion {
     pub dependency: Option<CommitDependency>,
     /// The reply confirms a change of subscriptions, so CLIENT REPLY does not suppress it.
     pub is_push: bool,
+    /// A command that has no reply, and must be [dispatched again](super::reroute).
+    pub rerouted_command: Option<Box<OwnedCommand>>,
+}
+
+impl Completion {
+    /// For a `reply` that may be sent at once.
+    pub fn from_reply(state: Box<SessionState>, reply: Vec<u8>) -> Self {
+        Self { state, reply, dependency: None, is_push: false, rerouted_command: None }
+    }
 }
 
 pub(super) fn start(
     mut state: Box<SessionState>,
-    command: OwnedCommand,
+    mut command: OwnedCommand,
     now: ClockReading,
 ) -> Operation {
     Box::pin(async move {
         let spec = command.spec;
         let mut reply = state.worker.take_buffer();
-        let result = run_command(&mut state, command, now, &mut reply).await;
+        let result = run_command(&mut state, &mut command, now, &mut reply).await;
         state.finish_tracked_reads();
+        if state.reroute == Reroute::Requested {
+            let rerouted_command = Some(Box::new(command));
+            return Completion { rerouted_command, ..Completion::from_reply(state, reply) };
+        }
         let dependency = result.unwrap_or_else(|error| {
             reply.clear();
             state.record_operation_error(&error);
@@ -47,13 +61,13 @@ pub(super) fn start(
         });
         let is_push = spec.flags.contains(CommandFlags::PUBSUB | CommandFlags::NOSCRIPT)
             && !reply.starts_with(b"-");
-        Completion { state, reply, dependency, is_push }
+        Completion { state, reply, dependency, is_push, rerouted_command: None }
     })
 }
 
 async fn run_command(
     state: &mut SessionState,
-    mut command: OwnedCommand,
+    command: &mut OwnedCommand,
     now: ClockReading,
     reply: &mut Vec<u8>,
 ) -> CommandResult<Option<CommitDependency>> {
@@ -62,8 +76,10 @@ async fn run_command(
     let access = Access::from_command(spec);
     let checked_generation = state.metadata.generation;
     if state.node.pause.is_active(now.monotonic, true) {
-        Box::pin(state.wait_until_unpaused(&command)).await?;
+        Box::pin(state.wait_until_unpaused(command)).await?;
         state.refresh_metadata();
+        // The client may have repeated so old a request elsewhere.
+        state.reroute = Reroute::Forbidden;
     }
     let slot = command.slot.filter(|_| !matches!(spec.handler, Handler::Server(Sunsubscribe)));
     let mut previous_block = None;
@@ -80,7 +96,9 @@ async fn run_command(
         };
         let arguments = command.get_arguments();
         if let Some(slot) = slot {
-            context.attach_slot(slot, access, &[std::slice::from_ref(&command)]).await?;
+            let result = context.attach_slot(slot, access, &[std::slice::from_ref(command)]).await;
+            result.inspect_err(|error| _ = context.session.try_reroute(error))?;
+            context.session.reroute = Reroute::Forbidden;
         } else if matches!(spec.handler, Handler::Server(Exec)) {
             context.execute_exec(spec, &arguments).await?;
             return finish_execution(state, &mut execution, reply).await;
@@ -109,8 +127,13 @@ async fn run_command(
             return Ok(finish_execution(state, &mut execution, reply).await?.filter(|_| uses_data));
         };
 
-        let blocked =
-            BlockedCommand::register(state, &mut execution, command, *request, previous_block);
+        let blocked = BlockedCommand::register(
+            state,
+            &mut execution,
+            command.clone(),
+            *request,
+            previous_block,
+        );
         let dependency = execution.finish()?;
         drop(execution);
         state.worker.recycle_buffer(std::mem::take(reply));
@@ -126,7 +149,7 @@ async fn run_command(
                 );
                 return Ok(dependency);
             }
-            Wakeup::Retry => command = blocked.get_command().clone(),
+            Wakeup::Retry => *command = blocked.get_command().clone(),
         }
         state.check_connected()?;
         previous_block = Some(blocked);

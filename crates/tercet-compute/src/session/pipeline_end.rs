@@ -3,20 +3,26 @@
 //! An empty socket proves nothing, since the next segment may be in flight. So a pipeline ends only
 //! after [`MAX_SEGMENT_GAP`] without input. A busy connection has no such gap, but its callers cannot
 //! continue while their replies are withheld. A *barrier* withholds them until the gap occurs.
+//!
+//! Three things wait for that end: the end of a refusal, the change from forwarding to redirecting,
+//! and a push that makes the client send the rest of its pipeline to another node.
 
 use std::time::Duration;
 
 use tercet_log::Time;
+use tercet_resp::Protocol;
 
-use super::Session;
 use super::parking::PARK_TIMEOUT;
 use super::replies::WithheldOutput;
+use super::{Session, SessionState};
 use crate::replication::read_time;
 
 /// Covers a delayed acknowledgement, or a round trip to a slow zone, of 40 ms.
 pub(super) const MAX_SEGMENT_GAP: Duration = Duration::from_millis(50);
 const BARRIER_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_BARRIER_DURATION: Duration = Duration::from_secs(5);
+/// While no command is being refused, a long pipeline gets this time to end without a barrier.
+const PIPELINE_TIMEOUT: Duration = Duration::from_millis(750);
 
 struct Barrier {
     start: Time,
@@ -36,26 +42,38 @@ impl Barrier {
 
 #[derive(Default)]
 pub(super) struct PipelineEnd {
-    /// The connection has a refusal or a barrier, so each turn reads the socket.
+    /// Something waits for the end, so each turn reads the socket.
     is_awaited: bool,
     /// Everything that arrived before this time has been read.
     drain_time: Time,
     /// The latest read has emptied the socket.
     is_drained: bool,
+    /// Since when a redirect or a push has been waiting.
+    request_time: Option<Time>,
     barrier: Option<Barrier>,
     wakeup_time: Time,
 }
 
 impl PipelineEnd {
     fn prolong_barrier(&mut self, arrival: Time, now: Time) {
-        let barrier =
-            self.barrier.get_or_insert(Barrier { start: now, last_arrival: now, release_time: now });
+        let barrier = self.barrier.get_or_insert(Barrier {
+            start: now,
+            last_arrival: now,
+            release_time: now,
+        });
         barrier.last_arrival = arrival;
         if now >= barrier.release_time {
             // A backlog that outlasted the previous attempt needs a longer one.
             let duration = now.duration_since(barrier.start);
             barrier.release_time = now + duration.clamp(PARK_TIMEOUT, MAX_BARRIER_DURATION);
         }
+    }
+}
+
+impl SessionState {
+    #[inline]
+    fn awaits_pipeline_end(&self) -> bool {
+        self.refusals.is_active() || self.forwarding.is_pipeline_forwarded
     }
 }
 
@@ -81,7 +99,8 @@ impl Session {
     #[inline]
     pub fn update_pipeline_end(&mut self) {
         if self.pipeline_end.is_awaited
-            || self.state.as_ref().is_some_and(|state| state.refusals.is_active())
+            || self.client.has_move_reports()
+            || self.state.as_ref().is_some_and(|state| state.awaits_pipeline_end())
         {
             self.await_pipeline_end();
         }
@@ -95,29 +114,45 @@ impl Session {
         let gap = end.drain_time.duration_since(arrival);
         let mut is_last_byte_withheld = false;
         if let Some(state) = &mut self.state {
-            if state.take_outdated_refusal() {
+            let is_requested = state.forwarding.is_redirect_due || self.client.has_move_reports();
+            end.request_time = is_requested.then(|| end.request_time.unwrap_or(now));
+            if state.take_outdated_refusal()
+                || end.request_time.is_some_and(|time| now > time + PIPELINE_TIMEOUT)
+            {
                 end.prolong_barrier(arrival, now);
             }
-            if self.input.is_empty() {
+            if self.input.is_empty() && !self.replies.is_buffer_full() {
                 let has_ended = match &end.barrier {
                     Some(barrier) => {
                         end.is_drained
                             && end.drain_time.duration_since(barrier.last_arrival)
                                 >= barrier.get_required_gap(now)
                     }
-                    None => gap >= MAX_SEGMENT_GAP && self.replies.is_output_complete(),
+                    // A refusal lasts at least until its error is sent.
+                    None => {
+                        gap >= MAX_SEGMENT_GAP
+                            && (!state.refusals.is_active() || self.replies.is_output_complete())
+                    }
                 };
                 if has_ended {
-                    (state.refusals, end.barrier) = Default::default();
+                    (state.refusals, end.barrier, end.request_time) = Default::default();
+                    state.forwarding.handle_pipeline_end();
+                    if let Some(push) = self.client.take_move_report(now)
+                        && state.protocol == Protocol::Resp3
+                    {
+                        self.replies.append_reply(push, None, false);
+                    }
                 } else {
                     let unsent_bytes = self.replies.get_unsent_length() as u64;
                     state.refusals.expire_errors(self.sent_bytes, unsent_bytes, end.drain_time);
-                    // A client that retries at once would otherwise be refused again.
-                    is_last_byte_withheld =
-                        state.refusals.is_last_request_retried_here && gap < MAX_SEGMENT_GAP;
+                    // This delays no caller but the last, whose next pipeline then follows a gap.
+                    is_last_byte_withheld = gap < MAX_SEGMENT_GAP
+                        && (is_requested || state.refusals.is_last_request_retried_here);
                 }
             }
-            end.is_awaited = state.refusals.is_active() || end.barrier.is_some();
+            end.is_awaited = state.awaits_pipeline_end()
+                || end.barrier.is_some()
+                || self.client.has_move_reports();
         }
         self.replies.withheld_output = match &end.barrier {
             _ if has_input_ended || self.replies.is_full() => WithheldOutput::Nothing,

@@ -111,6 +111,12 @@ impl Refusals {
         self.insert_error(scope, error);
     }
 
+    /// Reverts [`Self::record_error`] for an error that is not sent.
+    pub fn remove_error(&mut self, slot: Slot) {
+        self.errors.remove(&SlotScope::One(slot));
+        self.repeated_scopes.remove(&SlotScope::One(slot));
+    }
+
     /// All input that arrived before `now` must have been dispatched, so that a slow command does not
     /// end its own pipeline. `sent_bytes` counts from the start of the connection.
     pub fn expire_errors(&mut self, sent_bytes: u64, unsent_bytes: u64, now: Time) {

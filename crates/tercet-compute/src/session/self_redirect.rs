@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tercet_commands::{CommandError, Handler, resolve_command};
+use tercet_commands::{CommandError, CommandResult, Handler, resolve_command};
 use tercet_log::{Slot, Time};
 
 use super::dispatch::reject_request;
@@ -16,6 +16,16 @@ use crate::config::split_address;
 use crate::replication::read_time;
 
 const HOLD_DURATION: Duration = Duration::from_millis(2);
+/// A client has acted on a redirect within this time.
+const REPLACEMENT_DURATION: Duration = Duration::from_secs(1);
+
+/// ioredis 6 replaces a connection that redirects to itself. A WATCH that it has sent meanwhile
+/// would succeed, and then not protect the transaction on the new connection.
+pub(super) struct Replacement {
+    deadline: Time,
+    /// If this request arrives again, the client has kept the connection.
+    redirected_watch: Vec<u8>,
+}
 
 impl Session {
     /// Returns the consumed length of `input`, or `None` if it must be executed as usual.
@@ -46,6 +56,7 @@ impl Session {
         let node = state.node;
         let Some(hold_end) = hold_end else {
             let is_redirectable = length == input.len()
+                && !self.is_inside_pipeline
                 && self.replies.is_empty()
                 && state.is_authenticated
                 && spec.is_pure_read()
@@ -66,6 +77,10 @@ impl Session {
         }
         let error = state.try_make_self_redirect(slot, &input[..length], now)?;
         reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
+        if self.client.details.lock().get_library() == "ioredis" {
+            let deadline = now + REPLACEMENT_DURATION;
+            state.replacement = Some(Box::new(Replacement { deadline, redirected_watch: vec![] }));
+        }
         self.client.redirect_deadline.store(Time(0));
         (self.scanned_length, self.fetched_length) = (0, 0);
         if length == input.len() {
@@ -83,9 +98,29 @@ impl SessionState {
         request: &[u8],
         now: Time,
     ) -> Option<CommandError> {
-        let (host, port) = split_address(self.node.config.node.advertised_address());
         let is_new =
             self.node.self_redirects.try_record(self.client.endpoints.remote.ip(), request, now);
-        is_new.then(|| CommandError::Moved { slot, host: host.into(), port })
+        is_new.then(|| self.make_self_redirect(slot))
+    }
+
+    fn make_self_redirect(&self, slot: Slot) -> CommandError {
+        let (host, port) = split_address(self.node.config.node.advertised_address());
+        CommandError::Moved { slot, host: host.into(), port }
+    }
+
+    /// Redirects a WATCH for `slot` on a connection that its client is about to replace.
+    pub(super) fn check_watch_connection(
+        &mut self,
+        slot: Slot,
+        arguments: &[&[u8]],
+    ) -> CommandResult {
+        let Some(mut replacement) = self.replacement.take() else { return Ok(()) };
+        let watch = arguments.concat();
+        if read_time() > replacement.deadline || watch == replacement.redirected_watch {
+            return Ok(());
+        }
+        replacement.redirected_watch = watch;
+        self.replacement = Some(replacement);
+        Err(self.refuse_slot(slot, self.make_self_redirect(slot)))
     }
 }

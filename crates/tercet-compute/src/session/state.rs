@@ -12,6 +12,8 @@ use super::forward::Forwarding;
 use super::memory_account::MemoryAccount;
 use super::redirect_loop::RepeatedRedirects;
 use super::refusals::{Refusals, SlotScope};
+use super::reroute::Reroute;
+use super::self_redirect::Replacement;
 use crate::acl::{Denial, User};
 use crate::clients::Client;
 use crate::clients::Origin;
@@ -68,6 +70,9 @@ pub(crate) struct SessionState<W = &'static Worker> {
     /// subscription, a RESP2 client would take a message for a reply.
     pub must_flush_messages: bool,
     pub(super) forwarding: Forwarding,
+    pub(super) reroute: Reroute,
+    /// The last self-redirect, if it makes the client replace this connection.
+    pub(super) replacement: Option<Box<Replacement>>,
     pub(super) repeated_redirects: RepeatedRedirects,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
@@ -109,6 +114,8 @@ impl SessionState {
             has_pending_commits: false,
             must_flush_messages: false,
             forwarding: Forwarding::default(),
+            reroute: Reroute::default(),
+            replacement: None,
             repeated_redirects: RepeatedRedirects::default(),
             has_unknown_outcome: false,
         };

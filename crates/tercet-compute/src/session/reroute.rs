@@ -1,0 +1,64 @@
+//! Dispatches a request again if its slot leaves while it waits, so that it can be forwarded.
+
+use tercet_commands::{CommandError, MAX_INLINE_COST};
+use tercet_resp::encode_request;
+
+use super::{BatchEnd, Session, SessionState, SlotScope};
+use crate::commands::QueuedTransaction;
+use crate::owned_command::OwnedCommand;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Reroute {
+    #[default]
+    Forbidden,
+    /// No earlier MOVED applies to the current request.
+    Allowed,
+    /// The current request ended in MOVED before it executed anything, and has no reply.
+    Requested,
+}
+
+impl SessionState {
+    /// Call when `command` becomes an operation.
+    #[inline]
+    pub(super) fn may_reroute(&self, command: &OwnedCommand) -> bool {
+        let Some(scope @ SlotScope::One(slot)) = self.operation_scope else { return false };
+        self.watches.is_none()
+            && !self.refusals.contains(scope)
+            && !self.forwarding.is_retry_pending(slot)
+            && command.get_size_bytes() <= MAX_INLINE_COST
+    }
+
+    /// Call if the current request got `error` before it executed anything. Returns whether it is
+    /// dispatched again.
+    pub(super) fn try_reroute(&mut self, error: &CommandError) -> bool {
+        let &CommandError::Moved { slot, .. } = error else { return false };
+        if self.reroute != Reroute::Allowed || self.find_policy().is_none() {
+            return false;
+        }
+        self.refusals.remove_error(slot);
+        self.forwarding.cancel_redirect(slot);
+        self.reroute = Reroute::Requested;
+        true
+    }
+
+    /// [`Self::try_reroute`] for EXEC, which has taken `transaction`.
+    pub fn reroute_transaction(&mut self, transaction: QueuedTransaction, error: &CommandError) {
+        if self.try_reroute(error) {
+            self.transaction = Some(transaction);
+        }
+    }
+}
+
+impl Session {
+    /// Makes the rerouted command, if any, the first request of `input`.
+    #[inline]
+    pub(super) fn restore_rerouted_request(&mut self) {
+        let Some(command) = self.rerouted_command.take() else { return };
+        let mut input = Vec::new();
+        encode_request(&mut input, &command.get_arguments());
+        input.extend_from_slice(&self.input[std::mem::take(&mut self.input_offset)..]);
+        self.worker.recycle_buffer(std::mem::replace(&mut self.input, input));
+        (self.scanned_length, self.fetched_length) = (0, 0);
+        (self.batch_end, self.is_inside_pipeline) = (BatchEnd::Interrupted, true);
+    }
+}
