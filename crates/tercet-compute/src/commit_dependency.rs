@@ -8,6 +8,7 @@ use tercet_log::{Lsn, Time};
 use crate::replication::{CommitError, SlotLog};
 
 /// The record that must commit before a reply is sent (I1).
+#[derive(Clone)]
 pub(crate) struct CommitDependency {
     pub log: Arc<SlotLog>,
     pub lsn: Lsn,

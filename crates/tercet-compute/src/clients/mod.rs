@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
+use tercet_commands::{CommandSpec, get_all_commands};
 use tercet_log::Time;
 use tercet_resp::{Protocol, ReplyWriter};
 
@@ -26,7 +27,7 @@ use crate::statistics::Counter;
 
 const MAX_EXPECTED_MAILBOX_BYTES: usize = 1 << 20;
 /// An older report may be wrong. Its client gets MOVED instead.
-const MAX_MOVE_REPORT_AGE: Duration = Duration::from_secs(5);
+pub(crate) const MAX_MOVE_REPORT_AGE: Duration = Duration::from_secs(5);
 
 pub(crate) type ClientId = u64;
 
@@ -134,6 +135,7 @@ pub(crate) struct Client {
     memory: &'static ClientMemory,
     has_messages: AtomicBool,
     are_messages_deferred: AtomicBool,
+    is_publishing: AtomicBool,
     has_hung_up: AtomicBool,
     is_close_requested: AtomicBool,
     is_killed: AtomicBool,
@@ -184,6 +186,17 @@ impl Client {
         std::mem::take(&mut mailbox.messages)
     }
 
+    /// Whether messages of this client's transaction or script are in the outbox.
+    #[inline]
+    pub fn is_publishing(&self) -> bool {
+        self.is_publishing.load(Acquire)
+    }
+
+    pub fn set_publishing(&self, is_publishing: bool) {
+        self.is_publishing.store(is_publishing, Release);
+        self.waker.wake_by_ref();
+    }
+
     pub fn queue_move_report(&self, push: Vec<u8>) {
         let (mut reports, now) = (self.move_reports.lock(), read_time());
         reports.retain(|report| now < report.0 + MAX_MOVE_REPORT_AGE);
@@ -203,6 +216,18 @@ impl Client {
         let report = reports.pop_front();
         self.has_move_reports.store(!reports.is_empty(), Release);
         report.map(|report| report.1)
+    }
+
+    pub fn find_last_command(&self) -> Option<&'static CommandSpec> {
+        let index = self.activity.last_command.get().checked_sub(1)?;
+        Some(&get_all_commands()[index as usize])
+    }
+
+    /// Queues replies behind the earlier messages. The caller has reserved their memory.
+    pub fn push_replies(&self, replies: &[u8]) {
+        self.mailbox.lock().messages.extend_from_slice(replies);
+        self.has_messages.store(true, Release);
+        self.waker.wake_by_ref();
     }
 
     pub fn get_mailbox_bytes(&self) -> usize {
@@ -317,6 +342,7 @@ impl Clients {
             memory,
             has_messages: AtomicBool::new(false),
             are_messages_deferred: AtomicBool::new(false),
+            is_publishing: AtomicBool::new(false),
             has_hung_up: AtomicBool::new(false),
             is_close_requested: AtomicBool::new(false),
             is_killed: AtomicBool::new(false),

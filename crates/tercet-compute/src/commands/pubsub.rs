@@ -55,7 +55,8 @@ impl ServerContext<'_> {
         let receiver_count = if self.origin == Origin::Client {
             self.node.bus.publish(scope, channel, payload)
         } else {
-            self.execution.defer_message(Message::new(scope, channel, payload));
+            let publication = Some(self.session.get_publication());
+            self.execution.defer_message(Message::new(scope, channel, payload, publication));
             match scope {
                 PublishScope::Shard => subscriptions.count_subscribers(ChannelKind::Shard, channel),
                 _ => subscriptions.count_receivers(channel),

@@ -4,15 +4,19 @@
 //! the written ones. So only a slot's former owner reports it, at the end of the client's pipeline.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_cluster::Topology;
+use tercet_commands::{Handler, ServerCommand};
 use tercet_log::{NodeId, SlotRange};
-use tokio::time::{Instant, sleep_until};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Moves, PROPAGATION_DELAY, STACK_EXCHANGE_CHANNEL, add_moves, encode_push, find_moves, send_push,
 };
+use crate::clients::{Client, MAX_MOVE_REPORT_AGE};
 use crate::forwarding::Policy;
 use crate::node::Node;
 
@@ -87,11 +91,12 @@ fn report_handoffs(node: &Node, topology: &Topology, moves: &Moves) {
     };
     let is_leaving = topology.compute_nodes.get(&own_id).is_some_and(|entry| !entry.is_active());
     node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
+    let mut pipelining_clients = Vec::new();
     for client in node.clients.collect_all() {
         let details = client.details.lock();
         match Policy::from_client(&details) {
             _ if !details.accepts_maintenance_pushes => {}
-            Some(Policy::Temporary(_)) => client.queue_move_report(push.clone()),
+            Some(Policy::Temporary(_)) => pipelining_clients.push(client.clone()),
             Some(_) => send_push(&client, &push),
             // redis-py moves its shard channels only when it reloads the map.
             None if details.has_used_shard_channels
@@ -103,4 +108,38 @@ fn report_handoffs(node: &Node, topology: &Topology, moves: &Moves) {
             None => {}
         }
     }
+    spawn_local(queue_reports(pipelining_clients, push));
+}
+
+/// A client may have a second, idle connection for subscriptions, on which it would get the report
+/// in mid-pipeline. So such connections follow the others of their host.
+async fn queue_reports(clients: Vec<Arc<Client>>, push: Vec<u8>) {
+    let (mut active_clients, mut other_clients): (Vec<_>, Vec<_>) =
+        clients.into_iter().partition(|client| is_using_keys(client));
+    active_clients.iter().for_each(|client| client.queue_move_report(push.clone()));
+    let deadline = Instant::now() + MAX_MOVE_REPORT_AGE;
+    while !other_clients.is_empty() && Instant::now() < deadline {
+        active_clients.retain(|client| client.has_move_reports() && !client.is_killed());
+        let get_host = |client: &Arc<Client>| client.endpoints.remote.ip();
+        let busy_hosts = BTreeSet::from_iter(active_clients.iter().map(get_host));
+        // The client needs time to read the first report, after which it ignores the second.
+        sleep(PROPAGATION_DELAY).await;
+        for client in other_clients.extract_if(.., |client| !busy_hosts.contains(&get_host(client)))
+        {
+            client.queue_move_report(push.clone());
+        }
+    }
+}
+
+fn is_using_keys(client: &Client) -> bool {
+    use ServerCommand::*;
+    client.find_last_command().is_some_and(|spec| {
+        matches!(
+            spec.handler,
+            Handler::Data(_)
+                | Handler::Server(
+                    Multi | Exec | Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo | Spublish
+                )
+        )
+    })
 }

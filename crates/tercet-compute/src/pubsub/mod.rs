@@ -27,7 +27,7 @@ pub(crate) use self::bus::{Bus, PublishScope};
 pub(crate) use self::feeds::receive_feed;
 use self::move_policy::MovePolicy;
 pub(crate) use self::move_policy::may_subscribe_anywhere;
-pub(crate) use self::outbox::{Message, Outbox};
+pub(crate) use self::outbox::{Message, Outbox, Publication};
 use self::patterns::PatternIndex;
 use crate::clients::Client;
 

@@ -1,6 +1,6 @@
 //! What becomes of a library's shard subscriptions when their slot leaves this node.
 
-use tercet_commands::{Handler, ServerCommand, get_all_commands};
+use tercet_commands::{Handler, ServerCommand};
 
 use crate::clients::Client;
 
@@ -43,7 +43,6 @@ pub(crate) fn may_subscribe_anywhere(client: &Client) -> bool {
 /// Whether the last command is one that redis-rs sends by itself, while it reloads its map.
 fn is_only_subscribing(client: &Client) -> bool {
     use ServerCommand::{ClusterSlots, Ping, Ssubscribe};
-    let index = client.activity.last_command.get().checked_sub(1);
-    let handler = index.map(|index| get_all_commands()[index as usize].handler);
+    let handler = client.find_last_command().map(|spec| spec.handler);
     matches!(handler, Some(Handler::Server(ClusterSlots | Ping | Ssubscribe)))
 }

@@ -6,11 +6,14 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use ahash::HashMap;
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tercet_commands::EventSink;
 use tercet_log::Slot;
+use tokio::sync::SetOnce;
 
 use super::{Bus, PublishScope};
+use crate::clients::Client;
 use crate::commit_dependency::{CommitDependency, Confirmation};
 use crate::replication::SlotLog;
 
@@ -19,11 +22,54 @@ pub(crate) struct Message {
     /// The channel, then the payload.
     bytes: Vec<u8>,
     channel_length: usize,
+    /// `None` for a keyspace event.
+    publication: Option<Arc<Publication>>,
+}
+
+/// The messages of one transaction or script. Its client publishes no others while this exists.
+pub(crate) struct Publication {
+    client: Arc<Client>,
+    /// Whether the client's earlier writes have committed, once that is known.
+    is_permitted: SetOnce<bool>,
+}
+
+impl Publication {
+    pub fn new(client: Arc<Client>) -> Self {
+        client.set_publishing(true);
+        Self { client, is_permitted: SetOnce::new() }
+    }
+
+    pub fn decide(&self, is_permitted: bool) {
+        self.is_permitted.set(is_permitted).expect("a publication is decided once");
+    }
+
+    /// Permits the messages if all `writes` commit.
+    pub fn decide_after(self: Arc<Self>, writes: Vec<CommitDependency>) {
+        if writes.is_empty() {
+            return self.decide(true);
+        }
+        tokio::spawn(async move {
+            let commits = try_join_all(writes.iter().map(CommitDependency::wait_for_commit));
+            self.decide(commits.await.is_ok());
+        });
+    }
+}
+
+impl Drop for Publication {
+    fn drop(&mut self) {
+        self.client.set_publishing(false);
+    }
 }
 
 impl Message {
-    pub fn new(scope: PublishScope, channel: &[u8], payload: &[u8]) -> Self {
-        Self { scope, bytes: [channel, payload].concat(), channel_length: channel.len() }
+    pub fn new(
+        scope: PublishScope,
+        channel: &[u8],
+        payload: &[u8],
+        publication: Option<Arc<Publication>>,
+    ) -> Self {
+        let bytes = [channel, payload].concat();
+        Self { scope, bytes, channel_length: channel.len(), publication }
     }
 
     pub fn get_length(&self) -> usize {
@@ -34,7 +80,7 @@ impl Message {
     pub fn convert_events(sink: &mut EventSink, messages: &mut Vec<Self>) {
         for event in sink.events.drain(..) {
             event.visit_messages(sink.setting, |channel, payload| {
-                messages.push(Self::new(PublishScope::Node, channel, payload));
+                messages.push(Self::new(PublishScope::Node, channel, payload, None));
             });
         }
     }
@@ -57,7 +103,7 @@ impl Outbox {
         confirmation: Option<Confirmation>,
         messages: Vec<Message>,
     ) {
-        let Some(log) = log else { return publish_messages(bus, &messages) };
+        let Some(log) = log else { return drop(tokio::spawn(publish_messages(bus, messages))) };
         let dependency = CommitDependency {
             log: log.clone(),
             lsn: log.last_lsn(),
@@ -67,10 +113,6 @@ impl Outbox {
         let mut queues = self.queues.lock();
         match queues.entry(log.slot()) {
             Entry::Occupied(queue) => queue.into_mut().push_back((dependency, messages)),
-            Entry::Vacant(_) if dependency.lsn <= log.commit_lsn() && confirmation.is_none() => {
-                drop(queues);
-                publish_messages(bus, &messages);
-            }
             Entry::Vacant(entry) => {
                 entry.insert([(dependency, messages)].into());
                 tokio::spawn(drain_queue(self, bus, log.slot()));
@@ -90,13 +132,18 @@ async fn drain_queue(outbox: &Outbox, bus: &Bus, slot: Slot) {
     };
     while let Some((dependency, messages)) = pop_entry() {
         if dependency.wait_for_commit().await.is_ok() {
-            publish_messages(bus, &messages);
+            publish_messages(bus, messages).await;
         }
     }
 }
 
-fn publish_messages(bus: &Bus, messages: &[Message]) {
-    for Message { scope, bytes, channel_length } in messages {
+async fn publish_messages(bus: &Bus, messages: Vec<Message>) {
+    for Message { scope, bytes, channel_length, publication } in &messages {
+        if let Some(publication) = publication
+            && !*publication.is_permitted.wait().await
+        {
+            continue;
+        }
         let (channel, payload) = bytes.split_at(*channel_length);
         bus.publish(*scope, channel, payload);
     }

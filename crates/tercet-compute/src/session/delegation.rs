@@ -49,7 +49,7 @@ impl Session {
             }
             return Ok(0);
         };
-        if self.replies.has_pending_commits() {
+        if self.has_unfinished_requests() {
             self.batch_end = BatchEnd::CommitsPending;
             return Ok(0);
         }
@@ -71,7 +71,6 @@ impl Session {
         };
         let mut state = self.state.take().expect("no operation is running");
         state.arrival = self.arrival;
-        state.has_unknown_outcome |= std::mem::take(&mut self.replies.has_unknown_outcome);
         self.memory_account.set_operation_bytes(input.bytes.len() + state.get_retained_bytes());
 
         let wakeup = Arc::new(Notify::new());
@@ -130,9 +129,8 @@ async fn run_delegate(
         let is_consumed = request.is_empty() || client.is_close_requested();
         if is_consumed
             && !delegate.replies.has_pending_commits()
-            && let Some(mut state) = delegate.state.take()
+            && let Some(state) = delegate.state.take()
         {
-            state.has_unknown_outcome |= delegate.replies.has_unknown_outcome;
             return (StateTransfer(state), delegate.replies.take_buffer());
         }
         if is_consumed || delegate.batch_end != BatchEnd::Interrupted {

@@ -110,6 +110,9 @@ impl Batch {
             (Handler::Server(Watch), Some(slot)) if state.transaction.is_none() => {
                 state.check_watch_connection(slot, arguments)?
             }
+            (Handler::Server(Exec), _) if state.must_await_earlier_requests(spec) => {
+                return Ok(Dispatch::CommitsPending);
+            }
             (Handler::Server(Exec | Discard | Multi | Watch | Quit | Reset), _) => {}
             // Clients follow a MOVED for a queued command, but many fail on one for EXEC.
             (_, Some(slot))
@@ -134,15 +137,12 @@ impl Batch {
                 }
             }
             // A subscriber must be able to read what the publisher wrote before publishing.
-            (Handler::Server(Publish | Spublish | Wait | WaitAof), _)
-                if replies.has_pending_commits() =>
-            {
-                return Ok(Dispatch::CommitsPending);
-            }
-            (Handler::Server(Publish | Spublish), _)
-                if self.try_publish(state, replies, spec, slot, arguments) =>
-            {
-                return Ok(Dispatch::Completed);
+            _ if state.must_await_earlier_requests(spec) => return Ok(Dispatch::CommitsPending),
+            (Handler::Server(Publish | Spublish), _) => {
+                state.refusals.check_message()?;
+                if self.try_publish(state, replies, spec, slot, arguments) {
+                    return Ok(Dispatch::Completed);
+                }
             }
             _ => {}
         }

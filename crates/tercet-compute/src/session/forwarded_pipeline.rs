@@ -200,11 +200,10 @@ impl SessionState {
                 input.extend_from_slice(
                     &receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT).await?,
                 );
-                let (held_bytes, limit) = (input.len(), self.node.client_memory.limit_bytes);
-                if !self.memory_account.try_reserve(held_bytes, limit) {
-                    self.client.kill_for_memory(held_bytes, "--max-client-memory");
-                    return Err(io::ErrorKind::OutOfMemory.into());
-                }
+                // The command has executed, so its reply must not be given up.
+                let limit = self.node.client_memory.limit_bytes;
+                let is_reserved = || self.memory_account.poll_reservation(input.len(), limit);
+                poll_fn(|_| if is_reserved() { Poll::Ready(()) } else { Poll::Pending }).await;
             };
             // The refusal of a queued command says more than EXECABORT.
             match is_refusal(&reply) {
@@ -218,8 +217,9 @@ impl SessionState {
 
     /// Applies what the owner's session has recorded with `reply` to the rest of this one.
     fn inspect_reply(&mut self, slot: Slot, reply: &[u8]) {
-        self.has_unknown_outcome |= reply.starts_with(b"-UNKNOWNOUTCOME ");
-        if reply.starts_with(b"-MOVED ") {
+        if reply.starts_with(b"-UNKNOWNOUTCOME ") {
+            self.record_unknown_outcome();
+        } else if reply.starts_with(b"-MOVED ") {
             self.redirect_slot(slot);
         } else if is_refusal(reply) {
             self.refuse_slot(slot, parse_refusal(slot, reply));
@@ -229,7 +229,7 @@ impl SessionState {
     /// Passes `replies` to the session if they are large, and waits until it has room for more.
     async fn limit_held_replies(&self, replies: &mut Vec<u8>) {
         if replies.len() >= MAX_HELD_BYTES {
-            self.client.push_message(|writer| writer.write_raw(&std::mem::take(replies)));
+            self.client.push_replies(&std::mem::take(replies));
             while self.client.has_messages() && !self.client.is_close_requested() {
                 sleep(RETRY_INTERVAL).await;
             }

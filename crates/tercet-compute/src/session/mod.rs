@@ -16,6 +16,7 @@ mod memory_account;
 mod operation;
 mod parking;
 mod pipeline_end;
+mod publishing;
 mod redirect_loop;
 mod refusals;
 mod replies;
@@ -58,7 +59,7 @@ const READ_AHEAD_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum BatchEnd {
     InputExhausted,
-    /// The next command needs the connection's earlier writes to be committed.
+    /// The next command needs the connection's earlier writes committed, and its messages published.
     CommitsPending,
     /// The time slice, the reply queue or an operation interrupted the batch.
     Interrupted,
@@ -331,8 +332,6 @@ impl Session {
                     batch.retained_slot = None;
                     let mut state = self.state.take().expect("no operation is running");
                     state.arrival = self.arrival;
-                    state.has_unknown_outcome |=
-                        std::mem::take(&mut self.replies.has_unknown_outcome);
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     let is_read = command.spec.is_pure_read()
                         && matches!(command.spec.handler, Handler::Data(_));
@@ -424,6 +423,7 @@ impl Session {
         let Completion { mut state, mut reply, mut dependency, is_push, rerouted_command } =
             completion;
         self.operation = None;
+        state.release_publication(&self.replies);
         if self.is_delegating {
             return self.finish_delegation(state, reply);
         }
@@ -453,6 +453,9 @@ impl Session {
                 self.replies.record_execution(scope);
             }
         }
+        if reply.starts_with(b"-UNKNOWNOUTCOME ") {
+            state.record_unknown_outcome();
+        }
         let is_suppressed = state.finish_command() && !is_push;
         self.replies.append_reply(reply, dependency, is_suppressed);
         self.memory_account.set_operation_bytes(0);
@@ -463,9 +466,12 @@ impl Session {
 
     #[inline]
     fn apply_late_refusals(&mut self) {
-        if !self.replies.late_refusals.is_empty()
+        if (!self.replies.late_refusals.is_empty() || self.replies.has_unknown_outcome)
             && let Some(state) = &mut self.state
         {
+            if std::mem::take(&mut self.replies.has_unknown_outcome) {
+                state.record_unknown_outcome();
+            }
             for (slot, error) in std::mem::take(&mut self.replies.late_refusals) {
                 state.refuse_slot(slot, error);
             }
@@ -538,7 +544,7 @@ impl Session {
             | BatchEnd::HandoffPending
             | BatchEnd::FetchPending
             | BatchEnd::ReadHeld(_) => false,
-            BatchEnd::CommitsPending => !self.replies.has_pending_commits(),
+            BatchEnd::CommitsPending => !self.has_unfinished_requests(),
             BatchEnd::Interrupted => true,
         };
         has_command
@@ -593,6 +599,7 @@ impl Session {
             Some(operation) => operation.await.state,
             None => self.state.take().expect("no operation is running"),
         };
+        state.release_publication(&self.replies);
         state.release_registrations().await;
         self.worker.node.clients.unregister(self.client.id);
         self.worker.recycle_buffer(std::mem::take(&mut self.input));

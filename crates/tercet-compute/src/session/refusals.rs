@@ -44,6 +44,9 @@ pub(super) struct Refusals {
     pub has_timed_out: bool,
     /// The latest request was refused, and its client will send it to this node again.
     pub is_last_request_retried_here: bool,
+    /// A write got UNKNOWNOUTCOME, so later messages could announce a lost write.
+    pub has_failed_write: bool,
+    has_refused_message: bool,
     errors: Errors,
     /// The keys of `errors` that have refused a request since their causes were last checked.
     repeated_scopes: BTreeSet<SlotScope>,
@@ -52,6 +55,7 @@ pub(super) struct Refusals {
 
 struct ExpiringRefusals {
     errors: Errors,
+    has_failed_write: bool,
     /// The length of the connection's output that includes `errors`.
     output_end: u64,
     send_time: Option<Time>,
@@ -60,7 +64,18 @@ struct ExpiringRefusals {
 impl Refusals {
     #[inline]
     pub fn is_active(&self) -> bool {
-        !self.errors.is_empty() || self.expiring.is_some()
+        !self.errors.is_empty() || self.has_failed_write || self.expiring.is_some()
+    }
+
+    /// Call before a message is published. An error renews the refusal.
+    #[inline]
+    pub fn check_message(&mut self) -> CommandResult {
+        self.has_failed_write |= self.expiring.as_ref().is_some_and(|old| old.has_failed_write);
+        if !self.has_failed_write {
+            return Ok(());
+        }
+        self.has_refused_message = true;
+        Err("The message was not published, because an earlier write has an unknown outcome".into())
     }
 
     /// Call for a request that an error of this function refuses. That renews the refusal.
@@ -123,7 +138,8 @@ impl Refusals {
         let expiring = self.expiring.get_or_insert_with(|| {
             let errors = std::mem::take(&mut self.errors);
             let output_end = sent_bytes + unsent_bytes;
-            Box::new(ExpiringRefusals { errors, output_end, send_time: None })
+            let has_failed_write = std::mem::take(&mut self.has_failed_write);
+            Box::new(ExpiringRefusals { errors, has_failed_write, output_end, send_time: None })
         });
         if sent_bytes >= expiring.output_end
             && now > *expiring.send_time.get_or_insert(now) + MAX_PIPELINE_DURATION
@@ -151,10 +167,12 @@ impl SessionState {
     /// Whether a request has been refused only because an earlier one was. It would get another
     /// reply now, so its pipeline must be ended. The caller must not hold a slot lock.
     pub(super) fn take_outdated_refusal(&mut self) -> bool {
-        std::mem::take(&mut self.refusals.repeated_scopes).into_iter().any(|scope| match scope {
-            SlotScope::One(slot) => !self.is_error_current(slot, &self.refusals.errors[&scope]),
-            SlotScope::All => true,
-        })
+        let scopes = std::mem::take(&mut self.refusals.repeated_scopes);
+        std::mem::take(&mut self.refusals.has_refused_message)
+            || scopes.into_iter().any(|scope| match scope {
+                SlotScope::One(slot) => !self.is_error_current(slot, &self.refusals.errors[&scope]),
+                SlotScope::All => true,
+            })
     }
 
     fn is_error_current(&self, slot: Slot, error: &CommandError) -> bool {

@@ -67,7 +67,7 @@ pub(super) struct ReplyQueue {
     pub running_scope: Option<SlotScope>,
     /// The retryable errors that have replaced replies. They must refuse the next commands.
     pub late_refusals: BTreeMap<Slot, CommandError>,
-    /// A write got UNKNOWNOUTCOME since the last WAIT.
+    /// A write got UNKNOWNOUTCOME, which the session's state does not know yet.
     pub has_unknown_outcome: bool,
 }
 
@@ -411,6 +411,11 @@ impl ReplyQueue {
     #[inline]
     pub fn has_pending_commits(&self) -> bool {
         !self.pending.is_empty()
+    }
+
+    pub fn list_pending_writes(&self) -> Vec<CommitDependency> {
+        let dependencies = self.pending.iter().map(|reply| &reply.dependency);
+        dependencies.filter(|dependency| dependency.is_write).cloned().collect()
     }
 
     #[inline]

@@ -21,7 +21,7 @@ use crate::commands::{Fence, QueuedTransaction, Watches};
 use crate::execution::Execution;
 use crate::metadata::Metadata;
 use crate::node::{MemoryState, Node};
-use crate::pubsub::ChannelKind;
+use crate::pubsub::{ChannelKind, Publication};
 use crate::replication::{ClockReading, read_clocks};
 use crate::slots::{Access, LockedSlot};
 use crate::statistics::Total;
@@ -69,6 +69,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     /// The mailbox must be sent before the current operation's reply. After the end of a
     /// subscription, a RESP2 client would take a message for a reply.
     pub must_flush_messages: bool,
+    /// Set if the current operation has deferred a message.
+    pub(super) publication: Option<Arc<Publication>>,
     pub(super) forwarding: Forwarding,
     pub(super) reroute: Reroute,
     /// The last self-redirect, if it makes the client replace this connection.
@@ -113,6 +115,7 @@ impl SessionState {
             operation_scope: None,
             has_pending_commits: false,
             must_flush_messages: false,
+            publication: None,
             forwarding: Forwarding::default(),
             reroute: Reroute::default(),
             replacement: None,
