@@ -1,6 +1,5 @@
 //! A connection as CLIENT LIST and ACL LOG show it.
 
-use tercet_commands::get_all_commands;
 use tercet_log::Time;
 use tercet_resp::Protocol;
 
@@ -17,8 +16,7 @@ pub(crate) fn describe_client(client: &Client) -> String {
     let (input_bytes, queued_bytes) =
         (activity.input_bytes.get(), activity.transaction_bytes.get());
     let queued_count = activity.transaction_length.get() as i64 - 1;
-    let command = (activity.last_command.get().checked_sub(1))
-        .map_or("NULL", |index| get_all_commands()[index as usize].name);
+    let command = client.find_last_command().map_or("NULL", |spec| spec.name);
     let details = client.details.lock();
     let has_flag = |flag: &char| match flag {
         'P' => client.is_subscribed(),

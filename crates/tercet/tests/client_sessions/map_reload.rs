@@ -99,3 +99,31 @@ fn unnamed_client_in_a_redirect_loop_is_sent_to_the_replica_endpoint() {
         named_client.assert_replies("GET b", &format!("-MOVED 3300 {}", owner.address));
     }
 }
+
+#[test]
+fn last_read_of_an_interrupted_pipeline_is_not_redirected() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "go-redis");
+    client.assert_replies("SETRANGE a 200000 x", "200001");
+    pause_owner(&cluster);
+    // The large reply ends a batch.
+    client.assert_replies("GET a\nSTRLEN a", "'... | 200001");
+    let fields = " field".repeat(20_000);
+    client.0.send("HMGET {a}hash".split(' ').chain(fields.split_whitespace())).unwrap();
+    client.assert_received("[null...");
+}
+
+#[test]
+fn watch_is_redirected_on_a_connection_that_ioredis_is_about_to_replace() {
+    let cluster = Cluster::start();
+    let address = &cluster.node(cluster.find_owner(HEALTHY_KEY)).address;
+    let redirect = format!("-MOVED 15495 {address}");
+    let [mut client, mut watching_client] = [(); 2].map(|()| connect_as(&cluster, "ioredis"));
+    watching_client.assert_replies("WATCH a", "+OK");
+    pause_owner(&cluster);
+    watching_client.assert_replies("GET a", "null");
+    client.assert_replies("GET a", &redirect);
+    client.assert_replies("WATCH a\nGET a", &format!("{redirect} | {redirect}"));
+    // A client that keeps the connection can go on.
+    client.wait_for_reply("WATCH a", "OK");
+}

@@ -1,0 +1,175 @@
+//! Refusals, forwarding and reports of moves change only between pipelines.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Value, expect_known_failure, wait_until};
+
+use crate::forwarding::{connect_as, connect_as_jedis};
+use crate::support::{Client, drain_owner, start_single_node};
+
+/// Segments that are further apart belong to different pipelines.
+const MAX_SEGMENT_GAP: Duration = Duration::from_millis(50);
+
+/// Starts an endless script on `key`, and waits until its slot answers BUSY.
+fn start_busy_script(cluster: &Cluster, key: &str) -> Client {
+    let [mut script_client, mut observer] =
+        [(); 2].map(|()| Client::connect_to_owner(cluster, key));
+    observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
+    script_client.send(&format!("EVAL 'while true do end' 1 {key}"));
+    observer.wait_for_reply(&format!("EXISTS {key}"), "BUSY");
+    script_client
+}
+
+/// Returns false if the segments were delayed so much that they count as two pipelines.
+fn send_segments(client: &mut Client, segments: [&str; 2], gap: Duration) -> bool {
+    let start = Instant::now();
+    client.send(segments[0]);
+    sleep(gap);
+    client.send(segments[1]);
+    start.elapsed() < MAX_SEGMENT_GAP
+}
+
+/// Sends a write that gets BUSY, and a second one after the script's end. Returns the reply to the
+/// second, and the result of [`send_segments`].
+fn send_write_after_refusal(cluster: &Cluster, gap: Duration) -> (Value, bool) {
+    let mut script_client = start_busy_script(cluster, "k");
+    let mut client = Client::connect_to_first(cluster);
+    let is_one_pipeline = send_segments(&mut client, ["RPUSH k 1\nSCRIPT KILL", "RPUSH k 2"], gap);
+    client.assert_received("-BUSY... | +OK");
+    script_client.assert_received("-ERR...");
+    let reply = client.receive();
+    client.assert_replies("EXISTS {k}other", "0");
+    (reply, is_one_pipeline)
+}
+
+#[test]
+fn refusal_covers_a_later_segment_of_its_pipeline() {
+    let cluster = start_single_node();
+    wait_until("the segments are sent in time", DEFAULT_TIMEOUT, || {
+        let (reply, is_one_pipeline) = send_write_after_refusal(&cluster, MAX_SEGMENT_GAP / 3);
+        assert!(!is_one_pipeline || reply.as_error().is_some(), "{reply:?}");
+        is_one_pipeline
+    });
+}
+
+#[test]
+fn refusal_covers_a_segment_that_is_delayed_for_long() {
+    let (reply, _) = send_write_after_refusal(&start_single_node(), Duration::from_secs(2));
+    expect_known_failure(match reply.as_integer() {
+        Some(_) => Err("a write executed after an earlier one of its pipeline was refused".into()),
+        None => Ok(()),
+    });
+}
+
+#[test]
+fn refusal_ends_on_a_connection_that_is_never_idle() {
+    const UPDATE: &str = "SET other 1\nPUBLISH channel changed";
+    const CALLER_COUNT: usize = 32;
+    let cluster = start_single_node();
+    let mut script_client = start_busy_script(&cluster, "k");
+    let mut client = Client::connect_to_first(&cluster);
+    client.send("EXISTS k");
+    (0..CALLER_COUNT).for_each(|_| client.send(UPDATE));
+    client.assert_received("-BUSY...");
+    client.send("EXISTS k");
+    Client::connect_to_first(&cluster).assert_replies("SCRIPT KILL", "+OK");
+    script_client.assert_received("-ERR...");
+    let deadline = Instant::now() + Duration::from_secs(10);
+    loop {
+        for _ in 0..CALLER_COUNT {
+            client.assert_received("+OK | 0");
+            client.send(UPDATE);
+        }
+        let reply = client.receive();
+        if reply.as_integer() == Some(0) {
+            return;
+        }
+        assert!(Instant::now() < deadline, "{reply:?}");
+        client.send("EXISTS k");
+    }
+}
+
+#[test]
+fn pipelines_are_forwarded_again_after_a_redirect() {
+    let cluster = Cluster::start();
+    let mut client = connect_as_jedis(&cluster);
+    client.assert_replies("EXISTS b", "-MOVED...");
+    wait_until("a pipeline is forwarded", DEFAULT_TIMEOUT, || {
+        client.send("EXISTS b\nEXISTS b");
+        let replies = [client.receive(), client.receive()].map(|reply| reply.as_integer());
+        assert_eq!(replies[0], replies[1]);
+        replies[0] == Some(0)
+    });
+}
+
+#[test]
+fn later_segment_of_a_forwarded_pipeline_is_not_redirected() {
+    let cluster = Cluster::start();
+    wait_until("the segments are sent in time", DEFAULT_TIMEOUT, || {
+        let mut client = connect_as(&cluster, "ioredis", "5.11.1");
+        let segments = ["EXISTS b\nEXISTS c", "EXISTS b"];
+        let is_one_pipeline = send_segments(&mut client, segments, MAX_SEGMENT_GAP / 2);
+        if is_one_pipeline {
+            client.assert_received("0 | 0 | 0");
+            client.assert_replies("EXISTS b", "-MOVED...");
+        }
+        is_one_pipeline
+    });
+}
+
+#[test]
+fn node_redis_gets_no_report_in_the_middle_of_a_pipeline() {
+    let cluster = Cluster::start();
+    let [mut client, mut idle_client] = [(); 2].map(|()| {
+        let mut client = connect_as(&cluster, "node-redis", "6.4.0");
+        client.call("HELLO 3");
+        client.assert_replies("CLIENT MAINT_NOTIFICATIONS ON", "+OK");
+        client
+    });
+    client.assert_replies("SET a 1", "+OK");
+    client.0.send_raw(b"SET a").unwrap();
+    drain_owner(&cluster, "a");
+    sleep(Duration::from_secs(1));
+    idle_client.assert_replies("PING", "+PONG");
+    let reply = format!("{:?}", client.call(" 2"));
+    assert!(!reply.contains("SMIGRATED"), "{reply}");
+}
+
+#[test]
+fn requests_that_wait_for_their_slot_when_it_leaves_are_forwarded() {
+    let cluster = Cluster::start();
+    let [mut script_client, mut observer] =
+        [(); 2].map(|()| Client::connect_to_owner(&cluster, "a"));
+    let mut client = connect_as(&cluster, "Lettuce", "6.3.2");
+    let mut transaction_client = connect_as(&cluster, "SE.Redis", "2.8.58");
+    observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
+    script_client.send("EVAL 'while true do end' 1 a");
+    observer.wait_for_reply("EXISTS a", "BUSY");
+    observer.assert_replies("CONFIG SET busy-reply-threshold 600000", "+OK");
+    client.send("INCR {a}1\nINCR {a}1");
+    transaction_client.assert_replies("MULTI\nINCR {a}2\nEXEC", "+OK | +QUEUED");
+    drain_owner(&cluster, "a");
+    client.assert_received("1 | 2");
+    transaction_client.assert_received("[1]");
+}
+
+#[test]
+fn refusal_from_the_owner_covers_the_pipeline_with_the_same_error() {
+    let cluster = Cluster::start();
+    let _script_client = start_busy_script(&cluster, "b");
+    connect_as_jedis(&cluster).assert_replies("GET b\nPING\nGET b", "-BUSY... | +PONG | -BUSY...");
+}
+
+#[test]
+fn forwarded_reply_above_the_client_memory_limit_arrives() {
+    const LENGTH: usize = 40 << 20;
+
+    let cluster = Cluster::builder().env("TERCET_MAX_CLIENT_MEMORY", "32MiB").start();
+    let mut client = connect_as_jedis(&cluster);
+    let command = format!("SETRANGE b {} x", LENGTH - 1);
+    Client::connect_to_owner(&cluster, "b").assert_replies(&command, &LENGTH.to_string());
+    client.send("GETDEL b\nEXISTS b");
+    assert_eq!(client.receive().as_bytes().map(<[u8]>::len), Some(LENGTH));
+    client.assert_received("0");
+}
