@@ -220,7 +220,7 @@ impl Client {
 
     pub fn find_last_command(&self) -> Option<&'static CommandSpec> {
         let index = self.activity.last_command.get().checked_sub(1)?;
-        Some(&get_all_commands()[index as usize])
+        Some(get_all_commands()[index as usize])
     }
 
     /// Queues replies behind the earlier messages. The caller has reserved their memory.

@@ -109,7 +109,10 @@ fn last_read_of_an_interrupted_pipeline_is_not_redirected() {
     // The large reply ends a batch.
     client.assert_replies("GET a\nSTRLEN a", "'... | 200001");
     let fields = " field".repeat(20_000);
-    client.0.send("HMGET {a}hash".split(' ').chain(fields.split_whitespace())).unwrap();
+    client
+        .0
+        .send(Vec::from_iter("HMGET {a}hash".split(' ').chain(fields.split_whitespace())))
+        .unwrap();
     client.assert_received("[null...");
 }
 

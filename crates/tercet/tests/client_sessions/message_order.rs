@@ -1,9 +1,11 @@
 //! A connection's messages are published in order, and only after its earlier writes commit.
 
-use tercet_testkit::{DEFAULT_TIMEOUT, Role, wait_until};
+use std::time::Duration;
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::support::{Client, start_single_node};
-use crate::uncommitted_writes::{pause_all_threads, resume_storage};
+use crate::uncommitted_writes::pause_all_threads;
 
 const SCRIPT: &str = "'redis.call(\"INCR\", KEYS[1]) redis.call(\"PUBLISH\", \"c\", ARGV[1])'";
 
@@ -27,35 +29,40 @@ fn messages_of_transactions_and_scripts_are_not_overtaken() {
 #[test]
 fn write_with_an_unknown_outcome_is_neither_announced_nor_confirmed() {
     let cases = [
-        ("PUBLISH c plain", "-ERR The message was not published..."),
-        ("MULTI\nPUBLISH c transaction\nEXEC", "+OK | +QUEUED | [..."),
+        ("PUBLISH c plain", "-ERR The message was not published"),
+        ("MULTI\nPUBLISH c transaction\nEXEC", "+OK | +QUEUED | ["),
         ("EVAL 'redis.call(\"PUBLISH\", \"c\", \"script\")' 0", "null"),
         ("MULTI\nWAIT 0 0\nEXEC", "+OK | +QUEUED | [0]"),
     ];
-    let cluster = start_single_node();
-    for (commands, replies) in cases {
-        wait_until("the write executes before the lease ends", DEFAULT_TIMEOUT, || {
-            cluster.connect().call_until_success(["SET", "k", "0"]);
-            let [mut subscriber, mut client] = [(); 2].map(|()| Client::connect_to_first(&cluster));
-            subscriber.call("SUBSCRIBE c");
-            for &index in &cluster.find_nodes(Role::Storage)[..2] {
-                pause_all_threads(&cluster, index);
-            }
-            let reply = client.call(&format!("INCR k\n{commands}"));
-            resume_storage(&cluster);
-            if !reply.as_error().is_some_and(|error| error.starts_with("UNKNOWNOUTCOME")) {
+    wait_until("each write executes, and its connection stays open", DEFAULT_TIMEOUT, || {
+        let mut cluster = Cluster::start();
+        cluster.connect().call_until_success(["SET", "k", "0"]);
+        let (owner, storage) = (cluster.find_owner("k"), cluster.find_nodes(Role::Storage));
+        let mut subscriber = Client::connect_to_owner(&cluster, "k");
+        let mut clients = cases.map(|_| Client::connect_to_owner(&cluster, "k"));
+        subscriber.call("SUBSCRIBE c");
+        storage.iter().for_each(|&index| pause_all_threads(&cluster, index));
+        for (client, (commands, _)) in clients.iter_mut().zip(cases) {
+            client.send(&format!("INCR k\n{commands}"));
+        }
+        std::thread::sleep(Duration::from_millis(50));
+        pause_all_threads(&cluster, owner);
+        cluster.kill_nodes(&storage);
+        storage.iter().for_each(|&index| cluster.restart(index));
+        cluster.connect().call_until_success(["GET", "k"]);
+        cluster.resume(owner);
+        for (client, (commands, expected)) in clients.iter_mut().zip(cases) {
+            if !format!("{:?}", client.0.receive()).contains("UNKNOWNOUTCOME") {
                 return false;
             }
-            // A node without leases closes its connections, possibly before these replies.
-            let actual = Vec::from_iter(commands.lines().map_while(|_| client.0.receive().ok()));
-            for (reply, expected) in actual.iter().zip(replies.split(" | ")) {
-                let reply = format!("{reply:?}");
-                assert!(reply.starts_with(expected.trim_end_matches("...")), "{commands}: {reply}");
+            for expected in expected.split(" | ") {
+                let Ok(reply) = client.0.receive() else { return false };
+                assert!(format!("{reply:?}").starts_with(expected), "{commands}: {reply:?}");
             }
-            _ = subscriber.0.send(["PING"]);
-            let push = format!("{:?}", subscriber.0.receive());
-            assert!(!push.contains("\"message\""), "{push}");
-            actual.len() == commands.lines().count()
-        });
-    }
+        }
+        _ = subscriber.0.send(["PING"]);
+        let push = format!("{:?}", subscriber.0.receive());
+        assert!(!push.contains("message"), "{push}");
+        true
+    });
 }

@@ -138,6 +138,7 @@ fn node_redis_gets_no_report_in_the_middle_of_a_pipeline() {
 
 #[test]
 fn requests_that_wait_for_their_slot_when_it_leaves_are_forwarded() {
+    const REQUEST_COUNT: usize = 20;
     let cluster = Cluster::start();
     let [mut script_client, mut observer] =
         [(); 2].map(|()| Client::connect_to_owner(&cluster, "a"));
@@ -147,11 +148,15 @@ fn requests_that_wait_for_their_slot_when_it_leaves_are_forwarded() {
     script_client.send("EVAL 'while true do end' 1 a");
     observer.wait_for_reply("EXISTS a", "BUSY");
     observer.assert_replies("CONFIG SET busy-reply-threshold 600000", "+OK");
-    client.send("INCR {a}1\nINCR {a}1");
-    transaction_client.assert_replies("MULTI\nINCR {a}2\nEXEC", "+OK | +QUEUED");
+    // Each script holds the lock for so long that the handoff interrupts both pipelines.
+    let script = "EVAL 'for i = 1, 2e5 do end return redis.call(\"INCR\", KEYS[1])' 1";
+    client.send(&format!("{script} {{a}}1\n").repeat(REQUEST_COUNT));
+    transaction_client.send(&format!("MULTI\n{script} {{a}}2\nEXEC\n").repeat(REQUEST_COUNT));
     drain_owner(&cluster, "a");
-    client.assert_received("1 | 2");
-    transaction_client.assert_received("[1]");
+    for number in 1..=REQUEST_COUNT {
+        client.assert_received(&number.to_string());
+        transaction_client.assert_received(&format!("+OK | +QUEUED | [{number}]"));
+    }
 }
 
 #[test]
