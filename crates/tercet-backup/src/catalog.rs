@@ -10,16 +10,22 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tercet_cluster::ClusterId;
 
 use crate::format::{
-    Manifest, format_backup_name, format_manifest_path, format_time, parse_backup_name,
+    Frame, Manifest, format_manifest_path, format_time, is_object_name, parse_backup_name,
 };
 use crate::location::Location;
+use crate::metadata_history::MetadataHistory;
 
 const MAX_CONCURRENT_READS: usize = 32;
 
+#[derive(Default)]
 pub struct Backup {
     pub name: String,
-    /// By increment. Never empty.
+    /// By increment, without their metadata. Never empty.
     pub manifests: Vec<Manifest>,
+    pub metadata: MetadataHistory,
+    stored_bytes: u64,
+    /// Why the manifest after `manifests` is unreadable, if there is one.
+    pub damage: Option<anyhow::Error>,
 }
 
 /// The names of complete and incomplete backups, oldest first.
@@ -47,19 +53,29 @@ impl Display for Selection<'_> {
 /// Returns `None` if the snapshot was never completed.
 async fn find_last_increment(location: &Location, name: &str) -> Result<Option<usize>> {
     let names = location.list_names(&format!("{name}/manifests")).await?;
-    Ok(names.iter().filter_map(|name| name.parse().ok()).max())
+    let names = names.iter().filter(|name| is_object_name("manifests", name));
+    Ok(names.filter_map(|name| name.parse().ok()).max())
 }
 
-async fn read_manifest(location: &Location, name: &str, increment: usize) -> Result<Manifest> {
+/// Also returns the size of the object.
+async fn read_manifest(
+    location: &Location,
+    name: &str,
+    increment: usize,
+) -> Result<(Manifest, usize)> {
     let path = format_manifest_path(name, increment);
     let contents = location.read_object(&path).await?;
-    Manifest::decode(&contents).with_context(|| format!("cannot decode {}/{path}", location.name))
+    let manifest = Manifest::decode(&contents);
+    Ok((
+        manifest.with_context(|| format!("cannot decode {}/{path}", location.name))?,
+        contents.len(),
+    ))
 }
 
 /// Returns `None` if the snapshot was never completed.
 pub async fn read_last_manifest(location: &Location, name: &str) -> Result<Option<Manifest>> {
     let Some(increment) = find_last_increment(location, name).await? else { return Ok(None) };
-    read_manifest(location, name, increment).await.map(Some)
+    Ok(Some(read_manifest(location, name, increment).await?.0))
 }
 
 /// Returns the names of the complete backups that may match, by cluster, with the most recent
@@ -71,13 +87,21 @@ async fn list_candidates(
     let mut names = list_backup_names(location).await?;
     names.retain(|name| {
         selection.name.is_none_or(|selected| selected == name)
-            && selection.time_ms.is_none_or(|time_ms| *name <= format_backup_name(time_ms))
+            && selection.time_ms.is_none_or(|time_ms| parse_backup_name(name) <= Some(time_ms))
     });
     let read_summary = async |name: String| {
-        let manifest = read_last_manifest(location, &name)
-            .await
-            .context("cannot compare the backups; select one with --backup-name")?;
-        anyhow::Ok(manifest.map(|manifest| (manifest.start_ms, name, manifest.cluster_id)))
+        let error = match read_last_manifest(location, &name).await {
+            Ok(last) => return Ok(last.map(|last| (last.start_ms, name, last.cluster_id))),
+            Err(error) => error,
+        };
+        // It may have the most recent writes, but its first manifest can tell that it is irrelevant.
+        match read_manifest(location, &name, 0).await {
+            Ok((first, _)) => anyhow::Ok(Some((u64::MAX, name, first.cluster_id))),
+            Err(_) if selection.name.is_some() => Err(error),
+            Err(_) => {
+                Err(error.context("cannot compare the backups; select one with --backup-name"))
+            }
+        }
     };
     let reads = stream::iter(names).map(read_summary).buffered(MAX_CONCURRENT_READS);
     let mut summaries: Vec<_> = reads.try_collect().await?;
@@ -94,15 +118,31 @@ async fn list_candidates(
 }
 
 impl Backup {
-    /// Returns `None` if the snapshot was never completed. A missing manifest is an error.
+    /// Reads the manifests up to the first unreadable one. Returns `None` if the snapshot was never
+    /// completed.
     pub async fn load(location: &Location, name: String) -> Result<Option<Self>> {
         let Some(last_increment) = find_last_increment(location, &name).await? else {
             return Ok(None);
         };
-        let reads = stream::iter(0..=last_increment)
-            .map(|increment| read_manifest(location, &name, increment));
-        let manifests = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
-        Ok(Some(Self { name, manifests }))
+        let mut backup = Self { name: name.clone(), ..Self::default() };
+        let mut reads = stream::iter(0..=last_increment)
+            .map(|increment| read_manifest(location, &name, increment))
+            .buffered(MAX_CONCURRENT_READS);
+        while let Some(result) = reads.next().await {
+            match result {
+                Ok((mut manifest, size)) => {
+                    backup.stored_bytes += manifest.count_stored_bytes() + size as u64;
+                    backup.metadata.take_changes(&mut manifest);
+                    backup.manifests.push(manifest);
+                }
+                Err(error) if backup.manifests.is_empty() => return Err(error),
+                Err(error) => {
+                    backup.damage = Some(error);
+                    break;
+                }
+            }
+        }
+        Ok(Some(backup))
     }
 
     /// Returns the matching backup with the most recent writes, without the increments that the
@@ -112,10 +152,13 @@ impl Backup {
         let mut matches = Vec::new();
         for names in list_candidates(location, selection).await?.into_values() {
             for name in names {
-                let backup = Self::load(location, name).await?;
-                if let Some(backup) = backup.and_then(|backup| backup.limit_to(selection.time_ms)) {
+                let Some(mut backup) = Self::load(location, name).await? else { continue };
+                if selection.time_ms.is_none_or(|time_ms| backup.limit_to(time_ms)) {
                     matches.push(backup);
                     break;
+                }
+                if let Some(error) = backup.damage {
+                    tracing::warn!(name = backup.name, "a backup is partly unreadable: {error:#}");
                 }
             }
         }
@@ -129,27 +172,47 @@ impl Backup {
             location.name,
             matches.iter().map(describe).collect::<Vec<_>>().join(", ")
         );
-        matches.pop().with_context(|| {
+        let mut backup = matches.pop().with_context(|| {
             format!(
                 "{} has no complete backup{selection}; `tercet list-backups` shows what it has",
                 location.name
             )
-        })
+        })?;
+        // The readable increments alone would silently lack the latest writes.
+        if let Some(error) = backup.damage.take().filter(|_| selection.time_ms.is_none()) {
+            return Err(error.context(format!(
+                "backup {} is readable only up to {}; pass an earlier --time, select another backup with --backup-name, or remove its manifests from number {} on",
+                backup.name,
+                format_time(backup.get_last_manifest().start_ms),
+                backup.manifests.len()
+            )));
+        }
+        Ok(backup)
     }
 
-    /// Returns `None` if `time_ms` is not restorable.
-    fn limit_to(mut self, time_ms: Option<u64>) -> Option<Self> {
-        if let Some(time_ms) = time_ms {
-            let increment = (1..self.manifests.len()).find(|&increment| {
-                self.get_time_range(increment).is_some_and(|range| range.contains(&time_ms))
-            })?;
-            self.manifests.truncate(increment + 1);
-        }
-        Some(self)
+    /// Removes the increments that `time_ms` does not need. Returns whether it is restorable.
+    fn limit_to(&mut self, time_ms: u64) -> bool {
+        let covers_time = |&increment: &usize| {
+            self.get_time_range(increment).is_some_and(|range| range.contains(&time_ms))
+        };
+        let Some(increment) = (1..self.manifests.len()).find(covers_time) else { return false };
+        // Format 1 has the times of the command's machine. If that was ahead, later increments
+        // still have records before `time_ms`.
+        let is_necessary =
+            |pair: &&[Manifest]| pair[0].extension.is_none() && !pair[1].has_snapshots;
+        let extra_count = self.manifests[increment..].windows(2).take_while(is_necessary).count();
+        self.manifests.truncate(increment + 1 + extra_count);
+        true
+    }
+
+    /// Returns each increment with its frames, in the order of the replay.
+    pub fn iter_frames(&self) -> impl Iterator<Item = (usize, &[Frame])> {
+        let tail = (self.manifests.len() - 1, self.get_last_manifest().get_tail_frames());
+        self.manifests.iter().map(|manifest| &manifest.frames[..]).enumerate().chain([tail])
     }
 
     pub fn get_stored_size(&self) -> ByteSize {
-        ByteSize(self.manifests.iter().map(Manifest::count_stored_bytes).sum())
+        ByteSize(self.stored_bytes)
     }
 
     pub fn get_last_manifest(&self) -> &Manifest {
@@ -185,8 +248,11 @@ mod tests {
             has_snapshots: index == 0 || index == 3,
             ..Manifest::default()
         };
-        let backup =
-            Backup { name: String::new(), manifests: (0..6).map(create_manifest).collect() };
+        let mut backup =
+            Backup { manifests: (0..6).map(create_manifest).collect(), ..Backup::default() };
         assert_eq!(backup.get_restorable_times(), [3..=20, 33..=50]);
+
+        assert!(!backup.limit_to(25) && backup.limit_to(5));
+        assert_eq!(backup.manifests.len(), 3, "format 1 is read up to the next snapshot");
     }
 }

@@ -12,9 +12,12 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Lsn, SLOT_COUNT, Slot};
+use tercet_wire::ClusterVersion;
 
 const MAGIC: [u8; 4] = *b"TCTB";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// The first that may write manifests of format 2.
+pub const FORMAT_2_CLUSTER_VERSION: ClusterVersion = ClusterVersion(5);
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// The index of 64 consecutive slots, the smallest unit that a restore reads.
@@ -114,6 +117,8 @@ impl Frame {
 }
 
 /// Layout, little-endian: magic (4 bytes), format version (4), CRC-32C of the rest (4), postcard.
+/// In format 2 an [`Extension`] follows. The times are those of the storage nodes, or in format 1
+/// of the command's machine.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub cluster_id: u64,
@@ -123,17 +128,68 @@ pub struct Manifest {
     pub end_ms: u64,
     /// Some slot has a snapshot instead of its records, so its intermediate states are missing.
     pub has_snapshots: bool,
-    /// The controller's key-value map: functions, users and settings.
-    pub metadata: BTreeMap<String, Bytes>,
+    /// The controller's key-value map at `end_ms`: functions, users and settings. Empty in format 2.
+    pub metadata: Metadata,
     /// Each slot's items are in this order.
     pub frames: Vec<Frame>,
+    /// `None` in format 1.
+    #[serde(skip)]
+    pub extension: Option<Extension>,
+}
+
+pub type Metadata = BTreeMap<String, Bytes>;
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Extension {
+    /// Since the previous increment, in order. The first increment sets each key.
+    pub metadata_changes: Vec<MetadataChange>,
+    /// The changes so far include all before this time, which is at most `start_ms`.
+    pub metadata_confirmed_ms: u64,
+    /// Records that follow `frames`, and were not known to be committed. They count only if this is
+    /// the last increment that is replayed.
+    pub tail_frames: Vec<Frame>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MetadataChange {
+    /// When the command saw the change.
+    pub time_ms: u64,
+    /// Less than `time_ms` if the command had no contact with the controllers since then.
+    pub earliest_ms: u64,
+    pub key: String,
+    pub value: Option<Bytes>,
+}
+
+impl MetadataChange {
+    /// Returns the changes that turn `old` into `new`.
+    pub fn list_differences(old: &Metadata, new: &Metadata, time_ms: u64) -> Vec<Self> {
+        let deleted_keys = old.keys().filter(|&key| !new.contains_key(key));
+        let changed_keys = new.keys().filter(|&key| old.get(key) != new.get(key));
+        let create_change = |key: &String| Self {
+            time_ms,
+            earliest_ms: time_ms,
+            key: key.clone(),
+            value: new.get(key).cloned(),
+        };
+        deleted_keys.chain(changed_keys).map(create_change).collect()
+    }
+
+    pub fn apply_to(&self, metadata: &mut Metadata) {
+        match &self.value {
+            Some(value) => metadata.insert(self.key.clone(), value.clone()),
+            None => metadata.remove(&self.key),
+        };
+    }
 }
 
 impl Manifest {
     pub fn encode(&self) -> Result<Vec<u8>> {
-        let body = postcard::to_stdvec(self)?;
+        let (version, body) = match &self.extension {
+            Some(extension) => (FORMAT_VERSION, postcard::to_stdvec(&(self, extension))?),
+            None => (1, postcard::to_stdvec(self)?),
+        };
         let checksum = crc_fast::crc32_iscsi(&body);
-        Ok([&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &checksum.to_le_bytes(), &body].concat())
+        Ok([&MAGIC[..], &version.to_le_bytes(), &checksum.to_le_bytes(), &body].concat())
     }
 
     pub fn decode(input: &[u8]) -> Result<Self> {
@@ -142,15 +198,22 @@ impl Manifest {
         let (version, body) = (u32::from_le_bytes(version), &input[12..]);
         ensure!(magic == MAGIC, "invalid magic number");
         ensure!(
-            version == FORMAT_VERSION,
-            "backup has format version {version}, but this release supports only version {FORMAT_VERSION}"
+            (1..=FORMAT_VERSION).contains(&version),
+            "backup has format version {version}, but this release supports only versions up to {FORMAT_VERSION}"
         );
         ensure!(crc_fast::crc32_iscsi(body) == u32::from_le_bytes(checksum), "checksum mismatch");
-        Ok(postcard::from_bytes(body)?)
+        let (manifest, rest) = postcard::take_from_bytes(body)?;
+        let extension = (version > 1).then(|| postcard::from_bytes(rest)).transpose()?;
+        Ok(Self { extension, ..manifest })
     }
 
+    pub fn get_tail_frames(&self) -> &[Frame] {
+        self.extension.as_ref().map_or(&[], |extension| &extension.tail_frames)
+    }
+
+    /// Of the data objects.
     pub fn count_stored_bytes(&self) -> u64 {
-        self.frames.iter().map(|frame| u64::from(frame.length)).sum()
+        self.frames.iter().chain(self.get_tail_frames()).map(|frame| u64::from(frame.length)).sum()
     }
 }
 
@@ -217,8 +280,13 @@ mod tests {
 
     #[test]
     fn manifest_rejects_every_bit_flip_and_truncation() {
-        let manifest =
-            Manifest { start_ms: 5, frames: vec![Frame::default()], ..Manifest::default() };
+        check_encoding(None);
+        check_encoding(Some(Extension { metadata_confirmed_ms: 4, ..Extension::default() }));
+    }
+
+    fn check_encoding(extension: Option<Extension>) {
+        let frames = vec![Frame::default()];
+        let manifest = Manifest { start_ms: 5, frames, extension, ..Manifest::default() };
         let encoded = manifest.encode().unwrap();
         assert_eq!(Manifest::decode(&encoded).unwrap(), manifest);
         for bit_index in 0..encoded.len() * 8 {

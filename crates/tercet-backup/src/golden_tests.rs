@@ -1,12 +1,13 @@
 use tercet_golden::Golden;
 
-use crate::format::{Item, Manifest};
+use crate::format::{Extension, Item, Manifest};
 
 #[test]
 fn golden_backup() {
     Golden::default()
         .add_stored::<Item>("item")
         .add_stored::<Manifest>("manifest")
+        .add_stored::<Extension>("manifest extension")
         .add_bytes("empty manifest", &Manifest::default().encode().unwrap())
         .check_file("backup");
 }

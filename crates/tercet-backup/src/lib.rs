@@ -12,6 +12,7 @@ mod format;
 #[cfg(test)]
 mod golden_tests;
 mod location;
+mod metadata_history;
 mod reader;
 mod restore;
 mod table;

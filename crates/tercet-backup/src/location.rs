@@ -89,8 +89,8 @@ impl Location {
         format!("cannot {operation} {}/{path}", self.name)
     }
 
-    pub async fn write_object(&self, path: &str, contents: Vec<u8>) -> Result<()> {
-        let (object, contents) = (path.into(), Bytes::from(contents));
+    pub async fn write_object(&self, path: &str, contents: impl Into<Bytes>) -> Result<()> {
+        let (object, contents): (Path, Bytes) = (path.into(), contents.into());
         let result = self.transfer(|| self.store.put(&object, contents.clone().into())).await;
         result.map(drop).with_context(|| self.describe_failure("write", path))
     }

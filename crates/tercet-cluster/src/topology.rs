@@ -68,6 +68,9 @@ impl StorageNode {
     }
 }
 
+/// From this version on, storage nodes answer `ProbeLogs` and `ReadClock`.
+pub const LOG_PROBE_VERSION: ClusterVersion = ClusterVersion(5);
+
 /// Keys of the replicated map with this prefix describe the cluster itself, and are not backed up.
 pub const CLUSTER_KEY_PREFIX: &str = "cluster/";
 /// The key of the replicated map whose value is the cluster version, in one byte.

@@ -68,6 +68,7 @@ use tokio::sync::watch;
 
 pub use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
+pub use crate::metadata::convert_restored_value;
 use crate::node::Node;
 use crate::ownership::Dependencies;
 use crate::server::ClientListener;

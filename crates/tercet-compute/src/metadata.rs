@@ -1,5 +1,6 @@
 //! Settings, users and functions, which the controller stores once for the whole cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -12,7 +13,7 @@ use tercet_controller_client::ControllerClient;
 use tercet_scripting::Libraries;
 
 use crate::acl::Users;
-use crate::metadata_encoding::decode_value;
+use crate::metadata_encoding::{decode_value, encode_value};
 use crate::settings::Settings;
 
 pub(crate) const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,6 +31,23 @@ impl MetadataKey {
     pub fn get_name(self) -> &'static str {
         KEY_NAMES[self as usize]
     }
+}
+
+/// Returns what a restore stores under `key_name`, for its `value` in a backup. An absent value
+/// becomes the default one, since nodes keep the last value of a deleted key.
+pub fn convert_restored_value(key_name: &str, value: Option<&[u8]>) -> anyhow::Result<Vec<u8>> {
+    if key_name == MetadataKey::Settings.get_name() {
+        let mut overrides: BTreeMap<String, String> =
+            value.map(decode_value).transpose()?.unwrap_or_default();
+        // It belongs to a running import, and would stop expiry.
+        overrides.remove("import-clock-ms");
+        return Ok(encode_value(&overrides));
+    }
+    Ok(match value {
+        Some(value) => value.to_vec(),
+        None if key_name == MetadataKey::Users.get_name() => Users::new(None).encode(),
+        None => Libraries::default().encode(),
+    })
 }
 
 /// An immutable snapshot. Each session keeps one, and replaces it when the generation changes.

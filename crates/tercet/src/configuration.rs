@@ -15,6 +15,8 @@ use clap::{Arg, ArgAction, ArgMatches, Command};
 use toml::{Table, Value};
 
 const VARIABLE_PREFIX: &str = "TERCET_";
+/// Flags whose absence widens what a command changes.
+const SELECTOR_FLAGS: [&str; 2] = ["key", "hash-tag"];
 
 /// Gives each flag a variable: `--max-memory` gets `TERCET_MAX_MEMORY`.
 pub fn add_environment_variables(command: Command) -> Command {
@@ -169,6 +171,9 @@ fn convert_value(flag: &Arg, name: &str, value: &Value) -> anyhow::Result<Vec<St
             Ok(is_set.then(|| format!("--{name}")).into_iter().collect())
         }
         (ArgAction::SetTrue, _) => bail!("expected true or false, found {}", value.type_str()),
+        (_, Value::Array(values)) if values.is_empty() && SELECTOR_FLAGS.contains(&name) => {
+            bail!("an empty list would select all keys")
+        }
         (ArgAction::Append, Value::Array(values)) => values.iter().map(convert_scalar).collect(),
         _ => Ok(vec![convert_scalar(value)?]),
     }

@@ -113,7 +113,9 @@ fn run_command() -> anyhow::Result<()> {
         Command::Import(arguments) => tercet_import::run_import(arguments),
         Command::Export(arguments) => tercet_export::run_export(arguments),
         Command::Backup(arguments) => tercet_backup::run_backup(arguments),
-        Command::Restore(arguments) => tercet_backup::run_restore(arguments),
+        Command::Restore(arguments) => {
+            tercet_backup::run_restore(arguments, tercet_compute::convert_restored_value)
+        }
         Command::ListBackups(arguments) => tercet_backup::run_list_backups(arguments),
         Command::CreateCredentials(arguments) => Ok(tercet_net::run_create_credentials(arguments)?),
     }

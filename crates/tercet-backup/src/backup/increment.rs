@@ -3,16 +3,33 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use tercet_loader::CONTROLLER_TIMEOUT;
 use tercet_log::SlotRange;
-use tercet_net::clock::read_wall_clock_ms;
 use tokio::time::timeout;
 
+use super::metadata::MetadataTracker;
 use super::object_writer::{Destination, ObjectWriter};
 use super::progress::Progress;
 use super::reservation::Reservation;
-use crate::format::{Manifest, format_manifest_path};
-use crate::reader::{Positions, Source};
+use crate::format::{FORMAT_2_CLUSTER_VERSION, Manifest, format_manifest_path};
+use crate::location::Location;
+use crate::reader::{ItemSink, Positions, Source};
+
+/// Archiving goes on without the controllers, so most increments wait only this long for them.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What an increment adds to its backup.
+#[derive(Clone, Copy)]
+pub struct IncrementSummary {
+    pub start_ms: u64,
+    /// Of the whole backup.
+    pub stored_bytes: u64,
+    pub has_gap: bool,
+    /// Whether it is known to have the libraries, users and settings as of `start_ms`.
+    pub is_metadata_confirmed: bool,
+}
 
 pub struct BackupWriter {
     pub name: String,
@@ -21,93 +38,129 @@ pub struct BackupWriter {
     progress_timeout: Duration,
     destination: Destination,
     progress: Progress,
+    metadata: MetadataTracker,
     stored_bytes: u64,
     /// As of the last complete increment.
     archived_lsns: Positions,
     /// A failed write may still take effect, so it is repeated with the same contents.
-    pending_manifest: Option<Vec<u8>>,
+    pending_manifest: Option<(Bytes, IncrementSummary)>,
 }
 
 impl BackupWriter {
-    pub fn new(
+    pub async fn create(
         source: Source,
-        reservation: Reservation,
+        location: &Location,
         progress: Progress,
         progress_timeout: Duration,
-    ) -> Self {
-        let name = reservation.backup_name.clone();
-        Self {
+    ) -> Result<Self> {
+        let metadata =
+            timeout(CONTROLLER_TIMEOUT, MetadataTracker::start(source.controller.clone()));
+        let metadata = metadata.await.context("no controller leader answers")?;
+        let time_ms = *source.read_clock().await?.start();
+        let reservation = timeout(progress_timeout, Reservation::acquire(location, time_ms)).await;
+        let reservation = reservation.with_context(|| describe_stall(progress_timeout))??;
+        Ok(Self {
+            name: reservation.backup_name.clone(),
             destination: Destination {
                 reservation,
                 increment: 0,
                 next_object_index: Arc::default(),
                 upload_notifier: Arc::default(),
+                snapshot_retry_timeout: progress_timeout,
             },
-            name,
             progress_timeout,
             progress,
+            metadata,
             stored_bytes: 0,
             source,
             pending_manifest: None,
             archived_lsns: SlotRange::ALL.iter().map(|slot| (slot, None)).collect(),
-        }
+        })
     }
 
-    /// After an error or cancellation, the next call repeats the increment.
-    pub async fn write_increment(&mut self) -> Result<Manifest> {
+    /// After an error or cancellation, the next call repeats the increment. One that may be the
+    /// last waits longer for the controllers.
+    pub async fn write_increment(&mut self, is_last: bool) -> Result<IncrementSummary> {
         let notifier = self.destination.upload_notifier.clone();
         let progress_timeout = self.progress_timeout;
         let wait_for_stall =
             async { while timeout(progress_timeout, notifier.notified()).await.is_ok() {} };
+        let copy = async {
+            self.write_pending_manifest().await?;
+            let summary = self.copy_increment(is_last).await?;
+            self.write_pending_manifest().await.map(|()| summary)
+        };
         tokio::select! {
-            result = self.copy_increment() => result,
-            () = wait_for_stall => bail!("no upload completed within {progress_timeout:?}"),
+            result = copy => result,
+            () = wait_for_stall => bail!(describe_stall(progress_timeout)),
         }
     }
 
-    async fn copy_increment(&mut self) -> Result<Manifest> {
-        self.write_pending_manifest().await?;
-        let mut manifest = Manifest {
-            cluster_id: self.source.cluster_id.0,
-            start_ms: read_wall_clock_ms(),
-            ..Manifest::default()
-        };
+    /// Uploads the data, and sets `pending_manifest`.
+    async fn copy_increment(&mut self, is_last: bool) -> Result<IncrementSummary> {
+        let version = self.source.controller.get_topology().get_cluster_version();
+        let is_format_2 = version >= FORMAT_2_CLUSTER_VERSION;
+        let source = Source { reads_tails: is_format_2, ..self.source.clone() };
+        let start_ms = *source.read_clock().await?.start();
         let create_writer = || ObjectWriter::new(self.destination.clone());
-        let round = self.source.read_slots(&self.archived_lsns, create_writer).await?;
-        (manifest.frames, manifest.has_snapshots) = (round.outputs.concat(), round.has_snapshots);
+        let confirm = async {
+            let duration = if is_last { CONTROLLER_TIMEOUT } else { CONFIRMATION_TIMEOUT };
+            Ok(timeout(duration, self.metadata.confirm()).await.is_ok())
+        };
+        let (round, is_metadata_confirmed) =
+            tokio::try_join!(source.read_slots(&self.archived_lsns, create_writer), confirm)?;
+        let mut tail_writer = create_writer();
+        for item in round.tail_items {
+            tail_writer.add_item(item).await?;
+        }
+        let tail_frames = tail_writer.finish().await?;
+        let end_times = source.read_clock().await?;
+
+        // Nothing below waits, so a cancellation cannot lose the changes.
+        let (metadata, mut extension) = self.metadata.take_changes(*end_times.start());
+        extension.tail_frames = tail_frames;
+        if is_metadata_confirmed || extension.metadata_confirmed_ms > start_ms {
+            extension.metadata_confirmed_ms = start_ms;
+        }
+        let is_metadata_confirmed = extension.metadata_confirmed_ms == start_ms;
+        let manifest = Manifest {
+            cluster_id: source.cluster_id.0,
+            start_ms,
+            end_ms: *end_times.end(),
+            has_snapshots: round.has_snapshots,
+            metadata: if is_format_2 { Default::default() } else { metadata },
+            frames: round.outputs.concat(),
+            extension: is_format_2.then_some(extension),
+        };
         let has_gap = manifest.has_snapshots && self.destination.increment > 0;
         if has_gap {
             tracing::warn!("log records expired before they were archived; the backup has a gap");
         }
-
-        let topology = self.source.controller.get_topology();
-        manifest.metadata = topology
-            .metadata
-            .iter()
-            .filter(|(key, _)| !key.starts_with(tercet_cluster::CLUSTER_KEY_PREFIX))
-            .map(|(key, entry)| (key.clone(), entry.value.clone()))
-            .collect();
-        manifest.end_ms = read_wall_clock_ms();
-        self.pending_manifest = Some(manifest.encode()?);
+        let encoded = manifest.encode()?;
+        self.stored_bytes += manifest.count_stored_bytes() + encoded.len() as u64;
+        let stored_bytes = self.stored_bytes;
+        let summary = IncrementSummary { start_ms, stored_bytes, has_gap, is_metadata_confirmed };
+        self.pending_manifest = Some((encoded.into(), summary));
         self.archived_lsns = round.positions;
-        self.stored_bytes += manifest.count_stored_bytes();
-        self.write_pending_manifest().await?;
-        self.progress.record_increment(&manifest, has_gap, self.stored_bytes);
-        Ok(manifest)
+        Ok(summary)
     }
 
     async fn write_pending_manifest(&mut self) -> Result<()> {
-        if let Some(manifest) = self.pending_manifest.clone() {
+        if let Some((manifest, summary)) = self.pending_manifest.clone() {
             let Destination { reservation, increment, .. } = &self.destination;
-            reservation
-                .write_object(&format_manifest_path(&self.name, *increment), manifest)
-                .await?;
+            let path = format_manifest_path(&self.name, *increment);
+            self.destination.write_object(&path, manifest).await?;
             for earlier in [0, increment.saturating_sub(1)] {
                 reservation.check_object(&format_manifest_path(&self.name, earlier)).await?;
             }
             self.destination.increment += 1;
             self.pending_manifest = None;
+            self.progress.record_increment(&summary);
         }
         Ok(())
     }
+}
+
+fn describe_stall(progress_timeout: Duration) -> String {
+    format!("no upload completed within {progress_timeout:?}")
 }

@@ -1,6 +1,7 @@
 //! `tercet backup`.
 
 mod increment;
+mod metadata;
 mod object_writer;
 mod progress;
 mod reservation;
@@ -12,9 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use increment::BackupWriter;
+use increment::{BackupWriter, IncrementSummary};
 use progress::Progress;
-use reservation::Reservation;
 use retention::delete_old_backups;
 use tercet_loader::{CONTROLLER_TIMEOUT, connect_to_cluster};
 use tercet_net::NetworkConfig;
@@ -25,6 +25,9 @@ use crate::location::{Location, LocationArgs};
 use crate::reader::Source;
 
 const INCREMENTS_PER_REPORT: u32 = 5;
+/// Well below the age at which the backup counts as stale.
+const MAX_REPORT_INTERVAL: Duration = Duration::from_mins(1);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct BackupArgs {
@@ -75,17 +78,20 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             log_read_interval: args.continuous.then_some(args.archive_interval),
             ..Source::new(network, controller)
         };
-        let progress = Progress::new(source.controller.clone(), args.continuous);
-        let backup = create_backup(&args, &source, &location, &progress).await?;
+        let progress = Progress::new(source.clone(), args.continuous);
+        let (backup, first) = create_backup(&args, &source, &location, &progress).await?;
         if args.continuous {
             let interval = args.archive_interval.saturating_mul(INCREMENTS_PER_REPORT);
-            let reporter = tokio::spawn(progress.clone().publish_changes(interval));
-            archive_continuously(&args, &source, &location, &progress, backup).await?;
+            let reporter =
+                tokio::spawn(progress.clone().publish_changes(interval.min(MAX_REPORT_INTERVAL)));
+            let last = archive_continuously(&args, &source, &location, &progress, backup).await?;
             reporter.abort();
+            check_metadata(&last)?;
             // An aborted report can still commit, and would make the last one fail.
             _ = tokio::time::timeout(CONTROLLER_TIMEOUT, source.controller.read_topology()).await;
             progress.publish().await;
         } else {
+            check_metadata(&first)?;
             progress.publish().await;
             apply_retention(&args, &source, &location, &backup.name).await?;
         }
@@ -96,20 +102,27 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     result
 }
 
+fn check_metadata(last: &IncrementSummary) -> Result<()> {
+    anyhow::ensure!(
+        last.is_metadata_confirmed,
+        "the backup has all keys, but its libraries, users and settings may be outdated: no controller leader answers"
+    );
+    Ok(())
+}
+
 async fn create_backup(
     args: &BackupArgs,
     source: &Source,
     location: &Location,
     progress: &Progress,
-) -> Result<BackupWriter> {
-    let reserve = Reservation::acquire(location, tercet_net::clock::read_wall_clock_ms());
-    let reservation = tokio::time::timeout(args.progress_timeout, reserve).await;
-    let reservation = reservation.context("no upload completed within --progress-timeout")??;
-    let mut backup =
-        BackupWriter::new(source.clone(), reservation, progress.clone(), args.progress_timeout);
-    let size = ByteSize(backup.write_increment().await?.count_stored_bytes());
+) -> Result<(BackupWriter, IncrementSummary)> {
+    let create =
+        BackupWriter::create(source.clone(), location, progress.clone(), args.progress_timeout);
+    let mut backup = create.await?;
+    let summary = backup.write_increment(!args.continuous).await?;
+    let size = ByteSize(summary.stored_bytes);
     writeln!(std::io::stdout(), "Created backup {} ({size}) in {}.", backup.name, location.name)?;
-    Ok(backup)
+    Ok((backup, summary))
 }
 
 async fn apply_retention(
@@ -119,7 +132,7 @@ async fn apply_retention(
     current_name: &str,
 ) -> Result<()> {
     let Some(retention) = args.retention else { return Ok(()) };
-    let result = delete_old_backups(location, source.cluster_id, current_name, retention).await;
+    let result = delete_old_backups(location, source, current_name, retention).await;
     result.context("cannot delete the old backups")
 }
 
@@ -129,10 +142,12 @@ async fn archive_continuously(
     location: &Location,
     progress: &Progress,
     mut backup: BackupWriter,
-) -> Result<()> {
+) -> Result<IncrementSummary> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let archive = async {
+        // After a failed snapshot, it doubles with each further failure.
+        let mut retry_delay = None;
         loop {
             let start = Instant::now();
             let name = backup.name.clone();
@@ -143,9 +158,9 @@ async fn archive_continuously(
                 }
                 std::future::pending().await
             };
-            let is_due = || start.elapsed() >= args.snapshot_interval;
+            let is_due = || start.elapsed() >= retry_delay.unwrap_or(args.snapshot_interval);
             tokio::select! {
-                result = archive_until(args, &mut backup, is_due) => result?,
+                result = archive_until(args, &mut backup, is_due) => result.map(drop)?,
                 () = delete_meanwhile => {}
             }
             // The old backup continues past the end of the new snapshot, which leaves no gap.
@@ -157,8 +172,12 @@ async fn archive_continuously(
             };
             let archive_meanwhile = archive_until(args, &mut backup, || is_created.get());
             match tokio::try_join!(create_next, archive_meanwhile)?.0 {
-                Ok(next) => backup = next,
-                Err(error) => tracing::error!("cannot start a new backup: {error:#}"),
+                Ok((next, _)) => (backup, retry_delay) = (next, None),
+                Err(error) => {
+                    let delay = retry_delay.unwrap_or(args.archive_interval).saturating_mul(2);
+                    let delay = *retry_delay.insert(delay.min(args.snapshot_interval));
+                    tracing::error!("cannot start a new backup; retrying in {delay:?}: {error:#}");
+                }
             }
         }
     };
@@ -168,7 +187,7 @@ async fn archive_continuously(
         tokio::select! { result = archive => result, () = wait_for_signal() => Ok(()) };
     result?;
     tokio::select! {
-        result = backup.write_increment() => result.map(drop),
+        result = archive_until(args, &mut backup, || true) => result,
         () = wait_for_signal() => anyhow::bail!("stopped before the last increment was complete"),
     }
 }
@@ -179,12 +198,12 @@ async fn archive_until(
     args: &BackupArgs,
     backup: &mut BackupWriter,
     is_done: impl Fn() -> bool,
-) -> Result<()> {
+) -> Result<IncrementSummary> {
     let mut first_failure_start = None;
     loop {
         let (is_last, start) = (is_done(), Instant::now());
-        match backup.write_increment().await {
-            Ok(_) if is_last => return Ok(()),
+        match backup.write_increment(is_last).await {
+            Ok(summary) if is_last => return Ok(summary),
             Ok(_) => first_failure_start = None,
             Err(error) => {
                 let timeout = args.progress_timeout;
@@ -196,6 +215,10 @@ async fn archive_until(
                 tracing::error!("cannot archive the log; retrying: {error:#}");
             }
         }
-        sleep(args.archive_interval.saturating_sub(start.elapsed())).await;
+        let interval = match first_failure_start {
+            Some(_) => args.archive_interval.min(MAX_RETRY_INTERVAL),
+            None => args.archive_interval,
+        };
+        sleep(interval.saturating_sub(start.elapsed())).await;
     }
 }

@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, sleep};
 
 use super::reservation::Reservation;
 use crate::format::{Frame, Item, SlotGroup, format_data_path, get_slot_group};
@@ -14,6 +17,7 @@ use crate::reader::ItemSink;
 
 const OBJECT_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Where the objects of one increment go.
 #[derive(Clone)]
@@ -24,6 +28,25 @@ pub struct Destination {
     pub next_object_index: Arc<AtomicU32>,
     /// Notified after each upload.
     pub upload_notifier: Arc<Notify>,
+    /// How long to repeat a failed upload of the first increment.
+    pub snapshot_retry_timeout: Duration,
+}
+
+impl Destination {
+    /// A later increment is repeated as a whole, which would waste too much of a snapshot.
+    pub async fn write_object(&self, path: &str, contents: Bytes) -> Result<()> {
+        let start = Instant::now();
+        while let Err(error) = self.reservation.write_object(path, contents.clone()).await {
+            if self.increment > 0 || start.elapsed() + 2 * RETRY_DELAY > self.snapshot_retry_timeout
+            {
+                return Err(error);
+            }
+            tracing::warn!("{error:#}; retrying");
+            sleep(RETRY_DELAY).await;
+        }
+        self.upload_notifier.notify_waiters();
+        Ok(())
+    }
 }
 
 pub struct ObjectWriter {
@@ -103,7 +126,6 @@ async fn upload_object(
     let (frames, object) = spawn_blocking(compress).await??;
     let Destination { reservation, increment, .. } = &destination;
     let path = format_data_path(&reservation.backup_name, *increment, object_index);
-    reservation.write_object(&path, object).await?;
-    destination.upload_notifier.notify_waiters();
+    destination.write_object(&path, object.into()).await?;
     Ok(frames)
 }

@@ -5,50 +5,49 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tercet_cluster::status::BackupStatus;
-use tercet_controller_client::ControllerClient;
 use tercet_loader::CONTROLLER_TIMEOUT;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::format::Manifest;
+use super::increment::IncrementSummary;
+use crate::reader::Source;
 
 #[derive(Clone)]
 pub struct Progress {
-    controller: ControllerClient,
+    source: Source,
     status: watch::Sender<BackupStatus>,
 }
 
 impl Progress {
-    pub fn new(controller: ControllerClient, is_continuous: bool) -> Self {
+    pub fn new(source: Source, is_continuous: bool) -> Self {
         let status = watch::Sender::new(BackupStatus { is_continuous, ..BackupStatus::default() });
-        Self { controller, status }
+        Self { source, status }
     }
 
-    /// `stored_bytes` is the size of the backup that `manifest` extends.
-    pub fn record_increment(&self, manifest: &Manifest, has_gap: bool, stored_bytes: u64) {
+    pub fn record_increment(&self, increment: &IncrementSummary) {
         self.status.send_modify(|status| {
-            status.restorable_time_ms = status.restorable_time_ms.max(manifest.start_ms);
-            status.stored_bytes = stored_bytes;
-            status.gap_count += u64::from(has_gap);
+            status.restorable_time_ms = status.restorable_time_ms.max(increment.start_ms);
+            status.stored_bytes = increment.stored_bytes;
+            status.gap_count += u64::from(increment.has_gap);
         });
     }
 
     /// A failure is only logged, since the backup itself is intact.
     pub async fn publish(&self) {
         let swap = async || -> Result<()> {
-            let (topology, status) = (self.controller.get_topology(), *self.status.borrow());
-            if BackupStatus::read(&topology)
-                .is_some_and(|old| old.restorable_time_ms >= status.restorable_time_ms)
+            let controller = &self.source.controller;
+            let (topology, status) = (controller.get_topology(), *self.status.borrow());
+            // A time in the future came from a wrong clock, and would hide a dead command.
+            if let Some(old) = BackupStatus::read(&topology)
+                && old.restorable_time_ms >= status.restorable_time_ms
+                && old.restorable_time_ms <= *self.source.read_clock().await?.end()
             {
                 return Ok(());
             }
             let key = BackupStatus::METADATA_KEY;
             let revision = topology.metadata.get(key).map(|entry| entry.revision);
-            let swap = self.controller.swap_metadata(
-                key.to_owned(),
-                revision,
-                Some(status.encode().into()),
-            );
+            let swap =
+                controller.swap_metadata(key.to_owned(), revision, Some(status.encode().into()));
             Ok(timeout(CONTROLLER_TIMEOUT, swap).await??)
         };
         if let Err(error) = swap().await {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use tokio::time::sleep;
 
 use crate::format::{format_backup_name, format_reservation_path};
@@ -54,7 +55,7 @@ impl Reservation {
     }
 
     /// Succeeds only if the object is stored beside the reservation.
-    pub async fn write_object(&self, path: &str, contents: Vec<u8>) -> Result<()> {
+    pub async fn write_object(&self, path: &str, contents: Bytes) -> Result<()> {
         let describe_failure = || format!("cannot write {}/{path}", self.location.name);
         self.check_object(&self.path).await.with_context(describe_failure)?;
         self.location.write_object(path, contents).await?;

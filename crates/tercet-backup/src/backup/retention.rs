@@ -4,33 +4,34 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tercet_cluster::ClusterId;
-use tercet_net::clock::read_wall_clock_ms;
 
 use crate::catalog::{list_backup_names, read_last_manifest};
 use crate::format::{OBJECT_DIRECTORIES, is_object_name, parse_backup_name};
 use crate::location::Location;
+use crate::reader::Source;
 
 const MAX_CONCURRENT_DELETIONS: usize = 32;
 /// An incomplete backup names no cluster, and could be another's that is still being written.
 const MIN_INCOMPLETE_AGE: Duration = Duration::from_hours(24);
 
-/// Deletes the backups of `cluster_id` before `current_name` that cannot restore any time within
+/// Deletes the backups of the cluster before `current_name` that cannot restore any time within
 /// `retention`. The current one must be complete.
 pub async fn delete_old_backups(
     location: &Location,
-    cluster_id: ClusterId,
+    source: &Source,
     current_name: &str,
     retention: Duration,
 ) -> Result<()> {
-    let now_ms = read_wall_clock_ms();
+    let now_ms = *source.read_clock().await?.start();
     let is_older = |time_ms: u64, age| Duration::from_millis(now_ms.saturating_sub(time_ms)) > age;
     for name in list_backup_names(location).await? {
         if *name >= *current_name {
             break;
         }
         let is_obsolete = match read_last_manifest(location, &name).await {
-            Ok(Some(last)) => last.cluster_id == cluster_id.0 && is_older(last.start_ms, retention),
+            Ok(Some(last)) => {
+                last.cluster_id == source.cluster_id.0 && is_older(last.start_ms, retention)
+            }
             Ok(None) => is_older(
                 find_last_write_ms(location, &name).await?,
                 retention.max(MIN_INCOMPLETE_AGE),

@@ -1,21 +1,28 @@
 //! Reads slots from the storage nodes: a snapshot of each, and then its committed records.
 
+mod clock;
+mod copier;
+mod probe;
 mod source;
+mod tail;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use copier::Copier;
+use probe::Probes;
 pub use source::Source;
+use tail::Tail;
 use tercet_cluster::Topology;
-use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadTarget};
-use tercet_log::{HashRange, Lsn, NodeId, QUORUM_SIZE, Slot};
+use tercet_log::{Lsn, NodeId, Slot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::format::{Item, get_slot_group};
 
+/// After this time without progress, a round stops waiting for a lagging replica or for an owner.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -27,12 +34,55 @@ struct SlotProgress {
     target_lsn: Option<Lsn>,
     /// A replica that no longer has the next record. A second one makes a snapshot necessary.
     too_old_node: Option<NodeId>,
+    /// The replica of the last request.
+    previous_node: Option<NodeId>,
+    min_snapshot_lsn: Lsn,
+    /// [`Round::tail_items`] has the records after `read_lsn`.
+    has_tail: bool,
 }
 
 impl SlotProgress {
+    /// Once true, it stays so for the round.
     fn is_complete(&self) -> bool {
-        self.target_lsn.is_some() && self.read_lsn >= self.target_lsn
+        self.has_tail || (self.target_lsn.is_some() && self.read_lsn >= self.target_lsn)
     }
+
+    /// Selects the replica from which to read up to `min_lsn`.
+    fn select_node(
+        &self,
+        topology: &Topology,
+        probes: &Probes,
+        min_lsn: Lsn,
+        stall: Stall,
+    ) -> Option<NodeId> {
+        let mut candidates = Vec::from_iter(probes.iter_readable());
+        candidates.sort_unstable_by_key(|(node, _)| *node);
+        // This spreads the slots over equally good replicas.
+        let first_index =
+            usize::from(get_slot_group(candidates.first()?.1.slot)) % candidates.len();
+        candidates.rotate_left(first_index);
+        let best = candidates.into_iter().min_by_key(|(node, probe)| {
+            let is_lagging = probe.last_lsn < min_lsn;
+            (
+                topology.storage_nodes[node].is_down && stall < Stall::Long,
+                is_lagging && stall >= Stall::Short,
+                self.too_old_node == Some(*node),
+                is_lagging,
+                self.previous_node == Some(*node),
+            )
+        });
+        best.map(|(node, _)| *node)
+    }
+}
+
+/// How long no slot has become complete.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Stall {
+    None,
+    /// At least [`STALL_TIMEOUT`].
+    Short,
+    /// At least half of [`Source::retry_timeout`] too.
+    Long,
 }
 
 type Slots = BTreeMap<Slot, SlotProgress>;
@@ -55,6 +105,9 @@ pub struct Round<T> {
     /// Of the sinks, in the order in which they finished.
     pub outputs: Vec<T>,
     pub has_snapshots: bool,
+    /// Records after `positions` that are not known to be committed, and that no sink has received.
+    /// They complete this round, but later rounds may read other records with the same LSNs.
+    pub tail_items: Vec<Item>,
 }
 
 impl Source {
@@ -64,41 +117,49 @@ impl Source {
         positions: &Positions,
         create_sink: impl Fn() -> S,
     ) -> Result<Round<S::Output>> {
-        let mut round =
-            Round { positions: Positions::new(), outputs: Vec::new(), has_snapshots: false };
+        let mut round = Round {
+            positions: Positions::new(),
+            outputs: Vec::new(),
+            has_snapshots: false,
+            tail_items: Vec::new(),
+        };
         let start_slot =
             |(&slot, &read_lsn)| (slot, SlotProgress { read_lsn, ..SlotProgress::default() });
         let mut slots: Slots = positions.iter().map(start_slot).collect();
-        let (mut previous_counts, mut progress_time) = ((usize::MAX, 0), Instant::now());
-        for attempt in 0.. {
+        let (mut previous_count, mut progress_time) = (usize::MAX, Instant::now());
+        loop {
             let mut pending: Vec<Slot> = slots
                 .iter()
                 .filter(|(_, progress)| !progress.is_complete())
                 .map(|(&slot, _)| slot)
                 .collect();
             let Some(first_slot) = pending.first() else { break };
-            let snapshot_count =
-                slots.values().filter(|progress| progress.read_lsn.is_none()).count();
             let pending_count = pending.len();
-            let counts = (snapshot_count, pending_count);
-            if counts < std::mem::replace(&mut previous_counts, counts) {
+            if pending_count < std::mem::replace(&mut previous_count, pending_count) {
                 progress_time = Instant::now();
             } else {
                 let timeout = self.retry_timeout;
+                let cause = match slots[first_slot].target_lsn {
+                    None => "too few of its replicas answer and are verified",
+                    Some(_) => "no replica serves its last records, or no compute node owns it",
+                };
                 ensure!(
                     progress_time.elapsed() < timeout,
-                    "{pending_count} slots, such as slot {first_slot}, could not be read from a quorum of storage nodes within {timeout:?}"
+                    "{pending_count} slots, such as slot {first_slot}, could not be read from a quorum of storage nodes within {timeout:?}: {cause}"
                 );
                 sleep(progress_time.elapsed().clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
             }
-            if self.log_read_interval.is_some() && snapshot_count > 0 {
-                slots
-                    .values_mut()
-                    .filter(|progress| progress.read_lsn.is_some())
-                    .for_each(|progress| progress.target_lsn = None);
-                pending = slots.keys().copied().collect();
+            let stall = match progress_time.elapsed() {
+                duration if duration < STALL_TIMEOUT => Stall::None,
+                duration if duration < self.retry_timeout / 2 => Stall::Short,
+                _ => Stall::Long,
+            };
+            let needs_snapshots = slots.values().any(|progress| progress.read_lsn.is_none());
+            if self.log_read_interval.is_some() && needs_snapshots {
+                let open_slots = slots.iter().filter(|(_, progress)| !progress.has_tail);
+                pending = open_slots.map(|(&slot, _)| slot).collect();
             }
-            self.run_attempt(attempt, &pending, &mut slots, &create_sink, &mut round).await?;
+            self.run_attempt(stall, &pending, &mut slots, &create_sink, &mut round).await?;
         }
         round.positions.extend(slots.into_iter().map(|(slot, progress)| (slot, progress.read_lsn)));
         Ok(round)
@@ -107,7 +168,7 @@ impl Source {
     /// Reads each pending slot from one replica, with one request per storage node and kind.
     async fn run_attempt<S: ItemSink>(
         &self,
-        attempt: usize,
+        stall: Stall,
         pending: &[Slot],
         slots: &mut Slots,
         create_sink: impl Fn() -> S,
@@ -120,38 +181,61 @@ impl Source {
             topology.cluster_id
         );
         let mut requests: BTreeMap<(NodeId, bool), Slots> = BTreeMap::new();
-        for (slot, mut answers) in self.probe_slots(&topology, pending).await {
-            let Some(progress) = slots.get_mut(&slot).filter(|_| answers.len() >= QUORUM_SIZE)
-            else {
+        let mut tails_by_node: BTreeMap<NodeId, BTreeMap<Slot, Tail>> = BTreeMap::new();
+        for (slot, probes) in self.probe_slots(&topology, pending).await {
+            let (Some(progress), Some(end)) = (slots.get_mut(&slot), probes.find_log_end()) else {
                 continue;
             };
-            // Any quorum holds each acknowledged record. A later probe lowers the bound if the
-            // records that determined it were uncommitted and have been truncated.
-            let last_lsn = answers.iter().map(|&(_, lsn)| lsn).max();
-            progress.target_lsn = progress.target_lsn.into_iter().chain(last_lsn).min();
-            if !progress.is_complete() {
-                answers.retain(|&(node, _)| Some(node) != progress.too_old_node);
-                answers.sort_unstable();
-                let (node, _) =
-                    answers[(usize::from(get_slot_group(slot)) + attempt) % answers.len()];
-                requests
-                    .entry((node, progress.read_lsn.is_none()))
-                    .or_default()
-                    .insert(slot, *progress);
+            let was_complete = progress.is_complete();
+            // A later probe lowers the bound if the records that determined it were uncommitted
+            // and have been truncated.
+            let mut min_lsn = progress.target_lsn.map_or(end.lsn, |lsn| lsn.min(end.lsn));
+            progress.target_lsn = Some(min_lsn);
+            if progress.is_complete() && (!was_complete || progress.read_lsn >= Some(end.lsn)) {
+                continue;
+            }
+            if self.reads_tails && stall >= Stall::Short && !was_complete {
+                let commit_lsns = probes.iter_readable().map(|(_, probe)| probe.commit_lsn);
+                min_lsn = min_lsn.min(commit_lsns.max().unwrap_or(0));
+                if let Some(read_lsn) = progress.read_lsn.filter(|&lsn| lsn >= min_lsn) {
+                    let mut holders = probes;
+                    holders.0.retain(|(_, probe)| probe.get_last_position() == end);
+                    progress.previous_node = progress.select_node(&topology, &holders, 0, stall);
+                    let mut holders = holders.0.into_iter();
+                    if let Some((node, probe)) =
+                        holders.find(|(node, _)| Some(*node) == progress.previous_node)
+                    {
+                        let tail = Tail { probe, read_lsn, items: Vec::new() };
+                        tails_by_node.entry(node).or_default().insert(slot, tail);
+                    }
+                    continue;
+                }
+            }
+            if let Some(node) = progress.select_node(&topology, &probes, min_lsn, stall) {
+                (progress.previous_node, progress.min_snapshot_lsn) = (Some(node), min_lsn);
+                let request = requests.entry((node, progress.read_lsn.is_none())).or_default();
+                request.insert(slot, *progress);
             }
         }
 
         let mut tasks = JoinSet::new();
         for ((node, is_snapshot), slots) in requests {
             round.has_snapshots |= is_snapshot;
-            let copier =
-                Copier { node, slots, started_snapshots: BTreeSet::new(), items: Vec::new() };
-            tasks.spawn(copier.copy_slots(
+            tasks.spawn(Copier::new(node, slots).copy_slots(
                 self.clone(),
                 topology.clone(),
                 is_snapshot,
                 create_sink(),
             ));
+        }
+        for (node, tails) in tails_by_node {
+            match self.read_tails(&topology, node, tails).await {
+                Ok(tails) => tails.into_iter().for_each(|(slot, tail)| {
+                    slots.entry(slot).or_default().has_tail = true;
+                    round.tail_items.extend(tail.items);
+                }),
+                Err(error) => tracing::warn!(%node, "cannot read from a storage node: {error:#}"),
+            }
         }
         while let Some(result) = tasks.join_next().await {
             let (progress, output) = result??;
@@ -162,111 +246,35 @@ impl Source {
     }
 }
 
-/// Copies slots from one storage node.
-struct Copier {
-    node: NodeId,
-    slots: Slots,
-    started_snapshots: BTreeSet<Slot>,
-    /// Not yet passed to the sink.
-    items: Vec<Item>,
-}
+#[cfg(test)]
+mod tests {
+    use tercet_cluster::StorageNode;
+    use tercet_log::message::{LogProbe, Trust};
 
-impl Copier {
-    /// A failure of the storage node is not an error: the progress so far is returned.
-    async fn copy_slots<S: ItemSink>(
-        mut self,
-        source: Source,
-        topology: Arc<Topology>,
-        is_snapshot: bool,
-        mut sink: S,
-    ) -> Result<(Slots, S::Output)> {
-        let start = Instant::now();
-        let read_error = match source
-            .start_read(&topology, self.node, self.create_operation(is_snapshot))
-            .await
-        {
-            Err(error) => Some(error),
-            Ok(mut stream) => loop {
-                let Some(item) = stream.receive_item().await.transpose() else { break None };
-                let is_snapshot_end = matches!(item, Ok(ReadItem::SnapshotEnd { .. }));
-                let result = item.and_then(|item| self.handle_item(item));
-                for item in self.items.drain(..) {
-                    sink.add_item(item).await?;
-                }
-                if let Err(error) = result {
-                    break Some(error);
-                }
-                if is_snapshot_end
-                    && source.log_read_interval.is_some_and(|interval| start.elapsed() >= interval)
-                {
-                    break None;
-                }
-            },
-        };
-        if let Some(error) = read_error {
-            tracing::warn!(node = %self.node, "cannot read from a storage node: {error:#}");
-        }
-        Ok((self.slots, sink.finish().await?))
-    }
+    use super::*;
 
-    fn create_operation(&self, is_snapshot: bool) -> ReadOperation {
-        if is_snapshot {
-            let targets = self.slots.iter().map(|(&slot, progress)| ReadTarget {
-                slot,
-                owner_epoch: None,
-                min_lsn: progress.target_lsn.unwrap_or(0),
-            });
-            return ReadOperation::Scan {
-                targets: targets.collect(),
-                hash_range: HashRange::ALL,
-                max_key_bytes: None,
+    #[test]
+    fn selection_avoids_stalled_and_lagging_replicas() {
+        let (mut topology, mut probes) = (Topology::default(), Probes::default());
+        for (id, is_down, last_lsn) in [(1, true, 9), (2, false, 3), (3, false, 9)] {
+            topology
+                .storage_nodes
+                .insert(NodeId(id), StorageNode { is_down, ..Default::default() }.into());
+            let probe = LogProbe {
+                slot: 0,
+                trust: Trust::Verified,
+                history: Default::default(),
+                last_lsn,
+                commit_lsn: last_lsn,
+                witnessed_position: None,
             };
+            probes.0.push((NodeId(id), probe));
         }
-        let starts =
-            self.slots.iter().map(|(&slot, progress)| (slot, progress.read_lsn.unwrap_or(0) + 1));
-        ReadOperation::ReadLog { starts: starts.collect(), committed_only: true }
-    }
-
-    fn get_progress(&mut self, slot: Slot) -> Result<&mut SlotProgress> {
-        self.slots.get_mut(&slot).with_context(|| format!("slot {slot} was not requested"))
-    }
-
-    fn handle_item(&mut self, item: ReadItem) -> Result<()> {
-        if let ReadItem::Effects { slot, .. } | ReadItem::SnapshotEnd { slot, .. } = item
-            && self.started_snapshots.insert(slot)
-        {
-            self.items.push(Item::SnapshotStart { slot });
-        }
-        match item {
-            ReadItem::Effects { slot, effects } => self.items.push(Item::Effects { slot, effects }),
-            ReadItem::SnapshotEnd { slot, lsn, .. } => {
-                self.get_progress(slot)?.read_lsn = Some(lsn);
-                self.items.push(Item::SnapshotEnd { slot, lsn });
-            }
-            ReadItem::Records(batch) => {
-                for record in batch.decode() {
-                    let record = record?;
-                    let tercet_log::RecordHeader { slot, lsn, timestamp_ms, .. } = *record.header();
-                    let read_lsn = &mut self.get_progress(slot)?.read_lsn;
-                    ensure!(
-                        *read_lsn == lsn.checked_sub(1),
-                        "LSN {lsn} of slot {slot} does not follow {read_lsn:?}"
-                    );
-                    *read_lsn = Some(lsn);
-                    let effects = record.as_bytes().slice_ref(record.payload());
-                    self.items.push(Item::Record { slot, lsn, timestamp_ms, effects });
-                }
-            }
-            ReadItem::Failed { slot, error: ReadError::TooOld } => {
-                let node = self.node;
-                let progress = self.get_progress(slot)?;
-                if progress.too_old_node.replace(node).is_some() {
-                    tracing::debug!(slot, "the log has expired; taking another snapshot");
-                    (progress.read_lsn, progress.too_old_node) = (None, None);
-                }
-            }
-            _ => {}
-        }
-        Ok(())
+        let progress = SlotProgress { previous_node: Some(NodeId(3)), ..SlotProgress::default() };
+        let select = |min_lsn, stall| progress.select_node(&topology, &probes, min_lsn, stall);
+        assert_eq!(select(3, Stall::None), Some(NodeId(2)));
+        assert_eq!(select(9, Stall::None), Some(NodeId(3)));
+        assert_eq!(select(9, Stall::Short), Some(NodeId(3)));
+        assert_eq!(select(9, Stall::Long), Some(NodeId(1)));
     }
 }

@@ -1,6 +1,7 @@
 //! `tercet restore` and `tercet list-backups`.
 
 mod key_filter;
+mod metadata;
 mod replay;
 
 use std::collections::BTreeSet;
@@ -12,21 +13,20 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use key_filter::KeyFilter;
+use metadata::{ConvertValue, describe_unconfirmed_time, restore_metadata};
 use rand::seq::SliceRandom;
 use replay::{plan_batches, replay_batch};
 use tercet_cluster::ClusterId;
-use tercet_controller_client::ControllerClient;
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_loader::{
-    CONTROLLER_TIMEOUT, ClientArgs, ClusterClient, Connector, Loader, LoaderConfig,
-    ReplacementWriter, WriteQueue, connect_to_cluster,
+    ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, ReplacementWriter, WriteQueue,
+    connect_to_cluster,
 };
 use tercet_log::Slot;
 use tercet_net::NetworkConfig;
 use tercet_rdb::RdbValue;
 use tokio::runtime::Runtime;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::timeout;
 
 use crate::catalog::{Backup, Selection, list_backup_names};
 use crate::format::{Manifest, SlotGroup, format_time, get_slot_group};
@@ -35,9 +35,6 @@ use crate::table::visit_keys;
 
 const WRITER_COUNT: usize = 128;
 const QUEUE_BYTES: usize = 128 << 20;
-const FUNCTIONS_KEY: &str = "compute/functions";
-const SCRIPT_KEY_PREFIX: &str = "compute/scripts/";
-const USERS_AND_SETTINGS_KEYS: [&str; 2] = ["compute/settings", "compute/users"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RestoreArgs {
@@ -123,6 +120,12 @@ pub fn run_list_backups(args: ListBackupsArgs) -> Result<()> {
                             format_time(*times.end())
                         )?;
                     }
+                    if let Some(time_ms) = backup.metadata.unconfirmed_since_ms {
+                        writeln!(output, "  {}", describe_unconfirmed_time(time_ms))?;
+                    }
+                    if let Some(error) = backup.damage {
+                        writeln!(output, "  later writes are unreadable: {error:#}")?;
+                    }
                 }
                 Ok(None) => writeln!(output, "incomplete")?,
                 Err(error) => writeln!(output, "unreadable: {error:#}")?,
@@ -132,7 +135,7 @@ pub fn run_list_backups(args: ListBackupsArgs) -> Result<()> {
     })
 }
 
-pub fn run_restore(args: RestoreArgs) -> Result<()> {
+pub fn run_restore(args: RestoreArgs, convert_value: ConvertValue) -> Result<()> {
     let runtime = Runtime::new()?;
     let location = Location::open(&args.location, false)?;
     let selection = Selection {
@@ -185,7 +188,12 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     // This can delete the loader's user, so it comes last.
     let result = result.and_then(|()| {
         if args.filter.selects_all() {
-            return runtime.block_on(restore_metadata(&controller, &restore.backup, &args));
+            return runtime.block_on(restore_metadata(
+                &controller,
+                &restore.backup,
+                &args,
+                convert_value,
+            ));
         }
         let (name, key_count) = (&restore.backup.name, restore.key_count.load(Ordering::Relaxed));
         ensure!(key_count > 0, "backup {name} has none of the selected keys, or they have expired");
@@ -265,42 +273,4 @@ impl Restore {
         }
         Ok(())
     }
-}
-
-/// Metadata is sampled at the end of each increment. This takes the last sample before `--time`.
-async fn restore_metadata(
-    controller: &ControllerClient,
-    backup: &Backup,
-    args: &RestoreArgs,
-) -> Result<()> {
-    let is_early_enough =
-        |manifest: &&Manifest| args.time.is_none_or(|time_ms| manifest.end_ms <= time_ms);
-    let manifest = backup.manifests.iter().rfind(is_early_enough).unwrap_or(&backup.manifests[0]);
-    for (key, value) in &manifest.metadata {
-        let current = controller.get_topology().metadata.get(key).cloned();
-        let is_script = key.starts_with(SCRIPT_KEY_PREFIX);
-        let is_selected = match key.as_str() {
-            FUNCTIONS_KEY => args.overwrite || current.is_none(),
-            _ if is_script => current.is_none(),
-            key => args.users_and_settings && USERS_AND_SETTINGS_KEYS.contains(&key),
-        };
-        if is_selected {
-            let swap = controller.swap_metadata(
-                key.clone(),
-                current.map(|entry| entry.revision),
-                Some(value.clone()),
-            );
-            let describe_failure = || format!("cannot store {key} in the controller");
-            match timeout(CONTROLLER_TIMEOUT, swap).await.with_context(describe_failure)? {
-                // A client has just loaded it, or the cluster has no room for more scripts.
-                Err(error) if is_script => tracing::warn!("{}: {error}", describe_failure()),
-                result => result.with_context(describe_failure)?,
-            }
-        } else if key == FUNCTIONS_KEY && current.is_some_and(|entry| entry.value != value) {
-            tracing::warn!(
-                "the cluster keeps its own function libraries; --overwrite replaces them"
-            );
-        }
-    }
-    Ok(())
 }

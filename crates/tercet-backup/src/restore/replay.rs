@@ -20,7 +20,7 @@ const MAX_CONCURRENT_READS: usize = 16;
 /// Partitions the slot groups. Larger batches need fewer, larger reads.
 pub fn plan_batches(backup: &Backup, job_count: u64) -> Vec<RangeInclusive<SlotGroup>> {
     let mut group_sizes = [0; GROUP_COUNT];
-    for frame in backup.manifests.iter().flat_map(|manifest| &manifest.frames) {
+    for frame in backup.iter_frames().flat_map(|(_, frames)| frames) {
         group_sizes[usize::from(frame.group)] += u64::from(frame.uncompressed_length);
     }
     let max_batch_bytes = BATCH_BYTES.min(group_sizes.iter().sum::<u64>() / (2 * job_count));
@@ -49,11 +49,9 @@ pub async fn replay_batch(
         a.object_index == b.object_index && groups.contains(&a.group) == groups.contains(&b.group)
     };
     let mut extents = Vec::new();
-    for (increment, manifest) in backup.manifests.iter().enumerate() {
-        for frames in manifest
-            .frames
-            .chunk_by(are_adjacent)
-            .filter(|frames| groups.contains(&frames[0].group))
+    for (increment, frames) in backup.iter_frames() {
+        for frames in
+            frames.chunk_by(are_adjacent).filter(|frames| groups.contains(&frames[0].group))
         {
             let path = format_data_path(&backup.name, increment, frames[0].object_index);
             extents.push(async move {
@@ -129,7 +127,8 @@ impl Replay {
                     state.lsn
                 );
                 state.lsn = lsn;
-                state.is_past_time |= timestamp_ms > self.time_ms;
+                // A claim's record has no effects, and can carry an uncorrected clock.
+                state.is_past_time |= !effects.is_empty() && timestamp_ms > self.time_ms;
                 if !state.is_past_time {
                     apply_effects(&mut state.table, &effects)?;
                 }
@@ -171,12 +170,13 @@ mod tests {
             Item::SnapshotStart { slot: 1 },
             Item::Effects { slot: 1, effects: encode_set("snapshot") },
             Item::SnapshotEnd { slot: 1, lsn: 7 },
-            create_record(8, 100, "on time"),
-            create_record(9, 101, "late"),
-            create_record(10, 99, "skewed"),
+            Item::Record { slot: 1, lsn: 8, timestamp_ms: 9000, effects: Default::default() },
+            create_record(9, 100, "on time"),
+            create_record(10, 101, "late"),
+            create_record(11, 99, "skewed"),
         ];
         items.into_iter().try_for_each(|item| replay.apply_item(item)).unwrap();
-        assert!(replay.apply_item(create_record(12, 99, "after a gap")).is_err());
+        assert!(replay.apply_item(create_record(13, 99, "after a gap")).is_err());
 
         let (mut table, mut effects) = (replay.slots.remove(&1).unwrap().table, Vec::new());
         assert_eq!(table.key_count(), 2);

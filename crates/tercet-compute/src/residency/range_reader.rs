@@ -11,11 +11,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tercet_cluster::LOG_PROBE_VERSION;
 use tercet_data::{
     KeyBuilder, LoadedKey, LoadedSegment, MissingNames, ScanTicket, SegmentBuilder, SlotTable,
     ValueType,
 };
-use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
+use tercet_log::message::{LogProbe, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Lsn, REPLICA_COUNT, Slot};
 use tokio::time::{Instant, sleep};
 
@@ -200,11 +201,62 @@ impl ResidencyManager {
         .await
     }
 
-    /// Targets for `slots`, which share their replicas and which another node owns. Every
-    /// acknowledged record is durable on one of any two replicas, so `min_lsn` is their later end.
+    /// Targets for `slots`, which share their replicas and which another node owns. Each `min_lsn`
+    /// covers the records that were acknowledged before this call.
     pub(crate) async fn find_foreign_targets(&self, slots: &[Slot]) -> io::Result<Vec<ReadTarget>> {
         let create_target = |&slot| ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
-        let mut targets = Vec::from_iter(slots.iter().map(create_target));
+        let targets = Vec::from_iter(slots.iter().map(create_target));
+        if self.reader.network.get_cluster_version() >= LOG_PROBE_VERSION {
+            self.probe_logs(slots, targets).await
+        } else {
+            self.read_later_log_ends(slots, targets).await
+        }
+    }
+
+    async fn probe_logs(
+        &self,
+        slots: &[Slot],
+        targets: Vec<ReadTarget>,
+    ) -> io::Result<Vec<ReadTarget>> {
+        let probe_replica = async |replica_index| {
+            let operation = ReadOperation::ProbeLogs { slots: slots.to_vec() };
+            let mut stream =
+                self.reader.open_demand_stream(slots[0], operation, replica_index).await?;
+            let mut probes = Vec::new();
+            while probes.len() < slots.len() {
+                match stream.receive_item().await? {
+                    Some(ReadItem::Probe(probe)) => probes.push(*probe),
+                    item => return Err(make_stream_error(item)),
+                }
+            }
+            Ok((stream.storage_node, probes))
+        };
+        let mut reads = FuturesUnordered::from_iter((0..REPLICA_COUNT as u32).map(probe_replica));
+        // Two indexes can select one node, since the order changes with the latencies.
+        let mut probes_by_node = BTreeMap::new();
+        let mut last_error = io::Error::other("too few replicas are verified");
+        while let Some(result) = reads.next().await {
+            match result {
+                Ok((node, probes)) => _ = probes_by_node.insert(node, probes),
+                Err(error) => last_error = error,
+            }
+            let raise_target = |(index, &target): (usize, _)| {
+                let end = LogProbe::find_log_end(probes_by_node.values().map(|all| &all[index]))?;
+                Some(ReadTarget { min_lsn: end.lsn, ..target })
+            };
+            if let Some(targets) = targets.iter().enumerate().map(raise_target).collect() {
+                return Ok(targets);
+            }
+        }
+        Err(last_error)
+    }
+
+    /// For storage nodes without `ProbeLogs`: takes the later end of any two replicas.
+    async fn read_later_log_ends(
+        &self,
+        slots: &[Slot],
+        mut targets: Vec<ReadTarget>,
+    ) -> io::Result<Vec<ReadTarget>> {
         let read_lsns = async |replica_index| {
             let no_records = slots.iter().map(|&slot| (slot, Lsn::MAX)).collect();
             let commit_lsns = self.read_log_ends(no_records, replica_index).await?;

@@ -120,7 +120,7 @@ pub struct ReadStream {
     connection: Option<Connection>,
     /// Sent after the first grant.
     request: Option<ReadRequest>,
-    storage_node: NodeId,
+    pub storage_node: NodeId,
     class: ReadClass,
     /// For a paced stream, the responses granted and not received, and their priority.
     grants: Option<(u16, Priority)>,

@@ -5,6 +5,7 @@
 //! those of a new one. Enum variants are encoded by index: add new ones at the end.
 
 mod lease;
+mod probe;
 mod read;
 
 use std::time::Duration;
@@ -13,9 +14,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::lease::*;
+pub use self::probe::*;
 pub use self::read::*;
 use crate::{
-    DiskMark, Epoch, EpochHistory, Incarnation, Lsn, NodeId, RecordBatch, Slot, SlotRange,
+    DiskMark, Epoch, EpochHistory, Incarnation, Lsn, NodeId, QUORUM_SIZE, REPLICA_COUNT,
+    RecordBatch, Slot, SlotRange,
 };
 
 /// The first message on an append or lease connection. A storage node whose ID is not
@@ -195,6 +198,16 @@ pub enum Trust {
     Unverified,
     /// Known to have lost data.
     Stale,
+}
+
+impl Trust {
+    /// Whether replicas with `trusts` together hold every acknowledged record of their slot.
+    pub fn has_quorum(trusts: impl Iterator<Item = Self> + Clone) -> bool {
+        let count = |expected| trusts.clone().filter(|&trust| trust == expected).count();
+        count(Self::Verified) >= QUORUM_SIZE
+            || (trusts.clone().count() >= REPLICA_COUNT
+                && count(Self::Stale) <= REPLICA_COUNT - QUORUM_SIZE)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::RejectionReason;
+use super::{LogProbe, RejectionReason};
 use crate::{Epoch, EpochHistory, HashRange, Lsn, NodeId, RecordBatch, Slot};
 
 /// The size from which a storage node sends the items that it has gathered as one response.
@@ -61,6 +61,10 @@ pub enum ReadOperation {
     /// Allows `count` more responses on this connection, and has none itself. Until the first
     /// grant, only TCP limits them.
     GrantResponses { count: u16 },
+    /// Answered from memory, with one `Probe` or `Failed` per slot. Needs cluster version 5.
+    ProbeLogs { slots: Vec<Slot> },
+    /// Answered with `Clock`. Needs cluster version 5.
+    ReadClock,
 }
 
 impl ReadOperation {
@@ -113,6 +117,11 @@ pub enum ReadItem {
     SlotSize {
         slot: Slot,
         estimated_bytes: u64,
+    },
+    Probe(Box<LogProbe>),
+    /// The storage node's wall clock.
+    Clock {
+        time_ms: u64,
     },
 }
 

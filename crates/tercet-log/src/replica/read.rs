@@ -2,8 +2,8 @@
 
 use super::Replica;
 use super::slot::{SlotMap, SlotReplica};
-use crate::message::{ReadError, ReadTarget, RejectionReason, Trust};
-use crate::{Lsn, Slot};
+use crate::message::{LogProbe, ReadError, ReadTarget, RejectionReason, Trust};
+use crate::{LogPosition, Lsn, Slot, Time};
 
 impl Replica {
     /// While a slot is disputed, the driver reads its contents only to compare them.
@@ -37,6 +37,23 @@ impl Replica {
             return Err(ReadError::Behind { commit_lsn });
         }
         Ok(commit_lsn)
+    }
+
+    /// Answers `ProbeLogs` for one slot.
+    pub fn probe_log(&self, slot: Slot, now: Time) -> Result<LogProbe, ReadError> {
+        let state = self.slots.get(slot).filter(|state| state.is_member());
+        let state = state.ok_or(RejectionReason::Unavailable)?;
+        Ok(LogProbe {
+            slot,
+            trust: self.get_voting_trust(state, now),
+            history: state.log.history.clone(),
+            last_lsn: state.log.last_lsn,
+            commit_lsn: state.log.commit_lsn.min(state.durable_lsn),
+            witnessed_position: state.get_obligation().map(|obligation| LogPosition {
+                epoch: obligation.history.last_epoch(),
+                lsn: obligation.last_lsn,
+            }),
+        })
     }
 
     /// Admits a `ReadLog`. Returns the LSN up to which the engine's records are committed.

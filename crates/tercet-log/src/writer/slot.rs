@@ -222,10 +222,9 @@ impl SlotWriter {
     }
 
     fn has_promise_quorum(&self) -> bool {
-        let trusts = self.replicas.each_ref().map(|replica| self.get_counted_trust(replica));
-        let count = |expected| trusts.iter().filter(|&&trust| trust == expected).count();
-        count(Some(Trust::Verified)) >= QUORUM_SIZE
-            || (count(None) == 0 && count(Some(Trust::Stale)) <= REPLICA_COUNT - QUORUM_SIZE)
+        Trust::has_quorum(
+            self.replicas.iter().filter_map(|replica| self.get_counted_trust(replica)),
+        )
     }
 
     pub fn build_record(&self, kind: RecordKind, timestamp_ms: u64, payload: &[u8]) -> Record {

@@ -10,7 +10,7 @@ use tercet_log::message::{
     RejectionReason,
 };
 use tercet_log::replica::Replica;
-use tercet_log::{Lsn, NodeId, Slot};
+use tercet_log::{Lsn, NodeId, Slot, Time};
 
 use super::StorageNode;
 
@@ -160,9 +160,34 @@ impl<F: FileSystem> StorageNode<F> {
             ReadOperation::ReadLog { ref starts, committed_only } => {
                 self.read_logs(storage_node, starts, committed_only, &pacer, &mut writer);
             }
-            ReadOperation::GrantResponses { .. } => return,
+            ReadOperation::GrantResponses { .. }
+            | ReadOperation::ProbeLogs { .. }
+            | ReadOperation::ReadClock => return,
         }
         writer.send_response(true);
+    }
+
+    /// Answers `ProbeLogs` and `ReadClock`, which need the time and no disk. Returns `None` for
+    /// other requests.
+    pub fn answer_probe(
+        &self,
+        request: &ReadRequest,
+        now: Time,
+        wall_clock_ms: u64,
+    ) -> Option<ReadResponse> {
+        let probe_log = |&slot| {
+            let probe = self.check_node(request.storage_node);
+            match probe.and_then(|()| self.lock_replica().probe_log(slot, now)) {
+                Ok(probe) => ReadItem::Probe(probe.into()),
+                Err(error) => ReadItem::Failed { slot, error },
+            }
+        };
+        let items = match &request.operation {
+            ReadOperation::ProbeLogs { slots } => slots.iter().map(probe_log).collect(),
+            ReadOperation::ReadClock => vec![ReadItem::Clock { time_ms: wall_clock_ms }],
+            _ => return None,
+        };
+        Some(ReadResponse { request_id: request.request_id, items, is_last: true })
     }
 
     fn check_node(&self, storage_node: NodeId) -> Result<(), ReadError> {

@@ -33,9 +33,9 @@ impl Metrics {
     pub fn count_read(&self, operation: &ReadOperation) {
         match operation {
             ReadOperation::Fetch { .. } => self.fetches.inc(),
-            ReadOperation::GrantResponses { .. } => return,
+            ReadOperation::GrantResponses { .. } | ReadOperation::ReadClock => return,
             ReadOperation::Scan { .. } | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
-            ReadOperation::ReadLog { .. } => self.log_reads.inc(),
+            ReadOperation::ReadLog { .. } | ReadOperation::ProbeLogs { .. } => self.log_reads.inc(),
         };
     }
 }

@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tercet_engine::Pacer;
 use tercet_log::message::{ReadOperation, ReadRequest, ReadResponse};
+use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Receiver, Sender};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
-use super::Server;
 use super::fetch::FetchJob;
+use super::{Server, read_clock};
 use crate::scheduler::Flow;
 
 const MAX_STREAM_COUNT: usize = 16;
@@ -73,6 +74,10 @@ async fn receive_requests(
 }
 
 fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sender<ReadResponse>) {
+    if let Some(response) = server.node.answer_probe(request, read_clock(), read_wall_clock_ms()) {
+        _ = responses.blocking_send(response);
+        return;
+    }
     let ReadRequest { request_id, class, .. } = *request;
     let last_send_time = Arc::new(Mutex::new(Instant::now()));
     let pacer = Pacer::new({

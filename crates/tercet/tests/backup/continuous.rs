@@ -22,11 +22,30 @@ impl Archiver {
     }
 
     pub fn start_with_flags(cluster: &mut Cluster, flags: &[&str]) -> Self {
+        Self::start_with_environment(cluster, flags, &[])
+    }
+
+    pub fn start_with_environment(
+        cluster: &mut Cluster,
+        flags: &[&str],
+        environment: &[(&str, String)],
+    ) -> Self {
         let location = cluster.directory().join("backups").display().to_string();
-        let mut command = cluster.build_command(&["backup", &location, "--continuous"]);
-        command.args(["--archive-interval", "200ms"]).args(flags);
-        let archiver =
-            Self { pid: cluster.processes_mut().spawn(&mut command, "backup"), location };
+        let arguments = ["backup", &location, "--continuous", "--archive-interval", "200ms"];
+        Self::spawn(cluster, &[&arguments[..], flags].concat(), environment)
+    }
+
+    /// Returns once a time is restorable. The second of `arguments` is the location.
+    pub fn spawn(
+        cluster: &mut Cluster,
+        arguments: &[&str],
+        environment: &[(&str, String)],
+    ) -> Self {
+        let mut command = cluster.build_command(arguments);
+        command.envs(environment.iter().cloned());
+        let processes = cluster.processes_mut();
+        let pid = processes.spawn(&mut command, "backup");
+        let archiver = Self { pid, location: arguments[1].to_owned() };
         archiver.wait_for_time_ranges(cluster, 1);
         archiver
     }

@@ -37,8 +37,11 @@ fn writes_during_an_unmounted_volume_are_archived_after_its_return() {
         cluster.processes_mut().read_log("backup").contains("cannot archive the log")
             || cluster.run_command(&["list-backups", &archiver.location]).contains("unreadable")
     });
+    // The last increment, too, outlasts the outage.
+    archiver.send_signal(Signal::TERM);
+    std::thread::sleep(Duration::from_secs(1));
     exchange_directories();
-    archiver.stop(&mut cluster);
+    assert!(archiver.wait_for_exit(&mut cluster).success());
     call_all(&mut client, &["FLUSHALL"]);
     cluster.run_command(&["restore", &archiver.location]);
     assert_counters_equal(&mut client, "1");
@@ -81,4 +84,29 @@ fn retention_keeps_foreign_files_and_backups_that_have_just_started() {
     cluster.run_command(&["backup", directory.to_str().unwrap(), "--retention", "7d"]);
     assert_eq!(kept_paths.map(|path| directory.join(path).exists()), [true; 5]);
     assert!(!directory.join(obsolete_path).exists());
+}
+
+#[test]
+fn damaged_manifest_leaves_the_earlier_times_restorable() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    increment_counters(&mut client);
+    let time = capture_time();
+    wait_until("an increment", DEFAULT_TIMEOUT, || {
+        let listing = cluster.run_command(&["list-backups", &archiver.location]);
+        listing.trim_end().rsplit_once(" to ").unwrap().1 > time.as_str()
+    });
+    increment_counters(&mut client);
+    archiver.stop(&mut cluster);
+    let backup = fs::read_dir(&archiver.location).unwrap().next().unwrap().unwrap().path();
+    let manifests = fs::read_dir(backup.join("manifests")).unwrap().flatten();
+    let paths =
+        manifests.map(|entry| entry.path()).filter(|path| !path.to_str().unwrap().contains('#'));
+    fs::write(paths.max().unwrap(), "damaged").unwrap();
+
+    let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
+    assert_fails_with(cluster.build_command(&restore[..3]), "is readable only up to");
+    cluster.run_command(&restore);
+    assert_counters_equal(&mut client, "1");
 }

@@ -1,8 +1,11 @@
 //! `tercet backup` and `tercet restore` against real clusters.
 
+mod clocks;
 mod continuous;
 mod destination;
+mod metadata;
 mod operation;
+mod outages;
 mod released_format;
 mod s3;
 mod scripts;

@@ -42,6 +42,7 @@ fn names_invalid_keys_and_values() {
         ("[computer]", "unknown table \"computer\"; did you mean \"compute\"?"),
         ("threads = 'many'", "invalid value 'many' for '--threads"),
         ("threads = [1]", "key \"threads\": expected a single value"),
+        ("[restore]\nkey = []", "key \"key\": an empty list would select all keys"),
         ("json = 'yes'", "key \"json\": expected true or false"),
         ("log-level = 'info'\nlog_level = 'warn'", "is set twice"),
     ] {

@@ -1,0 +1,78 @@
+//! The libraries, scripts, users and settings of a backup over time.
+
+use crate::format::{Manifest, Metadata, MetadataChange};
+
+#[derive(Default)]
+pub struct MetadataHistory {
+    changes: Vec<MetadataChange>,
+    /// The number of `changes` that are the initial state.
+    initial_count: Option<usize>,
+    latest: Metadata,
+    /// Later changes may be missing. `None` if no controller was out of reach at the end.
+    pub unconfirmed_since_ms: Option<u64>,
+}
+
+impl MetadataHistory {
+    /// Moves the metadata out of the next increment's manifest.
+    pub fn take_changes(&mut self, manifest: &mut Manifest) {
+        let sample = std::mem::take(&mut manifest.metadata);
+        let changes = match &mut manifest.extension {
+            Some(extension) => {
+                self.unconfirmed_since_ms = Some(extension.metadata_confirmed_ms)
+                    .filter(|&time_ms| time_ms < manifest.start_ms);
+                std::mem::take(&mut extension.metadata_changes)
+            }
+            None => MetadataChange::list_differences(&self.latest, &sample, manifest.end_ms),
+        };
+        changes.iter().for_each(|change| change.apply_to(&mut self.latest));
+        self.changes.extend(changes);
+        self.initial_count.get_or_insert(self.changes.len());
+    }
+
+    /// The state at `time_ms`, or `u64::MAX` for the latest.
+    pub fn get_state(&self, time_ms: u64) -> Metadata {
+        let (initial, later) = self.changes.split_at(self.initial_count.unwrap_or(0));
+        let mut metadata = Metadata::new();
+        (initial.iter().chain(later.iter().take_while(|change| change.time_ms <= time_ms)))
+            .for_each(|change| change.apply_to(&mut metadata));
+        metadata
+    }
+
+    /// Returns the time since which the state at `time_ms` may lack changes.
+    pub fn find_unconfirmed_time(&self, time_ms: u64) -> Option<u64> {
+        let mut later = self.changes[self.initial_count.unwrap_or(0)..].iter();
+        let delayed = later.find(|change| (change.earliest_ms..change.time_ms).contains(&time_ms));
+        let since_ms = delayed.map(|change| change.earliest_ms).or(self.unconfirmed_since_ms);
+        since_ms.filter(|&since_ms| since_ms < time_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::Extension;
+
+    #[test]
+    fn combines_samples_with_timed_changes() {
+        let create_state = |value: &'static str| Metadata::from([("key".to_owned(), value.into())]);
+        let mut history = MetadataHistory::default();
+        for (end_ms, value) in [(10, "first"), (20, "first"), (30, "second")] {
+            let metadata = create_state(value);
+            history.take_changes(&mut Manifest { end_ms, metadata, ..Manifest::default() });
+        }
+        let deletion =
+            MetadataChange { time_ms: 45, earliest_ms: 35, key: "key".into(), value: None };
+        let extension = Some(Extension {
+            metadata_changes: vec![deletion],
+            metadata_confirmed_ms: 48,
+            tail_frames: Vec::new(),
+        });
+        history.take_changes(&mut Manifest { start_ms: 50, extension, ..Manifest::default() });
+
+        assert_eq!(history.changes.len(), 3);
+        let expected = [create_state("first"), create_state("second"), Metadata::new()];
+        assert_eq!([29, 44, 45].map(|time_ms| history.get_state(time_ms)), expected);
+        let times = [34, 40, 46, 49].map(|time_ms| history.find_unconfirmed_time(time_ms));
+        assert_eq!(times, [None, Some(35), None, Some(48)]);
+    }
+}

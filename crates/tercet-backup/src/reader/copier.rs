@@ -1,0 +1,152 @@
+//! Copies slots from one storage node.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tercet_cluster::Topology;
+use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadTarget};
+use tercet_log::{HashRange, NodeId, Record, Slot};
+use tokio::time::Instant;
+
+use super::{ItemSink, SlotProgress, Slots, Source};
+use crate::format::Item;
+
+pub(super) fn create_record_item(record: &Record) -> Item {
+    let tercet_log::RecordHeader { slot, lsn, timestamp_ms, .. } = *record.header();
+    let effects = record.as_bytes().slice_ref(record.payload());
+    Item::Record { slot, lsn, timestamp_ms, effects }
+}
+
+pub(super) struct Copier {
+    node: NodeId,
+    slots: Slots,
+    started_snapshots: BTreeSet<Slot>,
+    /// Not yet passed to the sink.
+    items: Vec<Item>,
+}
+
+impl Copier {
+    pub fn new(node: NodeId, slots: Slots) -> Self {
+        Self { node, slots, started_snapshots: BTreeSet::new(), items: Vec::new() }
+    }
+
+    /// A failure of the storage node is not an error: the progress so far is returned.
+    pub async fn copy_slots<S: ItemSink>(
+        mut self,
+        source: Source,
+        topology: Arc<Topology>,
+        is_snapshot: bool,
+        mut sink: S,
+    ) -> Result<(Slots, S::Output)> {
+        let start = Instant::now();
+        let read_error = match source
+            .start_read(&topology, self.node, self.create_operation(is_snapshot))
+            .await
+        {
+            Err(error) => Some(error),
+            Ok(mut stream) => loop {
+                let Some(item) = stream.receive_item().await.transpose() else { break None };
+                let is_snapshot_end = matches!(item, Ok(ReadItem::SnapshotEnd { .. }));
+                let result = item.and_then(|item| self.handle_item(item));
+                for item in self.items.drain(..) {
+                    sink.add_item(item).await?;
+                }
+                if let Err(error) = result {
+                    break Some(error);
+                }
+                if is_snapshot_end
+                    && source.log_read_interval.is_some_and(|interval| start.elapsed() >= interval)
+                {
+                    break None;
+                }
+            },
+        };
+        if let Some(error) = read_error {
+            tracing::warn!(node = %self.node, "cannot read from a storage node: {error:#}");
+        }
+        Ok((self.slots, sink.finish().await?))
+    }
+
+    fn create_operation(&self, is_snapshot: bool) -> ReadOperation {
+        if is_snapshot {
+            let targets = self.slots.iter().map(|(&slot, progress)| ReadTarget {
+                slot,
+                owner_epoch: None,
+                min_lsn: progress.min_snapshot_lsn,
+            });
+            return ReadOperation::Scan {
+                targets: targets.collect(),
+                hash_range: HashRange::ALL,
+                max_key_bytes: None,
+            };
+        }
+        let starts =
+            self.slots.iter().map(|(&slot, progress)| (slot, progress.read_lsn.unwrap_or(0) + 1));
+        ReadOperation::ReadLog { starts: starts.collect(), committed_only: true }
+    }
+
+    fn get_progress(&mut self, slot: Slot) -> Result<&mut SlotProgress> {
+        self.slots.get_mut(&slot).with_context(|| format!("slot {slot} was not requested"))
+    }
+
+    fn handle_item(&mut self, item: ReadItem) -> Result<()> {
+        if let ReadItem::Effects { slot, .. } | ReadItem::SnapshotEnd { slot, .. } = item
+            && self.started_snapshots.insert(slot)
+        {
+            self.items.push(Item::SnapshotStart { slot });
+        }
+        match item {
+            ReadItem::Effects { slot, effects } => self.items.push(Item::Effects { slot, effects }),
+            ReadItem::SnapshotEnd { slot, lsn, .. } => {
+                self.get_progress(slot)?.read_lsn = Some(lsn);
+                self.items.push(Item::SnapshotEnd { slot, lsn });
+            }
+            ReadItem::Records(batch) => {
+                for record in batch.decode() {
+                    let record = record?;
+                    let tercet_log::RecordHeader { slot, lsn, .. } = *record.header();
+                    let read_lsn = &mut self.get_progress(slot)?.read_lsn;
+                    ensure!(
+                        *read_lsn == lsn.checked_sub(1),
+                        "LSN {lsn} of slot {slot} does not follow {read_lsn:?}"
+                    );
+                    *read_lsn = Some(lsn);
+                    self.items.push(create_record_item(&record));
+                }
+            }
+            ReadItem::Failed { slot, error: ReadError::TooOld } => {
+                let node = self.node;
+                let progress = self.get_progress(slot)?;
+                // A complete slot's snapshot is left to the next round, or this one might never end.
+                if !progress.is_complete() && progress.too_old_node.replace(node).is_some() {
+                    tracing::debug!(slot, "the log has expired; taking another snapshot");
+                    (progress.read_lsn, progress.too_old_node) = (None, None);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expired_log_restarts_only_an_incomplete_slot() {
+        let create_progress = |read_lsn| SlotProgress {
+            read_lsn: Some(read_lsn),
+            target_lsn: Some(5),
+            too_old_node: Some(NodeId(1)),
+            ..SlotProgress::default()
+        };
+        let mut copier =
+            Copier::new(NodeId(2), [(0, create_progress(4)), (1, create_progress(5))].into());
+        for slot in [0, 1] {
+            copier.handle_item(ReadItem::Failed { slot, error: ReadError::TooOld }).unwrap();
+        }
+        assert_eq!([0, 1].map(|slot| copier.slots[&slot].read_lsn), [None, Some(5)]);
+    }
+}

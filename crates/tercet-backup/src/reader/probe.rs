@@ -1,0 +1,172 @@
+//! Finds where the acknowledged records of each slot end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tercet_cluster::{LOG_PROBE_VERSION, Topology};
+use tercet_loader::Retry;
+use tercet_log::message::{LogProbe, ReadItem, ReadOperation, Trust};
+use tercet_log::{LogPosition, Lsn, NodeId, QUORUM_SIZE, Slot, SlotRange};
+use tokio::time::timeout;
+
+use super::Source;
+
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The answers of one slot's replicas.
+#[derive(Default)]
+pub(super) struct Probes(pub Vec<(NodeId, LogProbe)>);
+
+impl Probes {
+    pub fn find_log_end(&self) -> Option<LogPosition> {
+        LogProbe::find_log_end(self.0.iter().map(|(_, probe)| probe))
+    }
+
+    /// A stale replica refuses reads.
+    pub fn iter_readable(&self) -> impl Iterator<Item = &(NodeId, LogProbe)> {
+        self.0.iter().filter(|(_, probe)| probe.trust != Trust::Stale)
+    }
+}
+
+impl Source {
+    /// Returns an LSN for each slot that no acknowledged write exceeds.
+    pub async fn read_last_lsns(&self) -> Result<BTreeMap<Slot, Lsn>> {
+        let (slots, mut retry) = (Vec::from_iter(SlotRange::ALL.iter()), Retry::default());
+        let select_lsn = |(slot, probes): (Slot, Probes)| {
+            let create_error = || io::Error::other(format!("slot {slot} has no quorum"));
+            anyhow::Ok((slot, probes.find_log_end().ok_or_else(create_error)?.lsn))
+        };
+        loop {
+            let answers = self.probe_slots(&self.controller.get_topology(), &slots).await;
+            match answers.into_iter().map(select_lsn).collect() {
+                Ok(lsns) => return Ok(lsns),
+                Err(error) => retry.wait_after(error).await?,
+            }
+        }
+    }
+
+    /// Asks the replicas where their logs end, until each slot has a quorum of answers. A node that
+    /// is down may answer from memory although its disk is stalled, so then the others are awaited.
+    pub(super) async fn probe_slots(
+        &self,
+        topology: &Topology,
+        slots: &[Slot],
+    ) -> BTreeMap<Slot, Probes> {
+        let mut slots_by_node: BTreeMap<NodeId, Vec<Slot>> = BTreeMap::new();
+        for &slot in slots {
+            for node in
+                topology.slots.get(slot).into_iter().flat_map(|placement| placement.iter_voters())
+            {
+                slots_by_node.entry(node).or_default().push(slot);
+            }
+        }
+        let is_up = |node: &NodeId| !topology.storage_nodes[node].is_down;
+        let mut awaited_nodes: BTreeSet<_> = slots_by_node.keys().copied().filter(is_up).collect();
+        let probe = async |(node, slots)| {
+            (node, timeout(PROBE_TIMEOUT, self.probe_node(topology, node, slots)).await)
+        };
+        let mut requests: FuturesUnordered<_> = slots_by_node.into_iter().map(probe).collect();
+        let mut answers: BTreeMap<_, _> =
+            slots.iter().map(|&slot| (slot, Probes::default())).collect();
+        while let Some((node, result)) = requests.next().await {
+            awaited_nodes.remove(&node);
+            match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                Ok(probes) => {
+                    for probe in probes {
+                        if let Some(all) = answers.get_mut(&probe.slot) {
+                            all.0.push((node, probe));
+                        }
+                    }
+                }
+                Err(error) => tracing::debug!(%node, "cannot probe a storage node: {error:#}"),
+            }
+            let is_sufficient = |probes: &Probes| {
+                let up_count = probes.0.iter().filter(|(node, _)| is_up(node)).count();
+                probes.find_log_end().is_some()
+                    && (up_count >= QUORUM_SIZE || awaited_nodes.is_empty())
+            };
+            if answers.values().all(is_sufficient) {
+                break;
+            }
+        }
+        answers
+    }
+
+    async fn probe_node(
+        &self,
+        topology: &Topology,
+        node: NodeId,
+        slots: Vec<Slot>,
+    ) -> Result<Vec<LogProbe>> {
+        if topology.get_cluster_version() < LOG_PROBE_VERSION {
+            let create_probe = |(slot, last_lsn)| LogProbe {
+                slot,
+                trust: Trust::Verified,
+                history: Default::default(),
+                last_lsn,
+                commit_lsn: last_lsn,
+                witnessed_position: None,
+            };
+            let ends = self.read_log_ends(topology, node, slots).await?;
+            return Ok(ends.into_iter().map(create_probe).collect());
+        }
+        let mut stream =
+            self.start_read(topology, node, ReadOperation::ProbeLogs { slots }).await?;
+        let mut probes = Vec::new();
+        while let Some(item) = stream.receive_item().await? {
+            if let ReadItem::Probe(probe) = item {
+                probes.push(*probe);
+            }
+        }
+        Ok(probes)
+    }
+
+    /// A read from past the end reports the commit LSN. A second read finds any records after it.
+    async fn read_log_ends(
+        &self,
+        topology: &Topology,
+        node: NodeId,
+        slots: Vec<Slot>,
+    ) -> Result<BTreeMap<Slot, Lsn>> {
+        let commit_lsns = self
+            .find_log_ends(topology, node, slots.into_iter().map(|slot| (slot, Lsn::MAX)).collect())
+            .await?;
+        self.find_log_ends(
+            topology,
+            node,
+            commit_lsns.into_iter().map(|(slot, lsn)| (slot, lsn + 1)).collect(),
+        )
+        .await
+    }
+
+    async fn find_log_ends(
+        &self,
+        topology: &Topology,
+        node: NodeId,
+        starts: Vec<(Slot, Lsn)>,
+    ) -> Result<BTreeMap<Slot, Lsn>> {
+        let mut stream = self
+            .start_read(topology, node, ReadOperation::ReadLog { starts, committed_only: false })
+            .await?;
+        let (mut record_lsns, mut ends) = (BTreeMap::new(), BTreeMap::new());
+        while let Some(item) = stream.receive_item().await? {
+            match item {
+                ReadItem::Records(batch) => {
+                    for record in batch.decode() {
+                        let header = *record?.header();
+                        record_lsns.insert(header.slot, header.lsn);
+                    }
+                }
+                ReadItem::LogEnd { slot, commit_lsn } => {
+                    ends.insert(slot, commit_lsn.max(record_lsns.remove(&slot).unwrap_or(0)));
+                }
+                _ => {}
+            }
+        }
+        Ok(ends)
+    }
+}

@@ -1,0 +1,74 @@
+//! Restores function libraries, scripts, users and settings.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use tercet_controller_client::ControllerClient;
+use tercet_loader::CONTROLLER_TIMEOUT;
+use tokio::time::timeout;
+
+use super::RestoreArgs;
+use crate::catalog::Backup;
+use crate::format::format_time;
+
+const FUNCTIONS_KEY: &str = "compute/functions";
+const SCRIPT_KEY_PREFIX: &str = "compute/scripts/";
+const USERS_AND_SETTINGS_KEYS: [&str; 2] = ["compute/settings", "compute/users"];
+
+/// Takes the key of the libraries, the users or the settings, and its value in a backup. Returns
+/// the value to store. Only the compute nodes' crate knows their encodings.
+pub type ConvertValue = fn(&str, Option<&[u8]>) -> Result<Vec<u8>>;
+
+pub(super) fn describe_unconfirmed_time(time_ms: u64) -> String {
+    let time = format_time(time_ms);
+    format!(
+        "changes to libraries, users and settings since {time} may be missing: no controller answered"
+    )
+}
+
+pub(super) async fn restore_metadata(
+    controller: &ControllerClient,
+    backup: &Backup,
+    args: &RestoreArgs,
+    convert_value: ConvertValue,
+) -> Result<()> {
+    let time_ms = args.time.unwrap_or(u64::MAX);
+    let metadata = backup.metadata.get_state(time_ms);
+    if let Some(since_ms) = backup.metadata.find_unconfirmed_time(time_ms) {
+        tracing::warn!("{}", describe_unconfirmed_time(since_ms));
+    }
+    let get_current = |key: &str| controller.get_topology().metadata.get(key).cloned();
+    let store = async |key: &str, revision, value: Bytes| {
+        let swap = controller.swap_metadata(key.to_owned(), revision, Some(value));
+        timeout(CONTROLLER_TIMEOUT, swap).await.with_context(|| describe_failure(key))
+    };
+
+    for (key, value) in metadata.iter().filter(|(key, _)| key.starts_with(SCRIPT_KEY_PREFIX)) {
+        // It fails if a client has just loaded it, or the cluster has no room for more scripts.
+        if get_current(key).is_none()
+            && let Err(error) = store(key, None, value.clone()).await?
+        {
+            tracing::warn!("{}: {error}", describe_failure(key));
+        }
+    }
+    let requested_keys = USERS_AND_SETTINGS_KEYS.into_iter().filter(|_| args.users_and_settings);
+    for key in [FUNCTIONS_KEY].into_iter().chain(requested_keys) {
+        let (value, current) = (metadata.get(key), get_current(key));
+        if value.is_none() && current.is_none() {
+            continue;
+        }
+        if key != FUNCTIONS_KEY || args.overwrite || current.is_none() {
+            let value = convert_value(key, value.map(|value| &value[..]))?;
+            let revision = current.map(|entry| entry.revision);
+            store(key, revision, value.into()).await?.with_context(|| describe_failure(key))?;
+        } else if value.is_some() && value != current.as_ref().map(|entry| &entry.value) {
+            tracing::warn!(
+                "the cluster keeps its own function libraries; --overwrite replaces them"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn describe_failure(key: &str) -> String {
+    format!("cannot store {key} in the controller")
+}

@@ -1,0 +1,38 @@
+//! The clock of the machine that runs `tercet backup` has no effect.
+
+#![cfg(target_arch = "x86_64")]
+
+use tercet_testkit::{Cluster, ShiftedClock};
+
+use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
+use crate::support::*;
+
+const DAY_MS: i64 = 24 * 3600 * 1000;
+
+#[test]
+fn times_and_retention_follow_the_cluster_despite_a_wrong_clock() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), 2 * DAY_MS);
+    let time_before_snapshot = capture_time();
+    let archiver = Archiver::start_with_environment(&mut cluster, &[], &clock.get_environment());
+    increment_counters(&mut client);
+    let time = capture_time();
+    clock.set_offsets(-DAY_MS, 0);
+    increment_counters(&mut client);
+    archiver.stop(&mut cluster);
+
+    clock.set_offsets(2 * DAY_MS, 0);
+    let mut backup = cluster.build_command(&["backup", &archiver.location, "--retention", "1d"]);
+    assert!(backup.envs(clock.get_environment()).status().unwrap().success());
+    increment_counters(&mut client);
+    cluster.run_command(&["backup", &archiver.location]);
+
+    let restore = ["restore", &archiver.location, "--overwrite"];
+    cluster.run_command(&[&restore[..], &["--time", &time]].concat());
+    assert_counters_equal(&mut client, "1");
+    cluster.run_command(&restore);
+    assert_counters_equal(&mut client, "3");
+    let too_early = [&restore[..], &["--time", &time_before_snapshot]].concat();
+    assert_fails_with(cluster.build_command(&too_early), "no complete backup that covers");
+}

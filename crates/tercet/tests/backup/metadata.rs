@@ -1,0 +1,104 @@
+//! Libraries, users and settings in backups.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, wait_until};
+
+use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
+use crate::support::*;
+
+fn load_library(client: &mut ClusterClient, version: i64) {
+    let code = format!(
+        "#!lua name=library\nredis.register_function('version', function() return {version} end)"
+    );
+    client.call_until_success(["FUNCTION", "LOAD", "REPLACE", &code]);
+}
+
+#[test]
+fn changes_between_two_uploads_keep_their_times() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    load_library(&mut client, 1);
+    let location = cluster.directory().join("backups").display().to_string();
+    let flags = ["backup", &location, "--continuous", "--archive-interval", "1h"];
+    let archiver = Archiver::spawn(&mut cluster, &flags, &[]);
+    load_library(&mut client, 2);
+    // A change has the time at which it reached the archiver.
+    sleep(Duration::from_secs(2));
+    let time = capture_time();
+    sleep(Duration::from_secs(1));
+    load_library(&mut client, 3);
+    archiver.stop(&mut cluster);
+
+    cluster.run_command(&["restore", &location, "--overwrite", "--time", &time]);
+    wait_until("the restored library", DEFAULT_TIMEOUT, || {
+        client.call(["FCALL", "version", "1", "key"]).as_integer() != Some(3)
+    });
+    assert_eq!(client.call(["FCALL", "version", "1", "key"]).as_integer(), Some(2));
+}
+
+#[test]
+fn unchanged_scripts_are_stored_once() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let script = format!("return 1 --{}", "x".repeat(50_000));
+    cluster.connect().call_until_success(["SCRIPT", "LOAD", &script]);
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.stop(&mut cluster);
+    let backup = fs::read_dir(&archiver.location).unwrap().next().unwrap().unwrap().path();
+    let manifests = fs::read_dir(backup.join("manifests")).unwrap().flatten();
+    let sizes: Vec<_> = manifests.map(|entry| entry.metadata().unwrap().len()).collect();
+    assert_eq!(sizes.iter().filter(|&&size| size > 50_000).count(), 1, "{sizes:?}");
+}
+
+#[test]
+fn restore_resets_what_the_backup_lacks_and_omits_the_import_clock() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    let location = cluster.directory().join("backups").display().to_string();
+    let restore = ["restore", &location, "--overwrite", "--users-and-settings"];
+    let wait_for_setting = |name, expected: &str| {
+        wait_until("the restored setting", DEFAULT_TIMEOUT / 4, || {
+            let reply = cluster.connect().call_until_success(["CONFIG", "GET", name]);
+            reply.get_field(name) == Some(&expected.into())
+        })
+    };
+    cluster.run_command(&["backup", &location]);
+    load_library(&mut client, 1);
+    call_all(&mut client, &["ACL SETUSER intruder on nopass +@all", "CONFIG SET timeout 777"]);
+    cluster.run_command(&restore);
+    wait_for_setting("timeout", "0");
+    wait_until("the removal of the user and the library", DEFAULT_TIMEOUT, || {
+        client.call(["ACL", "GETUSER", "intruder"]).as_array().is_none()
+            && client.call(["FUNCTION", "LIST"]).as_array().is_some_and(|all| all.is_empty())
+    });
+
+    call_all(&mut client, &["CONFIG SET import-clock-ms 1000 timeout 777"]);
+    cluster.run_command(&["backup", &location]);
+    call_all(&mut client, &["CONFIG SET import-clock-ms 0 timeout 0"]);
+    cluster.run_command(&restore);
+    wait_for_setting("timeout", "777");
+    wait_for_setting("import-clock-ms", "0");
+}
+
+#[test]
+fn archiver_without_controllers_stores_the_keys_and_reports_the_rest() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    increment_counters(&mut client);
+    let archiver = Archiver::start(&mut cluster, "1h");
+    let controllers = cluster.find_nodes(Role::Controller);
+    controllers.iter().for_each(|&index| cluster.pause(index));
+    increment_counters(&mut client);
+    archiver.send_signal(Signal::TERM);
+    assert_eq!(archiver.wait_for_exit(&mut cluster).code(), Some(1));
+    controllers.iter().for_each(|&index| cluster.resume(index));
+
+    let listing = cluster.run_command(&["list-backups", &archiver.location]);
+    assert!(listing.contains("may be missing: no controller answered"), "{listing}");
+    increment_counters(&mut client);
+    cluster.run_command(&["restore", &archiver.location, "--overwrite"]);
+    assert_counters_equal(&mut client, "2");
+}
