@@ -34,6 +34,9 @@ fn has_uncertain_result(name: &str, arguments: &[&[u8]], source: SourceState) ->
         // The order of ties is unspecified. See also `rewrite_sort_patterns`.
         "sort" => has_word(b"BY") || has_word(b"GET") && source.is_standalone,
         "geosearchstore" | "georadius" | "georadiusbymember" => has_word(b"COUNT"),
+        // A lexical range is unspecified unless all scores are equal.
+        "zremrangebylex" => true,
+        "zrangestore" => has_word(b"BYLEX"),
         // Valkey skips a field that has expired without replicating that, and Tercet's clock is stopped.
         "hpexpireat" | "hpersist" => {
             let has_one_field =

@@ -76,6 +76,12 @@ pub fn check_transient_errors(replies: &[Value]) -> Result<()> {
     }
 }
 
+/// Redis writes IPv6 hosts without brackets.
+pub fn format_address(host: &str, port: &str) -> String {
+    let needs_brackets = host.contains(':') && !host.starts_with('[');
+    if needs_brackets { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
 /// Parses the reply to TIME.
 pub fn parse_time_ms(reply: &Value) -> Result<u64> {
     check_transient_errors(std::slice::from_ref(reply))?;
@@ -106,11 +112,19 @@ pub struct ClusterClient {
     guard: Option<Guard>,
     /// By address.
     idle_connections: Arc<Mutex<BTreeMap<String, Vec<Connection>>>>,
+    /// By slot, the address of the last MOVED. It applies until the topology of that version is replaced.
+    redirects: Arc<Mutex<BTreeMap<u16, (u64, String)>>>,
 }
 
 impl ClusterClient {
     pub fn new(controller: ControllerClient, connector: Connector) -> Self {
-        Self { controller, connector, guard: None, idle_connections: Arc::default() }
+        Self {
+            controller,
+            connector,
+            guard: None,
+            idle_connections: Arc::default(),
+            redirects: Arc::default(),
+        }
     }
 
     pub(crate) fn with_guard(&self, guard: Option<Guard>) -> Self {
@@ -118,9 +132,24 @@ impl ClusterClient {
     }
 
     fn find_owner(&self, slot: u16) -> Result<String> {
-        match self.controller.get_topology().get_advertised_node(slot) {
+        let topology = self.controller.get_topology();
+        if let Some((version, address)) = self.redirects.lock().get(&slot)
+            && *version == topology.version
+        {
+            return Ok(address.clone());
+        }
+        match topology.get_advertised_node(slot) {
             Some((_, node)) => Ok(node.address.clone()),
             None => Err(io::Error::other(format!("slot {slot} has no owner")).into()),
+        }
+    }
+
+    /// Follows `error` if it is a MOVED, because the controllers may be unreachable.
+    pub(crate) fn record_redirect(&self, slot: u16, error: &anyhow::Error) {
+        if let Some(address) = error.to_string().strip_prefix(&format!("MOVED {slot} ")) {
+            let version = self.controller.get_topology().version;
+            let (host, port) = address.rsplit_once(':').unwrap_or_default();
+            self.redirects.lock().insert(slot, (version, format_address(host, port)));
         }
     }
 
@@ -213,7 +242,10 @@ impl ClusterClient {
                         let pipeline_replies: Vec<_> = node_replies.by_ref().take(count).collect();
                         match check_transient_errors(&pipeline_replies) {
                             Ok(()) => replies[index] = Some(pipeline_replies),
-                            Err(error) => result = Err(error),
+                            Err(error) => {
+                                self.record_redirect(pipelines[index].slot, &error);
+                                result = Err(error);
+                            }
                         }
                     }
                 }

@@ -20,7 +20,7 @@ pub use batch::Write;
 pub use clock::{release_import_clock, set_import_clock};
 pub use cluster_client::{
     CONTROLLER_TIMEOUT, ClusterClient, Retry, check_transient_errors, connect_to_cluster,
-    parse_time_ms,
+    format_address, parse_time_ms,
 };
 pub use connection::{ClientArgs, Connection, Connector, Stream};
 pub use loader::{Loader, LoaderConfig};

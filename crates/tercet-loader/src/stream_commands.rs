@@ -7,6 +7,9 @@ use tercet_resp::Limits;
 
 use crate::Pipeline;
 
+/// An incomplete stream expires this much later, since its remaining commands need the key.
+const DEADLINE_MARGIN_MS: u64 = 24 * 3_600_000;
+
 /// Returns whether an upper bound of the size of the stream's payload exceeds the limit of an argument.
 pub fn is_large_stream(stream: &Stream) -> bool {
     const FIELD_OVERHEAD_BYTES: usize = 20;
@@ -31,6 +34,8 @@ pub fn format_stream_id(id: StreamId) -> String {
 impl Pipeline {
     /// Adds commands that create `key` in Tercet. The consumers' idle times restart.
     pub(crate) fn add_stream(&mut self, key: &[u8], stream: &Stream, deadline_ms: Option<u64>) {
+        let interim_deadline_ms = deadline_ms
+            .map(|time_ms| time_ms.saturating_add(DEADLINE_MARGIN_MS).min(i64::MAX as u64));
         // XCLAIM creates a pending entry only for an entry that exists.
         let pending_ids =
             stream.get_groups().values().flat_map(|group| group.pending_entries.keys().copied());
@@ -50,7 +55,7 @@ impl Pipeline {
             let id = format_stream_id(id);
             let arguments = [&[b"XADD", key, id.as_bytes()], &fields[..]].concat();
             self.add_command(&arguments);
-            self.add_deadline(b"PEXPIREAT", key, deadline_ms, &[]);
+            self.add_deadline(b"PEXPIREAT", key, interim_deadline_ms, &[]);
         }
         let mut add_command = |prefix: &[&[u8]], words: String| {
             self.add_command(

@@ -148,7 +148,10 @@ impl Transaction {
             };
             match attempt.await {
                 Ok(outcome) => return Ok(outcome),
-                Err(error) => retry.wait_after(error).await?,
+                Err(error) => {
+                    client.record_redirect(slot, &error);
+                    retry.wait_after(error).await?;
+                }
             }
         }
     }

@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
 use crate::reservation::ClusterPermit;
+use crate::volatile_files::VolatileFiles;
 use crate::{ClusterClient, DEFAULT_TIMEOUT, PortBlock, ProcessGroup, wait_for_value, wait_until};
 
 /// Ports reserved for [`Cluster::allocate_port`].
@@ -157,6 +158,7 @@ impl ClusterBuilder {
             supervisor_pid: 0,
             nodes: Vec::new(),
             processes: ProcessGroup::create(),
+            volatile_files: VolatileFiles::default(),
             ports,
             _permit: permit,
         };
@@ -174,8 +176,15 @@ pub struct Cluster {
     nodes: Vec<Node>,
     // Fields drop in order: the processes end before their reservations are released.
     processes: ProcessGroup,
+    volatile_files: VolatileFiles,
     ports: PortBlock,
     _permit: Arc<ClusterPermit>,
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes.iter().for_each(|node| self.volatile_files.record_process(node.pid));
+    }
 }
 
 impl Cluster {

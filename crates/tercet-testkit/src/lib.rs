@@ -20,6 +20,7 @@ mod process_group;
 mod reference_server;
 mod reservation;
 mod shifted_clock;
+mod volatile_files;
 mod wait;
 
 pub use client::{ClusterClient, Connection, SlotOwner};

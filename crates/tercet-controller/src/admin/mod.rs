@@ -137,7 +137,10 @@ pub fn run_rebalance(args: RebalanceArgs) -> anyhow::Result<()> {
         }
         admin
             .poll_progress(|status| {
-                (!status.is_stable)
+                // No replica moves while one is down.
+                let has_down_replica = (status.storage_nodes.iter())
+                    .any(|node| node.slot_count > 0 && node.state == NodeState::Down);
+                (!status.is_stable || has_down_replica)
                     .then(|| [&status.problems[..], &status.activities].concat().join(" "))
             })
             .await?;

@@ -36,13 +36,21 @@ pub struct LogSummary {
     pub cluster_id: ClusterId,
     /// Those of the log's newest membership. Set only in an answer to a peer.
     pub voters: Vec<String>,
+    /// For each of `voters`, the machine on which the peer last saw it take part.
+    pub machine_ids: Vec<Option<u64>>,
+}
+
+impl LogSummary {
+    fn find_machine_id(&self, address: &str) -> Option<u64> {
+        *self.machine_ids.get(self.voters.iter().position(|voter| voter == address)?)?
+    }
 }
 
 /// Returns the least log ID of a candidate that this member may support.
 pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
     let local = node.store.get_summary();
     let volatile_summary = VolatileSummary::new(compute_member_id(&node.address));
-    let is_disk_current = node.trusts_disk || volatile_summary.is_disk_current(&local);
+    let mut is_disk_current = node.trusts_disk || volatile_summary.is_disk_current(&local);
     let (mut addresses, mut newest_log_id) = (node.get_peer_addresses(), local.last_log_id);
     let start_time = Instant::now();
     let mut warning_time = start_time + WARNING_INTERVAL;
@@ -51,6 +59,9 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
             node.pool.call_peer(address, PeerRequest::GetLogSummary, ALL_PEERS_TIMEOUT).await.ok()
         }))
         .await;
+        let mut machine_ids =
+            peers.iter().flatten().filter_map(|peer| peer.find_machine_id(&node.address));
+        is_disk_current &= node.trusts_disk || machine_ids.all(|id| id == node.get_machine_id());
         // An old disk may name a member that has been replaced since, and never answers. A log with a
         // later membership also has every entry that was committed with that member.
         let newest_peer = peers.iter().flatten().max_by_key(|peer| peer.last_log_id);

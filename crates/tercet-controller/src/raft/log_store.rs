@@ -74,7 +74,7 @@ impl LogStore {
             vote,
             last_log_id: contents.get_last_log_id().max(snapshot_log_id).max(lost_log_id),
             cluster_id: contents.find_cluster_id().unwrap_or_default(),
-            voters: Vec::new(),
+            ..LogSummary::default()
         }
     }
 

@@ -8,6 +8,7 @@ mod fixture_tests;
 #[cfg(test)]
 mod golden_tests;
 mod log_store;
+mod machine_ids;
 mod membership;
 mod peers;
 mod rpc;
@@ -193,6 +194,8 @@ impl RaftNode {
                 PeerRequest::GetLogSummary => {
                     let mut summary = self.store.get_summary();
                     summary.voters = self.store.get_voters().unwrap_or_default();
+                    let find_id = |address: &String| self.find_machine_id(address);
+                    summary.machine_ids = summary.voters.iter().map(find_id).collect();
                     // The caller waits for this log ID, so it must not be lost in a crash.
                     self.store.flush_writes().await;
                     connection.send(&summary).await?;

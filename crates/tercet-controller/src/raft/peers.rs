@@ -41,6 +41,7 @@ pub struct PeerHealth {
     is_disk_stalled: bool,
     /// The members that do not answer this controller's requests.
     unreachable_addresses: Vec<String>,
+    machine_id: u64,
 }
 
 pub struct PeerSample {
@@ -77,6 +78,7 @@ impl RaftNode {
                 + self.store.get_sync_delay().saturating_sub(NORMAL_SYNC_DURATION),
             is_disk_stalled: self.is_disk_stalled(),
             unreachable_addresses,
+            machine_id: self.get_machine_id(),
         }
     }
 
@@ -178,9 +180,11 @@ pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
 async fn sample_peer(node: Arc<RaftNode>, address: String) {
     loop {
         let start_time = Instant::now();
-        if let Ok(health) =
-            node.pool.call_peer(&address, PeerRequest::GetHealth, SAMPLE_TIMEOUT).await
-        {
+        let result = node.pool.call_peer(&address, PeerRequest::GetHealth, SAMPLE_TIMEOUT).await;
+        if let Ok(health @ PeerHealth { is_admitted, machine_id, .. }) = result {
+            if is_admitted {
+                node.record_machine_id(&address, machine_id);
+            }
             let sample =
                 PeerSample { health, round_trip: start_time.elapsed(), time: Instant::now() };
             node.peers.lock().insert(address.clone(), sample);
@@ -204,6 +208,7 @@ mod tests {
         let add_sample = |address: &str, unreachable_addresses: &[&str], is_disk_stalled| {
             let health = PeerHealth {
                 is_admitted: true,
+                machine_id: 0,
                 is_disk_stalled,
                 unreachable_addresses: unreachable_addresses
                     .iter()

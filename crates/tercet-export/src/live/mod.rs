@@ -158,6 +158,7 @@ impl Export<'_> {
     /// Writes everything that Tercet acknowledged before this call, unless the target loses writes.
     async fn catch_up(&self) -> Result<()> {
         let (start, writer) = (Instant::now(), &self.writer);
+        writer.counted_keys.lock().clear();
         writer
             .source
             .read_slots(&writer.get_positions(), || TargetSink::new(writer.clone()))
@@ -210,7 +211,9 @@ impl Export<'_> {
         let write_count = self.writer.client_write_count.load(Relaxed);
         loop {
             self.catch_up().await?;
-            let is_quiet = self.writer.client_write_count.load(Relaxed) == write_count;
+            let counted_keys = std::mem::take(&mut *self.writer.counted_keys.lock());
+            let is_quiet = self.writer.client_write_count.load(Relaxed) == write_count
+                && self.writer.target.are_hyperloglogs(&counted_keys).await?;
             // If only expiry changes Tercet, a fetched key is soon no longer ahead of the log.
             if !is_quiet || !self.writer.has_unwritten_records() {
                 return Ok(is_quiet);
@@ -253,9 +256,16 @@ impl Export<'_> {
     async fn finish(&self) -> Result<()> {
         let claim = self.writer.get_claim();
         claim.delete_markers().await?;
+        // A failover must not revive a marker, from which a later export would resume.
+        self.writer.target.wait_for_replicas(&self.writer.format).await?;
         // Without markers this writes nothing.
         ensure!(self.catch_up_quietly().await?, CLIENT_WRITE_ERROR);
-        claim.release().await
+        claim.release().await?;
+        self.writer
+            .target
+            .wait_for_replicas(&self.writer.format)
+            .await
+            .context("the next run needs --overwrite")
     }
 
     fn format_progress(&self) -> String {

@@ -1,5 +1,6 @@
 //! Requests to the primaries of the target cluster, across its failovers.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -59,6 +60,17 @@ async fn call_checked(connection: &mut Connection, arguments: &[&[u8]]) -> Resul
     check_transient_errors(std::slice::from_ref(&reply))?;
     ensure!(reply.as_error().is_none(), "{}: {reply:?}", arguments[0].escape_ascii());
     Ok(reply)
+}
+
+/// Waits for at least `replica_count` replicas to have the last write of `connection`.
+async fn wait_for_replication(connection: &mut Connection, replica_count: usize) -> Result<()> {
+    let connected_count = Info::read(connection).await?.list_replica_addresses().count();
+    let count = replica_count.max(connected_count).to_string();
+    let request = ["WAIT", &count, REPLICATION_TIMEOUT_MS].map(str::as_bytes);
+    let reply = call_checked(connection, &request).await?;
+    let message = format!("its replicas are more than {REPLICATION_TIMEOUT_MS} ms behind");
+    ensure!(reply.as_integer() >= count.parse().ok(), io::Error::other(message));
+    Ok(())
 }
 
 impl Primary {
@@ -164,14 +176,20 @@ impl Primary {
             result.as_array().is_some_and(|results| results[0].is_ok()),
             "FUNCTION RESTORE: {result:?}"
         );
+        wait_for_replication(&mut connection, replica_count).await
+    }
 
-        let connected_count = Info::read(&mut connection).await?.list_replica_addresses().count();
-        let count = replica_count.max(connected_count).to_string();
-        let request = ["WAIT", &count, REPLICATION_TIMEOUT_MS].map(str::as_bytes);
-        let reply = call_checked(&mut connection, &request).await?;
-        let message = format!("its replicas are more than {REPLICATION_TIMEOUT_MS} ms behind");
-        ensure!(reply.as_integer() >= count.parse().ok(), io::Error::other(message));
-        Ok(())
+    async fn wait_for_replicas(&self, format: &MarkerFormat) -> Result<()> {
+        let (mut connection, replica_count) = self.shard.count_replicas().await?;
+        // WAIT covers the stream only up to its own connection's last write.
+        let slot = self.shard.get_first_slot();
+        let key = format.format_run_key(slot) + ":wait";
+        let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
+        pipeline.add_command(&[b"SET", key.as_bytes(), b""]);
+        pipeline.add_command(&[b"UNLINK", key.as_bytes()]);
+        pipeline.add_command(&[b"EXEC"]);
+        exchange_pipelines(&mut connection, &[&pipeline]).await?;
+        wait_for_replication(&mut connection, replica_count).await
     }
 }
 
@@ -260,6 +278,21 @@ impl Target {
         let reads = self.primaries.iter().map(|primary| primary.read_markers(format));
         let markers: Option<Vec<_>> = try_join_all(reads).await?.into_iter().collect();
         Ok(markers.map(|markers| markers.concat()))
+    }
+
+    pub async fn are_hyperloglogs(&self, keys: &BTreeSet<Vec<u8>>) -> Result<bool> {
+        let encode =
+            |key: &Vec<u8>| Pipeline::from_command(hash_slot(key), &[b"GETRANGE", key, b"0", b"3"]);
+        let replies = self.execute_pipelines(&Vec::from_iter(keys.iter().map(encode))).await?;
+        Ok(replies.iter().all(|replies| replies[0].as_bytes() == Some(b"HYLL")))
+    }
+
+    /// Waits until every replica that has not failed has all earlier writes.
+    pub async fn wait_for_replicas(&self, format: &MarkerFormat) -> Result<()> {
+        let wait = async |primary: &Primary| {
+            primary.wait_for_replicas(format).await.with_context(|| primary.describe())
+        };
+        try_join_all(self.primaries.iter().map(&wait)).await.map(drop)
     }
 
     pub async fn prepare_cut_over(

@@ -89,7 +89,7 @@ pub fn translate_effects<'a>(
     Ok(requirements)
 }
 
-/// Returns whether `change` is the write by which PFCOUNT caches its result.
+/// Returns whether `change` has the form of the write by which PFCOUNT caches its result.
 pub fn is_cached_count(change: &Change) -> bool {
     matches!(change, Change::SetRange { offset: 8, bytes: [_, _, _, _, _, 0, 0, 0] })
 }

@@ -61,6 +61,8 @@ pub struct Writer {
     pub record_count: AtomicU64,
     /// Snapshots, and records that expiry or a read cannot have caused.
     pub client_write_count: AtomicU64,
+    /// Keys with a write that looks like PFCOUNT's, which `client_write_count` leaves out.
+    pub counted_keys: Mutex<BTreeSet<Vec<u8>>>,
 }
 
 impl Writer {
@@ -75,6 +77,7 @@ impl Writer {
             key_count,
             record_count,
             client_write_count,
+            counted_keys: Mutex::default(),
         })
     }
 
@@ -261,8 +264,11 @@ impl TargetSink {
     fn add_record(&mut self, slot: Slot, lsn: Lsn, effects: Bytes) {
         let needs_client_write = |effect: Effect| match effect.opcode {
             Opcode::Delete | Opcode::RemoveMember => false,
-            Opcode::SetRange => {
-                !effect.decode_change().is_ok_and(|change| is_cached_count(&change))
+            Opcode::SetRange
+                if effect.decode_change().is_ok_and(|change| is_cached_count(&change)) =>
+            {
+                self.writer.counted_keys.lock().insert(effect.key.to_vec());
+                false
             }
             _ => true,
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use tercet_loader::{Connection, Connector, check_transient_errors, parse_time_ms};
+use tercet_loader::{Connection, Connector, check_transient_errors, format_address, parse_time_ms};
 use tercet_resp::SLOT_COUNT;
 
 use super::replication::Position;
@@ -51,11 +51,6 @@ struct Node {
     is_unreachable: bool,
     /// A majority of the primaries has no contact with it.
     is_failed: bool,
-}
-
-pub fn format_address(host: &str, port: &str) -> String {
-    let needs_brackets = host.contains(':') && !host.starts_with('[');
-    if needs_brackets { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
 /// `queried_address` supplies the host of a node that does not know its own.

@@ -7,7 +7,7 @@ use std::io::{self, BufRead};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tercet_loader::{Connection, Connector};
+use tercet_loader::{Connection, Connector, format_address};
 use tokio::time::{sleep, timeout};
 
 use super::replication::ReplicationStream;
@@ -44,7 +44,7 @@ impl Info {
             let find_value = |prefix| replica.split(',').find_map(|pair| pair.strip_prefix(prefix));
             let (host, port) = (find_value("ip=")?, find_value("port=")?);
             let lag_seconds = find_value("lag=").and_then(|text| text.parse().ok());
-            (port != "0").then(|| (super::topology::format_address(host, port), lag_seconds))
+            (port != "0").then(|| (format_address(host, port), lag_seconds))
         })
     }
 

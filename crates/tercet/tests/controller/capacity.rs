@@ -1,6 +1,7 @@
 //! Adding, draining and replacing compute and storage nodes under load.
 
 use tercet_cluster::ClusterStatus;
+use tercet_cluster::status::NodeState;
 use tercet_log::SLOT_COUNT;
 use tercet_testkit::{Cluster, Role};
 
@@ -44,6 +45,25 @@ fn adds_and_drains_compute_nodes_without_unknown_outcomes() {
     let slot_counts = get_compute_slot_counts(&wait_until_healthy(&cluster));
     assert!(slot_counts.iter().all(|&slot_count| slot_count > 3000), "{slot_counts:?}");
     assert_eq!(workload.finish(&cluster), [""; 0]);
+}
+
+#[test]
+fn rebalance_waits_while_a_replica_is_down() {
+    let mut cluster = Cluster::start();
+    let storage_node = cluster.find_nodes(Role::Storage)[0];
+    cluster.kill(storage_node);
+    wait_for_status(&cluster, "the node is down", |status| {
+        status.storage_nodes.iter().any(|node| node.state == NodeState::Down)
+    });
+    cluster.add_node(Role::Storage, "b");
+    wait_for_status(&cluster, "the node is added", |status| status.storage_nodes.len() == 4);
+    let mut command = cluster.build_command(&["rebalance"]).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(command.try_wait().unwrap(), None);
+    cluster.restart(storage_node);
+    assert!(command.wait().unwrap().success());
+    let status = wait_until_healthy(&cluster);
+    assert!(status.storage_nodes.iter().all(|node| node.slot_count > 7000), "{status:?}");
 }
 
 #[test]

@@ -119,6 +119,40 @@ fn rolled_back_disk_does_not_vote_while_second_controller_is_down() {
 }
 
 #[test]
+fn rolled_back_disk_does_not_vote_after_running_on_another_machine() {
+    let mut cluster = Cluster::start();
+    let [leader, moved, lagging] = find_controllers(&cluster);
+    let descriptors =
+        fs::read_dir(format!("/proc/{}/fd", cluster.node(moved).pid)).unwrap().flatten();
+    let mut targets = descriptors.filter_map(|entry| fs::read_link(entry.path()).ok());
+    let path = targets.find(|path| path.starts_with("/dev/shm")).unwrap().display().to_string();
+    let prefix = path.split('-').take(4).collect::<Vec<_>>().join("-");
+    cluster.kill(moved);
+    // The second machine starts without these files, and the first one keeps them.
+    let mut paths =
+        Vec::from_iter(fs::read_dir("/dev/shm").unwrap().flatten().map(|entry| entry.path()));
+    paths.retain(|path| path.to_string_lossy().starts_with(&prefix));
+    let database_path = get_database_path(&cluster, moved);
+    let read_file = |path: &PathBuf| (path.clone(), fs::read(path).unwrap());
+    let files = Vec::from_iter(paths.iter().chain([&database_path]).map(read_file));
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.restart(moved);
+    wait_until_healthy(&cluster);
+    // Several intervals of the health checks.
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.kill(lagging);
+    drain_compute_node(&cluster);
+    cluster.kill_nodes(&[leader, moved]);
+
+    files.into_iter().for_each(|(path, contents)| fs::write(path, contents).unwrap());
+    cluster.restart(moved);
+    cluster.restart(lagging);
+    assert_eq!(read_status(&cluster), None, "a leader without the committed entry was elected");
+    cluster.restart(leader);
+    assert_drain_is_recorded(&cluster);
+}
+
+#[test]
 fn trusted_disk_votes_while_second_controller_is_down() {
     let mut cluster = Cluster::start();
     let [_, damaged, lagging] = damage_follower(&cluster, |old_contents| old_contents);

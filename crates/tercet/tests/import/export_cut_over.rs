@@ -78,6 +78,46 @@ fn rollback_refuses_a_target_with_another_history() {
 }
 
 #[test]
+fn setrange_that_resembles_pfcount_prevents_a_cut_over() {
+    let (mut cluster, mut client, server, _) = start_both_sides(&[]);
+    client.call_until_success(["SETRANGE", "key", "20", "x"]);
+    let mut exporter = start_export(&mut cluster, &server);
+    std::thread::scope(|scope| {
+        let cut_over = scope.spawn(|| assert!(exporter.request_cut_over(|| {})));
+        for count in (0_u64..).take_while(|_| !cut_over.is_finished()) {
+            client.call_until_success([&b"SETRANGE"[..], b"key", b"8", &count.to_le_bytes()]);
+        }
+    });
+}
+
+#[test]
+fn cut_over_fails_if_a_replica_misses_the_deletion_of_the_markers() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let (servers, address) = start_valkey_cluster(Replication::Async);
+    wait_for_gossip(&servers);
+    let exporter = Migration::start(&mut cluster, &["export", "--target", &address]);
+    let [mut primary, mut other_primary] =
+        [0, 1].map(|index| Connection::open(&servers.get_nodes()[index].address).unwrap());
+    let signal_replica = |index: usize, signal| {
+        kill_process(Pid::from_raw(servers.get_nodes()[index].pid as i32).unwrap(), signal).unwrap()
+    };
+    let read_info =
+        |node: &mut Connection| node.call(["INFO", "everything"]).as_str().unwrap().to_owned();
+    // The second shard holds the cut-over until the first has confirmed its replica.
+    signal_replica(4, Signal::STOP);
+    exporter.send_signal(Signal::USR1);
+    wait_until("only the second shard waits", DEFAULT_TIMEOUT, || {
+        let info = read_info(&mut primary);
+        read_info(&mut other_primary).contains("blocked_clients:1")
+            && info.contains("cmdstat_wait:")
+            && info.contains("blocked_clients:0")
+    });
+    signal_replica(3, Signal::STOP);
+    signal_replica(4, Signal::CONT);
+    exporter.assert_exit(1, "the cut-over is incomplete");
+}
+
+#[test]
 fn pfcount_does_not_prevent_a_cut_over() {
     let (mut cluster, client, server, server_client) = start_both_sides(&[]);
     let address = server.address();

@@ -27,6 +27,9 @@ fn cut_over_copies_results_of_ties_and_expired_fields() {
             "GEOSEARCHSTORE {a}near {a}places FROMLONLAT 10.4 50.3 BYRADIUS 80 km ASC COUNT 7",
             "SORT {a}players BY {a}league* ALPHA LIMIT 0 10 STORE {a}sorted",
             "RENAME {a}sorted {a}first",
+            "ZADD {a}names 0 c0 1 z1 2 d2 3 z3 4 e4 5 z5 6 f6 7 z7 8 g8 9 z9",
+            "ZRANGESTORE {a}range {a}names [b [h BYLEX",
+            "ZREMRANGEBYLEX {a}names [b [h",
             "DEBUG SET-ACTIVE-EXPIRE 0",
             "HSET {a}hash old 1 live 1",
             "HPEXPIRE {a}hash 50 FIELDS 1 old",
@@ -41,6 +44,8 @@ fn cut_over_copies_results_of_ties_and_expired_fields() {
     let reads = [
         "ZRANGE {a}near 0 -1",
         "LRANGE {a}first 0 -1",
+        "ZRANGE {a}range 0 -1",
+        "ZRANGE {a}names 0 -1",
         "HMGET {a}hash old live",
         "HGET {a}copy old",
     ];

@@ -1,4 +1,4 @@
-//! Migrations while one compute node cannot reach the controllers.
+//! Migrations while a compute node or the tool cannot reach the controllers.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use tercet_cluster::ClusterStatus;
 use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::standalone_source::start_server;
-use crate::support::{LIBRARY, Migration};
+use crate::support::{LIBRARY, Migration, wait_for_reply};
 
 struct Partition {
     testbed: TercetCluster,
@@ -65,6 +65,23 @@ fn export_waits_until_every_node_has_the_current_libraries() {
     partition.set_active(false);
     assert!(export.wait().unwrap().success());
     assert!(std::fs::read(path).unwrap().windows(5).any(|bytes| bytes == b"#!lua"));
+}
+
+#[test]
+fn importer_without_controllers_follows_a_redirect() {
+    let (mut cluster, server) = (Cluster::start(), start_server());
+    let owner_address = cluster.node(cluster.find_owner("key")).address.clone();
+    let (pid, log_name) = Migration::start_import(&mut cluster, &[&server.address()]).detach();
+    // The importer's sessions end with the controllers, before it reads the new topology.
+    Migration::attach(&mut cluster, pid, &log_name).send_signal(Signal::STOP);
+    let controllers = cluster.find_nodes(Role::Controller);
+    cluster.kill_nodes(&controllers);
+    controllers.iter().for_each(|&index| cluster.restart(index));
+    cluster.run_command(&["drain", &owner_address]);
+    cluster.kill_nodes(&controllers);
+    Migration::attach(&mut cluster, pid, &log_name).send_signal(Signal::CONT);
+    server.connect().call(["SET", "key", "value"]);
+    wait_for_reply(&mut cluster.connect(), "GET key", "value".into());
 }
 
 #[test]
