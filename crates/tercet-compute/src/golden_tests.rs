@@ -4,7 +4,7 @@ use tercet_golden::Golden;
 
 use crate::acl::StoredUsers;
 use crate::metadata_encoding::encode_value;
-use crate::pubsub::BusMessage;
+use crate::pubsub::{BusMessage, FeedRequest, ShardMessage};
 use crate::script_store::Header;
 
 #[test]
@@ -13,8 +13,8 @@ fn golden_compute() {
         .add_message::<(BusMessage, bool)>("bus message")
         .add_message::<crate::forwarding::Request>("forwarded commands")
         .add_message::<bytes::Bytes>("forwarded replies")
-        .add_message::<std::collections::BTreeSet<tercet_log::Slot>>("slots of a feed")
-        .add_message::<(bytes::Bytes, bytes::Bytes)>("shard message")
+        .add_message::<FeedRequest>("slots of a feed")
+        .add_message::<ShardMessage>("shard message")
         .add_stored::<StoredUsers>("users")
         .add_stored::<std::collections::BTreeMap<String, String>>("settings")
         .add_stored::<Vec<(tercet_log::SlotRange, u32)>>("slot history")

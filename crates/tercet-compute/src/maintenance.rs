@@ -15,7 +15,7 @@ use crate::clients::BlockState;
 use crate::event_loops::EventLoops;
 use crate::expiry::expire_keys;
 use crate::feed_manager::maintain_feeds;
-use crate::map_reload::{announce_handoffs, announce_takeovers};
+use crate::map_reload::{announce_handoffs, announce_takeovers, detect_stale_map};
 use crate::node::Node;
 use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
@@ -52,6 +52,7 @@ pub(crate) fn spawn_tasks(
     spawn_local(node.slot_history.run_persistence(&node.controller, node_id, incarnation));
     spawn_local(announce_takeovers(node));
     spawn_local(announce_handoffs(node));
+    spawn_local(detect_stale_map(node));
     spawn_local(maintain_feeds(node));
     spawn_local(advertise_port(
         &node.controller,

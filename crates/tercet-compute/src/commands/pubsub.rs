@@ -1,7 +1,6 @@
 //! The Pub/Sub commands.
 
 use tercet_commands::{CommandError, CommandResult};
-use tercet_resp::hash_slot;
 
 use super::{Origin, ServerContext};
 use crate::pubsub::ChannelKind;
@@ -22,10 +21,6 @@ impl ServerContext<'_> {
             self.node.slots.subscriptions.subscribe(kind, channel, client);
             let count = kind.count_subscriptions(client);
             kind.write_confirmation(&mut self.reply, "subscribe", Some(channel), count);
-        }
-        let is_foreign = |channel: &&[u8]| !self.node.slots.is_served(hash_slot(channel));
-        if kind == ChannelKind::Shard && channels.iter().any(is_foreign) {
-            self.node.slots.subscriptions.has_foreign_channel.notify_one();
         }
         Ok(())
     }

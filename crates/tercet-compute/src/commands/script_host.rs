@@ -23,7 +23,7 @@ use crate::slots::Access;
 use crate::worker::TimeSlice;
 
 /// How long a script may run if it delays a handoff of its slot.
-const HANDOFF_TIME_LIMIT: Duration = Duration::from_millis(100);
+pub(super) const HANDOFF_TIME_LIMIT: Duration = Duration::from_millis(100);
 /// A script keeps the thread's `script_turn` for this many time slices.
 const TURN_SLICE_COUNT: u32 = 10;
 

@@ -10,11 +10,14 @@ use tercet_commands::{
 };
 use tercet_log::Slot;
 
+use super::script_host::HANDOFF_TIME_LIMIT;
 use super::{Origin, ServerContext, make_coded_error};
 use crate::execution::Execution;
+use crate::execution::make_unserved_error;
 use crate::owned_command::OwnedCommand;
 use crate::replication::read_clocks;
 use crate::session::{SessionState, SlotScope};
+use crate::slot_store::SlotStore;
 use crate::slots::{Access, Slots, WatchFlag};
 use crate::worker::TimeSlice;
 
@@ -214,7 +217,7 @@ impl ServerContext<'_> {
             (Err(error), None) if is_conflict(&error) => self.reply.write_null_array(),
             (Err(error), None) if transaction.has_error => error.write_to(&mut self.reply),
             (Err(error), None) => {
-                self.session.reroute_transaction(transaction, &error);
+                self.session.reroute_transaction(transaction, &error).await;
                 return Err(error);
             }
         }
@@ -235,9 +238,9 @@ impl ServerContext<'_> {
         let _scripts = self.resolve_queued_scripts(&transaction.commands)?;
         // `attach_script_slot` needs them, if no slot is attached so far.
         self.session.watches = watches.take();
-        self.execute_queued_commands(&transaction.commands).await;
+        let result = self.execute_queued_commands(&transaction.commands).await;
         *watches = self.session.watches.take();
-        Ok(true)
+        result.map(|()| true)
     }
 
     /// Attaches the transaction's slot. Returns whether every watched key is unchanged.
@@ -327,8 +330,9 @@ impl ServerContext<'_> {
         }
     }
 
-    async fn execute_queued_commands(&mut self, commands: &[OwnedCommand]) {
-        let array_offset = self.reply.get_offset();
+    /// Fails, with nothing applied and no reply written, if it delays a handoff for too long.
+    async fn execute_queued_commands(&mut self, commands: &[OwnedCommand]) -> CommandResult {
+        let (array_offset, start) = (self.reply.get_offset(), Instant::now());
         self.reply.write_array_header(commands.len());
         (self.origin, self.execution.is_transaction) = (Origin::Transaction, true);
         let mut time_slice = TimeSlice::start();
@@ -349,10 +353,22 @@ impl ServerContext<'_> {
                 break;
             }
             if time_slice.is_exhausted() {
+                if let Some(slot) = self.execution.get_slot()
+                    && self.node.slots.is_change_pending(slot)
+                    && start.elapsed() > HANDOFF_TIME_LIMIT
+                    && self.execution.side_effects.irreversible_command.is_none()
+                {
+                    self.execution.roll_back();
+                    _ = self.execution.finish();
+                    self.reply.buffer.truncate(array_offset);
+                    self.origin = Origin::Client;
+                    return Err(make_unserved_error(slot));
+                }
                 self.execution.prepare_suspension();
                 time_slice.yield_if_exhausted().await;
             }
         }
         self.origin = Origin::Client;
+        Ok(())
     }
 }

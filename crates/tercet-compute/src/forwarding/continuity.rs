@@ -3,6 +3,7 @@
 //! A node that was paused or cut off finds requests that their clients have long repeated elsewhere.
 //! Forwarding them would overwrite later writes.
 
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,14 +12,18 @@ use tercet_log::Time;
 /// A node that resumes has read the requests and connections of its pause within this time.
 pub(crate) const BACKLOG_DURATION: Duration = Duration::from_secs(1);
 
-/// The times between which requests count as recent. `None` before the first contact.
 #[derive(Default)]
-pub(crate) struct Continuity(Mutex<Option<(Time, Time)>>);
+pub(crate) struct Continuity {
+    /// The times between which requests count as recent. `None` before the first contact.
+    period: Mutex<Option<(Time, Time)>>,
+    /// No controller leader has been heard for so long that slots may have moved unnoticed.
+    pub is_map_stale: AtomicBool,
+}
 
 impl Continuity {
     /// Records that the node runs and reaches the cluster, and will do so again within `timeout`.
     pub fn record_contact(&self, now: Time, timeout: Duration) {
-        let period = &mut *self.0.lock();
+        let period = &mut *self.period.lock();
         let start = match *period {
             // TCP's backoff can delay a request by as long again as the interruption lasted.
             Some((_, end)) if now > end => now + now.duration_since(end) + BACKLOG_DURATION,
@@ -29,7 +34,7 @@ impl Continuity {
     }
 
     pub fn are_requests_recent(&self, now: Time) -> bool {
-        self.0.lock().is_some_and(|(start, end)| (start..=end).contains(&now))
+        self.period.lock().is_some_and(|(start, end)| (start..=end).contains(&now))
     }
 }
 

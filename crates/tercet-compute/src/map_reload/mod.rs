@@ -4,6 +4,7 @@
 //! it. They also talk to this node. `journal/clients-silent-nodes.md` has the measurements.
 
 mod handoffs;
+mod stale_map;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tercet_resp::{Protocol, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::handoffs::announce_handoffs;
+pub(crate) use self::stale_map::{detect_stale_map, find_fallback_redirect};
 use crate::clients::Client;
 use crate::config::split_address;
 use crate::node::Node;

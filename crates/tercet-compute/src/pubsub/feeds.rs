@@ -1,6 +1,6 @@
 //! A *feed* carries the shard messages of some slots from their owner to a node that has kept
 //! subscribers for them, at most once and in order. That node sends the list of slots whenever it
-//! changes.
+//! changes, and the owner confirms it.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tercet_log::Slot;
+use serde::{Deserialize, Serialize};
+use tercet_log::{NodeId, Slot};
 use tercet_net::{Connection, Network, Service};
 use tercet_resp::hash_slot;
 use tokio::sync::watch;
@@ -17,8 +18,20 @@ use super::Subscriptions;
 use super::bus::RECONNECT_DELAY;
 use super::queue::Queue;
 
-/// A channel and a payload.
-type ShardMessage = (Bytes, Bytes);
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FeedRequest {
+    pub slots: BTreeSet<Slot>,
+    /// `slots` covers the subscriptions up to this number. 0 asks for no confirmation.
+    pub subscription_number: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ShardMessage {
+    channel: Bytes,
+    payload: Bytes,
+    /// If this is not 0, the message only confirms the request with that `subscription_number`.
+    confirmed_number: u64,
+}
 
 #[derive(Default)]
 struct Feed {
@@ -40,7 +53,11 @@ impl Feeds {
         let slot = hash_slot(channel);
         let message_bytes = size_of::<ShardMessage>() + channel.len() + payload.len();
         let selected_feeds = feeds.iter().filter(|feed| feed.slots.read().contains(&slot));
-        let copy_message = || (Bytes::copy_from_slice(channel), Bytes::copy_from_slice(payload));
+        let copy_message = || ShardMessage {
+            channel: Bytes::copy_from_slice(channel),
+            payload: Bytes::copy_from_slice(payload),
+            confirmed_number: 0,
+        };
         selected_feeds.filter(|feed| !feed.queue.try_push(copy_message(), message_bytes)).count()
     }
 
@@ -51,7 +68,14 @@ impl Feeds {
         scopeguard::defer!(self.0.write().retain(|other| !Arc::ptr_eq(other, &feed)));
         loop {
             tokio::select! {
-                slots = connection.receiver.receive() => *feed.slots.write() = slots?,
+                request = connection.receiver.receive() => {
+                    let FeedRequest { slots, subscription_number: confirmed_number } = request?;
+                    *feed.slots.write() = slots;
+                    if confirmed_number != 0 {
+                        let confirmation = ShardMessage { confirmed_number, ..Default::default() };
+                        connection.sender.send(&confirmation).await?;
+                    }
+                }
                 () = feed.queue.has_messages.notified() => {
                     let messages = feed.queue.take_messages();
                     messages.iter().try_for_each(|message| connection.sender.enqueue(message))?;
@@ -62,25 +86,30 @@ impl Feeds {
     }
 }
 
-/// Delivers the messages for `slots` from the node at `address`, until the task is aborted.
+/// Delivers the messages that `request` selects from the node `id` at `address`, until the task is aborted.
 pub(crate) async fn receive_feed(
     network: Network,
-    address: String,
+    (id, address): (NodeId, String),
     subscriptions: Arc<Subscriptions>,
-    mut slots: watch::Receiver<BTreeSet<Slot>>,
+    mut request: watch::Receiver<FeedRequest>,
 ) {
     let mut receive_messages = async || -> io::Result<()> {
         let mut connection = network.connect(&address, Service::ShardFeed).await?;
-        slots.mark_changed();
+        request.mark_changed();
         loop {
             tokio::select! {
-                Ok(()) = slots.changed() => {
-                    connection.sender.enqueue(&*slots.borrow_and_update())?;
+                Ok(()) = request.changed() => {
+                    connection.sender.enqueue(&*request.borrow_and_update())?;
                     connection.sender.flush().await?;
                 }
                 message = connection.receiver.receive() => {
-                    let (channel, payload): ShardMessage = message?;
-                    subscriptions.deliver_to_shard(&channel, &payload);
+                    let ShardMessage { channel, payload, confirmed_number } = message?;
+                    if confirmed_number == 0 {
+                        subscriptions.deliver_to_shard(&channel, &payload);
+                    } else {
+                        let confirmations = &subscriptions.feed_confirmations;
+                        confirmations.send_modify(|map| _ = map.insert(id, confirmed_number));
+                    }
                 }
             }
         }

@@ -9,22 +9,23 @@ mod queue;
 mod routes;
 
 #[cfg(test)]
-pub(crate) use bus::BusMessage;
+pub(crate) use {bus::BusMessage, feeds::ShardMessage};
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ahash::HashMap;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 use tercet_commands::matches_glob;
-use tercet_log::{Slot, SlotRange};
+use tercet_log::{NodeId, Slot, SlotRange};
 use tercet_resp::{ReplyWriter, hash_slot};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 pub(crate) use self::bus::{Bus, PublishScope};
-pub(crate) use self::feeds::receive_feed;
+pub(crate) use self::feeds::{FeedRequest, receive_feed};
 use self::move_policy::MovePolicy;
 pub(crate) use self::move_policy::may_subscribe_anywhere;
 pub(crate) use self::outbox::{Message, Outbox, Publication};
@@ -86,8 +87,12 @@ impl Registry {
 pub(crate) struct Subscriptions {
     /// Messages are delivered under the read lock, so none follows an unsubscription.
     registry: RwLock<Registry>,
-    /// Notified when a shard channel is subscribed to on a node that does not serve its slot.
+    /// Notified when a shard channel may have subscribers although its slot is not served here.
     pub has_foreign_channel: Notify,
+    /// Counts the subscriptions to such channels.
+    pub last_subscription_number: AtomicU64,
+    /// By node, the last of those numbers that its feed covers.
+    pub feed_confirmations: watch::Sender<BTreeMap<NodeId, u64>>,
 }
 
 impl Subscriptions {

@@ -12,6 +12,7 @@ use crate::clients::Origin;
 use crate::commands::ServerContext;
 use crate::commit_dependency::CommitDependency;
 use crate::execution::Execution;
+use crate::feed_manager::await_feeds;
 use crate::owned_command::OwnedCommand;
 use crate::replication::{ClockReading, read_clocks};
 use crate::slots::Access;
@@ -71,7 +72,7 @@ async fn run_command(
     now: ClockReading,
     reply: &mut Vec<u8>,
 ) -> CommandResult<Option<CommitDependency>> {
-    use ServerCommand::{Exec, Sunsubscribe};
+    use ServerCommand::{Exec, Ssubscribe, Sunsubscribe};
     let spec = command.spec;
     let access = Access::from_command(spec);
     let checked_generation = state.metadata.generation;
@@ -105,6 +106,11 @@ async fn run_command(
         }
         context.session.recheck_permissions(checked_generation, spec, &arguments)?;
         let block_request = context.execute_command(spec, &arguments).await;
+        if matches!(spec.handler, Handler::Server(Ssubscribe)) && slot.is_none() {
+            // No message may precede the confirmation.
+            state.client.set_messages_deferred(true);
+            Box::pin(await_feeds(state.node, &arguments[1..])).await;
+        }
         drop(arguments);
         if let (Some(keys), Some(slot)) = (execution.keys_for_restart.take(), execution.get_slot())
             && restart_count < MAX_RESTART_COUNT

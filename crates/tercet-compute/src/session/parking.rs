@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use tercet_cluster::Placement;
 use tercet_commands::{CommandError, CommandResult};
-use tercet_log::Slot;
+use tercet_log::{Slot, Time};
 use tercet_residency::FetchError;
 
 use super::SessionState;
 use crate::execution::{MissingKeys, make_unserved_error};
+use crate::map_reload::find_fallback_redirect;
 use crate::node::MemoryState;
 use crate::node::Node;
 use crate::replication::{ClockReading, read_time};
@@ -80,7 +81,10 @@ impl SessionState {
                 AdmissionError::NotServed { since: Some(since) }
                     if now > since + LONG_INTERRUPTION =>
                 {
-                    return Err(self.refuse_slot(slot, make_unserved_error(slot)));
+                    let was_served = since != Time(0);
+                    let redirect = was_served.then(|| find_fallback_redirect(node, slot)).flatten();
+                    let error = redirect.unwrap_or_else(|| make_unserved_error(slot));
+                    return Err(self.refuse_slot(slot, error));
                 }
                 AdmissionError::NotServed { .. } if is_planned => {
                     (Some(LONG_INTERRUPTION), RETRY_INTERVAL)
@@ -89,7 +93,7 @@ impl SessionState {
                     (Some(PARK_TIMEOUT), RETRY_INTERVAL)
                 }
                 AdmissionError::Stalled => {
-                    return Err(self.refuse_slot(slot, CommandError::ClusterDown { slot }));
+                    return Err(self.refuse_slot(slot, self.make_quorum_error(slot)));
                 }
                 AdmissionError::DiskFull => return Err(CommandError::DiskFull { slot }),
             };
@@ -99,7 +103,7 @@ impl SessionState {
                 self.refusals.has_timed_out = true;
                 let error = match admission_error {
                     AdmissionError::NoLease | AdmissionError::NoQuorum => {
-                        CommandError::ClusterDown { slot }
+                        self.make_quorum_error(slot)
                     }
                     _ => make_unserved_error(slot),
                 };
@@ -113,6 +117,13 @@ impl SessionState {
                 _ => self.check_connected()?,
             }
         }
+    }
+
+    /// node-redis does not reload its map after CLUSTERDOWN, and would stay in a partitioned zone.
+    fn make_quorum_error(&self, slot: Slot) -> CommandError {
+        let needs_redirect = self.client.details.lock().get_library() == "node-redis";
+        let redirect = needs_redirect.then(|| find_fallback_redirect(self.node, slot)).flatten();
+        redirect.unwrap_or(CommandError::ClusterDown { slot })
     }
 
     /// Whether a request that arrived at `arrival` should wait to learn which node serves `slot`.

@@ -13,6 +13,7 @@ use tercet_log::{Slot, Time};
 
 use super::SessionState;
 use crate::commands::Aggregation;
+use crate::map_reload::find_fallback_redirect;
 use crate::slots::{Access, AdmissionError};
 
 /// A multiplexed connection may never be idle, so a refusal ends this long after it was last sent.
@@ -185,6 +186,7 @@ impl SessionState {
         }
         match (error, node.slots.try_admit(slot, Access::Modify, self.arrival, Waker::noop())) {
             (CommandError::Moved { .. }, _) => false,
+            _ if find_fallback_redirect(node, slot).is_some() => false,
             (CommandError::Busy(_), admission) => matches!(admission, Err(Locked)),
             (_, admission) => {
                 matches!(admission, Err(NoLease | NotServed { .. } | NoQuorum | Stalled))

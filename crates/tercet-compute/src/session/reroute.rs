@@ -2,10 +2,14 @@
 
 use tercet_commands::{CommandError, MAX_INLINE_COST};
 use tercet_resp::encode_request;
+use tokio::time::sleep;
 
+use super::parking::RETRY_INTERVAL;
 use super::{BatchEnd, Session, SessionState, SlotScope};
 use crate::commands::QueuedTransaction;
+use crate::execution::make_unserved_error;
 use crate::owned_command::OwnedCommand;
+use crate::slot_store::SlotStore;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Reroute {
@@ -41,9 +45,26 @@ impl SessionState {
         true
     }
 
-    /// [`Self::try_reroute`] for EXEC, which has taken `transaction`.
-    pub fn reroute_transaction(&mut self, transaction: QueuedTransaction, error: &CommandError) {
-        if self.try_reroute(error) {
+    /// [`Self::try_reroute`] for EXEC, which has taken `transaction` and applied nothing. One that
+    /// was stopped for a handoff is dispatched again for any client, to get MOVED.
+    pub async fn reroute_transaction(
+        &mut self,
+        transaction: QueuedTransaction,
+        error: &CommandError,
+    ) {
+        if let (Reroute::Allowed, Some(scope @ SlotScope::One(slot))) =
+            (self.reroute, transaction.scope)
+            && *error == make_unserved_error(slot)
+            && !self.refusals.contains(scope)
+        {
+            while self.node.slots.is_change_pending(slot) {
+                sleep(RETRY_INTERVAL).await;
+            }
+            if self.check_connected().is_ok() {
+                self.reroute = Reroute::Requested;
+            }
+        }
+        if self.reroute == Reroute::Requested || self.try_reroute(error) {
             self.transaction = Some(transaction);
         }
     }

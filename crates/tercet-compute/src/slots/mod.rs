@@ -8,6 +8,7 @@ mod prefetch;
 mod store;
 mod waiter;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -87,6 +88,7 @@ pub struct Slots {
     pub(crate) deallocator: Deallocator,
     /// When a slot was last taken from this node without a handoff, or `Time(0)`.
     pub(crate) last_loss_time: AtomicCell<Time>,
+    last_interruption_time: AtomicCell<Time>,
     pub(crate) empty_slots: EmptySlots,
     pub(crate) key_statistics: KeyStatistics,
     pub(crate) tracking: Tracking,
@@ -102,6 +104,7 @@ impl Slots {
             table_totals: TableTotals::default(),
             deallocator: Deallocator::start()?,
             last_loss_time: AtomicCell::default(),
+            last_interruption_time: AtomicCell::default(),
             empty_slots: EmptySlots::new(),
             key_statistics: KeyStatistics::default(),
             tracking: Tracking::default(),
@@ -185,6 +188,26 @@ impl Slots {
         }
     }
 
+    /// Treats unserved slots as lost for their watches, blocked commands and client-side caches, if
+    /// their service stopped during `period`.
+    pub(crate) async fn notify_observers_of_held_slots(&self, period: Range<Time>) {
+        if self.last_interruption_time.load() < period.start {
+            return;
+        }
+        for cell in self.cells.iter().filter(|cell| !cell.is_served.load(Relaxed)) {
+            let state = &mut *cell.state.lock().await;
+            if let Some(owned) = &mut state.owned
+                && !cell.is_served.load(Relaxed)
+                && period.contains(&state.interruption_time)
+            {
+                if let Some(observers) = owned.observers.take() {
+                    observers.handle_slot_loss(&self.tracking);
+                }
+                self.tracking.invalidate_broadcast_caches();
+            }
+        }
+    }
+
     /// The slots that may have a key or field whose deadline is at most `now_ms`.
     pub(crate) fn find_expiring_slots(&self, now_ms: u64) -> Vec<Slot> {
         let slots = (0..).zip(&self.next_expiries_ms);
@@ -200,6 +223,7 @@ impl Slots {
         self.empty_slots.remove(slot);
         if self.get_cell(slot).is_served.swap(false, Relaxed) {
             state.interruption_time = read_time();
+            self.last_interruption_time.store(state.interruption_time);
         }
     }
 

@@ -74,7 +74,7 @@ impl SlotStore for Slots {
             if self.is_served(slot) {
                 self.last_loss_time.store(read_time());
             }
-            self.subscriptions.remove_slot(slot, false);
+            self.subscriptions.has_foreign_channel.notify_one();
             let log = state.owned.as_ref().map(|owned| &owned.log);
             let position = log.map(|log| LogPosition { epoch: log.epoch(), lsn: log.commit_lsn() });
             let (mut table, position) = self.remove_table(slot, &mut state).zip(position)?;

@@ -29,6 +29,7 @@ mod security;
 mod shard_feeds;
 mod shutdown;
 mod side_effects;
+mod stale_map;
 mod support;
 mod tracking;
 mod transactions;

@@ -144,18 +144,17 @@ fn requests_that_wait_for_their_slot_when_it_leaves_are_forwarded() {
         [(); 2].map(|()| Client::connect_to_owner(&cluster, "a"));
     let mut client = connect_as(&cluster, "Lettuce", "6.3.2");
     let mut transaction_client = connect_as(&cluster, "SE.Redis", "2.8.58");
-    observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
+    observer.assert_replies("SETBIT a 64000000 1\nCONFIG SET busy-reply-threshold 1", "0 | +OK");
     script_client.send("EVAL 'while true do end' 1 a");
     observer.wait_for_reply("EXISTS a", "BUSY");
     observer.assert_replies("CONFIG SET busy-reply-threshold 600000", "+OK");
-    // Each script holds the lock for so long that the handoff interrupts both pipelines.
-    let script = "EVAL 'for i = 1, 2e5 do end return redis.call(\"INCR\", KEYS[1])' 1";
-    client.send(&format!("{script} {{a}}1\n").repeat(REQUEST_COUNT));
-    transaction_client.send(&format!("MULTI\n{script} {{a}}2\nEXEC\n").repeat(REQUEST_COUNT));
+    // Each BITCOUNT holds the lock for so long that the handoff interrupts both pipelines.
+    client.send(&"BITCOUNT a\nINCR {a}1\n".repeat(REQUEST_COUNT));
+    transaction_client.send(&"MULTI\nBITCOUNT a\nINCR {a}2\nEXEC\n".repeat(REQUEST_COUNT));
     drain_owner(&cluster, "a");
     for number in 1..=REQUEST_COUNT {
-        client.assert_received(&number.to_string());
-        transaction_client.assert_received(&format!("+OK | +QUEUED | [{number}]"));
+        client.assert_received(&format!("1 | {number}"));
+        transaction_client.assert_received(&format!("+OK | +QUEUED | +QUEUED | [1, {number}]"));
     }
 }
 
@@ -177,4 +176,19 @@ fn forwarded_reply_above_the_client_memory_limit_arrives() {
     client.send("GETDEL b\nEXISTS b");
     assert_eq!(client.receive().as_bytes().map(<[u8]>::len), Some(LENGTH));
     client.assert_received("0");
+}
+
+#[test]
+fn long_transaction_is_undone_and_redirected_for_a_handoff() {
+    const COMMAND_COUNT: usize = 10_000;
+    let cluster = Cluster::start();
+    let [mut client, mut observer] = [(); 2].map(|()| Client::connect_to_owner(&cluster, "a"));
+    client.assert_replies("SETBIT a 400000000 1", "0");
+    client.send(&format!("MULTI\nINCR {{a}}count\n{}", "BITCOUNT a\n".repeat(COMMAND_COUNT)));
+    (0..COMMAND_COUNT + 2).for_each(|_| drop(client.receive()));
+    client.send("EXEC");
+    observer.wait_for_reply("INFO commandstats", "cmdstat_bitcount");
+    drain_owner(&cluster, "a");
+    client.assert_received("-MOVED...");
+    Client::connect_to_owner(&cluster, "a").assert_replies("EXISTS {a}count", "0");
 }

@@ -72,3 +72,14 @@ fn redis_rs_connection_is_closed_unless_it_also_carries_commands() {
     subscriber.assert_closed();
     shared_client.assert_received("['sunsubscribe', 'c', 0]");
 }
+
+#[test]
+fn confirmed_subscription_on_another_node_gets_the_next_message() {
+    let cluster = Cluster::start();
+    let mut publisher = Client::connect_to_owner(&cluster, "c");
+    let mut subscriber = subscribe_as(&cluster, "a", "jedis");
+    publisher.assert_replies("SPUBLISH c first\nSPUBLISH c second", "0 | 0");
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    publisher.assert_replies("SPUBLISH c third", "0");
+    subscriber.assert_received("['smessage', 'c', 'first']");
+}

@@ -1,0 +1,58 @@
+//! What a node does for its clients while it cannot learn who serves a slot.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tercet_commands::CommandError;
+use tercet_log::{Slot, SlotRange, Time};
+use tokio::time::sleep;
+
+use crate::config::split_address;
+use crate::node::Node;
+use crate::replication::read_time;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Checks are counted instead of time, so that a pause of this process is not taken for a partition.
+const MAX_FAILED_CHECK_COUNT: u32 = 6;
+/// A handoff that has held its slot for this long may have completed without this node's knowledge.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(1);
+
+pub(crate) async fn detect_stale_map(node: &'static Node) {
+    let (mut message_count, mut failed_check_count) = (0, 0_u32);
+    let mut period_start = read_time();
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let period_end = Time(read_time().0.saturating_sub(MAX_HOLD_DURATION.as_nanos() as u64));
+        node.slots.notify_observers_of_held_slots(period_start..period_end).await;
+        period_start = period_start.max(period_end);
+
+        let previous_count =
+            std::mem::replace(&mut message_count, node.controller.count_leader_messages());
+        failed_check_count =
+            if message_count == previous_count { failed_check_count.saturating_add(1) } else { 0 };
+        let is_stale = failed_check_count >= MAX_FAILED_CHECK_COUNT;
+        node.continuity.is_map_stale.store(is_stale, Relaxed);
+        let subscriptions = &node.slots.subscriptions;
+        if is_stale {
+            let slots = subscriptions.list_subscribed_slots(SlotRange::ALL).into_iter();
+            for slot in slots.filter(|&slot| !node.slots.is_served(slot)) {
+                subscriptions.remove_slot(slot, false);
+            }
+        }
+    }
+}
+
+/// If this node hears from no controller, a MOVED to a node of another zone, whose map may be newer.
+pub(crate) fn find_fallback_redirect(node: &Node, slot: Slot) -> Option<CommandError> {
+    if !node.continuity.is_map_stale.load(Relaxed) {
+        return None;
+    }
+    let topology = node.controller.get_topology();
+    let own_zone = &topology.compute_nodes.get(&node.ownership.node_id)?.zone;
+    let peers = topology.compute_nodes.values();
+    let peer =
+        peers.filter(|peer| peer.zone != *own_zone && !peer.is_down).choose(&mut rand::rng())?;
+    let (host, port) = split_address(&peer.address);
+    Some(CommandError::Moved { slot, host: host.into(), port })
+}

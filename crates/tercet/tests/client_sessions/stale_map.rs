@@ -1,0 +1,119 @@
+//! A node that cannot learn who serves a slot still leads its clients to the owner.
+
+use std::time::{Duration, Instant};
+
+use tercet_bench::testbed::{Fault, TercetCluster, TercetConfig, Testbed};
+use tercet_resp::hash_slot;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+
+use crate::support::Client;
+
+/// A key of the first compute node.
+const KEY: &str = "b";
+
+/// Returns a cluster whose links can get the faults of `schedule`.
+fn start_testbed(schedule: &[Fault]) -> TercetCluster {
+    let config = TercetConfig {
+        builder: Cluster::builder(),
+        schedule,
+        zone_round_trip: Duration::ZERO,
+        is_proxy_busy_polling: false,
+        loop_disk_bytes: 0,
+        seed: 0,
+    };
+    TercetCluster::start(&config).unwrap()
+}
+
+fn parse_fault(kind: &str, peers: &str) -> Fault {
+    let slot = hash_slot(KEY.as_bytes());
+    format!("{kind}:owner-{slot}/{peers}@0s").parse().unwrap()
+}
+
+#[test]
+fn deposed_node_without_controllers_redirects() {
+    let fault = parse_fault("partition", "controller");
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let targets = fault.resolve_targets(&testbed).unwrap();
+    let owner = targets.nodes[0];
+    let [mut subscriber, mut client] =
+        [(); 2].map(|()| Client::connect_to_owner(&testbed.cluster, KEY));
+    subscriber.call("SSUBSCRIBE b");
+    testbed.inject_fault(fault.kind, &targets).unwrap();
+    let cluster = &testbed.cluster;
+    cluster.pause(owner);
+    let other = cluster.find_nodes(Role::Compute).into_iter().find(|&index| index != owner);
+    Client::connect(&cluster.node(other.unwrap()).address)
+        .wait_for_reply("CLUSTER NODES", "master,fail");
+    cluster.connect().call_until_success(["SET", KEY, "new"]);
+    cluster.resume(owner);
+    client.wait_for_reply("GET b", "MOVED");
+    subscriber.assert_received("['sunsubscribe', 'b', 0]");
+}
+
+#[test]
+fn subscription_ends_only_when_the_map_names_another_owner() {
+    let fault = parse_fault("delay", "controller");
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let targets = fault.resolve_targets(&testbed).unwrap();
+    let owner = targets.nodes[0];
+    let mut subscriber = Client::connect_to_owner(&testbed.cluster, KEY);
+    subscriber.call("HELLO 3");
+    subscriber.call("SSUBSCRIBE b");
+    testbed.inject_fault(fault.kind, &targets).unwrap();
+    let cluster = &testbed.cluster;
+    let other = cluster.find_nodes(Role::Compute).into_iter().find(|&index| index != owner);
+    let mut observer = Client::connect(&cluster.node(other.unwrap()).address);
+    cluster.pause(owner);
+    observer.wait_for_reply("CLUSTER NODES", "master,fail");
+    cluster.connect().call_until_success(["SET", KEY, "new"]);
+    // Keeps the slot from returning.
+    cluster.run_command(&["drain", "--no-wait", &cluster.node(owner).address]);
+    std::thread::sleep(Duration::from_secs(3));
+    cluster.resume(owner);
+    subscriber.assert_received(">['sunsubscribe', 'b', 0]");
+    let own_port = cluster.node(owner).address.rsplit(':').next().unwrap();
+    let map = format!("{:?}", subscriber.call("CLUSTER SLOTS"));
+    assert!(!map.contains(&format!(", {own_port},")), "{map}");
+}
+
+#[test]
+fn partition_during_a_handoff_invalidates_caches() {
+    let fault: Fault = "partition:zone-a@0s".parse().unwrap();
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let (targets, cluster) = (fault.resolve_targets(&testbed).unwrap(), &testbed.cluster);
+    let owner = cluster.find_owner(KEY);
+    assert!(targets.nodes.contains(&owner));
+    let [mut reader, mut busy_client] = [(); 2].map(|()| Client::connect_to_owner(cluster, KEY));
+    reader.call("HELLO 3");
+    reader.assert_replies("CLIENT TRACKING ON\nGET b", "+OK | null");
+    // A transaction with CONFIG SET cannot be undone, so the handoff holds the next slot meanwhile.
+    let is_next_slot = |key: &String| hash_slot(key.as_bytes()) == hash_slot(KEY.as_bytes()) + 1;
+    let key = (0_u32..).map(|number| number.to_string()).find(is_next_slot).unwrap();
+    let counts = format!("BITCOUNT {key}\n").repeat(10_000);
+    busy_client
+        .send(&format!("SETBIT {key} 400000000 1\nMULTI\nCONFIG SET timeout 0\n{counts}EXEC"));
+    Client::connect_to_owner(cluster, KEY).wait_for_reply("INFO commandstats", "cmdstat_bitcount");
+    cluster.run_command(&["drain", "--no-wait", &cluster.node(owner).address]);
+    std::thread::sleep(Duration::from_millis(400));
+    testbed.inject_fault(fault.kind, &targets).unwrap();
+    let start = Instant::now();
+    // If the partition preceded the handoff, the connection is closed instead.
+    if let Ok(push) = reader.0.receive() {
+        assert!(format!("{push:?}").contains("invalidate"), "{push:?}");
+    }
+    assert!(start.elapsed() < Duration::from_secs(10));
+}
+
+#[test]
+fn node_redis_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
+    let cluster = Cluster::start();
+    let owner = cluster.find_owner("k");
+    let zones = ["a", "b", "c"].map(|zone| cluster.find_nodes_in_zone(zone));
+    let other_zones = zones.iter().filter(|nodes| !nodes.contains(&owner));
+    other_zones.flatten().for_each(|&node| cluster.pause(node));
+    wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
+        cluster.read_log(owner).contains("no slot has a lease")
+    });
+    let mut client = Client::connect(&cluster.node(owner).address).set_library("node-redis", "6");
+    client.wait_for_reply("SET k v", "MOVED");
+}
