@@ -6,6 +6,7 @@ use tercet_resp::ReplyWriter;
 
 use crate::{
     CommandError, CommandFlags, CommandResult, CommandSpec, EventClasses, EventSink, Handler,
+    KeyFlags,
 };
 
 /// The source of the replies to OBJECT FREQ.
@@ -129,9 +130,8 @@ impl CommandSpec {
         context.transaction.record_accesses(self.touches_keys && !context.is_no_touch);
         if let Some(sink) = &mut context.events {
             context.transaction.enable_events();
-            if self.flags.contains(CommandFlags::READONLY) {
-                sink.record_misses(context.transaction, self.get_keys(arguments));
-            } else if sink.setting.is_enabled(EventClasses::NEW_KEY)
+            if !self.flags.contains(CommandFlags::READONLY)
+                && sink.setting.is_enabled(EventClasses::NEW_KEY)
                 && self
                     .get_keys(arguments)
                     .any(|key| context.transaction.contains_key(key).is_err())
@@ -139,6 +139,7 @@ impl CommandSpec {
                 // The `new` event depends on whether a key existed, even if it is only overwritten.
                 return Outcome::NotResident;
             }
+            sink.record_misses(context.transaction, self.iter_read_keys(arguments));
         }
         let result = self.check_key_lengths(arguments).and_then(|()| handler(context, arguments));
         if let Some(sink) = &mut context.events {
@@ -148,6 +149,19 @@ impl CommandSpec {
             Some(request) => Outcome::WouldBlock(request),
             None => finish_reply(result, &mut context.reply, reply_offset),
         }
+    }
+
+    /// The keys that Redis looks up for reading, and so reports with `keymiss` if they are absent.
+    fn iter_read_keys<'a>(&'a self, arguments: &'a [&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
+        let reads_all_keys = match self.name {
+            "getdel" | "getex" | "getset" | "pfmerge" | "xack" | "xautoclaim" | "xclaim"
+            | "xreadgroup" => true,
+            "set" => !self.has_short_reply(arguments),
+            _ => self.flags.contains(CommandFlags::READONLY),
+        };
+        (self.get_keys_with_flags(arguments))
+            .filter(move |(_, flags)| reads_all_keys || flags.contains(KeyFlags::RO))
+            .map(|(key, _)| key)
     }
 
     /// Executes a command for which [`CommandSpec::get_slot`] returned `None`: a stateless command,

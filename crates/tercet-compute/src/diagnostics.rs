@@ -14,6 +14,7 @@ use tercet_commands::{CommandFlags, CommandSpec, Handler, ServerCommand};
 use tercet_resp::ReplyWriter;
 
 use crate::clients::{Client, ClientId, Origin};
+use crate::settings::Parameter;
 
 const MAX_LOGGED_ARGUMENT_COUNT: usize = 32;
 const MAX_LOGGED_ARGUMENT_BYTES: usize = 128;
@@ -43,7 +44,14 @@ fn redact_arguments<'a>(
             Handler::Server(Auth) => index >= 1,
             Handler::Server(AclSetUser) => index >= 2,
             Handler::Server(Hello) => follows_keyword(index, 2, b"auth"),
-            Handler::Server(ConfigSet) => follows_keyword(index, 1, b"requirepass"),
+            // Redis has more secret parameters, such as `masterauth`, which tools also send here.
+            Handler::Server(ConfigSet) if index >= 3 && index % 2 == 1 => {
+                let name = quote_argument(arguments[index - 1]).to_ascii_lowercase();
+                name == "requirepass" || Parameter::find(&name).is_none()
+            }
+            _ if spec.name == "migrate" => {
+                follows_keyword(index, 1, b"auth") || follows_keyword(index, 2, b"auth2")
+            }
             _ => false,
         };
         if is_secret { b"(redacted)" } else { argument }

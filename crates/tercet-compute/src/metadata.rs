@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::{Mutex, RwLock};
-use tercet_cluster::Topology;
+use tercet_cluster::{MetadataEntry, Topology};
 use tercet_controller_client::ControllerClient;
 use tercet_scripting::Libraries;
 
@@ -67,8 +67,14 @@ impl Metadata {
     }
 
     /// Returns the next generation, if `topology` differs.
-    fn apply_topology(&self, topology: &Topology) -> anyhow::Result<Option<Self>> {
-        let entries = KEY_NAMES.map(|name| topology.metadata.get(name));
+    fn apply_topology(
+        &self,
+        topology: &Topology,
+        early_functions: Option<&MetadataEntry>,
+    ) -> anyhow::Result<Option<Self>> {
+        let mut entries = KEY_NAMES.map(|name| topology.metadata.get(name).map(Arc::as_ref));
+        let functions = &mut entries[MetadataKey::Functions as usize];
+        *functions = early_functions.or(*functions);
         let revisions = entries.map(|entry| entry.map(|entry| entry.revision));
         if revisions == self.revisions {
             return Ok(None);
@@ -94,8 +100,9 @@ impl Metadata {
 pub(crate) struct MetadataCache {
     generation: crossbeam_utils::CachePadded<AtomicU64>,
     current: RwLock<Arc<Metadata>>,
-    /// Orders refreshes, so that an older topology never replaces a newer one.
-    refresh_lock: Mutex<()>,
+    /// The functions of a topology version that this node has yet to receive. The lock also orders
+    /// refreshes, so that an older topology never replaces a newer one.
+    early_functions: Mutex<Option<(u64, MetadataEntry)>>,
 }
 
 impl MetadataCache {
@@ -107,11 +114,11 @@ impl MetadataCache {
             libraries: Arc::default(),
             revisions: [None; 3],
         };
-        let metadata = initial.apply_topology(topology)?.unwrap_or(initial);
+        let metadata = initial.apply_topology(topology, None)?.unwrap_or(initial);
         Ok(Self {
             generation: AtomicU64::new(metadata.generation).into(),
             current: RwLock::new(Arc::new(metadata)),
-            refresh_lock: Mutex::default(),
+            early_functions: Mutex::default(),
         })
     }
 
@@ -124,6 +131,14 @@ impl MetadataCache {
         self.current.read().clone()
     }
 
+    /// Makes refreshes use `entry` until the topology reaches `topology_version`.
+    pub fn set_early_functions(&self, topology_version: u64, entry: MetadataEntry) {
+        let mut early_functions = self.early_functions.lock();
+        if early_functions.as_ref().is_none_or(|(version, _)| *version < topology_version) {
+            *early_functions = Some((topology_version, entry));
+        }
+    }
+
     /// Adopts the metadata of the latest topology. If it differs, calls `apply_change` with the
     /// previous and the new generation, before any later refresh.
     pub fn refresh(
@@ -131,9 +146,11 @@ impl MetadataCache {
         controller: &ControllerClient,
         apply_change: impl FnOnce(&Metadata, &Metadata),
     ) -> anyhow::Result<()> {
-        let _guard = self.refresh_lock.lock();
-        let previous = self.get_current();
-        if let Some(next) = previous.apply_topology(&controller.get_topology())?.map(Arc::new) {
+        let mut early_functions = self.early_functions.lock();
+        let (previous, topology) = (self.get_current(), controller.get_topology());
+        early_functions.take_if(|(version, _)| *version <= topology.version);
+        let entry = early_functions.as_ref().map(|(_, entry)| entry);
+        if let Some(next) = previous.apply_topology(&topology, entry)?.map(Arc::new) {
             *self.current.write() = next.clone();
             self.generation.store(next.generation, Release);
             apply_change(&previous, &next);

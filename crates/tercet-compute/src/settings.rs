@@ -116,6 +116,10 @@ impl Parameter {
         PARAMETERS.iter().find(|parameter| parameter.names.contains(&lowercase_name))
     }
 
+    pub fn is_mutable(&self) -> bool {
+        !matches!(self.kind, Constant(_) | Flag(..))
+    }
+
     pub fn get_value(
         &self,
         config: &ComputeConfig,

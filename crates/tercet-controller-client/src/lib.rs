@@ -32,6 +32,7 @@ pub struct ControllerClient {
     report: watch::Sender<Option<Report>>,
     topology: watch::Receiver<Arc<Topology>>,
     leader_message_count: Arc<AtomicU64>,
+    session_count: Arc<AtomicU64>,
     refusal: watch::Sender<Option<ControllerError>>,
 }
 
@@ -49,14 +50,21 @@ impl ControllerClient {
             topology_sender,
         );
         let leader_message_count = driver.leader_message_count.clone();
+        let session_count = driver.session_count.clone();
         let refusal = driver.refusal.clone();
         tokio::spawn(driver.run());
-        Self { requests, report, topology, leader_message_count, refusal }
+        Self { requests, report, topology, leader_message_count, session_count, refusal }
     }
 
     /// Includes heartbeats, so it increases while the client has a session with a leader.
     pub fn count_leader_messages(&self) -> u64 {
         self.leader_message_count.load(Ordering::Relaxed)
+    }
+
+    /// Each session sends the pending requests again. So a request was sent only once if this count
+    /// is the same before and after it.
+    pub fn count_sessions(&self) -> u64 {
+        self.session_count.load(Ordering::SeqCst)
     }
 
     /// The version is 0 until a leader has been reached, and never decreases.
@@ -120,7 +128,8 @@ impl ControllerClient {
     }
 
     /// Sets or deletes `key` if its revision is `expected_revision` (`None` for an absent key).
-    /// After `RevisionMismatch` the topology holds the conflicting entry.
+    /// After `RevisionMismatch` the topology holds the conflicting entry. That entry may have replaced
+    /// this very change, if the request was [sent twice](Self::count_sessions).
     pub async fn swap_metadata(
         &self,
         key: String,

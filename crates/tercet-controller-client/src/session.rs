@@ -68,6 +68,7 @@ pub struct SessionDriver {
     next_request_id: u64,
     identity: Identity,
     pub leader_message_count: Arc<AtomicU64>,
+    pub session_count: Arc<AtomicU64>,
     /// Why the controller refused to register this compute node again.
     pub refusal: watch::Sender<Option<ControllerError>>,
 }
@@ -97,6 +98,7 @@ impl SessionDriver {
             next_request_id: 0,
             identity: Identity::Unregistered,
             leader_message_count: Arc::default(),
+            session_count: Arc::default(),
             refusal: watch::Sender::default(),
         }
     }
@@ -149,6 +151,7 @@ impl SessionDriver {
         rank: SessionRank,
     ) -> io::Result<SessionEnd> {
         let Connection { mut sender, mut receiver } = connection;
+        self.session_count.fetch_add(1, Ordering::SeqCst);
         let mut silence_deadline = self.record_leader_contact();
         let Topology { cluster_id, version: topology_version, .. } = **self.topology.borrow();
         sender.enqueue(&ClientMessage::Subscribe { cluster_id, topology_version })?;

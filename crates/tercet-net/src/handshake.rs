@@ -37,6 +37,8 @@ pub enum Service {
     Forward,
     /// Shard messages for subscribers that have stayed on another compute node.
     ShardFeed,
+    /// Makes a compute node adopt the function libraries of a topology version.
+    FunctionBarrier,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

@@ -55,3 +55,22 @@ fn claim_requires_the_minimum_idle_time() {
     let expected = r#"["name", "a", "pending", 0, "idle", 0, "inactive", 57]"#;
     assert_eq!(format!("{:?}", consumers.as_array().unwrap()[0]), expected);
 }
+
+#[test]
+fn write_reports_the_absent_keys_that_it_reads() {
+    for (command, expected_count) in [
+        ("GETDEL a", 1),
+        ("GETEX a", 1),
+        ("GETSET a 1", 1),
+        ("SET a 1 GET", 1),
+        ("SET a 1", 0),
+        ("INCR a", 0),
+        ("COPY {t}a {t}b", 1),
+        ("SUNIONSTORE {t}a {t}b {t}c", 2),
+    ] {
+        let mut slot = TestSlot::new();
+        slot.get_reply(command);
+        let miss_count = slot.get_event_names().iter().filter(|&&name| name == "keymiss").count();
+        assert_eq!(miss_count, expected_count, "{command}");
+    }
+}

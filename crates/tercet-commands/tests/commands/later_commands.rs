@@ -47,3 +47,14 @@ fn sort_reads_only_keys_of_its_own_slot() {
         }
     }
 }
+
+#[test]
+fn trimming_by_references_keeps_max_deleted_id() {
+    for policy in ["DELREF", "ACKED"] {
+        let mut slot = TestSlot::new();
+        slot.assert_reply("XADD stream 5-1 field 1", "\"5-1\"");
+        slot.assert_reply("XGROUP CREATE stream group $", "+OK");
+        slot.assert_reply(&format!("XTRIM stream MAXLEN 0 {policy}"), "1");
+        slot.assert_reply("XSETID stream 1-0", "+OK");
+    }
+}

@@ -93,3 +93,16 @@ fn limits_names_that_many_effects_repeat() {
         assert_eq!(slot.effects, b"", "{template}");
     }
 }
+
+/// For these points, rounding takes the haversine past 1.
+#[test]
+fn distance_between_antipodes_is_a_number() {
+    let mut slot = TestSlot::new();
+    slot.assert_reply("GEOADD {t}places -90.891735255718231 57.328940491535974 member", "1");
+    let search = "FROMLONLAT 89.108264744281769 -57.328940491388181 BYBOX 50000 50000 km";
+    slot.assert_reply(
+        &format!("GEOSEARCHSTORE {{t}}distances {{t}}places {search} STOREDIST"),
+        "1",
+    );
+    slot.assert_reply("ZCOUNT {t}distances 20020 20021", "1");
+}

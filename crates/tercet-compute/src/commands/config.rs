@@ -65,7 +65,10 @@ impl ServerContext<'_> {
                 if pairs.iter().filter(is_alias).count() > 1 {
                     return Err(describe_failure("duplicate parameter".to_owned()).into());
                 }
-                if value != get_parameter_value(node, parameter, &metadata.settings) {
+                // A value that equals this node's may still differ from another node's.
+                if parameter.is_mutable()
+                    || value != get_parameter_value(node, parameter, &metadata.settings)
+                {
                     let value = parameter.parse_value(&value).map_err(describe_failure)?;
                     overrides.insert(parameter.names[0].to_owned(), value);
                 }

@@ -7,13 +7,25 @@ use tercet_commands::{CommandError, CommandResult};
 
 use super::{Origin, ServerContext, parse_integer, parse_keyword, quote_argument};
 use crate::diagnostics::{ProcessUsage, read_unix_time};
+use crate::replication::read_clocks;
 
 const MAX_SLEEP_DURATION: Duration = Duration::from_secs(60);
 const GRAPH_WIDTH: u64 = 40;
 
+/// Expiry corrects only larger errors. Without a correction, TIME keeps its microseconds.
+const MIN_CLOCK_CORRECTION: Duration = Duration::from_millis(900);
+
 impl ServerContext<'_> {
+    /// Applications derive deadlines from TIME, so it follows the clock that expiry uses.
     pub(super) fn execute_time(&mut self) {
-        let time = read_unix_time();
+        let expiry_time = Duration::from_millis(match self.execution.get_slot() {
+            Some(_) => self.execution.get_locked_slot().log.resolve_wall_clock_ms(read_clocks()),
+            None => self.node.ownership.residency.read_expiry_time_ms(0),
+        });
+        let mut time = read_unix_time();
+        if !expiry_time.is_zero() && expiry_time.abs_diff(time) > MIN_CLOCK_CORRECTION {
+            time = expiry_time;
+        }
         self.reply.write_array_header(2);
         self.reply.write_bulk_integer(time.as_secs());
         self.reply.write_bulk_integer(time.subsec_micros());

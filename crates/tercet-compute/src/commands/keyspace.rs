@@ -3,15 +3,16 @@
 
 mod count;
 mod key_array;
+mod listing;
 mod scan;
 mod traversal;
 
-use tercet_commands::{CommandError, CommandResult, get_literal_prefix, matches_glob};
+use tercet_commands::{CommandError, CommandResult, get_literal_prefix};
 use tercet_log::{Slot, SlotRange};
 use tercet_resp::{get_hash_tag, hash_slot};
 
 use self::key_array::KeyArray;
-use self::traversal::{OwnedSlots, SCAN_BATCH_SIZE, Visit};
+use self::traversal::{OwnedSlots, Visit};
 use super::{Origin, ServerContext, parse_integer, parse_keyword};
 use crate::execution::Execution;
 use crate::residency::Retention;
@@ -33,35 +34,6 @@ pub(super) fn parse_slot(argument: &[u8]) -> CommandResult<Option<Slot>> {
 }
 
 impl ServerContext<'_> {
-    async fn write_keys(
-        &mut self,
-        slots: SlotRange,
-        pattern: &[u8],
-        limit: usize,
-    ) -> CommandResult {
-        let (mut keys, mut cursor) = (KeyArray::default(), 0);
-        let step = |_, execution: &mut Execution| {
-            let result = execution.with_transaction(|transaction| {
-                transaction.scan(cursor, SCAN_BATCH_SIZE, |key, _| {
-                    if keys.length < limit && (pattern == b"*" || matches_glob(pattern, key)) {
-                        keys.push(key);
-                    }
-                })
-            });
-            if let Err(bytes) = keys.finish_batch() {
-                return Visit::ReserveMemory(bytes);
-            }
-            cursor = match result {
-                Ok(next_cursor) => next_cursor,
-                Err(missing) => return Visit::ReadNames(missing, Retention::Names),
-            };
-            if cursor == 0 || keys.length == limit { Visit::NextSlot } else { Visit::RepeatSlot }
-        };
-        Box::pin(self.visit_slots(slots, Access::Read, |_| true, step)).await?;
-        self.write_key_array(keys).await;
-        Ok(())
-    }
-
     pub(super) async fn execute_dbsize(&mut self) -> CommandResult {
         self.write_key_count(SlotRange::ALL).await
     }
@@ -95,7 +67,7 @@ impl ServerContext<'_> {
             key = match execution.with_transaction(|transaction| transaction.get_random_key(random))
             {
                 Ok(key) => key,
-                Err(missing) => return Visit::ReadNames(missing, Retention::Names),
+                Err(missing) => return Visit::ReadNames(vec![missing], Retention::Names),
             };
             if key.is_some() { Visit::Stop } else { Visit::NextSlot }
         };

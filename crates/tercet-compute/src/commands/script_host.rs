@@ -114,9 +114,10 @@ impl<'a> Host<'a> {
             "Script attempted to access keys that do not hash to the same slot";
         const OTHER_NODE: &str = "Script attempted to access a non local key in a cluster node";
         let node = self.session.node;
-        self.session.check_permissions(spec, arguments, Origin::Script)?;
+        self.session.check_permissions(spec, arguments, Origin::Script).map_err(|error| {
+            format!("ACL failure in script: {}", error.to_string().trim_start_matches("NOPERM "))
+        })?;
         let slot = spec.get_slot(arguments).map_err(|_| OTHER_NODE)?;
-        spec.check_script_arguments(arguments)?;
         match (slot, self.execution.get_slot()) {
             (None, _) => return Ok(()),
             (slot, locked_slot) if slot == locked_slot => {}

@@ -52,10 +52,17 @@ impl Node {
             let (value, result) = update(metadata).await?;
             let Some(value) = value else { return Ok(result) };
             let can_fit = name.len() + value.len() <= MAX_METADATA_BYTES;
+            let session_count = self.controller.count_sessions();
             let swap = self.controller.swap_metadata(name.to_owned(), revision, Some(value.into()));
             match timeout(UPDATE_TIMEOUT, swap).await {
                 Ok(Ok(())) => return Ok(refresh().map(|()| result)?),
-                Ok(Err(ControllerError::RevisionMismatch)) => {}
+                Ok(Err(ControllerError::RevisionMismatch))
+                    if self.controller.count_sessions() == session_count => {}
+                // Applying it a second time would undo the conflicting change.
+                Ok(Err(ControllerError::RevisionMismatch)) => {
+                    let message = "The change may have been applied before a conflicting one";
+                    return Err(CommandError::UnknownOutcome(message.into()));
+                }
                 Ok(Err(error @ ControllerError::MetadataTooLarge { size })) if can_fit => {
                     if !self.scripts.evict_stored_scripts(size - MAX_METADATA_BYTES).await {
                         return Err(error.to_string().into());

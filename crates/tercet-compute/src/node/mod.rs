@@ -1,5 +1,6 @@
 //! The state that all connections of a compute node share.
 
+mod function_barrier;
 mod metadata_updates;
 
 use std::sync::Arc;

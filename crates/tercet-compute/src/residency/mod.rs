@@ -146,6 +146,10 @@ impl ResidencyManager {
         self.storage_nodes.send_if_modified(|old| std::mem::replace(old, nodes) != *old);
     }
 
+    pub(crate) fn get_log(&self, slot: Slot) -> Option<Arc<SlotLog>> {
+        self.logs[usize::from(slot)].read().clone()
+    }
+
     pub(crate) fn set_log(&self, slot: Slot, log: Option<Arc<SlotLog>>) {
         *self.logs[usize::from(slot)].write() = log;
     }

@@ -1,6 +1,6 @@
 //! The slots that are known to be empty, which SCAN, KEYS, DBSIZE and RANDOMKEY skip.
 //!
-//! Skipping needs no lease: if the slot has a new owner, this node has no keys of it either.
+//! A slot stays in the set until this node learns that it has a new owner, so skipping it needs a lease.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};

@@ -301,23 +301,39 @@ impl Fingerprints {
         }
     }
 
-    /// The range from the first record that is due by the Unix second `now_s` to the last of many that
-    /// follow closely. It includes at most about `max_count` records.
+    /// [`Self::find_due_range_from`] for all records. Finding none raises [`Self::due_time_s`].
     pub fn find_due_range(&mut self, now_s: u64, max_count: usize) -> Option<RangeInclusive<u64>> {
+        if self.due_time_s > now_s {
+            return None;
+        }
+        if self.chunks.iter().all(|chunk| chunk.due_time_s > now_s) {
+            let due_times = self.chunks.iter().map(|chunk| chunk.due_time_s);
+            self.due_time_s = due_times.min().unwrap_or(u64::MAX);
+        }
+        self.find_due_range_from(0, now_s, max_count)
+    }
+
+    /// The range from the first record after `min_hash` that is due by the Unix second `now_s` to the
+    /// last of many that follow closely. It includes at most about `max_count` records.
+    pub fn find_due_range_from(
+        &self,
+        min_hash: u64,
+        now_s: u64,
+        max_count: usize,
+    ) -> Option<RangeInclusive<u64>> {
         /// Reading this many other keys costs less than another request.
         const MAX_GAP_COUNT: usize = 8;
         /// Storage's filters serve only a single prefix. A range costs a read in each section.
         const MIN_RANGE_DUE_COUNT: usize = 16;
-        if self.due_time_s > now_s {
-            return None;
-        }
-        let Some(chunk) = self.chunks.iter().find(|chunk| chunk.due_time_s <= now_s) else {
-            let due_times = self.chunks.iter().map(|chunk| chunk.due_time_s);
-            self.due_time_s = due_times.min().unwrap_or(u64::MAX);
-            return None;
-        };
         let is_due = |state: State| state.due_time_s() <= now_s;
-        let mut records = self.iter_from(chunk.first_hash).skip_while(|&(_, state)| !is_due(state));
+        let mut records = (self.chunks[self.find_chunk(min_hash)..].iter())
+            .filter(|chunk| chunk.due_time_s <= now_s)
+            .find_map(|chunk| {
+                let records = self.iter_from(chunk.first_hash.max(min_hash));
+                let (hash, _) =
+                    records.take(chunk.records.len()).find(|&(_, state)| is_due(state))?;
+                Some(self.iter_from(hash))
+            })?;
         let (first_hash, _) = records.next()?;
         let (mut last_hash, mut gap_count, mut due_count) = (first_hash, 0, 1);
         for (hash, state) in records.take(max_count) {

@@ -166,6 +166,15 @@ impl SlotTable {
         range.map(MissingNames::Range)
     }
 
+    /// The first of [`Self::find_due_names`] from `min_hash` on.
+    pub fn find_due_names_from(&self, min_hash: u64, now_ms: u64) -> Option<MissingNames> {
+        let (fingerprints, now_s) =
+            (&self.unnamed.as_ref()?.fingerprints, now_ms.saturating_sub(1) / 1000);
+        fingerprints
+            .find_due_range_from(min_hash, now_s, MAX_VERIFIED_COUNT)
+            .map(MissingNames::Range)
+    }
+
     /// A key that a scan omitted for its size, and whose type and deadline are unknown.
     pub fn find_large_key(&self) -> Option<MissingNames> {
         self.find_large_key_from(self.unnamed.as_ref()?, 0)

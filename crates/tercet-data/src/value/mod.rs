@@ -180,10 +180,14 @@ fn select_index(random: u64, count: usize) -> usize {
 /// A renamed or copied collection keeps its seed until it is reloaded. A cursor from before that reload
 /// restarts the scan, which repeats members instead of missing some.
 fn resume_member_scan(seed: u64, cursor: u64, scan: impl FnOnce(u64) -> u64) -> u64 {
-    const SEED_MASK: u64 = (1 << 26) - 1;
+    const HASH_BITS: u32 = 36;
+    // Lua and JavaScript hold a cursor in a number, which has 53 bits.
+    const SEED_BITS: u32 = f64::MANTISSA_DIGITS - HASH_BITS;
+    const SEED_MASK: u64 = (1 << SEED_BITS) - 1;
     let seed_bits = crate::hash_member(seed, &[]) & SEED_MASK;
-    match scan(if cursor & SEED_MASK == seed_bits { cursor & !SEED_MASK } else { 0 }) {
+    let hash = cursor >> SEED_BITS << (u64::BITS - HASH_BITS);
+    match scan(if cursor & SEED_MASK == seed_bits { hash } else { 0 }) {
         0 => 0,
-        next_cursor => next_cursor | seed_bits,
+        next_hash => next_hash >> (u64::BITS - HASH_BITS) << SEED_BITS | seed_bits,
     }
 }

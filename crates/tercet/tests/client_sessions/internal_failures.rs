@@ -75,27 +75,30 @@ fn transaction_reads_a_key_after_it_has_deleted_a_large_one() {
     assert_eq!(format!("{:?}", &client.call("EXEC").as_array().unwrap()[1..]), "[1, [\"x\"]]");
 }
 
-/// Returns a node that needs 20 s to load the hash `h`, and the deadline of its field `offer`.
+/// Returns a node that needs 20 s to load the hash `h`, and of which only the field `offer` is in
+/// memory. On a slow machine, that field has expired already.
 fn start_with_loading_hash() -> (Cluster, Client, SystemTime) {
     let mut cluster = start_single_node();
     let mut client = Client::connect_to_first(&cluster);
     let fill =
         "for index = 1, 20000 do redis.call(\"HSET\", KEYS[1], index, string.rep(\"v\", 1000)) end";
-    client.assert_replies(&format!("EVAL '{fill}' 1 h\nSET {{h}}small 1"), "null | +OK");
+    client.assert_replies(
+        &format!("EVAL '{fill}' 1 h\nSET {{h}}small 1\nHSETEX h PX 4000 FIELDS 1 offer 1"),
+        "null | +OK | 1",
+    );
+    let deadline = SystemTime::now() + Duration::from_millis(4100);
     let index = cluster.find_nodes(Role::Compute)[0];
     cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
     cluster.restart(index);
-    let mut cluster_client = cluster.connect();
-    cluster_client.call_until_success(["GET", "{h}small"]);
-    cluster_client.call_until_success(["HSETEX", "h", "PX", "1500", "FIELDS", "1", "offer", "1"]);
+    cluster.connect().call_until_success(["GET", "{h}small"]);
     let client = Client::connect_to_first(&cluster);
-    (cluster, client, SystemTime::now() + Duration::from_millis(1600))
+    (cluster, client, deadline)
 }
 
 #[test]
 fn watch_fails_when_a_field_of_a_loading_hash_expires() {
     let (_cluster, mut client, deadline) = start_with_loading_hash();
-    client.assert_replies("WATCH h", "+OK");
+    client.wait_for_reply("WATCH h", "+OK");
     let was_live = client.call("HGET h offer") == "1".into();
     wait_until("the field has expired", DEFAULT_TIMEOUT, || SystemTime::now() > deadline);
     client.assert_replies("MULTI\nSET {h}receipt 1", "+OK | +QUEUED");
@@ -105,6 +108,7 @@ fn watch_fails_when_a_field_of_a_loading_hash_expires() {
 #[test]
 fn refused_deletion_of_two_keys_deletes_neither() {
     let (cluster, mut client, deadline) = start_with_loading_hash();
+    client.call("HGET h offer");
     wait_until("the field has expired", DEFAULT_TIMEOUT, || SystemTime::now() > deadline);
     let reply = client.call("DEL {h}small h");
     let value = cluster.connect().call_until_success(["GET", "{h}small"]);

@@ -15,6 +15,7 @@ mod large_replies;
 mod many_arguments;
 mod map_reload;
 mod message_order;
+mod metadata_changes;
 mod owner_change;
 mod pipeline_end;
 mod protocol;

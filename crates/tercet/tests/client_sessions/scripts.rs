@@ -128,3 +128,26 @@ fn purchase_example_grants_nothing_if_the_balance_is_not_an_integer() {
     client.assert_replies("EXISTS {p}inventory\nSET {p}balance 100", "0 | +OK");
     assert_eq!(client.0.call(purchase), "charged".into());
 }
+
+#[test]
+fn script_reads_streams_without_blocking_and_reports_denials_as_redis_does() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let call = "EVAL 'return redis.call(unpack(ARGV))' 1 a";
+    client.assert_replies(&format!("{call} XREAD BLOCK 0 STREAMS a $"), "null");
+    client.assert_replies(
+        &format!("ACL SETUSER default -get\n{call} GET a"),
+        "+OK | -ERR ACL failure in script: User default has no permissions to run the 'get'...",
+    );
+}
+
+#[test]
+fn member_cursor_survives_conversion_to_a_number() {
+    let cluster = start_single_node();
+    let script = "for index = 1, 2000 do redis.call(\"SADD\", KEYS[1], \"m\" .. index) end \
+        local cursor, count = 0, 0 repeat \
+        local page = redis.call(\"SSCAN\", KEYS[1], cursor) \
+        cursor, count = tonumber(page[1]), count + #page[2] \
+        until cursor == 0 or count > 2000 return count";
+    Client::connect_to_first(&cluster).assert_replies(&format!("EVAL '{script}' 1 a"), "2000");
+}

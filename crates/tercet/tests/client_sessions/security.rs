@@ -102,3 +102,16 @@ fn tls_listener_serves_large_values_and_refuses_plaintext() {
     assert!(replies == expected, "unexpected replies: {replies:.100}");
     assert!(Connection::open(address).unwrap().try_call(["PING"]).is_err());
 }
+
+#[test]
+fn slow_log_omits_the_passwords_of_refused_commands() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies(
+        "CONFIG SET slowlog-log-slower-than 0\nCONFIG SET hz 10 masterauth s3cret\n\
+         MIGRATE host 1 key 0 0 AUTH s3cret\nMIGRATE host 1 key 0 0 AUTH2 user s3cret",
+        "+OK | -ERR... | -ERR... | -ERR...",
+    );
+    let log = format!("{:?}", client.call("SLOWLOG GET -1"));
+    assert!(log.contains("AUTH2") && !log.contains("s3cret"), "{log}");
+}

@@ -1,14 +1,10 @@
 //! WATCH, where the transaction does not simply lock the watched slot.
 
-use std::sync::Barrier;
+use std::time::Duration;
 
 use tercet_testkit::{Cluster, Value};
 
 use crate::support::{Client, drain_owner, start_single_node};
-
-/// Keeps its slot locked for 50 ms.
-const DELAY: &str = "local function now() local time = redis.call(\"TIME\") \
-    return time[1] * 1e6 + time[2] end local start = now() while now() < start + 5e4 do end";
 
 #[test]
 fn watch_covers_the_slot_that_a_script_without_keys_locks() {
@@ -34,26 +30,18 @@ fn watch_covers_the_slot_that_a_script_without_keys_locks() {
 #[test]
 fn transactions_that_watch_each_others_slot_do_not_both_commit() {
     let cluster = start_single_node();
-    for _ in 0..5 {
-        let barrier = Barrier::new(2);
-        let execute_transaction = |watched_key: &str, written_key: &str| {
-            let mut client = Client::connect_to_first(&cluster);
-            client.assert_replies(
-                &format!("WATCH {watched_key}\nMULTI\nINCR {written_key}\nEVAL '{DELAY}' 0"),
-                "+OK | +OK | +QUEUED | +QUEUED",
-            );
-            barrier.wait();
-            client.call("EXEC") != Value::Null
-        };
-        // Both wait for their own slot after they have checked the other.
-        let commit_count = std::thread::scope(|scope| {
-            let threads = [("a", "b"), ("b", "a")].map(|(watched_key, written_key)| {
-                scope.spawn(move || execute_transaction(watched_key, written_key))
-            });
-            threads.map(|thread| usize::from(thread.join().unwrap())).iter().sum::<usize>()
-        });
-        assert!(commit_count <= 1);
-    }
+    let [mut first, mut second, mut holder, mut administrator] =
+        [(); 4].map(|()| Client::connect_to_first(&cluster));
+    // Slots are checked in order, so both wait for that of `a` after they have checked the other's.
+    first.assert_replies("WATCH b\nWATCH a\nMULTI\nINCR c", "+OK | +OK | +OK | +QUEUED");
+    second.assert_replies("WATCH c\nWATCH a\nMULTI\nINCR b", "+OK | +OK | +OK | +QUEUED");
+    holder.send("EVAL 'redis.call(\"ECHO\", 1) while true do end' 1 a");
+    administrator.wait_for_reply("INFO commandstats", "cmdstat_echo");
+    [&mut first, &mut second].into_iter().for_each(|client| client.send("EXEC"));
+    std::thread::sleep(Duration::from_millis(100));
+    administrator.wait_for_reply("SCRIPT KILL", "+OK");
+    let replies = [first.receive(), second.receive()];
+    assert!(replies.contains(&Value::Null), "{replies:?}");
 }
 
 /// ioredis repeats a transaction that gets MOVED or TRYAGAIN, without its WATCH.

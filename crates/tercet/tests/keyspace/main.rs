@@ -1,5 +1,6 @@
 //! The commands on all of a node's slots, while slots move and memory is short.
 
+mod concurrent_writes;
 mod memory_limit;
 mod slot_moves;
 

@@ -7,19 +7,19 @@ use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::{Keys, NodeScan, collect_keys};
 
-fn start_node(max_memory: &str) -> (Cluster, Connection) {
+pub fn start_node(max_memory: &str) -> (Cluster, Connection) {
     let cluster = Cluster::builder().compute_nodes(1).start();
     let mut connection = connect(&cluster);
     assert!(connection.call(["CONFIG", "SET", "maxmemory", max_memory]).is_ok());
     (cluster, connection)
 }
 
-fn connect(cluster: &Cluster) -> Connection {
+pub fn connect(cluster: &Cluster) -> Connection {
     Connection::open(&cluster.get_addresses(Role::Compute)[0]).unwrap()
 }
 
 /// Sends the inline `commands` in pipelines, and asserts that none fails.
-fn run_commands(connection: &mut Connection, commands: impl Iterator<Item = String>) {
+pub fn run_commands(connection: &mut Connection, commands: impl Iterator<Item = String>) {
     for batch in Vec::from_iter(commands).chunks(200) {
         connection.send_raw((batch.join("\n") + "\n").as_bytes()).unwrap();
         batch.iter().for_each(|_| assert_eq!(connection.receive().unwrap().as_error(), None));

@@ -1,8 +1,10 @@
 //! A client scans the nodes that had slots when it started.
 
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{
+    Cluster, Connection, DEFAULT_TIMEOUT, Role, expect_known_failure, wait_for_value, wait_until,
+};
 
-use crate::{Keys, NodeScan};
+use crate::{Keys, NodeScan, collect_keys};
 
 /// Writes small keys to many slots, and a hash of over 1 MiB for each node.
 fn start_with_keys() -> (Cluster, Keys) {
@@ -40,6 +42,28 @@ fn wait_for_slot_count(cluster: &Cluster, address: &str, expected_count: usize) 
 fn assert_complete(actual: &Keys, expected: &Keys) {
     assert_eq!(expected.difference(actual).count(), 0, "keys were omitted");
     assert_eq!(actual.len(), expected.len());
+}
+
+/// Each reply is right for its node at its time, and nothing ties the client's calls together.
+#[test]
+fn keys_on_each_node_covers_a_slot_that_moves_between_the_calls() {
+    let (cluster, expected) = start_with_keys();
+    let addresses = cluster.get_addresses(Role::Compute);
+    let list_keys = |address: &String| {
+        let mut connection = Connection::open(address).unwrap();
+        wait_for_value("KEYS succeeds", DEFAULT_TIMEOUT, || {
+            let reply = connection.call(["KEYS", "*"]);
+            reply.as_array().is_some().then(|| collect_keys(&reply))
+        })
+    };
+    let mut keys = Keys::from_iter(addresses[1..].iter().flat_map(list_keys));
+    cluster.run_command(&["drain", &addresses[0]]);
+    keys.extend(list_keys(&addresses[0]));
+    let missing_count = expected.difference(&keys).count();
+    expect_known_failure(match missing_count {
+        0 => Ok(()),
+        _ => Err(format!("KEYS omitted {missing_count} keys")),
+    });
 }
 
 #[test]

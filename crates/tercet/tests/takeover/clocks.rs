@@ -149,3 +149,20 @@ fn reply_without_a_record_waits_for_the_replicas() {
         assert!(matches!(reply, Err(_) | Ok(Value::Error(_))), "{request:?}: {reply:?}");
     }
 }
+
+#[test]
+fn time_follows_the_clock_that_expiry_uses() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), -HOUR_MS);
+    let index = cluster.find_nodes(Role::Compute)[0];
+    clock.apply_to_node(cluster.node_mut(index));
+    restart_until_ready(&mut cluster, index);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "lock", "1"]);
+    let script = "return redis.call('TIME')";
+    for command in [&["TIME"][..], &["EVAL", script, "1", "lock"]] {
+        let now_s = client.call(command).as_array().unwrap()[0].as_integer().unwrap();
+        client.call(["EXPIREAT", "lock", &(now_s + 600).to_string()]);
+        assert_eq!(client.call(["EXISTS", "lock"]).as_integer(), Some(1), "{command:?}");
+    }
+}

@@ -143,7 +143,8 @@ impl Point {
         let cosines = (self.latitude * RADIANS_PER_DEGREE).cos()
             * (other.latitude * RADIANS_PER_DEGREE).cos();
         let haversine = latitude_sine * latitude_sine + cosines * longitude_sine * longitude_sine;
-        2.0 * EARTH_RADIUS_METERS * haversine.sqrt().asin()
+        // Rounding can take antipodes past 1, whose arcsine is NaN.
+        2.0 * EARTH_RADIUS_METERS * haversine.sqrt().min(1.0).asin()
     }
 }
 

@@ -9,7 +9,7 @@ use super::group::GroupPath;
 use super::id::{parse_id, write_id};
 use super::{write_array, write_entry};
 use crate::arguments::{Options, check_timeout, get_command_name, parse_integer};
-use crate::{CommandError, CommandResult, CommandSpec, Context};
+use crate::{CommandError, CommandResult, Context};
 
 #[derive(Default)]
 struct ReadRequest<'a> {
@@ -24,12 +24,7 @@ struct ReadRequest<'a> {
 }
 
 impl<'a> ReadRequest<'a> {
-    /// `now_ms` is `None` in a script, where `BLOCK` is an error.
-    fn parse(
-        arguments: &'a [&'a [u8]],
-        is_group_read: bool,
-        now_ms: Option<i64>,
-    ) -> CommandResult<Self> {
+    fn parse(arguments: &'a [&'a [u8]], is_group_read: bool, now_ms: i64) -> CommandResult<Self> {
         let require_group_read = |option: &str| -> CommandResult {
             if is_group_read {
                 return Ok(());
@@ -44,10 +39,6 @@ impl<'a> ReadRequest<'a> {
         loop {
             match &*options.take_keyword().ok_or(CommandError::Syntax)? {
                 b"BLOCK" if !options.remaining.is_empty() => {
-                    let now_ms = now_ms.ok_or_else(|| {
-                        let name = String::from_utf8_lossy(arguments[0]);
-                        format!("{name} command is not allowed with BLOCK option from scripts")
-                    })?;
                     let timeout_ms = parse_integer(options.take_operand()?)
                         .map_err(|_| "timeout is not an integer or out of range")?;
                     (request.is_blocking, request.timeout_ms) =
@@ -227,24 +218,12 @@ impl<'a> ReadRequest<'a> {
     }
 }
 
-impl CommandSpec {
-    /// Refuses the options that a script may not use: `BLOCK` of XREAD and XREADGROUP.
-    pub fn check_script_arguments(&self, arguments: &[&[u8]]) -> CommandResult {
-        match self.name {
-            "xread" | "xreadgroup" => {
-                ReadRequest::parse(arguments, self.is_write(), None).map(drop)
-            }
-            _ => Ok(()),
-        }
-    }
-}
-
 pub(crate) fn execute_xread(
     context: &mut Context,
     arguments: &[&[u8]],
     is_group_read: bool,
 ) -> CommandResult {
-    let request = ReadRequest::parse(arguments, is_group_read, Some(context.get_now_ms()))?;
+    let request = ReadRequest::parse(arguments, is_group_read, context.get_now_ms())?;
     let cursors = request
         .keys
         .iter()

@@ -116,6 +116,7 @@ impl TrimOptions {
     ) -> CommandResult<usize> {
         let limit = self.limit.unwrap_or(if self.is_approximate { DEFAULT_LIMIT } else { 0 });
         let (mut next_id, mut count) = (Some(StreamId::MIN), 0);
+        let old_metadata = context.transaction.get_stream(key)?.map(Stream::get_metadata);
         while (limit == 0 || count < limit)
             && let Some(stream) = context.transaction.get_stream(key)?
             && let Some(id) = next_id.and_then(|id| Some(stream.iter_from(id).next()?.id))
@@ -126,6 +127,10 @@ impl TrimOptions {
         {
             count += usize::from(policy.delete_entry(context, key, id)? == Deletion::Deleted);
             next_id = id.get_successor();
+        }
+        // Unlike XDEL, trimming does not raise `max_deleted_id`.
+        if let Some(metadata) = old_metadata.filter(|_| count > 0) {
+            apply_delta(context, key, StreamDelta::SetMetadata(metadata))?;
         }
         Ok(count)
     }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use tercet_commands::CommandResult;
+use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
 use super::traversal::Visit;
@@ -13,9 +14,12 @@ use crate::key_counts::SlotCount;
 use crate::residency::Retention;
 use crate::slots::Access;
 
+const MAX_CONCURRENT_READS: usize = 16;
+
 fn count_slot(execution: &mut Execution) -> Result<SlotCount, Visit> {
-    let result =
-        execution.with_transaction(|transaction| transaction.count_keys(EXPIRY_BATCH_SIZE));
+    let (result, now_ms) = execution.with_transaction(|transaction| {
+        (transaction.count_keys(EXPIRY_BATCH_SIZE), transaction.now_ms())
+    });
     let locked = execution.get_locked_slot();
     match result {
         Ok(Some(key_count)) => Ok(SlotCount {
@@ -25,10 +29,20 @@ fn count_slot(execution: &mut Execution) -> Result<SlotCount, Visit> {
             key_count,
         }),
         Ok(None) => Err(Visit::RepeatSlot),
-        Err(missing) if locked.table.unloaded_ranges().is_empty() => {
-            Err(Visit::ReadNames(missing, Retention::Names))
+        Err(missing @ MissingNames::Range(_)) if locked.table.unloaded_ranges().is_empty() => {
+            // One read at a time is slower than writes that make fingerprints unverified.
+            let find_next = |previous: &MissingNames| {
+                locked
+                    .table
+                    .find_due_names_from(previous.hash_range().end().checked_add(1)?, now_ms)
+            };
+            let ranges = std::iter::successors(Some(missing), find_next);
+            Err(Visit::ReadNames(ranges.take(MAX_CONCURRENT_READS).collect(), Retention::Names))
         }
-        Err(missing) => Err(Visit::ReadNames(missing, Retention::Fingerprints)),
+        Err(missing) if locked.table.unloaded_ranges().is_empty() => {
+            Err(Visit::ReadNames(vec![missing], Retention::Names))
+        }
+        Err(missing) => Err(Visit::ReadNames(vec![missing], Retention::Fingerprints)),
     }
 }
 

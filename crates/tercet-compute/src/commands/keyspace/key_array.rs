@@ -25,7 +25,34 @@ pub(super) struct KeyArray {
     reserved_bytes: usize,
 }
 
+/// The end of a [`KeyArray`] between two batches.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Position {
+    length: usize,
+    full_chunk_count: usize,
+    last_chunk_bytes: usize,
+}
+
 impl KeyArray {
+    pub fn get_position(&self) -> Position {
+        Position {
+            length: self.length,
+            full_chunk_count: self.full_chunks.len(),
+            last_chunk_bytes: self.last_chunk.len(),
+        }
+    }
+
+    /// Removes the batches after `position`.
+    pub fn truncate(&mut self, position: Position) {
+        for chunk in self.full_chunks.drain(position.full_chunk_count..).rev() {
+            self.full_chunk_bytes -= chunk.len();
+            self.last_chunk = chunk;
+        }
+        self.last_chunk.truncate(position.last_chunk_bytes);
+        self.length = position.length;
+        self.batch_start = (self.length, self.last_chunk.len());
+    }
+
     fn get_size_bytes(&self) -> usize {
         self.full_chunk_bytes + self.last_chunk.len()
     }

@@ -103,7 +103,7 @@ impl ScanCall<'_> {
             }
             Err(missing) => {
                 self.read_count += 1;
-                Visit::ReadNames(missing, Retention::Names)
+                Visit::ReadNames(vec![missing], Retention::Names)
             }
         }
     }
@@ -170,11 +170,14 @@ impl ServerContext<'_> {
         let since_minute = call.cursor.start_minute.saturating_sub(NODE_LIST_AGE_MINUTES);
         let iter_slots_from = move |first: Slot| {
             let slots = SlotRange { first: first.max(slots.first), ..slots };
-            node.slots.empty_slots.iter_others(slots).filter(move |&slot| {
+            slots.iter().filter(move |&slot| {
                 node.slot_history.was_owned_since(slot, since_minute) || node.slots.is_served(slot)
             })
         };
         for slot in prefetch_slots(node, iter_slots_from(call.cursor.slot)) {
+            if self.try_skip_empty_slot(slot, traversal) {
+                continue;
+            }
             while call.cursor.slot <= slot && !self.is_flush_pending(slot) {
                 if call.cursor.slot < slot {
                     call.cursor = Cursor { slot, key_hash: 0, ..call.cursor };

@@ -2,14 +2,16 @@
 
 use std::io;
 use std::ops::ControlFlow;
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
 
-use either::Either;
+use futures_util::future::try_join_all;
 use tercet_commands::{CommandError, CommandResult};
 use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
 use crate::commands::ServerContext;
-use crate::commit_dependency::CommitDependency;
+use crate::commit_dependency::{CommitDependency, Confirmation};
 use crate::execution::Execution;
 use crate::node::Node;
 use crate::replication::{ClockReading, read_clocks};
@@ -24,18 +26,24 @@ const VISIT_COST: usize = 8;
 /// In slots. A shorter traversal prefetches nothing.
 const PREFETCH_DISTANCE: Slot = 12;
 /// Writes can make names unknown as fast as they are read. After this many passes over a slot, the
-/// reads keep its lock.
+/// reads keep its lock, for at most [`MAX_LOCKED_READ_TIME`].
 const MAX_UNLOCKED_PASSES: usize = 3;
+const MAX_LOCKED_READ_TIME: Duration = Duration::from_millis(50);
 
 /// What follows one step on a slot.
 pub(super) enum Visit {
     RepeatSlot,
-    /// Repeats the slot once these names are read.
-    ReadNames(MissingNames, Retention),
+    /// Repeats the slot without unlocking it.
+    RepeatLocked,
+    /// Repeats the slot once these names, which are in hash order, are read.
+    ReadNames(Vec<MissingNames>, Retention),
+    /// Repeats the slot once these names are read, without unlocking it.
+    ReadNamesLocked(MissingNames),
     /// Repeats the slot once this many bytes are reserved for the reply.
     ReserveMemory(usize),
     NextSlot,
     Stop,
+    Fail(CommandError),
 }
 
 /// What the steps of one command share.
@@ -58,6 +66,28 @@ impl Traversal {
         }
         self.untimed_cost = 0;
         self.time_slice.is_exhausted()
+    }
+}
+
+/// Counts how often the reads of a slot's names have returned to a lower hash.
+#[derive(Default)]
+struct Passes {
+    count: usize,
+    previous_hash: Option<u64>,
+    lock_time: Option<Instant>,
+}
+
+impl Passes {
+    /// Returns whether the read keeps the slot's lock.
+    fn record_read(&mut self, missing: &MissingNames) -> bool {
+        let hash = *missing.hash_range().start();
+        self.count += usize::from(self.previous_hash.replace(hash).is_none_or(|old| hash <= old));
+        if self.count > MAX_UNLOCKED_PASSES
+            && self.lock_time.get_or_insert_with(Instant::now).elapsed() > MAX_LOCKED_READ_TIME
+        {
+            *self = Self::default();
+        }
+        self.count > MAX_UNLOCKED_PASSES
     }
 }
 
@@ -188,10 +218,7 @@ impl ServerContext<'_> {
     ) -> CommandResult {
         let (node, mut traversal) = (self.node, self.begin_traversal());
         let owned = OwnedSlots::collect(node, slots);
-        let selected_slots = owned.ranges.iter().flat_map(|&range| match access {
-            Access::Read => Either::Left(node.slots.empty_slots.iter_others(range)),
-            _ => Either::Right(range.iter()),
-        });
+        let selected_slots = owned.ranges.iter().flat_map(|range| range.iter());
         let selected_slots = prefetch_slots(node, selected_slots.filter(|&slot| needs_visit(slot)));
         let mut result = self.visit_each(selected_slots, access, &mut step, &mut traversal).await;
         if result.is_ok() && OwnedSlots::collect(node, slots) != owned {
@@ -208,11 +235,32 @@ impl ServerContext<'_> {
         traversal: &mut Traversal,
     ) -> CommandResult {
         for slot in slots {
-            if self.visit_slot(slot, access, step, traversal).await?.is_break() {
+            if !(access == Access::Read && self.try_skip_empty_slot(slot, traversal))
+                && self.visit_slot(slot, access, step, traversal).await?.is_break()
+            {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `slot` is known to be empty, under the lease that a visit would need (I6).
+    pub(super) fn try_skip_empty_slot(&self, slot: Slot, traversal: &mut Traversal) -> bool {
+        let (empty_slots, arrival) = (&self.node.slots.empty_slots, self.session.arrival);
+        // The second check ties the bit to this log, if the slot was lost and claimed in between.
+        let log = empty_slots.contains(slot).then(|| self.node.ownership.residency.get_log(slot));
+        let Some(log) = log.flatten().filter(|_| empty_slots.contains(slot)) else { return false };
+        let needs_confirmation = log.needs_confirmation(arrival.monotonic);
+        if log.poll_lease(arrival, Waker::noop()) != Poll::Ready(Ok(())) {
+            return false;
+        }
+        if needs_confirmation {
+            let (arrival, start_time) = (arrival.monotonic, traversal.now.monotonic);
+            let confirmation = Some(Confirmation { arrival, start_time });
+            let dependency = CommitDependency { log, lsn: 0, is_write: false, confirmation };
+            traversal.dependencies.push(dependency);
+        }
+        true
     }
 
     pub(super) async fn visit_slot(
@@ -227,8 +275,8 @@ impl ServerContext<'_> {
             return Ok(ControlFlow::Continue(()));
         }
         // The tickets keep the names that were read until the steps have used them.
-        let mut reads: Vec<NameRead> = Vec::new();
-        let (mut retained_lock, mut pass_count, mut previous_hash) = (None, 0, u64::MAX);
+        let (mut reads, mut _previous_reads) = (Vec::<NameRead>::new(), Vec::new());
+        let (mut retained_lock, mut passes) = (None, Passes::default());
         loop {
             let execution = if is_enclosing_slot {
                 &mut *self.execution
@@ -241,35 +289,38 @@ impl ServerContext<'_> {
                 &mut traversal.execution
             };
             let table = &mut execution.get_locked_slot().table;
-            if let Some(read) = reads.last_mut() {
+            for read in &mut reads {
                 read.install(table);
                 self.node.slots.finish_table_update(slot, table);
             }
             let key_count = table.key_count();
             let visit = step(slot, execution);
-            match &visit {
-                Visit::ReadNames(missing, _) => {
-                    let first_hash = *missing.hash_range().start();
-                    pass_count += usize::from(
-                        first_hash <= std::mem::replace(&mut previous_hash, first_hash),
-                    );
-                    let locked = execution.get_locked_slot();
-                    locked.prepare_suspension();
-                    let owned = &mut **locked;
-                    reads.push(NameRead::begin(&mut owned.table, &owned.log, missing.clone()));
-                    reads.drain(..reads.len().saturating_sub(2));
+            let (missing, retention, keeps_lock) = match &visit {
+                Visit::ReadNames(missing, retention) => {
+                    (&missing[..], *retention, passes.record_read(&missing[0]))
                 }
-                _ => reads.clear(),
+                Visit::ReadNamesLocked(missing) => {
+                    (std::slice::from_ref(missing), Retention::Names, true)
+                }
+                _ => (&[][..], Retention::Names, matches!(visit, Visit::RepeatLocked)),
+            };
+            let locked = execution.get_locked_slot();
+            if keeps_lock || !missing.is_empty() {
+                locked.prepare_suspension();
             }
+            let owned = &mut **locked;
+            let begin_read = |missing| NameRead::begin(&mut owned.table, &owned.log, missing);
+            let next_reads = missing.iter().cloned().map(begin_read).collect();
+            _previous_reads = std::mem::replace(&mut reads, next_reads);
             if !is_enclosing_slot {
                 let (dependency, locked) = traversal.execution.finish_retaining_lock();
                 traversal.dependencies.extend(dependency?);
-                retained_lock =
-                    locked.filter(|_| pass_count > MAX_UNLOCKED_PASSES && !reads.is_empty());
+                retained_lock = locked.filter(|_| keeps_lock);
             }
-            if let (Visit::ReadNames(_, retention), Some(read)) = (&visit, reads.last_mut()) {
-                let read = Box::pin(self.node.ownership.residency.read_names(read, *retention));
-                read.await.map_err(|error| make_read_error(slot, &error))?;
+            if !reads.is_empty() {
+                let residency = &self.node.ownership.residency;
+                let reads = reads.iter_mut().map(|read| residency.read_names(read, retention));
+                try_join_all(reads).await.map_err(|error| make_read_error(slot, &error))?;
                 self.session.check_connected_after_delay()?;
                 traversal.now = read_clocks();
             } else if traversal.charge_step(key_count) {
@@ -277,13 +328,15 @@ impl ServerContext<'_> {
                 traversal.now = read_clocks();
             }
             match visit {
-                Visit::RepeatSlot | Visit::ReadNames(..) => {}
+                Visit::RepeatSlot | Visit::RepeatLocked => {}
+                Visit::ReadNames(..) | Visit::ReadNamesLocked(_) => {}
                 Visit::ReserveMemory(bytes) => {
                     Box::pin(self.reserve_key_array(bytes)).await?;
                     traversal.now = read_clocks();
                 }
                 Visit::NextSlot => return Ok(ControlFlow::Continue(())),
                 Visit::Stop => return Ok(ControlFlow::Break(())),
+                Visit::Fail(error) => return Err(error),
             }
         }
     }

@@ -1,0 +1,88 @@
+//! Waits until the other compute nodes have adopted a change of the function libraries.
+//!
+//! The caller sends a topology version, and the peer answers whether it has reached that. If it has
+//! not, as when it is cut off from the controllers, the caller sends the libraries themselves.
+
+use std::io;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tercet_cluster::{MetadataEntry, Topology};
+use tercet_commands::{CommandError, CommandResult};
+use tercet_log::NodeId;
+use tercet_net::{Connection, Service};
+use tercet_wire::ClusterVersion;
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use crate::metadata::{MetadataKey, UPDATE_TIMEOUT};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a peer waits for the controllers to supply the change.
+const TOPOLOGY_TIMEOUT: Duration = Duration::from_millis(200);
+
+impl Node {
+    /// Returns once each other node has this node's libraries, or is down. A node that is down gets
+    /// slots only through a later topology, which has them.
+    pub async fn wait_for_peer_functions(&self) -> CommandResult {
+        if self.network.get_cluster_version() < ClusterVersion(5) {
+            return Ok(());
+        }
+        let topology = self.controller.get_topology();
+        let peers = topology.compute_nodes.iter().filter(|(id, _)| **id != self.ownership.node_id);
+        let waits = peers.map(async |(&id, peer)| {
+            let request = async {
+                while self.send_functions(&peer.bus_address, &topology).await.is_err() {
+                    sleep(RETRY_INTERVAL).await;
+                }
+            };
+            let wait = async {
+                tokio::select! {
+                    biased;
+                    () = self.wait_until_down(id) => {}
+                    () = request => {}
+                }
+            };
+            timeout(UPDATE_TIMEOUT, wait).await.map_err(|_| {
+                let message = format!("The change is stored, but node {id} has not confirmed it");
+                CommandError::UnknownOutcome(message.into())
+            })
+        });
+        try_join_all(waits).await.map(drop)
+    }
+
+    async fn wait_until_down(&self, id: NodeId) {
+        let mut topologies = self.controller.watch_topology();
+        _ = topologies
+            .wait_for(|topology| topology.compute_nodes.get(&id).is_none_or(|node| node.is_down))
+            .await;
+    }
+
+    async fn send_functions(&self, address: &str, topology: &Topology) -> io::Result<()> {
+        let Some(entry) = topology.metadata.get(MetadataKey::Functions.get_name()) else {
+            return Ok(());
+        };
+        let mut connection = self.network.connect(address, Service::FunctionBarrier).await?;
+        connection.send(&topology.version).await?;
+        if !connection.receive::<bool>().await? {
+            connection.send::<MetadataEntry>(entry).await?;
+        }
+        connection.receive().await
+    }
+
+    pub async fn serve_function_barrier(&self, mut connection: Connection) {
+        let answer = async {
+            let version: u64 = connection.receive().await.ok()?;
+            let mut topologies = self.controller.watch_topology();
+            let wait = topologies.wait_for(|topology| topology.version >= version);
+            let has_version = timeout(TOPOLOGY_TIMEOUT, wait).await.is_ok();
+            connection.send(&has_version).await.ok()?;
+            if !has_version {
+                self.metadata.set_early_functions(version, connection.receive().await.ok()?);
+            }
+            self.refresh_metadata().ok()?;
+            connection.send(&()).await.ok()
+        };
+        _ = timeout(UPDATE_TIMEOUT, answer).await;
+    }
+}
