@@ -116,7 +116,7 @@ pub async fn fetch_versions(shard: &Shard, keys: &mut Vec<Vec<u8>>) -> Result<Ve
     }
     // The user need not have access to keys, and Redis 6.2 lacks PEXPIRETIME.
     let mut versions: Versions = keys.drain(..).map(|key| (key, None)).collect();
-    let upstream = Upstream::select(shard).await?;
+    let upstream = Upstream::select_primary(shard).await?;
     upstream
         .read_new_snapshot(move |data| {
             read_snapshot(data, &Mutex::default(), |reader| {

@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::status::{ClusterStatus, ComputeStatus, NodeState, StorageStatus};
 
+/// In log entries. More than a few append requests hold.
+const MAX_CONTROLLER_LAG: u64 = 100;
+
 const MAX_LISTED_ADDRESSES: usize = 5;
 
 pub fn add_diagnosis<'a>(
@@ -30,6 +33,8 @@ pub fn add_diagnosis<'a>(
 fn find_problems(status: &ClusterStatus) -> Vec<String> {
     let counts = status.slot_counts;
     let down_controllers = status.controllers.iter().filter(|node| node.state == NodeState::Down);
+    let lagging_controllers = (status.controllers.iter())
+        .filter(|node| node.state == NodeState::Up && node.lag_entry_count > MAX_CONTROLLER_LAG);
     let slot_problems = [
         describe_slots(
             counts.without_quorum,
@@ -53,6 +58,7 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
         }),
         list_addresses("Controllers that share a zone", find_colocated_controllers(status)),
         list_addresses("Controllers down", down_controllers.map(|node| &node.address)),
+        list_addresses("Controllers that lag", lagging_controllers.map(|node| &node.address)),
         list_storage_nodes(status, "Storage nodes down", |node| node.state == NodeState::Down),
         list_compute_nodes(status, "Compute nodes down", |node| node.state == NodeState::Down),
         list_storage_nodes(

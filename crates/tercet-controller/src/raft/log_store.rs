@@ -93,6 +93,10 @@ impl LogStore {
         Some(addresses)
     }
 
+    pub fn count_metadata_bytes(&self) -> usize {
+        self.contents.lock().entries.values().map(count_metadata_bytes).sum()
+    }
+
     pub fn get_sync_delay(&self) -> Duration {
         self.writer.get_sync_delay()
     }

@@ -1,6 +1,7 @@
 //! Runs `ClusterState` on openraft.
 
 mod admission;
+mod compaction;
 mod database;
 mod election;
 #[cfg(test)]
@@ -172,6 +173,7 @@ impl RaftNode {
         .await?;
         self.member.get_or_init(|| Member { raft: raft.clone(), min_candidate_log_id });
         tokio::spawn(peers::monitor_peers(self.clone(), raft.clone()));
+        tokio::spawn(compaction::limit_log_bytes(self.store.clone(), raft.clone()));
         tokio::spawn(election::run_elections(self.clone(), raft.clone()));
         let members = self.get_members();
         if !members.contains(&self.address) {

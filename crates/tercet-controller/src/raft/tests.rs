@@ -293,6 +293,23 @@ async fn limits_append_request_by_bytes() {
 }
 
 #[tokio::test]
+async fn purges_few_but_large_entries() {
+    let (directory, address) = (TempDir::new().unwrap(), "127.0.0.1:1".to_owned());
+    let network = NetworkConfig { controllers: vec![address.clone()], ..Default::default() };
+    let config = NodeConfig { listen: address, network, ..Default::default() };
+    let node = Arc::new(RaftNode::open(&config, directory.path(), Network::default()).unwrap());
+    let raft = node.start_raft().await.unwrap();
+    let wait = raft.wait(Some(Duration::from_secs(30)));
+    wait.state(openraft::ServerState::Leader, "election").await.unwrap();
+    for entry in [create_large_entries(), create_large_entries()].concat() {
+        let EntryPayload::Normal(batch) = entry.payload else { unreachable!() };
+        raft.client_write(batch).await.unwrap();
+    }
+    wait.metrics(|metrics| metrics.purged.is_some(), "purge").await.unwrap();
+    assert!(node.store.count_metadata_bytes() <= super::compaction::MAX_LOG_BYTES);
+}
+
+#[tokio::test]
 async fn offers_snapshot_in_place_of_many_large_deltas() {
     let ((_directory, store, _), history) =
         (TemporaryStoreBuilder.build().await.unwrap(), watch::Sender::default());

@@ -11,7 +11,7 @@ use tercet_loader::{Connection, Connector, format_address};
 use tokio::time::{sleep, timeout};
 
 use super::replication::ReplicationStream;
-use super::topology::{DISCOVERY_TIMEOUT, Info, Shard};
+use super::topology::{DISCOVERY_TIMEOUT, Info, Shard, read_text};
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -79,6 +79,17 @@ impl Upstream {
                  one of its replicas"
             )
         })
+    }
+
+    /// Returns the primary, for [`Self::read_new_snapshot`] only. A replica can differ from it.
+    pub async fn select_primary(shard: &Shard) -> Result<Self> {
+        let mut connection = shard.connect_to_primary().await?;
+        let info = Info::read(&mut connection).await?;
+        if info.counts_replicas() {
+            // The primary then disconnects after the snapshot, before it would count a new replica.
+            read_text(&mut connection, &["REPLCONF", "rdb-only", "1"]).await?;
+        }
+        Ok(Self { address: shard.get_primary_address(), info, connection })
     }
 
     /// Passes a snapshot to `read_data` on another thread. A disconnection is a transient error.

@@ -153,7 +153,7 @@ impl Verification {
             }
         };
         let read_shard = async |shard: Shard| {
-            let upstream = Upstream::select(&shard).await?;
+            let upstream = Upstream::select_primary(&shard).await?;
             let (verification, sender) = (self.clone(), sender.clone());
             let read =
                 upstream.read_new_snapshot(move |data| verification.send_snapshot(data, &sender));

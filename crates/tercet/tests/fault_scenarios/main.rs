@@ -3,6 +3,7 @@
 
 mod evacuation;
 mod isolation;
+mod latency;
 
 use tercet_bench::experiment::{Experiment, System};
 use tercet_chaos::history::Outcome;

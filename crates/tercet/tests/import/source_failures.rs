@@ -72,6 +72,22 @@ fn refuses_the_cut_over_from_a_standalone_primary_whose_replica_was_promoted() {
 }
 
 #[test]
+fn verification_finds_a_difference_that_the_import_took_from_a_replica() {
+    let (mut cluster, primary, replica) =
+        (Cluster::builder().compute_nodes(1).start(), start_server(), start_server());
+    call_commands(&mut primary.connect(), &["SET a 1", "CONFIG SET min-replicas-to-write 1"]);
+    call_commands(&mut replica.connect(), &[&format!("REPLICAOF 127.0.0.1 {}", primary.port())]);
+    wait_for_info(&mut replica.connect(), "master_link_status:up");
+    call_commands(&mut replica.connect(), &["CONFIG SET replica-read-only no", "SET a 2"]);
+    Migration::start_import(&mut cluster, &[&primary.address()]).cut_over_with_retries();
+    Migration::spawn(&mut cluster, &["import", "--verify", "--source", &primary.address()])
+        .assert_exit(1, "differ");
+    let value = cluster.connect().call_until_success(["GET", "a"]);
+    let outcome = if value == "1".into() { Ok(()) } else { Err(format!("imported {value:?}")) };
+    tercet_testkit::expect_known_failure(outcome);
+}
+
+#[test]
 fn removes_a_library_that_a_refused_cut_over_loaded() {
     let (mut cluster, mut client, server, mut source) = start_both_sides(&[]);
     let mut importer = Migration::start_import(&mut cluster, &[&server.address()]);

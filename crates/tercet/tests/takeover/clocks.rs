@@ -44,6 +44,16 @@ fn fast_zone_expires_nothing_early_while_another_replica_is_down() {
 }
 
 #[test]
+fn fast_zone_lengthens_no_deadline_while_another_replica_is_down() {
+    let (cluster, clock) = start_with_disputed_time(2 * HOUR_MS);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "lock", "value", "EX", "5"]);
+    clock.set_offsets(0, 0);
+    let ttl = client.call_until_success(["TTL", "lock"]).as_integer().unwrap();
+    tercet_testkit::expect_known_failure(if ttl <= 5 { Ok(()) } else { Err(format!("TTL {ttl}")) });
+}
+
+#[test]
 fn slow_zone_shortens_no_deadline_while_another_replica_is_down() {
     let (cluster, clock) = start_with_disputed_time(-2 * HOUR_MS);
     let mut client = cluster.connect();

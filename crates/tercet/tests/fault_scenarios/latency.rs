@@ -1,0 +1,39 @@
+//! The latency targets that Tercet misses. The README lists them as known issues.
+
+use tercet_bench::experiment::{Experiment, System};
+use tercet_bench::report::Report;
+use tercet_testkit::{allow_known_failure, expect_known_failure};
+
+fn run_game(extra_flags: &str) -> Report {
+    let flags = format!(
+        "--compute-nodes 3 --storage-nodes 3 --players 2000 --leaderboard-members 2000 --rate 2000 \
+         --threads 1 --connections 60 --no-busy-poll --timeout 10s --warmup 0s --duration 3s {extra_flags}"
+    );
+    let report = Experiment::parse_flags(&flags).unwrap().run(System::Tercet).unwrap().remove(0);
+    assert!(report.summary.success_count > 0 && report.summary.wrong_answer_count == 0);
+    report
+}
+
+fn check_latency(name: &str, latency_ms: f64, limit_ms: f64) -> Result<(), String> {
+    if latency_ms < limit_ms { Ok(()) } else { Err(format!("{name} is {latency_ms} ms")) }
+}
+
+#[test]
+fn reads_take_less_than_a_round_trip_between_zones() {
+    let report = run_game("--zone-round-trip 1ms");
+    expect_known_failure(check_latency("the median read", report.summary.read.p50_ms, 1.0));
+}
+
+#[test]
+fn slow_zone_does_not_delay_writes_in_its_first_seconds() {
+    let report = run_game("--fault delay:zone-a@1s");
+    expect_known_failure(check_latency("write p99", report.summary.write.p99_ms, 10.0));
+}
+
+#[test]
+fn zone_loss_does_not_delay_reads_of_other_slots() {
+    let report = run_game("--fault pause:zone-a@1s+2s");
+    let worst_p99_ms =
+        report.series.iter().map(|second| second.unaffected.read.p99_ms).fold(0.0, f64::max);
+    allow_known_failure(check_latency("read p99", worst_p99_ms, 1.0));
+}
