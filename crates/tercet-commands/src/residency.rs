@@ -3,7 +3,7 @@
 use tercet_data::ScoreChange;
 
 use crate::CommandSpec;
-use crate::arguments::parse_double;
+use crate::arguments::{is_keyword, parse_double};
 
 /// The part of a key that a command reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,16 @@ pub(crate) enum Residency {
     ScoredMembers,
     /// The member of ZINCRBY.
     IncrementedMember,
+    /// Every `step`th argument after `FIELDS numfields` is a field of the key in argument 1.
+    Fields {
+        step: usize,
+    },
+    /// The members of GEOADD.
+    LocatedMembers,
+    /// The member of SMOVE, in both keys.
+    MovedMember,
+    /// `WholeKey`, but `Metadata` for the key in this argument, which is overwritten.
+    Destination(usize),
     WholeKey,
     /// `WholeKey`, for a command that first looks up the member in argument 2.
     WholeKeyByMember,
@@ -90,15 +100,37 @@ impl CommandSpec {
         match self.residency {
             Residency::Nothing => {}
             Residency::SetOptions => {
-                let reading_options =
-                    ["NX", "XX", "GET", "KEEPTTL", "IFEQ", "IFNE", "IFDEQ", "IFDNE"];
-                if arguments[3..].iter().any(|option| is_any_of(option, &reading_options)) {
+                let has_option =
+                    |names| arguments[3..].iter().any(|option| is_any_of(option, names));
+                if has_option(&["GET", "IFEQ", "IFNE", "IFDEQ", "IFDNE"]) {
                     visit(arguments[1], Requirement::WholeKey);
+                } else if has_option(&["NX", "XX", "KEEPTTL"]) {
+                    visit(arguments[1], Requirement::Metadata);
                 }
             }
             Residency::Members { first, step } => visit_members(first, step),
             Residency::ScoredMembers => visit_members(find_first_score(arguments) + 1, 2),
             Residency::IncrementedMember => visit_members(3, 1),
+            Residency::Fields { step } => {
+                let count =
+                    arguments[2..].iter().take_while(|next| !is_keyword(next, "FIELDS")).count();
+                visit_members(2 + count + 2, step);
+            }
+            Residency::LocatedMembers => visit_members(find_first_score(arguments) + 2, 3),
+            Residency::MovedMember => self
+                .get_keys(arguments)
+                .for_each(|key| visit(key, Requirement::Member(arguments[3]))),
+            Residency::Destination(index) => {
+                // The destination may also be a source, so only one occurrence is the destination.
+                let mut destination = Some(arguments[index]);
+                for key in self.get_keys(arguments) {
+                    let is_destination = destination.take_if(|name| *name == key).is_some();
+                    visit(
+                        key,
+                        if is_destination { Requirement::Metadata } else { Requirement::WholeKey },
+                    );
+                }
+            }
             Residency::Metadata => {
                 self.get_keys(arguments).for_each(|key| visit(key, Requirement::Metadata))
             }
@@ -113,7 +145,7 @@ fn is_any_of(argument: &[u8], names: &[&str]) -> bool {
     names.iter().any(|name| argument.eq_ignore_ascii_case(name.as_bytes()))
 }
 
-/// The index of the first argument after the options of ZADD.
+/// The index of the first argument after the options of ZADD or GEOADD.
 fn find_first_score(arguments: &[&[u8]]) -> usize {
     let names = ["NX", "XX", "GT", "LT", "CH", "INCR"];
     2 + arguments[2..].iter().take_while(|option| is_any_of(option, &names)).count()

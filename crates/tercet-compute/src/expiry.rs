@@ -86,13 +86,12 @@ fn run_step<R>(
 }
 
 fn find_due_names(worker: &Worker, execution: &mut Execution) -> Option<MissingNames> {
-    // With enough memory, the loader is about to supply the large keys.
-    let skips_large_keys = worker.node.ownership.residency.memory.is_nearly_full();
+    let (residency, slot) = (&worker.node.ownership.residency, execution.get_locked_slot().slot);
     execution.with_transaction(|transaction| {
         let due_time_ms = transaction.now_ms().saturating_sub(NAME_READ_DELAY_MS);
         let table = transaction.table_mut();
         (table.find_due_names(due_time_ms))
-            .or_else(|| table.find_large_key().filter(|_| skips_large_keys))
+            .or_else(|| table.find_large_key().filter(|_| !residency.is_loading_large_keys(slot)))
     })
 }
 

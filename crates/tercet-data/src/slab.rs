@@ -286,6 +286,11 @@ fn allocate_globally(size: usize) -> NonNull<u8> {
         .unwrap_or_else(|| alloc::handle_alloc_error(get_layout(size)))
 }
 
+/// Whether a block of `size` is in this module's pages.
+pub(crate) fn is_slab_size(size: usize) -> bool {
+    SizeClass::find_allocator(size).is_some()
+}
+
 /// The usable size of the block that `allocate(size)` returns.
 #[inline]
 pub(crate) fn get_block_size(size: usize) -> usize {

@@ -15,6 +15,8 @@ const HEADER_BYTES: usize = size_of::<u16>();
 const MIN_LONG_LENGTH: usize = u16::MAX as usize;
 /// Keeps the header 16-aligned.
 const PREFIX_BYTES: usize = 16;
+/// jemalloc gives a larger block pages of its own.
+const MAX_SHARED_PAGE_BYTES: usize = 14 << 10;
 const TAG_SHIFT: u32 = 48;
 const SIZE_HINT_MASK: usize = 15;
 const SIZE_HINT_UNIT: usize = 128;
@@ -106,8 +108,15 @@ impl ThinBytes {
         *self = contents;
     }
 
-    /// Moves the contents out of a sparse slab page. A long string is never in one.
+    /// Moves the contents out of a sparse slab page. If the global allocator has them in a shared
+    /// page, they always move: it fills its oldest pages first, unless the thread caches blocks.
     pub fn relocate(&mut self) {
+        if !slab::is_slab_size(HEADER_BYTES + self.len()) {
+            if self.allocated_bytes() <= MAX_SHARED_PAGE_BYTES {
+                self.assign(self.clone());
+            }
+            return;
+        }
         let block = NonNull::new(self.address()).expect("the address is not null");
         // SAFETY: `self` owns the block, which has this size, and replaces it if it has moved.
         if let Some(target) = unsafe { slab::relocate(block, HEADER_BYTES + self.len()) } {

@@ -7,7 +7,7 @@
 //! Receiving records never waits for applying them: a follower that stops reading during a burst of
 //! writes finds its records folded, and must load everything again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
@@ -60,6 +60,8 @@ struct State {
     exact_lsn: Lsn,
     /// The table knows only single keys, and ignores the effects of all others.
     is_sparse: bool,
+    /// The keys that were installed one by one, and so are followed even while they are absent.
+    single_keys: BTreeSet<Vec<u8>>,
 }
 
 pub(crate) struct Follower {
@@ -76,7 +78,14 @@ impl Follower {
         let [record_memory, table_memory] = [(); 2].map(|()| Reservation::new(total_bytes.clone()));
         table_memory.resize(table.memory_bytes() as u64);
         let is_sparse = table.key_count() == 0 && table.unloaded_ranges() == [0..=u64::MAX];
-        let state = State { table, position, snapshots: Vec::new(), exact_lsn: 0, is_sparse };
+        let state = State {
+            table,
+            position,
+            snapshots: Vec::new(),
+            exact_lsn: 0,
+            is_sparse,
+            single_keys: BTreeSet::new(),
+        };
         let inbox = Inbox { position, records: VecDeque::new(), barriers: Vec::new() };
         Self { inbox: inbox.into(), state: Some(state).into(), record_memory, table_memory }
     }
@@ -146,9 +155,14 @@ impl Follower {
         let mut old_table = None;
         self.update_state(|state| {
             let old_table = old_table.insert(state.reset_table());
+            state.single_keys.clear();
             for key in keys {
                 if let Some(loaded) = old_table.take_key(key) {
                     state.install_key(key, loaded);
+                } else if old_table.get_residency(key) == Residency::Resident
+                    && old_table.get_value_type(key).is_none()
+                {
+                    state.install_key(key, LoadedKey::ABSENT);
                 }
             }
         })
@@ -220,6 +234,7 @@ impl State {
     }
 
     fn install_key(&mut self, key: &[u8], loaded: LoadedKey) {
+        self.single_keys.insert(key.to_vec());
         if let Some(ticket) = crate::load::acquire_ticket(&mut self.table, key) {
             self.table.install_key(&ticket, loaded);
         }
@@ -231,6 +246,9 @@ impl State {
             let effect = effect?;
             if self.is_sparse && effect.class() == EffectClass::Clear {
                 self.reset_table();
+                for key in std::mem::take(&mut self.single_keys) {
+                    self.install_key(&key, LoadedKey::ABSENT);
+                }
             } else if !self.is_sparse || self.table.get_residency(effect.key) != Residency::Missing
             {
                 self.table.apply_effect(effect)?;
@@ -352,6 +370,24 @@ mod tests {
             assert_eq!(follower.get_memory_bytes(), 0);
         }
         assert!(resident_count > 2000, "only {resident_count} keys were resident");
+    }
+
+    #[test]
+    fn absent_key_stays_followed_across_clear_and_trim() {
+        let follower = create_follower();
+        let contents = Contents::Key(KEYS[0].into(), build_key(KEYS[0], &[1]));
+        follower
+            .add_snapshot(Snapshot { contents, min_lsn: 0, max_lsn: 0, size_bytes: 1 })
+            .unwrap();
+        let (mut owner, mut clear, mut push) = (SlotTable::new(KeyHasher::new(1)), vec![], vec![]);
+        owner.begin(0, &mut clear).clear();
+        owner.begin(0, &mut push).write_list(KEYS[0]).unwrap().push(End::Back, &[2]);
+        follower.add_records([make_record(1, 1, &clear)]).unwrap();
+        follower.apply_records().unwrap();
+        follower.retain_keys(&[KEYS[0].into()]).unwrap();
+        follower.add_records([make_record(1, 2, &push)]).unwrap();
+        let mut table = follower.take_table(make_position(2)).unwrap().unwrap();
+        assert_eq!(read_list(&mut table, KEYS[0]), Some(vec![2]));
     }
 
     #[test]

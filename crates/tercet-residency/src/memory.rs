@@ -6,10 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// Successors may use this fraction of the limit, however full the node is.
 const SUCCESSOR_BUDGET_DIVISOR: u64 = 10;
+/// The demanded keys that are built at once may take this fraction of the limit, in addition to it.
+const DEMAND_BUDGET_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MemoryStatus {
     pub limit_bytes: u64,
+    /// The size of all tables.
+    pub used_bytes: u64,
     /// The size of all followed tables, which eviction does not touch.
     pub followed_bytes: u64,
     /// How far the usage is above the level at which loading stops keeping values.
@@ -21,12 +25,33 @@ impl MemoryStatus {
         self.excess_bytes > 0
     }
 
+    /// Whether a key of `key_bytes` can be loaded in the background, in addition to keys of
+    /// `loading_bytes` that are being built.
+    pub(crate) fn can_load_key(
+        &self,
+        key_bytes: u64,
+        loading_bytes: u64,
+        is_followed: bool,
+    ) -> bool {
+        let is_free = !self.is_nearly_full()
+            && self.used_bytes + loading_bytes + key_bytes <= self.limit_bytes;
+        // Eviction makes room for a followed key, but must leave some for the owned slots.
+        is_free
+            || is_followed
+                && self.followed_bytes + loading_bytes <= self.get_successor_budget()
+                && key_bytes <= self.limit_bytes / 2
+    }
+
+    pub(crate) fn get_demand_budget(&self) -> u64 {
+        self.limit_bytes / DEMAND_BUDGET_DIVISOR
+    }
+
     pub(crate) fn get_successor_budget(&self) -> u64 {
         self.limit_bytes / SUCCESSOR_BUDGET_DIVISOR
     }
 }
 
-/// One table's part of a shared total, until it is dropped.
+/// One table's or key's part of a shared total, until it is dropped.
 pub(crate) struct Reservation {
     bytes: AtomicU64,
     total_bytes: Arc<AtomicU64>,
@@ -41,8 +66,10 @@ impl Reservation {
         self.bytes.load(Relaxed)
     }
 
-    pub fn resize(&self, bytes: u64) {
-        self.total_bytes.fetch_add(bytes.wrapping_sub(self.bytes.swap(bytes, Relaxed)), Relaxed);
+    /// Returns the size of the other parts.
+    pub fn resize(&self, bytes: u64) -> u64 {
+        let old_bytes = self.bytes.swap(bytes, Relaxed);
+        self.total_bytes.fetch_add(bytes.wrapping_sub(old_bytes), Relaxed).saturating_sub(old_bytes)
     }
 }
 

@@ -133,6 +133,9 @@ fn update_deadlines(
     field_reply: FieldReply,
 ) -> CommandResult {
     let now_ms = context.get_now_ms();
+    if is_expired(update, now_ms) {
+        context.transaction.check_removal(key, fields)?;
+    }
     let mut hash = context.transaction.write_hash(key)?;
     let mut is_changed = false;
     context.reply.write_array_header(fields.len());
@@ -219,6 +222,7 @@ pub(crate) fn execute_httl(
 
 pub(crate) fn execute_hgetdel(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let fields = parse_fields(arguments)?;
+    context.transaction.check_removal(arguments[1], fields)?;
     let mut hash = context.transaction.write_hash(arguments[1])?;
     let mut is_changed = false;
     context.reply.write_array_header(fields.len());
@@ -257,10 +261,11 @@ pub(crate) fn execute_hsetex(context: &mut Context, arguments: &[&[u8]]) -> Comm
         expects_fields
             .is_none_or(|expected| pairs.iter().all(|&[field, _]| has_field(field) == expected))
     });
+    if let Some(update) = update {
+        set_fields(context, key, pairs, update.unwrap_or(ExpiryUpdate::Clear))?;
+    }
     context.reply.write_count(update.is_some().into());
-    update.map_or(Ok(()), |update| {
-        set_fields(context, key, pairs, update.unwrap_or(ExpiryUpdate::Clear))
-    })
+    Ok(())
 }
 
 fn set_fields(
@@ -270,6 +275,10 @@ fn set_fields(
     update: ExpiryUpdate,
 ) -> CommandResult {
     let is_expired = is_expired(update, context.get_now_ms());
+    if is_expired {
+        let fields = Vec::from_iter(pairs.iter().map(|&[field, _]| field));
+        context.transaction.check_removal(key, &fields)?;
+    }
     let mut hash = context.transaction.write_hash(key)?;
     for [field, value] in pairs {
         if is_expired {

@@ -46,6 +46,7 @@ pub(crate) fn execute_smove(context: &mut Context, arguments: &[&[u8]]) -> Comma
     };
     context.transaction.get_set(destination)?;
     if is_member && source != destination {
+        context.transaction.check_removal(source, &[member])?;
         remove_members(context.transaction, source, &[member])?;
         context.emit_event(EventClasses::SET, "srem", source);
         if insert_members(context.transaction, destination, &[member])? > 0 {

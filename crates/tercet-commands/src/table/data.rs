@@ -68,7 +68,7 @@ pub(super) fn define_memory_usage() -> CommandSpec {
 fn define_key_commands() -> Vec<CommandSpec> {
     vec![
         define_data("copy", -3, "write denyoom @keyspace", key::execute_copy)
-            .with_key("RO access").with_keys(Index(2), "OW update"),
+            .with_key("RO access").with_keys(Index(2), "OW update").with_residency(Destination(2)),
         define_data("del", -2, "write @keyspace", key::execute_del)
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RM delete")
             .with_tips("request_policy:multi_shard response_policy:agg_sum").with_residency(Metadata),
@@ -109,12 +109,12 @@ fn define_key_commands() -> Vec<CommandSpec> {
         define_data("pttl", 2, "readonly fast @keyspace", bind!(expiry::execute_ttl, Milliseconds)).without_touch()
             .with_key("RO access").with_tips("nondeterministic_output").with_residency(Metadata),
         define_data("rename", 3, "write @keyspace", key::execute_rename)
-            .with_key("RW access delete").with_keys(Index(2), "OW update"),
+            .with_key("RW access delete").with_keys(Index(2), "OW update").with_residency(Destination(2)),
         define_data("renamenx", 3, "write fast @keyspace", key::execute_renamenx)
-            .with_key("RW access delete").with_keys(Index(2), "OW insert"),
+            .with_key("RW access delete").with_keys(Index(2), "OW insert").with_residency(Destination(2)),
         define_data("restore", -4, "write denyoom @keyspace @dangerous", dump::execute_restore)
             .with_key("OW update")
-            .with_difference("Also accepts Redis 8 and Valkey 9 payloads."),
+            .with_difference("Also accepts Redis 8 and Valkey 9 payloads.").with_residency(Metadata),
         define_data("sort", -2, "write denyoom @set @sortedset @list @dangerous", bind!(sort::execute_sort, true))
             .with_key("RO access").with_keys(SortPatterns, "RO access").with_keys(SortDestination, "OW update")
             .with_difference(SORT_ORDER),
@@ -188,19 +188,19 @@ fn define_hash_commands() -> Vec<CommandSpec> {
         define_data("hexists", 3, "readonly fast @hash", hash::execute_hexists)
             .with_key("RO").with_residency(Members { first: 2, step: 1 }),
         define_data("hexpire", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, Seconds))
-            .with_key("RW update").with_difference(FIELD_DEADLINES),
+            .with_key("RW update").with_difference(FIELD_DEADLINES).with_residency(Fields { step: 1 }),
         define_data("hexpireat", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, UnixSeconds))
-            .with_key("RW update").with_difference(FIELD_DEADLINES),
+            .with_key("RW update").with_difference(FIELD_DEADLINES).with_residency(Fields { step: 1 }),
         define_data("hexpiretime", -5, "readonly fast @hash", bind!(hash_expiry::execute_httl, UnixSeconds))
-            .with_key("RO access").with_difference(LATER_COMMAND),
+            .with_key("RO access").with_difference(LATER_COMMAND).with_residency(Fields { step: 1 }),
         define_data("hget", 3, "readonly fast @hash", hash::execute_hget)
             .with_key("RO access").with_residency(Members { first: 2, step: 1 }),
         define_data("hgetall", 2, "readonly @hash", bind!(hash::execute_hgetall, Projection::Both))
             .with_key("RO access").with_tips("nondeterministic_output_order"),
         define_data("hgetdel", -5, "write fast @hash", hash_expiry::execute_hgetdel)
-            .with_key("RW access delete").with_difference(LATER_COMMAND),
+            .with_key("RW access delete").with_difference(LATER_COMMAND).with_residency(Fields { step: 1 }),
         define_data("hgetex", -5, "write fast @hash", hash_expiry::execute_hgetex)
-            .with_key("RW access").with_difference(FIELD_DEADLINES),
+            .with_key("RW access").with_difference(FIELD_DEADLINES).with_residency(Fields { step: 1 }),
         define_data("hincrby", 4, "write denyoom fast @hash", hash::execute_hincrby)
             .with_key("RW access update").with_residency(Members { first: 2, step: 2 }),
         define_data("hincrbyfloat", 4, "write denyoom fast @hash", hash::execute_hincrbyfloat)
@@ -213,15 +213,15 @@ fn define_hash_commands() -> Vec<CommandSpec> {
         define_data("hmset", -4, "write denyoom fast @hash", hash::execute_hmset)
             .with_key("RW update").with_residency(Members { first: 2, step: 2 }),
         define_data("hpersist", -5, "write fast @hash", hash_expiry::execute_hpersist)
-            .with_key("RW update").with_difference(LATER_COMMAND),
+            .with_key("RW update").with_difference(LATER_COMMAND).with_residency(Fields { step: 1 }),
         define_data("hpexpire", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, Milliseconds))
-            .with_key("RW update").with_difference(FIELD_DEADLINES),
+            .with_key("RW update").with_difference(FIELD_DEADLINES).with_residency(Fields { step: 1 }),
         define_data("hpexpireat", -6, "write fast @hash", bind!(hash_expiry::execute_hexpire, UnixMilliseconds))
-            .with_key("RW update").with_difference(FIELD_DEADLINES),
+            .with_key("RW update").with_difference(FIELD_DEADLINES).with_residency(Fields { step: 1 }),
         define_data("hpexpiretime", -5, "readonly fast @hash", bind!(hash_expiry::execute_httl, UnixMilliseconds))
-            .with_key("RO access").with_difference(LATER_COMMAND),
+            .with_key("RO access").with_difference(LATER_COMMAND).with_residency(Fields { step: 1 }),
         define_data("hpttl", -5, "readonly fast @hash", bind!(hash_expiry::execute_httl, Milliseconds))
-            .with_key("RO access").with_difference(LATER_COMMAND),
+            .with_key("RO access").with_difference(LATER_COMMAND).with_residency(Fields { step: 1 }),
         define_data("hrandfield", -2, "readonly @hash", hash::execute_hrandfield)
             .with_key("RO access").with_tips("nondeterministic_output").with_difference(SAMPLE_LIMIT),
         define_data("hscan", -3, "readonly @hash", bind!(scan::execute_scan, ValueType::Hash))
@@ -230,13 +230,13 @@ fn define_hash_commands() -> Vec<CommandSpec> {
         define_data("hset", -4, "write denyoom fast @hash", hash::execute_hset)
             .with_key("RW update").with_residency(Members { first: 2, step: 2 }),
         define_data("hsetex", -6, "write denyoom fast @hash", hash_expiry::execute_hsetex)
-            .with_key("RW insert").with_difference(FIELD_DEADLINES),
+            .with_key("RW insert").with_difference(FIELD_DEADLINES).with_residency(Fields { step: 2 }),
         define_data("hsetnx", 4, "write denyoom fast @hash", hash::execute_hsetnx)
             .with_key("RW insert").with_residency(Members { first: 2, step: 2 }),
         define_data("hstrlen", 3, "readonly fast @hash", hash::execute_hstrlen)
             .with_key("RO").with_residency(Members { first: 2, step: 1 }),
         define_data("httl", -5, "readonly fast @hash", bind!(hash_expiry::execute_httl, Seconds))
-            .with_key("RO access").with_difference(LATER_COMMAND),
+            .with_key("RO access").with_difference(LATER_COMMAND).with_residency(Fields { step: 1 }),
         define_data("hvals", 2, "readonly @hash", bind!(hash::execute_hgetall, Projection::Values))
             .with_key("RO access").with_tips("nondeterministic_output_order"),
     ]
@@ -291,12 +291,14 @@ fn define_set_commands() -> Vec<CommandSpec> {
         define_data("sdiff", -2, "readonly @set", bind!(set::execute_combine, Difference))
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RO access").with_tips("nondeterministic_output_order"),
         define_data("sdiffstore", -3, "write denyoom @set", bind!(set::execute_store, Difference))
-            .with_key("OW update").with_keys(Range { first: 2, last: -1, step: 1 }, "RO access"),
+            .with_key("OW update").with_keys(Range { first: 2, last: -1, step: 1 }, "RO access")
+            .with_residency(Destination(1)),
         define_data("sinter", -2, "readonly @set", bind!(set::execute_combine, Intersection))
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RO access").with_tips("nondeterministic_output_order"),
         define_data("sintercard", -3, "readonly @set", set::execute_sintercard).with_keys(Counted(1), "RO access"),
         define_data("sinterstore", -3, "write denyoom @set", bind!(set::execute_store, Intersection))
-            .with_key("RW update").with_keys(Range { first: 2, last: -1, step: 1 }, "RO access"),
+            .with_key("RW update").with_keys(Range { first: 2, last: -1, step: 1 }, "RO access")
+            .with_residency(Destination(1)),
         define_data("sismember", 3, "readonly fast @set", set::execute_sismember)
             .with_key("RO").with_residency(Members { first: 2, step: 1 }),
         define_data("smembers", 2, "readonly @set", set::execute_smembers)
@@ -304,7 +306,7 @@ fn define_set_commands() -> Vec<CommandSpec> {
         define_data("smismember", -3, "readonly fast @set", set::execute_smismember)
             .with_key("RO access").with_residency(Members { first: 2, step: 1 }),
         define_data("smove", 4, "write fast @set", set::execute_smove)
-            .with_key("RW access delete").with_keys(Index(2), "RW insert"),
+            .with_key("RW access delete").with_keys(Index(2), "RW insert").with_residency(MovedMember),
         define_data("spop", -2, "write fast @set", set::execute_spop)
             .with_key("RW access delete").with_tips("nondeterministic_output"),
         define_data("srandmember", -2, "readonly @set", set::execute_srandmember)
@@ -316,7 +318,8 @@ fn define_set_commands() -> Vec<CommandSpec> {
         define_data("sunion", -2, "readonly @set", bind!(set::execute_combine, Union))
             .with_keys(Range { first: 1, last: -1, step: 1 }, "RO access").with_tips("nondeterministic_output_order"),
         define_data("sunionstore", -3, "write denyoom @set", bind!(set::execute_store, Union))
-            .with_key("OW update").with_keys(Range { first: 2, last: -1, step: 1 }, "RO access"),
+            .with_key("OW update").with_keys(Range { first: 2, last: -1, step: 1 }, "RO access")
+            .with_residency(Destination(1)),
     ]
 }
 
@@ -340,7 +343,7 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
         define_data("zdiff", -3, "readonly @sortedset", bind!(algebra::execute_combine, Difference))
             .with_keys(Counted(1), "RO access"),
         define_data("zdiffstore", -4, "write denyoom @sortedset", bind!(algebra::execute_store, Difference))
-            .with_key("OW update").with_keys(Counted(2), "RO access"),
+            .with_key("OW update").with_keys(Counted(2), "RO access").with_residency(Destination(1)),
         define_data("zincrby", 4, "write denyoom fast @sortedset", bind!(sorted_set::execute_zadd, true))
             .with_key("RW access update").with_residency(IncrementedMember),
         define_data("zinter", -3, "readonly @sortedset", bind!(algebra::execute_combine, Intersection))
@@ -348,7 +351,7 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
         define_data("zintercard", -3, "readonly @sortedset", algebra::execute_zintercard)
             .with_keys(Counted(1), "RO access"),
         define_data("zinterstore", -4, "write denyoom @sortedset", bind!(algebra::execute_store, Intersection))
-            .with_key("OW update").with_keys(Counted(2), "RO access"),
+            .with_key("OW update").with_keys(Counted(2), "RO access").with_residency(Destination(1)),
         define_data("zlexcount", 4, "readonly fast @sortedset", bind!(range::execute_zcount, Lex))
             .with_key("RO access"),
         define_data("zmpop", -4, "write @sortedset", |context, arguments| sorted_set::execute_zmpop(context, &arguments[1..], None))
@@ -371,7 +374,7 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
         define_data("zrangebyscore", -4, "readonly @sortedset", bind!(range::execute_zrange, Some((Score, Front))))
             .with_key("RO access"),
         define_data("zrangestore", -5, "write denyoom @sortedset", range::execute_zrangestore)
-            .with_key("OW update").with_keys(Index(2), "RO access"),
+            .with_key("OW update").with_keys(Index(2), "RO access").with_residency(Destination(1)),
         define_data("zrank", -3, "readonly fast @sortedset", bind!(sorted_set::execute_zrank, Front))
             .with_key("RO access")
             .with_residency(WholeKeyByMember),
@@ -399,7 +402,7 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
         define_data("zunion", -3, "readonly @sortedset", bind!(algebra::execute_combine, Union))
             .with_keys(Counted(1), "RO access"),
         define_data("zunionstore", -4, "write denyoom @sortedset", bind!(algebra::execute_store, Union))
-            .with_key("OW update").with_keys(Counted(2), "RO access"),
+            .with_key("OW update").with_keys(Counted(2), "RO access").with_residency(Destination(1)),
     ]
 }
 
@@ -412,7 +415,8 @@ fn define_bitmap_commands() -> Vec<CommandSpec> {
         define_data("bitfield_ro", -2, "readonly fast @bitmap", bind!(bitfield::execute_bitfield, false))
             .with_key("RO access"),
         define_data("bitop", -4, "write denyoom @bitmap", bitmap::execute_bitop)
-            .with_keys(Index(2), "OW update").with_keys(Range { first: 3, last: -1, step: 1 }, "RO access"),
+            .with_keys(Index(2), "OW update").with_keys(Range { first: 3, last: -1, step: 1 }, "RO access")
+            .with_residency(Destination(2)),
         define_data("bitpos", -3, "readonly @bitmap", bitmap::execute_bitpos).with_key("RO access"),
         define_data("getbit", 3, "readonly fast @bitmap", bitmap::execute_getbit).with_key("RO access"),
         define_data("setbit", 4, "write denyoom @bitmap", bitmap::execute_setbit).with_key("RW access update"),
@@ -433,7 +437,8 @@ fn define_hyperloglog_commands() -> Vec<CommandSpec> {
 #[rustfmt::skip]
 fn define_geo_commands() -> Vec<CommandSpec> {
     vec![
-        define_data("geoadd", -5, "write denyoom @geo", geo::execute_geoadd).with_key("RW update"),
+        define_data("geoadd", -5, "write denyoom @geo", geo::execute_geoadd).with_key("RW update")
+            .with_residency(LocatedMembers),
         define_data("geodist", -4, "readonly @geo", geo::execute_geodist)
             .with_key("RO access").with_residency(Members { first: 2, step: 1 }),
         define_data("geohash", -2, "readonly @geo", geo::execute_geohash)
@@ -453,7 +458,7 @@ fn define_geo_commands() -> Vec<CommandSpec> {
         define_data("geosearch", -7, "readonly @geo", bind!(search::execute_search, Syntax::Search))
             .with_key("RO access"),
         define_data("geosearchstore", -8, "write denyoom @geo", bind!(search::execute_search, Syntax::SearchStore))
-            .with_key("OW update").with_keys(Index(2), "RO access"),
+            .with_key("OW update").with_keys(Index(2), "RO access").with_residency(Destination(1)),
     ]
 }
 

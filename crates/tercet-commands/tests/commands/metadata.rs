@@ -28,7 +28,14 @@ fn lists_only_the_parts_of_a_key_that_a_command_reads() {
 
     for (command, expected) in [
         ("SET k v EX 5", &[][..]),
-        ("SET k v nx", &[WholeKey]),
+        ("SET k v nx", &[Metadata]),
+        ("SET k v nx get", &[WholeKey]),
+        ("RENAME k other", &[WholeKey, Metadata]),
+        ("SUNIONSTORE k k", &[Metadata, WholeKey]),
+        ("HEXPIRE k 5 NX FIELDS 2 a b", &[Member(b"a"), Member(b"b")]),
+        ("HSETEX k EX 5 FIELDS 2 a 1 b 2", &[Member(b"a"), Member(b"b")]),
+        ("GEOADD k CH 1 2 a 3 4 b", &[Member(b"a"), Member(b"b")]),
+        ("SMOVE k other a", &[Member(b"a"), Member(b"a")]),
         ("EXISTS k k", &[Metadata, Metadata]),
         ("HSET k a 1 b 2", &[Member(b"a"), Member(b"b")]),
         ("ZADD k XX CH 1 a 2 b", &[Member(b"a"), Member(b"b")]),

@@ -188,7 +188,7 @@ impl ServerContext<'_> {
     }
 }
 
-fn make_coded_error(message: impl ToString) -> CommandError {
+pub(crate) fn make_coded_error(message: impl ToString) -> CommandError {
     CommandError::Coded(message.to_string().into())
 }
 

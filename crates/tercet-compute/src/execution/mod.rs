@@ -11,8 +11,8 @@ use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Context, EventClasses, EventSink,
     Outcome,
 };
+use tercet_data::Transaction;
 use tercet_data::effect::{Modification, decode_modified_keys};
-use tercet_data::{Residency, Transaction};
 use tercet_log::{Record, RecordKind, Slot};
 use tercet_resp::ReplyWriter;
 
@@ -24,6 +24,7 @@ use crate::node::Node;
 use crate::owned_command::SharedInput;
 use crate::pubsub::Message;
 use crate::replication::{ClockReading, CommitError, read_time};
+use crate::residency::FetchedMemory;
 use crate::script_memory::ScriptCharge;
 use crate::settings::Settings;
 use crate::slots::{LockedSlot, Observers};
@@ -125,6 +126,7 @@ pub(crate) struct Execution {
     pub keys_for_restart: Option<Box<MissingKeys>>,
     /// The total wait for fetches under the slot's lock.
     pub fetch_time: std::time::Duration,
+    fetched_memory: FetchedMemory,
 }
 
 impl Execution {
@@ -167,6 +169,7 @@ impl Execution {
             missed_key: None,
             keys_for_restart: None,
             fetch_time: std::time::Duration::ZERO,
+            fetched_memory: FetchedMemory::default(),
         }
     }
 
@@ -241,18 +244,8 @@ impl Execution {
                 (is_resident, self.missed_key) = (false, Some(key.to_vec()));
             });
         }
-        // The `new` event needs to know whether a key that is overwritten existed.
-        if !table.is_fully_resident()
-            && spec.is_write()
-            && self
-                .events
-                .as_ref()
-                .is_some_and(|sink| sink.setting.is_enabled(EventClasses::NEW_KEY))
-            && let Some(key) =
-                spec.get_keys(arguments).find(|key| table.get_residency(key) == Residency::Missing)
-        {
-            (is_resident, self.missed_key) = (false, Some(key.to_vec()));
-        }
+        is_resident &=
+            table.is_fully_resident() || self.find_keys_for_events(spec, arguments).is_empty();
         let uses_partial_key = !table.is_fully_resident()
             && residency::check_requirements(table, spec, arguments, |_, _| is_resident = false);
         if !is_resident {
@@ -424,11 +417,20 @@ impl Execution {
     pub fn roll_back(&mut self) {
         self.is_rolled_back = true;
         self.messages.clear();
+        let (slots, can_undo) = (&self.worker.node.slots, self.can_undo_writes());
         if !self.has_written() && !self.is_record_too_large() {
+            // The events of expired keys were dropped, so those keys must expire again.
+            if let Some(locked) = self.locked_slot.as_mut().filter(|_| can_undo)
+                && locked.table.roll_back_unsealed()
+            {
+                slots.finish_table_update(locked.slot, &mut locked.table);
+                self.effects.clear();
+            }
             return;
         }
-        let slots = &self.worker.node.slots;
-        let can_undo = self.can_undo_writes();
+        if can_undo {
+            self.reload_unrevertible_keys();
+        }
         let mut locked = self.locked_slot.take().expect("a slot is attached");
         if can_undo && locked.table.roll_back_unsealed() {
             slots.finish_table_update(locked.slot, &mut locked.table);

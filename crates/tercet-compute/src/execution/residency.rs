@@ -7,16 +7,18 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use smallvec::SmallVec;
 use tercet_commands::{
-    CommandError, CommandResult, CommandSpec, Handler, Requirement, resolve_command,
+    CommandError, CommandResult, CommandSpec, EventClasses, Handler, Requirement, ServerCommand,
+    resolve_command,
 };
-use tercet_data::{Residency, SlotTable};
+use tercet_data::{Residency, SlotTable, ValueType};
 use tercet_log::Slot;
 use tercet_residency::FetchError;
 use tercet_resp::RequestParser;
 
 use super::Execution;
+use crate::commands::make_coded_error;
 use crate::node::Node;
-use crate::residency::KeyFetch;
+use crate::residency::{KeyFetch, LARGE_KEY_BYTES};
 use crate::slots::OwnedSlot;
 
 /// Of one command or transaction, and of the rest of its pipeline.
@@ -33,9 +35,12 @@ pub(super) fn check_requirements<'a>(
 ) -> bool {
     let mut uses_partial_key = false;
     spec.visit_requirements(arguments, |key, mut requirement| {
-        // WATCH needs no more, and a script's commands state their own requirements.
-        if let Handler::Server(_) = spec.handler {
-            requirement = Requirement::Metadata;
+        // WATCH needs no more, and a script's commands state their own requirements. A script that
+        // declares a string, list or stream is expected to use its value.
+        if let Handler::Server(command) = spec.handler {
+            let has_members = || table.get_value_type(key).is_none_or(ValueType::has_members);
+            let is_sufficient = matches!(command, ServerCommand::Watch) || has_members();
+            requirement = if is_sufficient { Requirement::Metadata } else { Requirement::WholeKey };
         }
         match (table.get_residency(key), requirement) {
             (Residency::Resident, _) => {}
@@ -60,12 +65,15 @@ fn start_fetches(
     max_count: usize,
 ) -> SmallVec<[Rc<KeyFetch>; 2]> {
     let mut keys = SmallVec::<[_; 4]>::new();
-    check_requirements(&owned.table, spec, arguments, |key, _| {
-        if keys.len() < max_count && keys.last() != Some(&key) {
-            keys.push(key);
+    check_requirements(&owned.table, spec, arguments, |key, requirement| {
+        let need = (key, requirement != Requirement::Metadata);
+        if keys.len() < max_count && keys.last() != Some(&need) {
+            keys.push(need);
         }
     });
-    let start_fetch = |key| node.ownership.residency.start_fetch(&owned.log, &mut owned.table, key);
+    let start_fetch = |(key, needs_value)| {
+        node.ownership.residency.start_fetch(&owned.log, &mut owned.table, key, needs_value)
+    };
     keys.into_iter().filter_map(start_fetch).collect()
 }
 
@@ -136,6 +144,47 @@ impl MissingKeys {
 }
 
 impl Execution {
+    /// The keys of a write whose `new` or `expired` event depends on a state that is only in storage.
+    /// Without these events, a key that is overwritten needs no fetch.
+    pub(super) fn find_keys_for_events<'a>(
+        &self,
+        spec: &CommandSpec,
+        arguments: &[&'a [u8]],
+    ) -> Vec<&'a [u8]> {
+        let table = &self.locked_slot.as_ref().expect("a slot is attached").table;
+        let Some(sink) = self.events.as_ref().filter(|_| spec.is_write()) else {
+            return Vec::new();
+        };
+        let is_needed = |key: &&[u8]| {
+            if sink.setting.is_enabled(EventClasses::NEW_KEY) {
+                return table.get_residency(key) == Residency::Missing;
+            }
+            sink.setting.is_enabled(EventClasses::EXPIRED)
+                && table.is_expiry_unknown(key, self.now_ms)
+        };
+        spec.get_keys(arguments).filter(is_needed).collect()
+    }
+
+    /// Loads the large keys that a rollback is about to evict, if the script will be repeated.
+    /// Otherwise each attempt would evict the keys that the earlier ones have loaded.
+    pub(super) fn reload_unrevertible_keys(&mut self) {
+        let Some(locked) = self.locked_slot.as_ref().filter(|_| self.keys_for_restart.is_some())
+        else {
+            return;
+        };
+        for (key, size_bytes) in locked.table.find_unrevertible_keys() {
+            let size_bytes = size_bytes.map_or(LARGE_KEY_BYTES, |bytes| bytes as u64);
+            // A value can be larger in storage than in memory.
+            if size_bytes >= LARGE_KEY_BYTES / 2 {
+                drop(self.worker.node.ownership.residency.demand_key(
+                    locked.slot,
+                    &key,
+                    size_bytes,
+                ));
+            }
+        }
+    }
+
     /// Starts the fetches for a command that has returned `Outcome::NotResident`. Returns the last,
     /// unless its key is known to be large.
     pub fn start_fetches(
@@ -143,10 +192,18 @@ impl Execution {
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> Option<Rc<KeyFetch>> {
+        let keys = self.find_keys_for_events(spec, arguments);
         let (node, owned) = (self.worker.node, &mut **self.get_locked_slot());
-        start_fetches(node, owned, spec, arguments, MAX_CONCURRENT_FETCHES)
-            .pop()
-            .filter(|fetch| !fetch.is_large())
+        let mut fetches = start_fetches(node, owned, spec, arguments, MAX_CONCURRENT_FETCHES);
+        for key in keys.into_iter().take(MAX_CONCURRENT_FETCHES) {
+            fetches.extend(node.ownership.residency.start_fetch(
+                &owned.log,
+                &mut owned.table,
+                key,
+                false,
+            ));
+        }
+        fetches.pop().filter(|fetch| !fetch.is_large())
     }
 
     /// Fetches what made the command return `Outcome::NotResident`, without unlocking the slot.
@@ -156,16 +213,24 @@ impl Execution {
         arguments: &[&[u8]],
     ) -> CommandResult {
         let (node, can_restart) = (self.worker.node, !self.has_written() || self.can_undo_writes());
+        // The keys that a command has missed one by one must stay until it has run.
+        if self.missed_key.is_none() {
+            self.evict_for_fetches()?;
+        }
+        let keys_for_events = self.find_keys_for_events(spec, arguments);
         let locked = self.locked_slot.as_mut().expect("a slot is attached");
         let (slot, owned) = (locked.slot, &mut **locked);
         let mut missing_keys = MissingKeys::default();
         missing_keys.add_command(&owned.table, spec, arguments);
         missing_keys.0.extend(self.missed_key.take().map(|key| (key, None)));
+        for key in keys_for_events {
+            missing_keys.0.entry(key.to_vec()).or_insert_with(|| Some(vec![Bytes::new()]));
+        }
         if missing_keys.is_empty() {
             return Err(CommandError::NotResident);
         }
         let (residency, table) = (&node.ownership.residency, &mut owned.table);
-        let start = std::time::Instant::now();
+        let (start, old_bytes) = (std::time::Instant::now(), table.memory_bytes());
         node.running_scripts.begin_fetch(slot);
         let fetch_keys = async {
             for (key, members) in missing_keys.0 {
@@ -183,7 +248,18 @@ impl Execution {
         };
         let result = fetch_keys.await;
         self.fetch_time += start.elapsed();
+        self.fetched_memory.add_bytes(owned.table.memory_bytes().saturating_sub(old_bytes));
         node.slots.finish_table_update(slot, &mut owned.table);
         result.or(Err(CommandError::NotResident))
+    }
+
+    fn evict_for_fetches(&mut self) -> CommandResult {
+        let memory = &self.worker.node.ownership.residency.memory;
+        let table = &mut self.locked_slot.as_mut().expect("a slot is attached").table;
+        if self.fetched_memory.try_release(memory, table, self.now_ms) {
+            return Ok(());
+        }
+        let message = "OOM the keys that the script or transaction has changed exceed --max-memory";
+        Err(make_coded_error(message))
     }
 }

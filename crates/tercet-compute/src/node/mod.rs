@@ -137,7 +137,7 @@ impl Node {
         Ok(node)
     }
 
-    /// As in Redis, a limit far below the usage refuses writes at once, without [`EVICTION_TIMEOUT`].
+    /// As in Redis, a limit that eviction cannot reach refuses writes at once, without [`EVICTION_TIMEOUT`].
     pub fn apply_memory_limit(&self, limit_bytes: u64) {
         if self.ownership.residency.memory.set_cluster_limit(limit_bytes, &*self.slots) {
             self.memory_exhaustion_ns.store(REFUSES_AT_ONCE, Relaxed);

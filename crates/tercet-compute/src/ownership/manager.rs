@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -133,11 +134,13 @@ impl Manager {
                     break;
                 }
             }
+            self.residency.demanded_bytes.store(self.lifecycle.get_demanded_bytes(), Relaxed);
         }
     }
 
     fn publish_status(&mut self) {
-        self.residency.publish_status(self.lifecycle.get_status());
+        self.residency
+            .publish_status(self.lifecycle.get_status(), self.lifecycle.get_loading_slots());
         let stalled_slots = (self.logs.iter())
             .filter(|(_, log)| matches!(log.status(), SlotStatus::Stalled | SlotStatus::NoQuorum))
             .map(|(&slot, _)| (slot, ()));

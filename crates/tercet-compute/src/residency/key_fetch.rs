@@ -1,6 +1,6 @@
 //! The fetches of whole keys that one thread has in progress. They have no task and no lock.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
@@ -27,6 +27,9 @@ pub(crate) struct KeyFetch {
     pub(super) ticket: FetchTicket,
     /// A load of the whole key, or another thread, was using the ticket already.
     pub(super) is_ticket_shared: bool,
+    /// A command needs more than the metadata, so a large key is loaded. Otherwise
+    /// [`Progress::Large`] is final.
+    pub(super) needs_value: Cell<bool>,
     pub(super) start_time: Time,
     state: RefCell<(Progress, SmallVec<[Waker; 1]>)>,
 }
@@ -94,18 +97,20 @@ impl KeyFetches {
         start_time: Time,
     ) -> Rc<KeyFetch> {
         let (key_hash, state) = (ticket.key_hash(), (Progress::Started, SmallVec::new()).into());
-        let fetch = Rc::new(KeyFetch { slot, ticket, is_ticket_shared, start_time, state });
+        let needs_value = Cell::new(false);
+        let fetch =
+            Rc::new(KeyFetch { slot, ticket, is_ticket_shared, needs_value, start_time, state });
         let entry = (key_hash, fetch.clone());
         self.pending.borrow_mut().insert_unique(key_hash, entry, |entry| entry.0);
         fetch
     }
 
-    pub fn finish_fetch(&self, fetch: &Rc<KeyFetch>, result: Result<(), FetchError>) {
+    pub fn finish_fetch(&self, fetch: &Rc<KeyFetch>, progress: Progress) {
         let mut pending = self.pending.borrow_mut();
         let entry =
             pending.find_entry(fetch.ticket.key_hash(), |entry| Rc::ptr_eq(&entry.1, fetch));
         entry.ok().expect("a fetch finishes once").remove();
-        fetch.set_progress(Progress::Finished(result));
+        fetch.set_progress(progress);
     }
 
     pub fn push_response(&self, fetch: Rc<KeyFetch>, response: FetchResult) {

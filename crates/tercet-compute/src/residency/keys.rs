@@ -2,12 +2,13 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
-use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, Residency, SlotTable, hash_member};
+use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, Residency, SlotTable, ValueType};
 use tercet_log::message::{ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Slot};
 use tercet_residency::{FetchError, Fetched, Host, acquire_ticket, read_whole_key};
@@ -16,8 +17,9 @@ use tokio::task::{JoinSet, spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fetch_client::Recipient;
+use super::fragments::get_member_range;
 use super::key_fetch::{FetchResult, KeyFetch, KeyFetches, Progress};
-use super::{KeyDemand, LARGE_KEY_BYTES, ResidencyManager, make_read_target};
+use super::{LARGE_KEY_BYTES, ResidencyManager, make_read_target};
 use crate::replication::{SlotLog, read_time};
 
 /// A parked command delays every later reply on its connection, so it waits for a large key only if
@@ -37,6 +39,13 @@ enum FetchedKey {
     Large { estimated_bytes: u64 },
 }
 
+type Fragments<'a> = Vec<(&'a Bytes, Arc<LoadedKey>)>;
+
+/// The empty member stands for the metadata.
+fn needs_value(members: Option<&[Bytes]>) -> bool {
+    members.is_none_or(|all| all.len() > MAX_FETCHED_MEMBERS || !all.iter().all(Bytes::is_empty))
+}
+
 impl ResidencyManager {
     /// Makes `key` resident, or only `members` of it if it is large. After `Ok` the caller checks
     /// again, because the key may have been evicted or the slot lost.
@@ -46,14 +55,18 @@ impl ResidencyManager {
         key: &[u8],
         members: Option<Vec<Bytes>>,
     ) -> Result<(), FetchError> {
-        let start_fetch =
-            |table: &mut SlotTable| self.join_fetch(self.get_read_target(slot)?, table, key);
-        let Some(Some(fetch)) = self.slots.with_table(slot, start_fetch).await else {
+        let members = members.as_deref();
+        let start_fetch = |table: &mut SlotTable| {
+            let fetch =
+                self.join_fetch(self.get_read_target(slot)?, table, key, needs_value(members))?;
+            Some((fetch, members.and_then(|_| table.find_name(key))))
+        };
+        let Some(Some((fetch, name))) = self.slots.with_table(slot, start_fetch).await else {
             return Ok(());
         };
         let result = match fetch.wait_for_progress(Progress::Started).await {
             Progress::Large { estimated_bytes } => {
-                Box::pin(self.wait_for_large_key(&fetch, estimated_bytes, members)).await
+                Box::pin(self.wait_for_large_key(&fetch, estimated_bytes, name, members)).await
             }
             Progress::Finished(result) => result,
             Progress::Started => unreachable!("the fetch has advanced"),
@@ -65,23 +78,35 @@ impl ResidencyManager {
         self: &Arc<Self>,
         fetch: &KeyFetch,
         estimated_bytes: u64,
-        members: Option<Vec<Bytes>>,
+        name: Option<LoadedKey>,
+        members: Option<&[Bytes]>,
     ) -> Result<(), FetchError> {
         let KeyFetch { slot, ticket, .. } = fetch;
-        if let Some(fragments) = self.fetch_members(*slot, ticket, members.as_deref()).await? {
-            let install = |table: &mut SlotTable| {
-                !table.is_ticket_valid(ticket) || install_members(table, ticket, &fragments)
-            };
-            if self.slots.with_table(*slot, install).await != Some(false) {
-                return Ok(());
-            }
+        if let Some(fragments) = self.fetch_members(*slot, ticket, name, members).await? {
+            self.slots.with_table(*slot, |table| install_members(table, ticket, &fragments)).await;
+            return Ok(());
         }
-        let rate = EXPECTED_LOAD_RATE.min(self.max_load_rate) as f64;
-        if estimated_bytes as f64 / rate > MAX_EXPECTED_LOAD_TIME.as_secs_f64() {
+        if !self.is_load_short(estimated_bytes, 1) {
             return Err(FetchError::Overloaded);
         }
-        let end = fetch.wait_for_progress(Progress::Large { estimated_bytes });
-        timeout(LOAD_TIMEOUT, end).await.map(drop).or(Err(FetchError::Unavailable))
+        let deadline = Instant::now() + LOAD_TIMEOUT;
+        let wait_for_end = || fetch.wait_for_progress(Progress::Large { estimated_bytes });
+        while timeout(MAX_EXPECTED_LOAD_TIME, wait_for_end()).await.is_err() {
+            // The key may be queued behind those that other commands need.
+            let demanded_bytes = self.demanded_bytes.load(Relaxed);
+            if !self.is_load_short(demanded_bytes, self.scheduler_config.stream_count) {
+                return Err(FetchError::Overloaded);
+            }
+            if Instant::now() >= deadline {
+                return Err(FetchError::Unavailable);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_load_short(&self, byte_count: u64, stream_count: usize) -> bool {
+        let rate = (EXPECTED_LOAD_RATE * stream_count as u64).min(self.max_load_rate);
+        byte_count as f64 / rate as f64 <= MAX_EXPECTED_LOAD_TIME.as_secs_f64()
     }
 
     /// [`Self::fetch_key`] for a script, which holds the slot's lock. Returns false, and starts its
@@ -96,7 +121,7 @@ impl ResidencyManager {
         let Some(ticket) = acquire_ticket(table, key) else { return Ok(true) };
         let key = Bytes::copy_from_slice(key);
         if table.take_sample_request(&key) && self.sample_members(slot, table, &ticket).await? {
-            self.get_read_target(slot).map(|target| self.join_fetch(target, table, &key));
+            self.get_read_target(slot).map(|target| self.join_fetch(target, table, &key, true));
             return Ok(true);
         }
         if table.get_residency(&key) != Residency::Partial
@@ -105,8 +130,10 @@ impl ResidencyManager {
             table.install_key(&ticket, loaded);
             return Ok(true);
         }
-        self.get_read_target(slot).map(|target| self.join_fetch(target, table, &key));
-        let fragments = self.fetch_members(slot, &ticket, members).await?;
+        if let Some(target) = self.get_read_target(slot).filter(|_| needs_value(members)) {
+            self.join_fetch(target, table, &key, true);
+        }
+        let fragments = self.fetch_members(slot, &ticket, table.find_name(&key), members).await?;
         Ok(fragments.is_some_and(|fragments| install_members(table, &ticket, &fragments)))
     }
 
@@ -162,14 +189,16 @@ impl ResidencyManager {
     }
 
     /// Returns this thread's fetch of `key`, which it starts if necessary, or `None` if the key is
-    /// resident. The caller holds the lock of the slot that `log` and `table` belong to.
+    /// resident. The caller holds the lock of the slot that `log` and `table` belong to. A large key
+    /// is loaded only if some caller `needs_value`.
     pub(crate) fn start_fetch(
         self: &Arc<Self>,
         log: &SlotLog,
         table: &mut SlotTable,
         key: &[u8],
+        needs_value: bool,
     ) -> Option<Rc<KeyFetch>> {
-        self.join_fetch(make_read_target(log), table, key)
+        self.join_fetch(make_read_target(log), table, key, needs_value)
     }
 
     /// `target` was read under the slot's lock, so that its `min_lsn` covers the key's last write.
@@ -178,6 +207,7 @@ impl ResidencyManager {
         target: ReadTarget,
         table: &mut SlotTable,
         key: &[u8],
+        needs_value: bool,
     ) -> Option<Rc<KeyFetch>> {
         let client = self.get_fetch_client();
         let (ticket, is_shared) = match table.begin_fetch(key) {
@@ -185,10 +215,12 @@ impl ResidencyManager {
             None => (table.get_fetch_ticket(key)?.clone(), true),
         };
         if is_shared && let Some(fetch) = client.key_fetches.find(&ticket) {
+            fetch.needs_value.update(|old| old || needs_value);
             return Some(fetch);
         }
         let (now, slot) = (read_time(), target.slot);
         let fetch = client.key_fetches.insert(slot, ticket, is_shared, now);
+        fetch.needs_value.set(needs_value);
         let operation = make_operation(target, Bytes::copy_from_slice(key), HashRange::ALL);
         client.start_fetch(now, slot, operation, Recipient::Key(fetch.clone()));
         Some(fetch)
@@ -208,8 +240,7 @@ impl ResidencyManager {
             }
             for (fetch, response) in responses.drain(..) {
                 let mut completion = Box::pin(async move {
-                    let result = manager.install_response(&fetch, response).await;
-                    fetches.finish_fetch(&fetch, ignore_fence(result));
+                    fetches.finish_fetch(&fetch, manager.install_response(&fetch, response).await);
                 });
                 // Only a large value or a locked slot needs a task.
                 if completion.as_mut().now_or_never().is_none() {
@@ -219,53 +250,60 @@ impl ResidencyManager {
         }
     }
 
-    async fn install_response(
-        &self,
-        fetch: &KeyFetch,
-        response: FetchResult,
-    ) -> Result<(), FetchError> {
+    /// Returns the final progress of `fetch`.
+    async fn install_response(&self, fetch: &KeyFetch, response: FetchResult) -> Progress {
         let &KeyFetch { slot, ref ticket, .. } = fetch;
         match build_key(slot, response, HashRange::ALL).await {
             Ok(FetchedKey::Small(loaded)) => {
                 self.slots.with_table(slot, |table| table.install_key(ticket, loaded)).await;
             }
+            Ok(FetchedKey::Large { estimated_bytes }) if !fetch.needs_value.get() => {
+                return Progress::Large { estimated_bytes };
+            }
             Ok(FetchedKey::Large { estimated_bytes }) => {
                 fetch.set_progress(Progress::Large { estimated_bytes });
-                let (key, (waiter, end)) =
-                    (Bytes::copy_from_slice(ticket.key()), oneshot::channel());
-                _ = self.demands.send(KeyDemand { slot, key, estimated_bytes, waiter });
-                _ = end.await;
+                _ = self.demand_key(slot, ticket.key(), estimated_bytes).await;
             }
-            Err(error) if fetch.is_ticket_shared => return Err(error),
             Err(error) => {
-                self.slots.with_table(slot, |table| table.cancel_fetch(ticket)).await;
-                return Err(error);
+                if !fetch.is_ticket_shared {
+                    self.slots.with_table(slot, |table| table.cancel_fetch(ticket)).await;
+                }
+                return Progress::Finished(ignore_fence(Err(error)));
             }
         }
-        Ok(())
+        Progress::Finished(Ok(()))
     }
 
     /// Fetches the parts of a large key that contain `members`. Returns `None` if the key must be
-    /// loaded whole, as a string, list or stream must.
+    /// loaded whole. `name` is from the table, and is as old as `ticket` or newer.
     async fn fetch_members<'a>(
         self: &Arc<Self>,
         slot: Slot,
         ticket: &FetchTicket,
+        name: Option<LoadedKey>,
         members: Option<&'a [Bytes]>,
-    ) -> Result<Option<Vec<(&'a Bytes, LoadedKey)>>, FetchError> {
+    ) -> Result<Option<Fragments<'a>>, FetchError> {
         let Some(members) = members.filter(|all| (1..=MAX_FETCHED_MEMBERS).contains(&all.len()))
         else {
             return Ok(None);
         };
+        let has_members = name.as_ref().and_then(LoadedKey::value_type).map(ValueType::has_members);
+        if let Some(name) = name.filter(|_| has_members == Some(false)) {
+            return Ok(Some(vec![(&members[0], name.into())]));
+        }
         let key = &Bytes::copy_from_slice(ticket.key());
         let fetch_member = |member: &'a Bytes| async move {
-            let hash = hash_member(ticket.key_hash(), member);
-            Ok(match self.read_key(slot, key, HashRange { first: hash, last: hash }).await? {
-                FetchedKey::Small(fragment) => Some((member, fragment)),
-                FetchedKey::Large { .. } => None,
-            })
+            // Any range of a string, list or stream is the whole value, which a fetch cannot return.
+            if (has_members.is_some() || !member.is_empty())
+                && let FetchedKey::Small(fragment) =
+                    self.read_key(slot, key, get_member_range(ticket, member)).await?
+            {
+                return Ok((member, fragment.into()));
+            }
+            let result = timeout(LOAD_TIMEOUT, self.join_fragment_read(slot, ticket, member)).await;
+            Ok((member, result.ok().flatten().ok_or(FetchError::Unavailable)?))
         };
-        Ok(try_join_all(members.iter().map(fetch_member)).await?.into_iter().collect())
+        try_join_all(members.iter().map(fetch_member)).await.map(Some)
     }
 
     /// The caller has the key's ticket, so that `min_lsn` covers the key's last write.
@@ -316,10 +354,10 @@ async fn build_key(
     })
 }
 
-fn install_members(
-    table: &mut SlotTable,
-    ticket: &FetchTicket,
-    fragments: &[(&Bytes, LoadedKey)],
-) -> bool {
+fn install_members(table: &mut SlotTable, ticket: &FetchTicket, fragments: &Fragments) -> bool {
+    // The size that storage has reported is only an estimate.
+    if fragments.iter().any(|(_, fragment)| fragment.value_type().is_none()) {
+        return table.install_key(ticket, LoadedKey::ABSENT);
+    }
     fragments.iter().all(|(member, fragment)| table.install_member(ticket, member, fragment))
 }

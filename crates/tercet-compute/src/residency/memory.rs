@@ -20,6 +20,8 @@ const LOADING_LIMIT_PERCENT: u64 = 90;
 /// Above this share, eviction has not kept up. Writes wait.
 const REFUSAL_LIMIT_PERCENT: u64 = 120;
 const EVICTION_TARGET_PERCENT: u64 = 98;
+/// The size of a fingerprint.
+const EVICTED_KEY_BYTES: u64 = 8;
 /// Usage is sampled often enough for growth at this rate.
 const MAX_GROWTH_BYTES_PER_MS: u64 = 4 << 20;
 /// Bounds the time under a slot's lock.
@@ -63,14 +65,17 @@ impl MemoryBudget {
     }
 
     /// Applies the `maxmemory` parameter, which can only lower the node's own limit. Returns
-    /// whether that has exhausted the budget.
+    /// whether that has exhausted the budget with a limit that eviction cannot reach.
     pub fn set_cluster_limit(&self, limit_bytes: u64, slots: &(dyn SlotStore + 'static)) -> bool {
         let limit_bytes = limit_bytes.min(self.max_limit_bytes);
         if self.limit_bytes.swap(limit_bytes, Relaxed) <= limit_bytes {
             return false;
         }
         self.sample_usage(slots);
+        let key_count: u64 =
+            (0..SLOT_COUNT as Slot).map(|slot| slots.get_usage(slot).key_count).sum();
         self.is_exhausted()
+            && key_count * EVICTED_KEY_BYTES >= self.get_share(REFUSAL_LIMIT_PERCENT)
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -106,6 +111,7 @@ impl MemoryBudget {
         let used_bytes = self.sample_usage(slots);
         MemoryStatus {
             limit_bytes: self.limit_bytes(),
+            used_bytes,
             followed_bytes: self.followed_bytes.load(Relaxed),
             excess_bytes: used_bytes.saturating_sub(self.get_share(LOADING_LIMIT_PERCENT)),
         }
@@ -122,8 +128,8 @@ fn read_available_memory() -> anyhow::Result<u64> {
 }
 
 impl ResidencyManager {
-    /// Runs on a thread of its own.
-    pub(super) fn run_eviction(self: Arc<Self>) {
+    /// Runs on a thread of its own. `arenas` are those of the event loops.
+    pub(super) fn run_eviction(self: Arc<Self>, arenas: &[u32]) {
         let mut position = 0;
         let mut defragmenter = Defragmenter::default();
         // Rounds in a row that have left the budget exhausted, and that have freed nothing.
@@ -145,7 +151,7 @@ impl ResidencyManager {
                     && !is_futile
                     && (is_exhausted || empty_round_count <= UNFORCED_ROUND_COUNT);
             }
-            if defragmenter.run_step(&*self.slots, used_bytes, self.memory.limit_bytes()) {
+            if defragmenter.run_step(&*self.slots, arenas, used_bytes, self.memory.limit_bytes()) {
                 continue;
             }
             let headroom_ms =

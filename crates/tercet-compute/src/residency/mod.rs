@@ -1,7 +1,10 @@
 //! The threads and sockets of `tercet-residency`: fetches, loads, and the memory limit.
 
+mod allocator;
 mod defragmenter;
 mod fetch_client;
+mod fetched_memory;
+mod fragments;
 mod key_fetch;
 mod keys;
 mod memory;
@@ -13,6 +16,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,10 +33,12 @@ use tercet_residency::{
     StreamRequest,
 };
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_local};
 
 use self::fetch_client::FetchClient;
+pub(crate) use self::fetched_memory::FetchedMemory;
+use self::fragments::{FragmentReads, MAX_HASH_READ_COUNT};
 pub(crate) use self::key_fetch::KeyFetch;
 pub(crate) use self::memory::MemoryBudget;
 use self::metrics::Metrics;
@@ -66,6 +72,12 @@ pub struct ResidencyManager {
     logs: Box<[RwLock<Option<Arc<SlotLog>>>]>,
     storage_nodes: watch::Sender<BTreeSet<NodeId>>,
     demands: mpsc::UnboundedSender<KeyDemand>,
+    /// The estimated size of the demanded keys that are loading or queued.
+    pub(crate) demanded_bytes: AtomicU64,
+    fragment_reads: Mutex<FragmentReads>,
+    hash_read_permits: Semaphore,
+    /// The owned slots whose first loading has not finished.
+    loading_slots: RwLock<BTreeSet<Slot>>,
     loader_runtime: Handle,
     /// Has its own thread, so that a claim's catch-up does not queue behind bulk loading.
     follower_runtime: Handle,
@@ -110,6 +122,10 @@ impl ResidencyManager {
             logs: (0..SLOT_COUNT).map(|_| RwLock::default()).collect(),
             storage_nodes: watch::Sender::default(),
             demands,
+            demanded_bytes: AtomicU64::new(0),
+            fragment_reads: Mutex::default(),
+            hash_read_permits: Semaphore::new(MAX_HASH_READ_COUNT),
+            loading_slots: RwLock::default(),
             loader_runtime: Box::leak(Box::new(loaders.build()?)).handle().clone(),
             follower_runtime: spawn_runtime("follower")?,
             max_load_rate,
@@ -121,13 +137,18 @@ impl ResidencyManager {
             memory,
             metrics,
         });
-        // A takeover's first fetches then need no handshake.
-        for (event_loop, manager) in event_loops.handles().iter().zip(std::iter::repeat(&manager)) {
-            let manager = manager.clone();
-            event_loop.spawn(async move { _ = manager.get_fetch_client() });
+        let (arena_sender, arenas) = std::sync::mpsc::channel();
+        for event_loop in event_loops.handles() {
+            let (manager, arena_sender) = (manager.clone(), arena_sender.clone());
+            event_loop.spawn(async move {
+                // A takeover's first fetches then need no handshake.
+                manager.get_fetch_client();
+                _ = arena_sender.send(allocator::get_thread_arena());
+            });
         }
         let evictor = manager.clone();
-        std::thread::Builder::new().name("evictor".to_owned()).spawn(|| evictor.run_eviction())?;
+        let evict = || evictor.run_eviction(&Vec::from_iter(arenas));
+        std::thread::Builder::new().name("evictor".to_owned()).spawn(evict)?;
         Ok((manager, demand_receiver))
     }
 
@@ -151,7 +172,26 @@ impl ResidencyManager {
     }
 
     pub(crate) fn set_log(&self, slot: Slot, log: Option<Arc<SlotLog>>) {
+        // The scheduler's next status may be too late for the slot's first scan.
+        self.loading_slots.write().extend(log.is_some().then_some(slot));
         *self.logs[usize::from(slot)].write() = log;
+    }
+
+    /// Whether a load is about to supply the large keys of `slot`, and so their names.
+    pub(crate) fn is_loading_large_keys(&self, slot: Slot) -> bool {
+        !self.memory.is_nearly_full() && self.loading_slots.read().contains(&slot)
+    }
+
+    /// Loads a large key of an owned slot. The receiver is notified when the load has ended.
+    pub(crate) fn demand_key(
+        &self,
+        slot: Slot,
+        key: &[u8],
+        estimated_bytes: u64,
+    ) -> oneshot::Receiver<()> {
+        let (key, (waiter, end)) = (Bytes::copy_from_slice(key), oneshot::channel());
+        _ = self.demands.send(KeyDemand { slot, key, estimated_bytes, waiter });
+        end
     }
 
     pub(crate) fn spawn_load(self: &Arc<Self>, load: Load, loads: &mut JoinSet<Outcome>) {
@@ -174,7 +214,8 @@ impl ResidencyManager {
         self.reader.pacer.lock().adapt_rate(read_time(), sample);
     }
 
-    pub(crate) fn publish_status(&self, status: LoadStatus) {
+    pub(crate) fn publish_status(&self, status: LoadStatus, loading_slots: &BTreeSet<Slot>) {
+        self.loading_slots.write().clone_from(loading_slots);
         let was_loading = self.metrics.loading_slots.set(status.loading_slot_count.into()) > 0;
         if was_loading && status.loading_slot_count == 0 {
             tracing::info!("finished loading slots");

@@ -8,14 +8,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tercet_cluster::LOG_PROBE_VERSION;
-use tercet_data::{
-    KeyBuilder, LoadedKey, LoadedSegment, MissingNames, ScanTicket, SegmentBuilder, SlotTable,
-    ValueType,
-};
+use tercet_data::{LoadedKey, LoadedSegment, MissingNames, ScanTicket, SegmentBuilder, SlotTable};
 use tercet_log::message::{LogProbe, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Lsn, REPLICA_COUNT, Slot};
 use tokio::time::{Instant, sleep};
@@ -29,8 +25,6 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(2);
 /// A read of several slots ends after the slot in which it has received this much.
 const MAX_BATCH_BYTES: usize = 256 << 10;
-/// Selects only the key-level effects of almost any collection.
-const FIRST_HASH: HashRange = HashRange { first: 0, last: 0 };
 
 /// What a table keeps of the keys that were read, if memory is short.
 #[derive(Clone, Copy)]
@@ -78,7 +72,7 @@ impl NameRead {
     }
 }
 
-fn make_stream_error(item: Option<ReadItem>) -> io::Error {
+pub(super) fn make_stream_error(item: Option<ReadItem>) -> io::Error {
     match item {
         Some(ReadItem::Failed { error, .. }) => io::Error::other(error),
         _ => io::Error::other("the read ended before the slot did"),
@@ -157,46 +151,6 @@ impl ResidencyManager {
                     }
                 }
             }
-        })
-        .await
-    }
-
-    /// Reads the type and deadline of a key that a scan omitted for its size.
-    pub(crate) async fn read_large_name(
-        self: &Arc<Self>,
-        target: ReadTarget,
-        key: &[u8],
-    ) -> io::Result<LoadedKey> {
-        let key = Bytes::copy_from_slice(key);
-        let name = self.read_name(target, key.clone(), FIRST_HASH).await?;
-        if name.value_type() != Some(ValueType::Hash) {
-            return Ok(name);
-        }
-        // Any field may have a deadline.
-        self.read_name(target, key, HashRange::ALL).await
-    }
-
-    async fn read_name(
-        self: &Arc<Self>,
-        target: ReadTarget,
-        key: Bytes,
-        member_range: HashRange,
-    ) -> io::Result<LoadedKey> {
-        let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes: None };
-        self.read_with_retries(target.slot, operation, move |mut stream| async move {
-            let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
-            loop {
-                match stream.receive_item().await? {
-                    Some(ReadItem::Effects { effects, .. }) => {
-                        builder.push_effects(&effects).map_err(io::Error::other)?;
-                    }
-                    Some(ReadItem::SnapshotEnd { .. }) => break,
-                    item => return Err(make_stream_error(item)),
-                }
-            }
-            let mut name = builder.finish();
-            name.evict_value();
-            Ok(name)
         })
         .await
     }
@@ -313,12 +267,18 @@ impl ResidencyManager {
     }
 
     /// Tries the replicas of `slot` in turn, off the caller's thread.
-    async fn read_with_retries<T: Send + 'static, F: Future<Output = io::Result<T>> + Send>(
+    pub(super) async fn read_with_retries<
+        T: Send + 'static,
+        F: Future<Output = io::Result<T>> + Send,
+    >(
         self: &Arc<Self>,
         slot: Slot,
         operation: ReadOperation,
         receive: impl Fn(ReadStream) -> F + Send + 'static,
     ) -> io::Result<T> {
+        // A claim must not wait for a large key.
+        let is_large_key = matches!(operation, ReadOperation::Fetch { .. });
+        let runtime = if is_large_key { &self.loader_runtime } else { &self.follower_runtime };
         let manager = self.clone();
         let read = async move {
             let (deadline, mut attempt) = (Instant::now() + RETRY_TIMEOUT, 0);
@@ -337,6 +297,6 @@ impl ResidencyManager {
                 sleep(RETRY_DELAY * attempt).await;
             }
         };
-        self.follower_runtime.spawn(read).await.expect("a panic aborts")
+        runtime.spawn(read).await.expect("a panic aborts")
     }
 }

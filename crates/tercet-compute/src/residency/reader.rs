@@ -77,6 +77,9 @@ impl StorageReader {
         operation: ReadOperation,
         attempt: u32,
     ) -> io::Result<ReadStream> {
+        // A string arrives in one response, however long it is.
+        let is_large_key = matches!(operation, ReadOperation::Fetch { .. });
+        let factor = if is_large_key { 1 << attempt.min(2) } else { 1 };
         let request = StreamRequest {
             slot,
             class: ReadClass::Demand,
@@ -84,7 +87,7 @@ impl StorageReader {
             is_paced: false,
             replica_offset: 0,
             attempt,
-            idle_timeout: DEMAND_IDLE_TIMEOUT,
+            idle_timeout: DEMAND_IDLE_TIMEOUT * factor,
         };
         self.open_stream(request).await
     }

@@ -37,7 +37,7 @@ pub(crate) fn update_entry(entry: &mut Entry, effect: Effect<'_>) -> Result<(), 
     .ok_or(effect.to_error())
 }
 
-pub(super) fn read_deadline(body: &mut &[u8]) -> Option<Option<u64>> {
+pub(crate) fn read_deadline(body: &mut &[u8]) -> Option<Option<u64>> {
     varint::read(body).map(|deadline_ms| (deadline_ms != 0).then_some(deadline_ms))
 }
 

@@ -184,6 +184,10 @@ impl<'a> Effect<'a> {
         self.opcode.class()
     }
 
+    pub fn sets_field_deadline(&self) -> bool {
+        self.opcode == Opcode::SetField && self.body.first() != Some(&0)
+    }
+
     /// The member hash is not stored: this call computes it.
     #[inline]
     pub fn member_hash(&self) -> Option<u64> {

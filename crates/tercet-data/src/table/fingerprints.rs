@@ -36,7 +36,7 @@ pub(super) enum State {
 
 impl State {
     /// The Unix second from which the key's name must be read from storage.
-    fn due_time_s(self) -> u64 {
+    pub fn due_time_s(self) -> u64 {
         match self {
             Self::Unverified => 0,
             Self::Persistent => u64::MAX,

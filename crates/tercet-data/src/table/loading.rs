@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use super::has_passed;
 use super::scans::CURSOR_SUFFIX_MASK;
-use crate::effect::apply::{apply_effect, decode_score};
+use crate::effect::apply::{apply_effect, decode_score, read_deadline};
 use crate::effect::{Effect, EffectError, Opcode, decode_effects};
 use crate::entry::Entry;
 use crate::value::map::{self, LargeMap};
@@ -32,11 +32,28 @@ fn get_live_type(entry: &Entry, now_ms: u64) -> Option<ValueType> {
 pub struct LoadedKey(pub(super) Option<Entry>);
 
 impl LoadedKey {
+    pub const ABSENT: Self = Self(None);
+
     /// Builds a key from the whole reply to one fetch.
     pub fn from_effects(effects: &[u8]) -> Result<Self, EffectError> {
         let mut builder = KeyBuilder::new(0..=u64::MAX);
         builder.push_effects(effects)?;
         Ok(builder.finish())
+    }
+
+    /// The name, type and deadline of a string, list or stream, from the first effects of the reply
+    /// to its fetch. `None` for the other types, which have member ranges.
+    pub fn decode_name(effects: &[u8]) -> Result<Option<Self>, EffectError> {
+        let mut effect = Effect::decode(effects)?;
+        let value_type = match effect.opcode {
+            Opcode::PutString => ValueType::String,
+            Opcode::PutList => ValueType::List,
+            Opcode::PutStream => ValueType::Stream,
+            _ => return Ok(None),
+        };
+        let deadline_ms = read_deadline(&mut effect.body).ok_or(effect.to_error())?;
+        let entry = Entry::new_empty(effect.key, value_type, deadline_ms);
+        Ok(Some(Self(Some(entry.create_name(true)))))
     }
 
     /// Combines fetches of one key whose member ranges partition the hash space. A large sorted
@@ -83,8 +100,8 @@ impl LoadedKey {
         get_live_type(self.0.as_ref()?, now_ms)
     }
 
-    /// Keeps only the name, type and deadline of a large key, unless it has field deadlines. A hash
-    /// must be whole; of another type any member range suffices.
+    /// Keeps only the name, type and deadline of a large key, unless it has field deadlines. Any
+    /// member range suffices, except for a hash with a field deadline outside of it.
     pub fn evict_value(&mut self) {
         if let Some(entry) = &mut self.0
             && entry.earliest_field_deadline_ms().is_none()

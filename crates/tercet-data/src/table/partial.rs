@@ -2,6 +2,8 @@
 //!
 //! A partial entry cannot tell whether a removal empties its collection. So it permits one only if
 //! it holds another live member, which a sample of any member range can supply.
+//!
+//! A partial string, list or stream has no contents, so that its metadata needs no load.
 
 use std::ops::RangeInclusive;
 
@@ -44,10 +46,10 @@ fn copy_member(source: &Entry, target: &mut Entry, key_hash: u64, member: &[u8])
 
 /// Gives a hash, set or sorted set its large encoding, whose undo records each revert one member.
 fn convert_to_large(entry: &mut Entry, key_hash: u64) {
-    if entry.value_type() == ValueType::SortedSet {
-        sorted_set::convert_to_large(entry, key_hash);
-    } else {
-        map::convert_to_large(entry, key_hash);
+    match entry.value_type() {
+        ValueType::SortedSet => _ = sorted_set::convert_to_large(entry, key_hash),
+        ValueType::Hash | ValueType::Set => _ = map::convert_to_large(entry, key_hash),
+        _ => {}
     }
 }
 
@@ -84,9 +86,21 @@ impl SlotTable {
         let Some(entry) = self.get_entry(key_hash, key).filter(|entry| entry.is_partial()) else {
             return self.get_residency(key) == Residency::Resident;
         };
-        entry.contains_member(member)
+        !entry.value_type().has_members()
+            || entry.contains_member(member)
             || (self.get_member_state(key_hash, key))
                 .is_some_and(|state| state.absent_members.get(member).is_some())
+    }
+
+    /// `None` if `key` is absent, or if its name is not in memory.
+    pub fn get_value_type(&self, key: &[u8]) -> Option<ValueType> {
+        self.get_entry(self.hasher.hash_key(key), key).map(Entry::value_type)
+    }
+
+    /// The name, type and deadline of `key`, if the table has them.
+    pub fn find_name(&self, key: &[u8]) -> Option<LoadedKey> {
+        let entry = self.get_entry(self.hasher.hash_key(key), key)?;
+        Some(LoadedKey(Some(entry.create_name(true))))
     }
 
     pub(crate) fn mark_member_absent(&mut self, key_hash: u64, key: &[u8], member: &[u8]) {
@@ -108,8 +122,9 @@ impl SlotTable {
     }
 
     /// Installs `member` of a large hash, set or sorted set from `fragment`, a fetch of a member
-    /// range that contains it. The key becomes [`Residency::Partial`], and `ticket` stays valid
-    /// for the whole key. Returns false if `ticket` was revoked or the key has no members.
+    /// range that contains it. Of another type the name suffices. The key becomes
+    /// [`Residency::Partial`], and `ticket` stays valid for the whole key. Returns false if `ticket`
+    /// was revoked or the key is absent.
     pub fn install_member(
         &mut self,
         ticket: &FetchTicket,
@@ -121,11 +136,7 @@ impl SlotTable {
             return false;
         };
         if self.get_residency(key) == Residency::Missing {
-            let value_type = fragment.value_type();
-            if !matches!(value_type, ValueType::Hash | ValueType::Set | ValueType::SortedSet) {
-                return false;
-            }
-            let mut entry = Entry::new_empty(key, value_type, fragment.deadline_ms());
+            let mut entry = Entry::new_empty(key, fragment.value_type(), fragment.deadline_ms());
             convert_to_large(&mut entry, key_hash);
             entry.mark_partial();
             self.store_fetched_entry(key_hash, key, self.find(key_hash, key), Some(entry));

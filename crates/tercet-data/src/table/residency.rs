@@ -22,7 +22,8 @@ use crate::hash_index::Position;
 pub enum Residency {
     /// The key is in memory, or is known to be absent.
     Resident,
-    /// A large collection that is loading. See [`SlotTable::is_member_resident`].
+    /// A large key of which only the type, the deadline and some members are known. See
+    /// [`SlotTable::is_member_resident`].
     Partial,
     /// The key must be fetched.
     Missing,
@@ -245,7 +246,7 @@ impl SlotTable {
     ) -> Result<(), EffectError> {
         let Effect { key_hash, key, opcode, .. } = effect;
         self.revoke_ticket(key_hash, key);
-        let sets_field_deadline = opcode == Opcode::SetField && effect.body.first() != Some(&0);
+        let sets_field_deadline = effect.sets_field_deadline();
         match position {
             Some(position) if !self.entries[position].is_partial() && !sets_field_deadline => {
                 let is_relevant = opcode == Opcode::SetDeadline;

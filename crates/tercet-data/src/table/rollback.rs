@@ -8,10 +8,12 @@ use crate::entry::Entry;
 use crate::memory::Buffer;
 use crate::value::{LargeValue, list, map, sorted_set};
 
-/// Reverts one change of `entry`, which is not `PreImage` or `Unavailable`.
+/// Reverts one change of `entry`, which is not a replacement.
 fn apply_undo(entry: &mut Entry, key_hash: u64, undo: Undo) {
     match undo {
-        Undo::PreImage(_) | Undo::Unavailable => unreachable!("the undo record replaces the key"),
+        Undo::PreImage(_) | Undo::Unavailable | Undo::NotResident => {
+            unreachable!("the undo record replaces the key")
+        }
         Undo::Deadline(deadline_ms) => entry.set_deadline(deadline_ms),
         Undo::Append { old_length } => match entry.as_large_mut() {
             Some(LargeValue::String(bytes)) => bytes.truncate(old_length),
@@ -51,6 +53,15 @@ impl SlotTable {
         self.versions.can_roll_back(RollbackScope::Unsealed)
     }
 
+    /// The resident keys that [`Self::roll_back_unsealed`] would evict, with their sizes in bytes.
+    /// The size of a key that has been renamed or deleted is unknown.
+    pub fn find_unrevertible_keys(&self) -> Vec<(Vec<u8>, Option<usize>)> {
+        let measure = |(key_hash, key): (_, &[u8])| {
+            (key.to_vec(), self.get_entry(key_hash, key).map(Entry::memory_bytes))
+        };
+        self.versions.find_unrevertible_keys().map(measure).collect()
+    }
+
     /// Reverts the changes after the last [`Self::seal_record`], whose effects the caller discards.
     /// Returns false, and changes nothing, unless [`Self::can_roll_back_unsealed`].
     #[must_use]
@@ -78,7 +89,7 @@ impl SlotTable {
                     later_entry.into_iter().for_each(|entry| self.garbage.add_entry(entry));
                     is_known = true;
                 }
-                (Undo::Unavailable, _) => is_known = false,
+                (Undo::Unavailable | Undo::NotResident, _) => is_known = false,
                 (undo, Some(entry)) if is_known => apply_undo(entry, key_hash, undo),
                 _ => is_known = false,
             }

@@ -145,6 +145,18 @@ impl SlotTable {
         })
     }
 
+    /// Whether only storage can tell if `key` has expired before `now_ms` and is not deleted yet.
+    pub fn is_expiry_unknown(&self, key: &[u8], now_ms: u64) -> bool {
+        let Some(unnamed) = &self.unnamed else { return false };
+        let key_hash = self.hasher.hash_key(key);
+        let is_due = |state: State| state.due_time_s() <= now_ms / 1000;
+        self.find(key_hash, key).is_none()
+            && !unnamed.tombstones.contains(key_hash, key)
+            && (unnamed.is_unloaded(key_hash)
+                || unnamed.large_keys.contains(key_hash, key)
+                || unnamed.fingerprints.iter_matches(key_hash).any(is_due))
+    }
+
     /// Accounts for a stored key that has no entry any more.
     pub(super) fn insert_fingerprint(&mut self, key_hash: u64, state: State) {
         let unnamed = self.unnamed.get_or_insert_default();

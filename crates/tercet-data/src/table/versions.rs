@@ -21,6 +21,9 @@ pub(crate) type SmallBytes = SmallVec<[u8; 32]>;
 
 /// Bounds the cost of a read, which is linear in the number of undo records that it applies.
 pub(crate) const MAX_UNDO_COUNT: usize = 512;
+/// Bounds the undo records of one key in one log record. It exceeds the number of effects in a
+/// script that can be undone, because a rollback without them would discard the key and its load.
+const MAX_RECORD_UNDO_COUNT: u32 = 16 << 10;
 const UNSEALED_LSN: u64 = u64::MAX;
 
 /// How to revert one change to a key.
@@ -31,6 +34,8 @@ pub(crate) enum Undo {
     PreImage(Option<Entry>),
     /// The change cannot be reverted, so reads wait until it commits.
     Unavailable,
+    /// Like `Unavailable`, for the replacement of a key that was not resident.
+    NotResident,
     Deadline(Option<u64>),
     Append {
         old_length: usize,
@@ -42,11 +47,17 @@ pub(crate) enum Undo {
 }
 
 impl Undo {
+    /// Whether the records that follow this one are of no use for reverting it.
+    #[inline]
+    fn is_replacement(&self) -> bool {
+        matches!(self, Self::PreImage(_) | Self::Unavailable | Self::NotResident)
+    }
+
     /// Whether this affects which entry is the committed version, or whether that has expired.
     #[inline]
     fn is_key_level(&self) -> bool {
         match self {
-            Self::PreImage(_) | Self::Unavailable | Self::Deadline(_) => true,
+            Self::PreImage(_) | Self::Unavailable | Self::NotResident | Self::Deadline(_) => true,
             Self::Field(undo) => undo.old_deadline_ms.is_some(),
             _ => false,
         }
@@ -100,6 +111,8 @@ pub(crate) struct KeyHistory {
     id: u64,
     key: SmallBytes,
     last_record_number: u64,
+    /// The undo records that belong to `last_record_number`.
+    record_undo_count: u32,
     /// The first `committed_count` elements are spent.
     undo_log: SmallVec<[Undo; 1]>,
     committed_count: usize,
@@ -126,6 +139,11 @@ impl KeyHistory {
         is_last
     }
 
+    /// The first replacement among the last `count` undo records.
+    fn find_replacement(&self, count: usize) -> Option<&Undo> {
+        self.undo_log[self.undo_log.len() - count..].iter().find(|undo| undo.is_replacement())
+    }
+
     /// The entry of the committed version, if an uncommitted change has replaced it.
     pub fn find_pre_image(&self) -> Option<&Entry> {
         let undo_log = &self.undo_log[self.committed_count..];
@@ -143,15 +161,13 @@ impl KeyHistory {
         now_ms: u64,
     ) -> Option<Option<Version<'a>>> {
         let undo_log = &self.undo_log[self.committed_count..];
-        if self.key_level_count == 0 {
+        if self.key_level_count == 0 && undo_log.len() <= MAX_UNDO_COUNT {
             let entry =
                 get_latest().filter(|entry| Version::from_entry(entry).is_readable(now_ms))?;
             return Some(Some(Version { entry, undo_log }));
         }
-        let length = undo_log
-            .iter()
-            .take_while(|undo| !matches!(undo, Undo::PreImage(_) | Undo::Unavailable))
-            .count();
+        let length =
+            undo_log.iter().take(MAX_UNDO_COUNT).take_while(|undo| !undo.is_replacement()).count();
         let entry = match undo_log.get(length) {
             None => get_latest(),
             Some(Undo::PreImage(entry)) => entry.as_ref(),
@@ -319,24 +335,23 @@ impl Versions {
                 id,
                 key,
                 last_record_number: 0,
+                record_undo_count: 0,
                 undo_log: SmallVec::new(),
                 committed_count: 0,
                 key_level_count: 0,
             }
         };
         let history = self.histories.get_or_insert(key_hash, key, create_history);
-        // A record commits as a whole, so no read needs a state inside it.
-        if history.last_record_number == self.record_number
-            && matches!(history.undo_log.last(), Some(Undo::PreImage(_) | Undo::Unavailable))
-        {
+        if history.last_record_number != self.record_number {
+            (history.last_record_number, history.record_undo_count) = (self.record_number, 0);
+        } else if history.undo_log.last().is_some_and(Undo::is_replacement) {
+            // A record commits as a whole, so no read needs a state inside it.
             return undo.discard(garbage);
         }
-        if history.undo_log.len() - history.committed_count >= MAX_UNDO_COUNT
-            && !matches!(undo, Undo::PreImage(_))
-        {
+        history.record_undo_count += 1;
+        if history.record_undo_count > MAX_RECORD_UNDO_COUNT && !undo.is_replacement() {
             undo = Undo::Unavailable;
         }
-        history.last_record_number = self.record_number;
         history.key_level_count += usize::from(undo.is_key_level());
         history.undo_log.push(undo);
         self.pending.push_back(PendingUndo {
@@ -366,16 +381,27 @@ impl Versions {
             let Some(id) = id else { return false };
             let history = self.histories.find_by_id(key_hash, id);
             let start = history.undo_log.len() - count;
-            let first_replacement = (history.undo_log[start..].iter())
-                .find(|undo| matches!(undo, Undo::PreImage(_) | Undo::Unavailable));
             // As in eviction, only a prefix without uncommitted changes may become unknown.
             let has_prefix = |other: &u64| other & !SUFFIX_MASK == key_hash & !SUFFIX_MASK;
             scope == RollbackScope::Uncommitted
-                || !matches!(first_replacement, Some(Undo::Unavailable))
+                || !matches!(
+                    history.find_replacement(count),
+                    Some(Undo::Unavailable | Undo::NotResident)
+                )
                 || (start == history.committed_count
                     && self.iter_key_hashes().filter(has_prefix).count() == 1)
         };
         self.is_enabled && self.count_undo_records(scope).into_iter().all(can_roll_back_key)
+    }
+
+    /// The keys that were resident before an unsealed change that has no undo record.
+    pub fn find_unrevertible_keys(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        let counts = self.count_undo_records(RollbackScope::Unsealed).into_iter();
+        counts.filter_map(|((key_hash, id), count)| {
+            let history = self.histories.find_by_id(key_hash, id?);
+            matches!(history.find_replacement(count), Some(Undo::Unavailable))
+                .then_some((key_hash, &history.key[..]))
+        })
     }
 
     /// Removes the undo records in `scope`. Returns each key's hash, name and records, oldest first.

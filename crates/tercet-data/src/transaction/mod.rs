@@ -127,7 +127,7 @@ impl WriteContext<'_> {
         self.table.push_undo(
             key_hash,
             key,
-            if is_unknown { Undo::Unavailable } else { Undo::PreImage(old_entry) },
+            if is_unknown { Undo::NotResident } else { Undo::PreImage(old_entry) },
         );
     }
 }

@@ -35,6 +35,11 @@ impl ValueType {
     pub const ALL: [Self; 6] =
         [Self::String, Self::Hash, Self::List, Self::Set, Self::SortedSet, Self::Stream];
 
+    /// Whether storage can return a member range of such a value.
+    pub fn has_members(self) -> bool {
+        matches!(self, Self::Hash | Self::Set | Self::SortedSet)
+    }
+
     /// The name that `TYPE` reports.
     pub fn name(self) -> &'static str {
         ["string", "hash", "list", "set", "zset", "stream"][self as usize]

@@ -255,6 +255,16 @@ impl Lifecycle {
         self.scheduler.get_status()
     }
 
+    /// The owned slots whose first loading has not finished.
+    pub fn get_loading_slots(&self) -> &BTreeSet<Slot> {
+        &self.scheduler.loading_slots
+    }
+
+    /// The estimated size of the demanded keys that are loading or queued.
+    pub fn get_demanded_bytes(&self) -> u64 {
+        self.scheduler.get_demanded_bytes()
+    }
+
     pub fn next_timeout(&self) -> Time {
         self.scheduler.next_timeout()
     }

@@ -11,7 +11,7 @@ const LOCAL: NodeId = NodeId(10);
 const OTHER: NodeId = NodeId(11);
 const SLOT: SlotRange = SlotRange::new(0, 0);
 const MEMORY: MemoryStatus =
-    MemoryStatus { limit_bytes: 1 << 30, followed_bytes: 0, excess_bytes: 0 };
+    MemoryStatus { limit_bytes: 1 << 30, used_bytes: 0, followed_bytes: 0, excess_bytes: 0 };
 
 fn make_placement(assigned: (NodeId, u32), advertised: (NodeId, u32)) -> Placement {
     let make_owner =

@@ -2,8 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use super::{Destination, Host, ItemStream, Load, Report, Run, Work};
 use super::{acquire_ticket, make_item_error};
 use crate::Priority;
 use crate::follower::{Barrier, Contents, Snapshot};
+use crate::memory::Reservation;
 
 /// A range is at least this many times the size from which a key is large.
 const MIN_RANGE_FACTOR: u64 = 4;
@@ -25,16 +26,33 @@ pub(crate) struct KeyLoad {
     pub estimated_bytes: u64,
     /// A command has asked for the key.
     pub is_demanded: AtomicBool,
+    /// The queue has started a load of the key.
+    pub is_started: AtomicBool,
+    /// Covers the key while it is built, when no table counts it.
+    memory: Reservation,
 }
 
 impl KeyLoad {
-    pub fn new(key: Bytes, estimated_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { key, estimated_bytes, is_demanded: AtomicBool::new(false) })
+    /// `loading_bytes` is the total of the keys that are being built.
+    pub fn new(key: Bytes, estimated_bytes: u64, loading_bytes: Arc<AtomicU64>) -> Arc<Self> {
+        let (is_demanded, is_started) = Default::default();
+        let memory = Reservation::new(loading_bytes);
+        Arc::new(Self { key, estimated_bytes, is_demanded, is_started, memory })
     }
 
     pub fn get_priority(&self, default: Priority) -> Priority {
         if self.is_demanded.load(Relaxed) { Priority::DemandedKey } else { default }
     }
+}
+
+pub(crate) enum KeyResult {
+    Loaded {
+        size_bytes: u64,
+    },
+    /// The key was resident already, or has been replaced.
+    Unneeded,
+    /// The key does not fit in memory.
+    Skipped,
 }
 
 /// What makes the key current when it is installed.
@@ -52,7 +70,7 @@ pub(crate) struct MemberRanges {
 }
 
 fn has_members(builder: &KeyBuilder) -> bool {
-    matches!(builder.value_type(), Some(ValueType::Hash | ValueType::Set | ValueType::SortedSet))
+    builder.value_type().is_some_and(ValueType::has_members)
 }
 
 /// One attempt to read a key of an owned slot, for a caller that holds the slot's lock and so
@@ -63,7 +81,8 @@ pub async fn read_whole_key(
     key: Bytes,
     attempt: u32,
 ) -> io::Result<LoadedKey> {
-    let (key, destinations) = (KeyLoad::new(key, 0), vec![Destination::new(slot, None)]);
+    let (key, destinations) =
+        (KeyLoad::new(key, 0, Arc::default()), vec![Destination::new(slot, None)]);
     let load = Load::new(Work::Key(key.clone()), destinations, Priority::DemandedKey);
     let load = &Load { attempt, ..load };
     let mut run = Run { load, host, reports: Vec::new(), next_loads: Vec::new() };
@@ -72,7 +91,12 @@ pub async fn read_whole_key(
 
 impl<H: Host> Run<'_, H> {
     pub(super) async fn load_key(&mut self, key: &Arc<KeyLoad>) {
-        let Some(guard) = self.begin_key(key).await else { return self.finish_key(key) };
+        if !self.reserve_memory(key) {
+            return self.finish_key(key, KeyResult::Skipped);
+        }
+        let Some(guard) = self.begin_key(key).await else {
+            return self.finish_key(key, KeyResult::Unneeded);
+        };
         let min_range_bytes = MIN_RANGE_FACTOR * self.host.get_large_key_bytes();
         let range_count = (key.estimated_bytes / min_range_bytes).clamp(1, MAX_RANGE_COUNT);
         // Any range of a string, list or stream is the whole value, so a tiny one tells the type.
@@ -101,7 +125,9 @@ impl<H: Host> Run<'_, H> {
         let destinations = self.load.destinations.clone();
         let part = match self.read_members(&key.key, Some(guard), range).await {
             Ok(part) => part,
-            Err(_) if !self.is_guard_valid(Some(guard)).await => return self.finish_key(key),
+            Err(_) if !self.is_guard_valid(Some(guard)).await => {
+                return self.finish_key(key, KeyResult::Unneeded);
+            }
             Err(error) => {
                 tracing::debug!(%error, "cannot load a member range");
                 return self.retry_work(Work::MemberRange(ranges.clone(), range), destinations);
@@ -125,19 +151,26 @@ impl<H: Host> Run<'_, H> {
         }
     }
 
-    /// Returns `None` if the key is resident, or must be left to a command that needs it.
+    /// Returns false if the key must be left to a command that needs it.
+    fn reserve_memory(&self, key: &KeyLoad) -> bool {
+        // A key that finishes between these two steps counts twice, and not never.
+        let loading_bytes = key.memory.resize(key.estimated_bytes);
+        let is_followed = self.load.destinations[0].follower.is_some();
+        key.is_demanded.load(Relaxed)
+            || self.host.get_memory_status().can_load_key(
+                key.estimated_bytes,
+                loading_bytes,
+                is_followed,
+            )
+    }
+
+    /// Returns `None` if the key is resident.
     async fn begin_key(&mut self, key: &KeyLoad) -> Option<Guard> {
-        let (destination, memory) = (&self.load.destinations[0], self.host.get_memory_status());
+        let destination = &self.load.destinations[0];
         let Some(follower) = &destination.follower else {
-            if memory.is_nearly_full() && !key.is_demanded.load(Relaxed) {
-                return None;
-            }
             let acquire = |table: &mut SlotTable| acquire_ticket(table, &key.key);
             return destination.with_owned_table(self.host, acquire).await?.map(Guard::Owned);
         };
-        if memory.is_nearly_full() && memory.followed_bytes > memory.get_successor_budget() {
-            return None;
-        }
         let (barrier, residency) = follower.begin_read(|table| table.get_residency(&key.key))?;
         (residency != Residency::Resident).then_some(Guard::Followed(barrier))
     }
@@ -194,10 +227,11 @@ impl<H: Host> Run<'_, H> {
         }
         let (slot, priority) = (destination.slot, self.load.get_priority());
         tracing::info!(slot, size_bytes, ?priority, "loaded a large key");
-        self.finish_key(key);
+        self.finish_key(key, KeyResult::Loaded { size_bytes });
     }
 
-    fn finish_key(&mut self, key: &KeyLoad) {
-        self.add_report(&self.load.destinations[0], Report::FinishedKey(key.key.clone()));
+    fn finish_key(&mut self, key: &KeyLoad, result: KeyResult) {
+        key.memory.resize(0);
+        self.add_report(&self.load.destinations[0], Report::FinishedKey(key.key.clone(), result));
     }
 }

@@ -17,7 +17,7 @@ use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, LogPosition, Slot};
 
 pub use self::key::read_whole_key;
-pub(crate) use self::key::{KeyLoad, MemberRanges};
+pub(crate) use self::key::{KeyLoad, KeyResult, MemberRanges};
 pub(crate) use self::listing::Listing;
 use crate::follower::{Barrier, Follower};
 use crate::{MemoryStatus, Priority};
@@ -150,8 +150,7 @@ pub(crate) enum Report {
     Listed(Listing),
     /// A scan has omitted this key for its size.
     FoundLargeKey(Bytes, u64),
-    /// The key is resident, or needs no load for now.
-    FinishedKey(Bytes),
+    FinishedKey(Bytes, KeyResult),
     Followed {
         has_records: bool,
     },

@@ -9,7 +9,7 @@ use tercet_log::{LogPosition, Time};
 
 use crate::Priority;
 use crate::follower::Follower;
-use crate::load::{Destination, KeyLoad, Listing, Work};
+use crate::load::{Destination, KeyLoad, KeyResult, Listing, Work};
 
 /// Each pass over the log is shorter than the one before, and the last is left to the claim.
 const HANDOFF_PASS_COUNT: u8 = 3;
@@ -53,6 +53,8 @@ pub(super) struct Entry {
     pub replicas: ReplicaSet,
     pub destination: Arc<Destination>,
     pub keys: BTreeMap<Bytes, KeyState>,
+    /// For each listed key that has been loaded, its size in memory per byte of storage's estimate.
+    pub size_ratios: BTreeMap<Bytes, f64>,
     /// The loads of `destination` that have not finished, by kind.
     pub list_count: u32,
     pub log_count: u32,
@@ -78,6 +80,7 @@ impl Entry {
             needs_trimming: destination.follower.is_some(),
             destination,
             keys: BTreeMap::new(),
+            size_ratios: BTreeMap::new(),
             list_count: 0,
             log_count: 0,
             apply_count: 0,
@@ -106,6 +109,24 @@ impl Entry {
             Work::Scan(_) => Some(&mut self.scan_count),
             Work::Key(_) | Work::MemberRange(..) | Work::Trim(_) => None,
         }
+    }
+
+    pub fn finish_key(&mut self, key: Bytes, result: KeyResult) {
+        let state = self.keys.remove(&key);
+        match (self.goal, result, state) {
+            // A successor tries again.
+            (Goal::Owned, ..) | (Goal::LargeKeys, KeyResult::Skipped, _) => return,
+            (
+                Goal::LargeKeys,
+                KeyResult::Loaded { size_bytes },
+                Some(KeyState::Loading(load, _)),
+            ) => {
+                let ratio = size_bytes as f64 / load.estimated_bytes.max(1) as f64;
+                self.size_ratios.insert(key.clone(), ratio);
+            }
+            _ => {}
+        }
+        self.keys.insert(key, KeyState::Loaded);
     }
 
     pub fn count_loading_keys(&self) -> usize {

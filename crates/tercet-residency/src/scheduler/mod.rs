@@ -7,7 +7,6 @@ mod successors;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,8 +56,10 @@ pub(crate) struct LoadScheduler {
     /// Includes every entry that needs periodic work, so that the others cost an idle node nothing.
     active_slots: BTreeSet<Slot>,
     /// Owned slots whose first loading has not finished.
-    loading_slots: BTreeSet<Slot>,
+    pub loading_slots: BTreeSet<Slot>,
     queue: LoadQueue,
+    /// The estimated size of the large keys that are being built.
+    loading_bytes: Arc<AtomicU64>,
     /// Slots that may need a listing or a pass over their log now.
     due_slots: BTreeSet<Slot>,
     follow_time: Time,
@@ -73,6 +74,7 @@ impl LoadScheduler {
     pub fn new(config: SchedulerConfig) -> Self {
         Self {
             queue: LoadQueue::new(config.stream_count),
+            loading_bytes: Arc::default(),
             config,
             hasher: KeyHasher::new(0),
             entries: SlotArray::new(),
@@ -165,6 +167,7 @@ impl LoadScheduler {
         });
         let mut new_entry = Entry::new(goal, replicas, Destination::new(slot, follower));
         (new_entry.listing, new_entry.write_rate) = (listing, entry.write_rate);
+        new_entry.size_ratios = std::mem::take(&mut entry.size_ratios);
         new_entry.needs_trimming = false;
         self.insert_entry(slot, new_entry);
     }
@@ -184,9 +187,14 @@ impl LoadScheduler {
             && let KeyState::Loading(load, waiters) = self.start_key(now, slot, key, bytes)
         {
             waiters.push(waiter);
-            load.is_demanded.store(true, Relaxed);
-            self.queue.update_priorities();
+            let load = load.clone();
+            self.queue.demand_key(&load);
         }
+    }
+
+    /// The estimated size of the demanded keys that are loading or queued.
+    pub fn get_demanded_bytes(&self) -> u64 {
+        self.queue.sum_demanded_bytes(|_| true)
     }
 
     /// Whether a handoff of `slot` should go ahead. `is_overdue` waives the small keys.
@@ -233,14 +241,12 @@ impl LoadScheduler {
                         entry.write_rate += (count - entry.write_rate) * WRITE_RATE_SMOOTHING;
                     }
                     self.active_slots.extend((!listing.large_keys.is_empty()).then_some(slot));
+                    entry.size_ratios.retain(|key, _| listing.large_keys.contains_key(key));
                     entry.listing = Some(Box::new(listing));
                     listed_slots.extend((entry.goal != Goal::LargeKeys).then_some(slot));
                 }
                 Report::FoundLargeKey(key, bytes) => _ = self.start_key(now, slot, key, bytes),
-                Report::FinishedKey(key) if entry.goal == Goal::Owned => {
-                    _ = entry.keys.remove(&key)
-                }
-                Report::FinishedKey(key) => _ = entry.keys.insert(key, KeyState::Loaded),
+                Report::FinishedKey(key, result) => entry.finish_key(key, result),
                 Report::Followed { .. } if entry.apply_count > 0 => {}
                 Report::Followed { has_records: true } => unapplied.push(destination),
                 Report::Followed { has_records: false } | Report::Applied => {
@@ -328,7 +334,10 @@ impl LoadScheduler {
     fn start_key(&mut self, now: Time, slot: Slot, key: Bytes, bytes: u64) -> &mut KeyState {
         let entry = self.entries.get_mut(slot).expect("the key's slot has an entry");
         entry.keys.entry(key.clone()).or_insert_with(|| {
-            let (key, destinations) = (KeyLoad::new(key, bytes), vec![entry.destination.clone()]);
+            let (key, destinations) = (
+                KeyLoad::new(key, bytes, self.loading_bytes.clone()),
+                vec![entry.destination.clone()],
+            );
             let priority = entry.goal.get_key_priority();
             self.queue.push(now, Load::new(Work::Key(key.clone()), destinations, priority));
             KeyState::Loading(key, Vec::new())
@@ -378,7 +387,7 @@ impl LoadScheduler {
             }
         }
         self.poll_due_slots(now);
-        self.queue.start_loads(now)
+        self.queue.start_loads(now, memory.get_demand_budget())
     }
 
     /// Slots with the same replicas and goal share one request.

@@ -1,12 +1,14 @@
 //! The order in which loads start.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tercet_log::Time;
 
 use crate::Priority;
-use crate::load::{Load, Work};
+use crate::load::{KeyLoad, Load, Work};
 
 /// The first retry of a catch-up follows within this time, because clients wait for it.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -14,7 +16,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct LoadQueue {
     max_running_count: usize,
-    waiting: BTreeMap<(Priority, u64), Load>,
+    /// By priority, by whether the load is new work, and by age. The keys that are being built
+    /// finish before others begin.
+    waiting: BTreeMap<(Priority, bool, u64), Load>,
+    demanded_keys: Vec<Weak<KeyLoad>>,
     delayed: BTreeMap<(Time, u64), Load>,
     /// The running paced loads, by the priority with which they were created.
     running_counts: BTreeMap<Priority, usize>,
@@ -24,8 +29,17 @@ pub(super) struct LoadQueue {
 
 impl LoadQueue {
     pub fn new(max_running_count: usize) -> Self {
-        let (waiting, delayed, running_counts, started, sequence_number) = Default::default();
-        Self { max_running_count, waiting, delayed, running_counts, started, sequence_number }
+        let (waiting, demanded_keys, delayed, running_counts, started, sequence_number) =
+            Default::default();
+        Self {
+            max_running_count,
+            waiting,
+            demanded_keys,
+            delayed,
+            running_counts,
+            started,
+            sequence_number,
+        }
     }
 
     pub fn push(&mut self, now: Time, mut load: Load) {
@@ -43,19 +57,43 @@ impl LoadQueue {
 
     fn enqueue(&mut self, sequence_number: u64, load: Load) {
         if load.is_paced() {
-            self.waiting.insert((load.get_priority(), sequence_number), load);
+            let is_new_work = match &load.work {
+                Work::Key(key) => !key.is_started.load(Relaxed),
+                work => !matches!(work, Work::MemberRange(..)),
+            };
+            self.waiting.insert((load.get_priority(), is_new_work, sequence_number), load);
         } else {
             self.started.push(load);
         }
     }
 
-    /// Call it after a key has become demanded.
-    pub fn update_priorities(&mut self) {
-        let keys = (Priority::OwnedKey, 0)..(Priority::HandoffKey, 0);
+    /// Moves the loads of `key` ahead of those that no command waits for.
+    pub fn demand_key(&mut self, key: &Arc<KeyLoad>) {
+        if key.is_demanded.swap(true, Relaxed) {
+            return;
+        }
+        self.demanded_keys.push(Arc::downgrade(key));
+        let keys = (Priority::OwnedKey, false, 0)..(Priority::HandoffKey, false, 0);
         let promoted = self.waiting.extract_if(keys, |key, load| load.get_priority() != key.0);
-        for ((_, sequence_number), load) in Vec::from_iter(promoted) {
+        for ((.., sequence_number), load) in Vec::from_iter(promoted) {
             self.enqueue(sequence_number, load);
         }
+    }
+
+    /// The estimated size of the unfinished demanded keys that satisfy `predicate`.
+    pub fn sum_demanded_bytes(&self, predicate: impl Fn(&KeyLoad) -> bool) -> u64 {
+        let keys = self.demanded_keys.iter().filter_map(Weak::upgrade);
+        keys.filter(|key| predicate(key)).map(|key| key.estimated_bytes).sum()
+    }
+
+    /// A demanded key waits for the others if they would exceed `budget_bytes` together.
+    fn can_start(&self, load: &Load, budget_bytes: u64) -> bool {
+        let Work::Key(key) = &load.work else { return true };
+        if key.is_started.load(Relaxed) {
+            return true;
+        }
+        let started_bytes = self.sum_demanded_bytes(|other| other.is_started.load(Relaxed));
+        started_bytes == 0 || started_bytes + key.estimated_bytes <= budget_bytes
     }
 
     pub fn handle_finished(&mut self, load: &Load) {
@@ -69,18 +107,27 @@ impl LoadQueue {
     }
 
     /// A load never waits for those of a lower priority, which the pacer slows instead.
-    pub fn start_loads(&mut self, now: Time) -> Vec<Load> {
+    pub fn start_loads(&mut self, now: Time, demand_budget_bytes: u64) -> Vec<Load> {
+        self.demanded_keys.retain(|key| key.strong_count() > 0);
         while let Some(entry) = self.delayed.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((_, sequence_number), load) = entry.remove_entry();
             self.enqueue(sequence_number, load);
         }
-        while let Some(entry) = self.waiting.first_entry() {
-            let priority = entry.key().0;
+        let mut min_priority = Priority::DemandedKey;
+        while let Some((&position, load)) = self.waiting.range((min_priority, false, 0)..).next() {
+            let priority = position.0;
             let running_count: usize = self.running_counts.range(..=priority).map(|e| e.1).sum();
             if running_count >= self.max_running_count {
                 break;
             }
-            let load = Load { priority, ..entry.remove() };
+            if priority == Priority::DemandedKey && !self.can_start(load, demand_budget_bytes) {
+                min_priority = Priority::OwnedKey;
+                continue;
+            }
+            let load = Load { priority, ..self.waiting.remove(&position).expect("it was found") };
+            if let Work::Key(key) = &load.work {
+                key.is_started.store(true, Relaxed);
+            }
             *self.running_counts.entry(priority).or_default() += 1;
             self.started.push(load);
         }
@@ -101,13 +148,30 @@ mod tests {
             for _ in 0..3 {
                 queue.push(Time(0), Load::new(Work::Scan(HashRange::ALL), Vec::new(), priority));
             }
-            queue.start_loads(Time(0))
+            queue.start_loads(Time(0), 0)
         };
         assert_eq!(start_scans(Priority::HandoffScan).len(), 2);
         let takeover_loads = start_scans(Priority::OwnedScan);
         assert_eq!(takeover_loads.len(), 2);
         queue.handle_finished(&takeover_loads[0]);
-        let priorities = Vec::from_iter(queue.start_loads(Time(0)).iter().map(Load::get_priority));
+        let priorities =
+            Vec::from_iter(queue.start_loads(Time(0), 0).iter().map(Load::get_priority));
         assert_eq!(priorities, [Priority::OwnedScan]);
+    }
+
+    #[test]
+    fn demanded_keys_are_built_within_their_budget() {
+        let mut queue = LoadQueue::new(6);
+        for size_bytes in [300, 40, 40, 40] {
+            let key = KeyLoad::new("key".into(), size_bytes, Arc::default());
+            queue.push(Time(0), Load::new(Work::Key(key.clone()), Vec::new(), Priority::OwnedKey));
+            queue.demand_key(&key);
+        }
+        let run_loads = |_| {
+            let loads = queue.start_loads(Time(0), 100);
+            loads.iter().for_each(|load| queue.handle_finished(load));
+            loads.len()
+        };
+        assert_eq!([(); 4].map(run_loads), [1, 2, 1, 0]);
     }
 }

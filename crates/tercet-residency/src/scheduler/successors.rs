@@ -12,6 +12,8 @@ use crate::load::{Load, Work};
 
 /// A slot that is followed counts as this much busier, so that two slots do not take turns.
 const INCUMBENT_FACTOR: f32 = 2.0;
+/// Covers the table around a key whose size in memory is known.
+const SIZE_MARGIN: f64 = 1.02;
 
 /// Returns the listed keys that fit in `budget_bytes`, and subtracts their size.
 fn select_keys(entry: &Entry, budget_bytes: &mut u64) -> Vec<(Bytes, u64)> {
@@ -19,7 +21,13 @@ fn select_keys(entry: &Entry, budget_bytes: &mut u64) -> Vec<(Bytes, u64)> {
     let mut keys = Vec::from_iter(listed_keys.map(|(key, &bytes)| (key.clone(), bytes)));
     keys.sort_by_key(|(key, bytes)| (!entry.keys.contains_key(key), *bytes));
     let old_budget_bytes = *budget_bytes;
-    keys.retain(|(_, bytes)| budget_bytes.checked_sub(*bytes).map(|b| *budget_bytes = b).is_some());
+    keys.retain(|(key, bytes)| {
+        let ratio = entry.size_ratios.get(key).map_or(1.0, |ratio| ratio * SIZE_MARGIN).max(1.0);
+        budget_bytes
+            .checked_sub((*bytes as f64 * ratio) as u64)
+            .map(|b| *budget_bytes = b)
+            .is_some()
+    });
     if entry.needs_trimming || keys.len() < entry.keys.len() {
         return keys;
     }

@@ -1,0 +1,131 @@
+//! The memory of a compute node stays near `--max-memory` while it loads, fetches and evicts keys.
+
+use std::time::Duration;
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+
+use crate::large_keys::{fill_key, restart_node};
+use crate::support::{Client, configure_single_node, drain_owner, start_single_node};
+
+const MEGABYTE: u64 = 1_000_000;
+
+/// `used_memory_peak` can be that of the test process, from which a restarted node is forked.
+fn read_peak_bytes(client: &mut Client) -> u64 {
+    let path = format!("/proc/{}/status", client.read_info_counter("process_id"));
+    let status = std::fs::read_to_string(path).unwrap();
+    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    value.unwrap().trim().parse::<u64>().unwrap() << 10
+}
+
+/// Asserts that the peak resident size grows by less than `max_megabytes` during `action`.
+#[track_caller]
+fn assert_growth(client: &mut Client, max_megabytes: u64, action: impl FnOnce(&mut Client)) {
+    let old_bytes = client.read_info_counter("used_memory_rss");
+    action(client);
+    let growth = read_peak_bytes(client).saturating_sub(old_bytes) / MEGABYTE;
+    assert!(growth < max_megabytes, "the resident size grew by {growth} MB");
+}
+
+fn read_metric(cluster: &Cluster, name: &str) -> u64 {
+    let prefix = format!("tercet_compute_{name} ");
+    let read_value = |index| {
+        let text = cluster.node(index).fetch_path("/metrics");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse::<u64>().ok()).unwrap()
+    };
+    cluster.find_nodes(Role::Compute).into_iter().map(read_value).sum()
+}
+
+#[test]
+fn keys_that_a_script_fetches_are_evicted_while_it_runs() {
+    let mut cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    for index in 1..=600 {
+        client.assert_replies(&format!("SETRANGE {{t}}{index} 499999 x"), "500000");
+    }
+    let mut client = restart_node(&mut cluster, "--max-memory", "20MB");
+    client.wait_for_reply("DBSIZE", "600");
+    let format_script = |call| {
+        format!(
+            "EVAL 'local sum = 0 for n = 1, 600 do sum = sum + redis.call({call}) end return sum' 1 {{t}}"
+        )
+    };
+    let read = format_script("\"STRLEN\", KEYS[1] .. n");
+    let read = read.replace("return sum", "return {sum, redis.call(\"INFO\", \"memory\")}");
+    let reply = client.call(&read);
+    let Some([sum, info]) = reply.as_array() else { panic!("the script returned {reply:?}") };
+    let find_bytes = |line: &str| line.strip_prefix("used_memory_dataset:")?.parse::<u64>().ok();
+    let table_bytes = info.as_str().unwrap().lines().find_map(find_bytes).unwrap();
+    assert_eq!(sum.as_integer(), Some(300_000_000));
+    assert!(table_bytes < 150 * MEGABYTE, "the tables have {table_bytes} bytes");
+
+    client.assert_replies(&format_script("\"APPEND\", KEYS[1] .. n, \"x\""), "-OOM the keys...");
+    client.wait_for_reply("STRLEN {t}1", "500000");
+}
+
+#[test]
+fn names_of_large_hashes_are_read_without_building_them() {
+    let mut cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    fill_key(&mut client, "{t}h", 200_000, "'HSET', key, n, value");
+    let index = cluster.find_nodes(Role::Compute)[0];
+    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    let mut client = restart_node(&mut cluster, "--max-memory", "20MB");
+    client.wait_for_reply("KEYS *", "{t}h");
+    let peak_bytes = read_peak_bytes(&mut client);
+    assert!(peak_bytes < 200 * MEGABYTE, "the peak resident size is {peak_bytes} bytes");
+}
+
+#[test]
+fn handoff_loads_only_the_large_keys_that_fit() {
+    let cluster = Cluster::builder().compute_nodes(2).env("TERCET_MAX_MEMORY", "40MB").start();
+    let mut client = Client::connect_to_owner(&cluster, "t");
+    for index in 0..30 {
+        fill_key(&mut client, &format!("{{t}}{index}"), 10_000, "'HSET', key, n, value");
+    }
+    let mut nodes = cluster.find_nodes(Role::Compute);
+    nodes.retain(|&index| index != cluster.find_owner("t"));
+    assert_growth(&mut Client::connect(&cluster.node(nodes[0]).address), 200, |target| {
+        drain_owner(&cluster, "t");
+        target.wait_for_reply("HSTRLEN {t}0 1", "1000");
+    });
+}
+
+#[test]
+fn successor_does_not_reload_a_key_that_exceeds_its_budget() {
+    let cluster = Cluster::builder().compute_nodes(2).env("TERCET_MAX_MEMORY", "40MB").start();
+    let mut client = Client::connect_to_owner(&cluster, "h");
+    // The hash has about 2 MB in storage, and over the budget of 4 MB in memory.
+    fill_key(&mut client, "h", 80_000, "'HSETEX', key, 'EX', 9000, 'FIELDS', 1, n, 1");
+    // A successor lists the large keys every 5 s, and plans its loads every 100 ms.
+    std::thread::sleep(Duration::from_secs(6));
+    let old_bytes = read_metric(&cluster, "loaded_bytes_total");
+    std::thread::sleep(Duration::from_secs(3));
+    let loaded_bytes = read_metric(&cluster, "loaded_bytes_total") - old_bytes;
+    assert!(loaded_bytes < 5 * MEGABYTE, "the idle successor loaded {loaded_bytes} bytes");
+}
+
+#[test]
+fn writes_wait_for_eviction_after_maxmemory_is_lowered() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    fill_key(&mut client, "{t}", 40_000, "'SET', key .. n, value");
+    client.assert_replies("CONFIG SET maxmemory 5mb\nSET k v", "+OK | +OK");
+}
+
+#[test]
+fn pages_of_small_entries_are_compacted() {
+    let cluster = configure_single_node().env("TERCET_MAX_MEMORY", "150MB").start();
+    let mut client = Client::connect_to_first(&cluster);
+    let mut run_script = |statement: &str| {
+        for slot in 0..100 {
+            let script = format!("EVAL 'for n = 1, 10000 do {statement} end' 1 {{{slot}}}");
+            client.assert_replies(&script, "null");
+        }
+    };
+    run_script("redis.call(\"SET\", KEYS[1] .. n, (\"x\"):rep(105))");
+    run_script("if n % 8 > 0 then redis.call(\"DEL\", KEYS[1] .. n) end");
+    // The deleted entries had 112 MB.
+    wait_until("the free blocks are released", DEFAULT_TIMEOUT, || {
+        client.read_info_counter("used_memory_rss") + 60 * MEGABYTE < read_peak_bytes(&mut client)
+    });
+}
