@@ -9,7 +9,7 @@ use tercet_log::durable::LogState;
 use crate::background::{Backlog, Planner};
 use crate::catalog::Catalog;
 use crate::config::EngineConfig;
-use crate::error::{EngineError, IoContext, Result};
+use crate::error::{EngineError, Result};
 use crate::fs::{FileSystem, PAGE_SIZE};
 use crate::log_writer::LogWriter;
 use crate::read::WalIndex;
@@ -161,38 +161,11 @@ impl<F: FileSystem> Engine<F> {
         slots
     }
 
-    /// The free space, limited by `max_disk_usage_bytes`.
-    pub fn get_available_bytes(&self) -> Result<u64> {
-        let EngineStatistics { wal_bytes, run_bytes, .. } = self.get_statistics();
-        let free_bytes =
-            self.shared.fs.get_available_bytes().context("stat", "the data directory")?;
-        Ok(free_bytes
-            .min(self.shared.config.max_disk_usage_bytes.saturating_sub(wal_bytes + run_bytes)))
-    }
-
-    /// Checks whether only the reserved space is left, in which case the caller must accept only
-    /// fences and removals. Until a later call returns `false`, the engine retains no flushed WAL
-    /// and checkpoints every slot that changes.
-    pub fn is_disk_full(&self) -> Result<bool> {
-        let Shared { config, counters, .. } = &*self.shared;
-        let available_bytes = self.get_available_bytes()?;
-        let step_bytes = config.compaction_step_bytes.min(counters.run_bytes.get());
-        let is_full = available_bytes
-            < config
-                .reserved_bytes
-                .saturating_add(step_bytes.max(counters.largest_slot_bytes.get()));
-        if self.shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
-            self.shared.request_planning();
-        }
-        Ok(is_full)
-    }
-
     pub fn get_statistics(&self) -> EngineStatistics {
-        let Shared { wal, counters, .. } = &*self.shared;
+        let counters = &self.shared.counters;
         EngineStatistics {
             memtable_bytes: self.get_memtable_bytes(),
-            wal_bytes: wal.get_segment_range().count() as u64 * wal.segment_bytes
-                + self.shared.record_files.count_bytes(),
+            wal_bytes: self.shared.get_wal_bytes(),
             run_bytes: counters.run_bytes.get(),
             index_bytes: counters.index_bytes.get(),
             run_file_count: counters.run_file_count.get(),

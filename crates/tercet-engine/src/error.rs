@@ -50,6 +50,17 @@ impl EngineError {
         Self::InvalidEffects { slot, reason: reason.to_string() }
     }
 
+    pub(crate) fn no_space(file_name: &str) -> Self {
+        let source = io::ErrorKind::StorageFull.into();
+        Self::Io { operation: "write", file_name: file_name.into(), source }
+    }
+
+    /// Whether the disk, or the part of it that the operation may use, is full.
+    pub fn is_out_of_space(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { source, .. } if matches!(source.kind(), StorageFull | QuotaExceeded))
+    }
+
     /// Whether stored data could not be read back.
     pub fn is_unreadable(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::Io { operation: "read", .. })

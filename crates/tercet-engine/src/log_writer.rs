@@ -51,9 +51,12 @@ impl<F: FileSystem> LogWriter<F> {
         })
     }
 
-    /// Fails if the disk refuses writes at the end of the WAL.
+    /// Fails if the disk refuses writes at the end of the WAL, other than for lack of space.
     pub fn probe_write(&mut self) -> Result<()> {
-        self.shared.wal.probe_write()
+        match self.shared.wal.probe_write() {
+            Err(error) if error.is_out_of_space() => Ok(()),
+            result => result,
+        }
     }
 
     pub fn get_witness_log(&mut self) -> &mut WitnessLog<F> {
@@ -95,6 +98,7 @@ impl<F: FileSystem> LogWriter<F> {
         let counted_bytes =
             appended_bytes as u64 + old_uncounted_bytes - self.count_uncommitted_file_bytes();
         self.shared.counters.appended_bytes.add(counted_bytes);
+        self.shared.counters.uncommitted_file_bytes.set(self.count_uncommitted_file_bytes());
         let fences = writes.iter().filter(|write| matches!(write, LogWrite::Fence { .. }));
         self.shared.fenced_slots.lock().extend(fences.map(LogWrite::slot));
         self.shared.applied_position.set(self.wal_position());
@@ -138,7 +142,7 @@ impl<F: FileSystem> LogWriter<F> {
     }
 
     /// Replaces the log and data of `slots`, which must be in `snapshot`. Promises are kept.
-    pub fn install_snapshot(&mut self, snapshot: StagedSnapshot<F>, slots: &[Slot]) -> Result<()> {
+    pub fn install_snapshot(&mut self, snapshot: &StagedSnapshot<F>, slots: &[Slot]) -> Result<()> {
         let resets = slots.iter().map(|&slot| {
             let (reset, section) = snapshot.create_reset(slot);
             (reset, Some(section))
@@ -146,7 +150,7 @@ impl<F: FileSystem> LogWriter<F> {
         let result = self.reset_slots(resets.collect());
         if result.as_ref().is_err_and(|error| error.is_fatal()) {
             // Recovery may find the resets, so the run must stay staged until the process stops.
-            std::mem::forget(snapshot);
+            snapshot.keep_staged();
         }
         result
     }

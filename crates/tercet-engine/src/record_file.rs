@@ -51,10 +51,13 @@ struct FileGuard<F: FileSystem> {
     shared: Arc<Shared<F>>,
     id: u64,
     is_kept: bool,
+    /// Its share of `incoming_file_bytes`.
+    reserved_bytes: u64,
 }
 
 impl<F: FileSystem> Drop for FileGuard<F> {
     fn drop(&mut self) {
+        self.shared.counters.incoming_file_bytes.subtract(self.reserved_bytes);
         if !self.is_kept {
             self.shared.remove_obsolete_file(&FileKind::Record.format_name(self.id));
         }
@@ -89,13 +92,29 @@ impl<F: FileSystem> Engine<F> {
         record_length >= self.shared.config.min_record_file_bytes
     }
 
+    /// Fails unless there is room for the record twice: until its flush ends, the file stays.
     pub fn create_record_file(&self, record_length: usize) -> Result<RecordFileWriter<F>> {
         let id = self.shared.allocate_id();
         let name = FileKind::Record.format_name(id);
         let file = self.shared.fs.create(&name).context("create", &name)?;
-        let guard = FileGuard { shared: self.shared.clone(), id, is_kept: false };
+        let (length, incoming_bytes) =
+            (record_length as u64, &self.shared.counters.incoming_file_bytes);
+        // Reserving before the check keeps concurrent calls from counting on the same space.
+        incoming_bytes.add(2 * length);
+        let mut guard = FileGuard {
+            shared: self.shared.clone(),
+            id,
+            is_kept: false,
+            reserved_bytes: 2 * length,
+        };
+        if self.measure_free_space()?.spare_bytes == 0 {
+            return Err(EngineError::no_space(&name));
+        }
         // Writes work without it, and report any other failure again.
-        _ = file.allocate(record_length.next_multiple_of(PAGE_SIZE) as u64);
+        if file.allocate(length.next_multiple_of(PAGE_SIZE as u64)).is_ok() {
+            incoming_bytes.subtract(length);
+            guard.reserved_bytes = length;
+        }
         let buffer = AlignedBuffer::new(TRANSFER_BYTES);
         Ok(RecordFileWriter { file, name, guard, buffer, written_length: 0 })
     }

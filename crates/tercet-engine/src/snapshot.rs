@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tercet_data::effect::{EffectClass, SortKey, decode_effects};
 use tercet_log::{EpochHistory, Lsn, Slot};
@@ -82,9 +82,10 @@ impl<F: FileSystem> SnapshotBuilder<F> {
     }
 
     /// Declares that the effects added for `slot`, which may be none, are its state at `lsn`.
-    pub fn finish_slot(&mut self, slot: Slot, lsn: Lsn, history: EpochHistory) -> Result<()> {
+    /// Returns whether they take less space than the slot's sections do now.
+    pub fn finish_slot(&mut self, slot: Slot, lsn: Lsn, history: EpochHistory) -> Result<bool> {
         self.check_slot(slot)?;
-        self.writer.finish_section(SectionHeader {
+        let new_bytes = self.writer.finish_section(SectionHeader {
             slot,
             generation: self.writer.id(),
             level: CHECKPOINT_LEVEL,
@@ -94,7 +95,8 @@ impl<F: FileSystem> SnapshotBuilder<F> {
         self.section_indexes.insert(slot, self.slots.len());
         self.slots.push(SnapshotSlot { slot, lsn, history });
         self.abandon_slot();
-        Ok(())
+        let data = self.shared.slots.lock_sections(slot);
+        Ok(new_bytes < data.sections().iter().map(|section| section.contents().data_length).sum())
     }
 
     /// Discards the effects added since the last `finish_slot`.
@@ -118,10 +120,16 @@ impl<F: FileSystem> SnapshotBuilder<F> {
 
     /// Makes the finished slots durable. No slot changes until the snapshot is installed.
     pub fn finish(self) -> Result<StagedSnapshot<F>> {
+        let data_bytes = self.writer.end_offset();
         let run = self.writer.finish(&mut |_| {})?;
         run.is_staged.store(true, Ordering::Release);
-        let snapshot =
-            StagedSnapshot { run, slots: self.slots, section_indexes: self.section_indexes };
+        let section_bytes: u64 =
+            run.directory.iter().map(|(_, contents)| contents.data_length).sum();
+        // The blocks of abandoned slots belong to no section, so nothing else would free them.
+        let is_sparse = data_bytes - section_bytes > data_bytes / 8;
+        run.needs_rewrite.fetch_or(is_sparse, Ordering::Relaxed);
+        let (slots, section_indexes, is_kept) = (self.slots, self.section_indexes, false.into());
+        let snapshot = StagedSnapshot { run, slots, section_indexes, is_kept };
         let mut catalog = self.shared.catalog.lock();
         catalog.runs.insert(snapshot.run.id, snapshot.run.clone());
         catalog.commit(&self.shared)?;
@@ -134,9 +142,15 @@ pub struct StagedSnapshot<F: FileSystem> {
     run: Arc<Run<F>>,
     slots: Vec<SnapshotSlot>,
     section_indexes: BTreeMap<Slot, usize>,
+    is_kept: AtomicBool,
 }
 
 impl<F: FileSystem> StagedSnapshot<F> {
+    /// Keeps the file until the process stops.
+    pub(crate) fn keep_staged(&self) {
+        self.is_kept.store(true, Ordering::Relaxed);
+    }
+
     pub fn slots(&self) -> &[SnapshotSlot] {
         &self.slots
     }
@@ -152,6 +166,6 @@ impl<F: FileSystem> StagedSnapshot<F> {
 
 impl<F: FileSystem> Drop for StagedSnapshot<F> {
     fn drop(&mut self) {
-        self.run.is_staged.store(false, Ordering::Release);
+        self.run.is_staged.store(*self.is_kept.get_mut(), Ordering::Release);
     }
 }

@@ -60,8 +60,18 @@ pub(crate) struct Counters {
     pub run_file_count: SharedU64,
     pub run_written_bytes: SharedU64,
     pub run_read_bytes: SharedU64,
-    pub largest_slot_bytes: SharedU64,
+    /// The size of the largest slot, or of the live sections of one file if that is more.
+    pub largest_input_bytes: SharedU64,
+    /// What the running compaction step has written.
+    pub step_output_bytes: SharedU64,
+    /// The space that record files need beyond their allocation, until the WAL names them.
+    pub incoming_file_bytes: SharedU64,
+    /// The record files that `appended_bytes` does not include yet.
+    pub uncommitted_file_bytes: SharedU64,
+    pub witness_log_bytes: SharedU64,
     pub flush_count: SharedU64,
+    /// Includes the requested flushes that had nothing to write.
+    pub flush_attempt_count: SharedU64,
     pub merge_count: SharedU64,
     pub checkpoint_count: SharedU64,
 }

@@ -121,6 +121,7 @@ impl<F: FileSystem> WitnessLog<F> {
             FileKind::Segment.format_name(reader.position.saturating_sub(1) / wal.segment_bytes);
         wal.fs.open(&name).context("open", &name)?.sync().sync_context(&name)?;
         wal.durable_position.set(reader.position);
+        log.shared.counters.witness_log_bytes.set(reader.position);
         let writer = WalWriter::new(&wal);
         log.open_log = Some((wal, writer));
         Ok(log)
@@ -164,11 +165,14 @@ impl<F: FileSystem> WitnessLog<F> {
             self.open_log = Some((wal, writer));
         }
         let (wal, writer) = self.open_log.as_mut().expect("the log was opened");
-        writer.write_batch(wal, &mut [IoSlice::new(&encoded)], u64::MAX)
+        writer.write_batch(wal, &mut [IoSlice::new(&encoded)], u64::MAX)?;
+        self.shared.counters.witness_log_bytes.set(self.get_position());
+        Ok(())
     }
 
     fn remove_files(&mut self) -> Result<()> {
         self.open_log = None;
+        self.shared.counters.witness_log_bytes.set(0);
         let files = WitnessFiles(self.shared.fs.clone());
         let names = files.list().context("list", "the data directory")?;
         for (index, name) in names.iter().enumerate() {

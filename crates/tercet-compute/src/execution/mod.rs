@@ -392,6 +392,15 @@ impl Execution {
             let limit = Record::MAX_PAYLOAD_LENGTH;
             return Err(format!("the changes exceed {limit} bytes, and none was applied").into());
         }
+        // A record cannot be withdrawn, and one that no quorum stores would stall its slot.
+        if let Some(locked) = &self.locked_slot
+            && self.has_written()
+            && locked.log.lacks_disk_space(self.effects.len())
+        {
+            let error = CommandError::DiskFull { slot: locked.slot };
+            self.roll_back();
+            return Err(error);
+        }
         Ok(self.log_changes())
     }
 

@@ -224,6 +224,10 @@ impl Appender {
         });
     }
 
+    pub fn exceeds_record_limit(&self, slot: Slot, length: usize) -> bool {
+        self.state.lock().writer.exceeds_record_limit(slot, length)
+    }
+
     pub fn witnessed_mark(&self, node: NodeId) -> DiskMark {
         self.state.lock().writer.witnessed_mark(node)
     }
@@ -255,7 +259,8 @@ impl Appender {
         sender.send(&WriterMessage::Hello(hello)).await?;
         // A replica with a stalled disk accepts connections too. Records sent to it would only
         // delay its catch-up, so the streams start after its greeting.
-        receiver.receive::<ReplicaMessage>().await?;
+        let is_disk_full =
+            receiver.receive::<ReplicaMessage>().await? == ReplicaMessage::DiskFull(true);
         let sender = Arc::new(Mutex::new(Some(sender)));
         // A task of its own, so that an acknowledgement does not make it take the locks.
         let (mut send_task, (waker_sender, task)) = (JoinSet::new(), oneshot::channel());
@@ -265,7 +270,7 @@ impl Appender {
         let disconnect = link.disconnect.clone();
         self.update_state(|state, _| {
             state.links.insert(node, link);
-            state.writer.handle_connected(node);
+            state.writer.handle_greeting(node, is_disk_full);
         });
         // Runs on cancellation too.
         scopeguard::defer! {

@@ -10,6 +10,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_log::lease_holder::ClockReading;
+use tercet_log::message::MAX_UNCHECKED_RECORD_LENGTH;
 use tercet_log::writer::{MAX_SLOT_CHARGE_BYTES, SlotStatus};
 use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot, Time};
 use tercet_prefetch::PrefetchQueue;
@@ -114,6 +115,13 @@ impl SlotLog {
     /// permit until the record has committed or timed out.
     pub async fn acquire_record_permit(&self, length: usize) -> OwnedSemaphorePermit {
         self.gate.acquire_record_permit(length).await
+    }
+
+    /// Whether the replicas' disks have no room for a record of `length` bytes.
+    #[inline]
+    pub fn lacks_disk_space(&self, length: usize) -> bool {
+        length > MAX_UNCHECKED_RECORD_LENGTH
+            && self.appender.exceeds_record_limit(self.slot, length)
     }
 
     /// Exact under the slot lock.

@@ -18,6 +18,8 @@ pub(crate) enum Access {
     Read,
     /// A write that is allowed when memory or storage is full.
     Modify,
+    /// A write that logs a whole value again. It is allowed when memory is full, but not storage.
+    Rewrite,
     /// A write that may add data.
     Insert,
 }
@@ -28,6 +30,8 @@ impl Access {
         use ServerCommand::{Eval, EvalSha, Fcall};
         if spec.flags.contains(CommandFlags::DENYOOM) {
             Self::Insert
+        } else if spec.is_write() && matches!(spec.name, "rename" | "renamenx") {
+            Self::Rewrite
         } else if spec.is_write() || matches!(spec.handler, Handler::Server(Eval | EvalSha | Fcall))
         {
             Self::Modify
@@ -109,7 +113,7 @@ impl LockedSlot {
             SlotStatus::Stalled => Err(AdmissionError::Stalled),
             _ if access == Access::Read => Ok(self),
             SlotStatus::NoQuorum => Err(AdmissionError::NoQuorum),
-            SlotStatus::DiskFull if access == Access::Insert => Err(AdmissionError::DiskFull),
+            SlotStatus::DiskFull if access >= Access::Rewrite => Err(AdmissionError::DiskFull),
             _ => match self.log.poll_capacity(waker) {
                 Poll::Ready(Ok(())) => Ok(self),
                 Poll::Ready(Err(_)) => Err(AdmissionError::NoQuorum),

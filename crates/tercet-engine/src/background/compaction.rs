@@ -7,12 +7,14 @@ use tercet_data::effect::Effect;
 use tercet_log::HashRange;
 
 use super::planner::{SpacePolicy, Task, sum_disk_bytes};
+use super::workspace::Workspace;
 use crate::engine::Engine;
-use crate::error::Result;
+use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
 use crate::merge::{MergeOutput, merge_cursors};
 use crate::run::{CHECKPOINT_LEVEL, CursorPool, RunWriter, Section, SectionHeader};
 use crate::selection::Selection;
+use crate::statistics::SharedU64;
 
 impl<F: FileSystem> Engine<F> {
     /// Removes unreferenced files, or writes one merged or checkpointed run. There can be new work
@@ -36,7 +38,21 @@ impl<F: FileSystem> Engine<F> {
         } else {
             SpacePolicy::Idle
         };
-        let step = planner.plan_step(&self.collect_sections(), &shared.get_scaled_config(), policy);
+        let space = self.measure_free_space().inspect_err(|_| shared.request_planning())?;
+        let (slots, mut config) = (self.collect_sections(), shared.get_scaled_config());
+        let workspace = Workspace::new(&slots, space, &config);
+        let slot_sizes = slots.iter().map(|sections| sum_disk_bytes(sections));
+        shared
+            .counters
+            .largest_input_bytes
+            .set(slot_sizes.fold(workspace.largest_file_bytes(), u64::max));
+        config.compaction_step_bytes = workspace.get_step_bytes();
+        if policy == SpacePolicy::ReclaimAll {
+            config.checkpoint_min_tail_bytes = 0;
+        }
+        planner.schedule_probe(shared.counters.flush_attempt_count.get(), policy);
+        let step = planner.plan_step(&slots, &config, policy, &workspace);
+        drop(slots);
         shared.counters.live_bytes.set(planner.live_bytes);
         let Some(step) = step else {
             shared.backlog.clear();
@@ -46,7 +62,11 @@ impl<F: FileSystem> Engine<F> {
         let step_guard =
             shared.backlog.start_step(step.backlog_percent, step.is_checkpoint, &shared.counters);
 
-        let mut output = RunOutput { writer: RunWriter::create(shared)?, pace };
+        let size = OutputSize {
+            limit: workspace.get_output_limit(&step.tasks),
+            published: &shared.counters.step_output_bytes,
+        };
+        let mut output = RunOutput { writer: RunWriter::create(shared)?, pace, size };
         let mut pool = CursorPool::default();
         for task in &step.tasks {
             step_guard.start_task(sum_disk_bytes(&task.inputs));
@@ -65,6 +85,7 @@ impl<F: FileSystem> Engine<F> {
             planner.record_checkpoint(
                 &step.tasks,
                 sum_disk_bytes(&Vec::from_iter(run.get_sections())),
+                &config,
             );
         }
 
@@ -87,8 +108,6 @@ impl<F: FileSystem> Engine<F> {
                 slots.push(data.sections().to_vec());
             }
         });
-        let largest_slot_bytes = slots.iter().map(|sections| sum_disk_bytes(sections)).max();
-        self.shared.counters.largest_slot_bytes.set(largest_slot_bytes.unwrap_or(0));
         slots
     }
 }
@@ -174,9 +193,21 @@ fn merge_range<F: FileSystem>(
     Ok(())
 }
 
+struct OutputSize<'a> {
+    limit: u64,
+    published: &'a SharedU64,
+}
+
+impl Drop for OutputSize<'_> {
+    fn drop(&mut self) {
+        self.published.set(0);
+    }
+}
+
 struct RunOutput<'a, F: FileSystem> {
     writer: RunWriter<F>,
     pace: &'a mut dyn FnMut(usize),
+    size: OutputSize<'a>,
 }
 
 impl<F: FileSystem> MergeOutput for RunOutput<'_, F> {
@@ -187,6 +218,13 @@ impl<F: FileSystem> MergeOutput for RunOutput<'_, F> {
 
     #[inline]
     fn drain(&mut self) -> Result<ControlFlow<()>> {
-        self.writer.write_pending(self.pace).map(ControlFlow::Continue)
+        if self.writer.end_offset() > self.size.limit {
+            return Err(EngineError::no_space(self.writer.name()));
+        }
+        let pace = &mut |byte_count| {
+            self.size.published.add(byte_count as u64);
+            (self.pace)(byte_count);
+        };
+        self.writer.write_pending(pace).map(ControlFlow::Continue)
     }
 }

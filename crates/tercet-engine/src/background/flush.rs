@@ -70,15 +70,16 @@ impl<F: FileSystem> Engine<F> {
             self.shared.slots.apply_long_queues(memtable_bytes as usize);
             return Ok(false);
         }
-        if self.shared.is_busy.swap(is_busy, Ordering::Relaxed) != is_busy {
-            self.shared.request_planning();
-        }
-        if !is_busy && !self.has_unflushed_changes() {
+        self.shared.is_busy.store(is_busy, Ordering::Relaxed);
+        let has_work = is_busy || self.has_unflushed_changes();
+        if has_work {
+            self.flush(pace).inspect_err(|_| self.request_flush())?;
+        } else {
             self.shared.slots.queues.release_free_pages();
-            return Ok(false);
         }
-        self.flush(pace).inspect_err(|_| self.request_flush())?;
-        Ok(true)
+        self.shared.counters.flush_attempt_count.add(1);
+        self.shared.request_planning();
+        Ok(has_work)
     }
 
     fn has_unflushed_changes(&self) -> bool {

@@ -12,6 +12,9 @@ mod flush_input;
 mod folding;
 mod planner;
 mod scrub;
+mod workspace;
+
+use std::sync::atomic::Ordering;
 
 pub(crate) use backlog::Backlog;
 pub use planner::Planner;
@@ -33,8 +36,12 @@ impl<F: FileSystem> Engine<F> {
             || shared.remove_expired_record_file(max_bytes))
     }
 
-    /// A flush releases many segments at once. They are kept, since the next cycle needs as many.
+    /// A flush releases many segments at once. They are kept, since the next cycle needs as many,
+    /// unless the disk is full.
     fn get_max_wal_bytes(&self) -> u64 {
+        if self.shared.is_disk_full.load(Ordering::Relaxed) {
+            return self.shared.wal.segment_bytes;
+        }
         self.shared
             .get_retained_wal_bytes()
             .saturating_add(self.shared.get_scaled_config().max_unflushed_wal_bytes)

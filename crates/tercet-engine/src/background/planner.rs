@@ -2,7 +2,7 @@
 //!
 //! Files span slots, so a file is freed only when all its sections are rewritten. Work therefore
 //! sweeps over the slots in order, one output file at a time, which frees the files of the previous
-//! sweep as it passes them and needs only one step's worth of free space.
+//! sweep as it passes them. [`Workspace`] keeps it within the free space.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -10,9 +10,10 @@ use std::sync::atomic::Ordering;
 use tercet_log::Slot;
 
 use super::folding::FoldPlanner;
+use super::workspace::Workspace;
 use crate::config::EngineConfig;
 use crate::fs::FileSystem;
-use crate::run::{CHECKPOINT_LEVEL, Run, Section};
+use crate::run::{CHECKPOINT_LEVEL, Run, Section, get_min_large_key_bytes};
 
 /// Files much smaller than a step are combined once there are this many.
 const MAX_SMALL_FILE_COUNT: usize = 64;
@@ -25,6 +26,10 @@ const EARLY_CHECKPOINT_FAN_IN_FACTOR: usize = 4;
 const MAX_FAN_IN_FACTOR: usize = 6;
 /// Merges have priority, but under overload they would leave no time to free space.
 const MAX_CONSECUTIVE_MERGE_COUNT: u64 = 3;
+/// A probe has this share of a step's input. An idle node makes one after each flush, and a busy one
+/// after this many.
+const PROBE_STEP_DIVISOR: u64 = 8;
+const BUSY_FLUSHES_PER_PROBE: u64 = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum SpacePolicy {
@@ -44,6 +49,10 @@ pub struct Task<F: FileSystem> {
 impl<F: FileSystem> Task<F> {
     fn new(inputs: &[Section<F>], output_level: u8) -> Self {
         Self { inputs: inputs.to_vec(), output_level, folded_hashes: Vec::new() }
+    }
+
+    pub fn copy_section(section: &Section<F>) -> Self {
+        Self::new(std::slice::from_ref(section), section.level)
     }
 
     fn is_checkpoint(&self) -> bool {
@@ -67,6 +76,7 @@ struct SpaceUsage {
     dead_bytes: u64,
     budget_bytes: u64,
     is_over_budget: bool,
+    is_disk_full: bool,
     small_file_count: usize,
     /// By level, the size of the sections of the slots that can be checkpointed.
     tail_bytes: [u64; 256],
@@ -103,6 +113,7 @@ impl SpaceUsage {
                 || dead_bytes + garbage_bytes > budget_bytes
                 // A checkpoint has no filter.
                 || filter_bytes > config.filter_budget_bytes.max(section_bytes / 100),
+            is_disk_full: policy == SpacePolicy::ReclaimAll,
             small_file_count: runs.values().filter(|run| is_small(run, config)).count(),
             tail_bytes,
         }
@@ -133,16 +144,30 @@ pub struct Planner {
     /// The share of its estimated garbage that the last checkpoint step freed. The estimate takes
     /// every new key for an overwrite, so this is near 0 during a bulk load.
     freed_garbage_percent: u64,
+    /// See [`Self::schedule_probe`] and [`Self::plan_probe`].
+    next_probe_attempt: u64,
+    needs_probe: bool,
+    /// The input of the running step, if it is a probe.
+    probe_bytes: u64,
     /// The size of the data without garbage, as of the last plan.
     pub live_bytes: u64,
 }
 
 impl Planner {
+    /// `attempt_count` counts the flushes that were due, even if they had nothing to write.
+    pub fn schedule_probe(&mut self, attempt_count: u64, policy: SpacePolicy) {
+        let delay = if policy == SpacePolicy::Busy { BUSY_FLUSHES_PER_PROBE } else { 0 };
+        if attempt_count >= self.next_probe_attempt + delay {
+            (self.next_probe_attempt, self.needs_probe) = (attempt_count + 1, true);
+        }
+    }
+
     pub fn plan_step<F: FileSystem>(
         &mut self,
         slots: &Slots<F>,
         config: &EngineConfig,
         policy: SpacePolicy,
+        workspace: &Workspace,
     ) -> Option<Step<F>> {
         let usage = SpaceUsage::measure(slots, config, policy);
         let garbage_bytes = usage.garbage_bytes * self.freed_garbage_percent / 100;
@@ -152,6 +177,9 @@ impl Planner {
             (usage.dead_bytes + garbage_bytes).saturating_sub(config.memtable_bytes);
         let backlog_percent =
             backlog_bytes * 100 / compute_budget(self.live_bytes, config, SpacePolicy::Busy);
+        if let Some(tasks) = workspace.plan_copies(slots) {
+            return Some(Step { tasks, is_checkpoint: false, backlog_percent });
+        }
         // Folds alternate with other work, and a full disk has no room for second copies.
         let can_fold = policy != SpacePolicy::ReclaimAll;
         let plan_folds = |planner: &mut Self| {
@@ -172,12 +200,16 @@ impl Planner {
         let mut tasks = None;
         // If unmerged garbage exceeds the live data, a checkpoint costs little more than a merge.
         let is_mostly_garbage = garbage_bytes.min(usage.tail_bytes[0]) > self.live_bytes;
-        if is_mostly_garbage || self.consecutive_merge_count >= MAX_CONSECUTIVE_MERGE_COUNT {
+        if is_mostly_garbage
+            || usage.is_disk_full
+            || self.consecutive_merge_count >= MAX_CONSECUTIVE_MERGE_COUNT
+        {
             tasks = self.plan_checkpoint(slots, config, &usage, needs_checkpoint);
         }
         let tasks = tasks
             .or_else(|| self.plan_merge(slots, config))
-            .or_else(|| self.plan_checkpoint(slots, config, &usage, needs_checkpoint));
+            .or_else(|| self.plan_checkpoint(slots, config, &usage, needs_checkpoint))
+            .or_else(|| self.plan_probe(slots, config));
         let Some(tasks) = tasks else { return plan_folds(self) };
         let is_checkpoint = tasks.iter().any(Task::is_checkpoint);
         self.consecutive_merge_count =
@@ -186,13 +218,50 @@ impl Planner {
     }
 
     /// Compares the estimate of a checkpoint step's garbage with its result.
-    pub fn record_checkpoint<F: FileSystem>(&mut self, tasks: &[Task<F>], output_bytes: u64) {
+    pub fn record_checkpoint<F: FileSystem>(
+        &mut self,
+        tasks: &[Task<F>],
+        output_bytes: u64,
+        config: &EngineConfig,
+    ) {
         let input_bytes: u64 = tasks.iter().map(|task| sum_disk_bytes(&task.inputs)).sum();
         let checkpoints = tasks.iter().filter(|task| task.is_checkpoint());
         let estimated_bytes: u64 =
             checkpoints.map(|task| estimate_garbage_bytes(&task.inputs)).sum();
-        self.freed_garbage_percent =
-            (input_bytes.saturating_sub(output_bytes) * 100 / estimated_bytes).min(100);
+        let freed_bytes = input_bytes.saturating_sub(output_bytes);
+        self.freed_garbage_percent = (freed_bytes * 100 / estimated_bytes).min(100);
+        let probe_bytes = std::mem::take(&mut self.probe_bytes);
+        self.needs_probe |= (probe_bytes > 0 || freed_bytes > 2 * estimated_bytes)
+            && freed_bytes > compute_budget(output_bytes, config, SpacePolicy::Idle) / 2;
+        // A large slot that is probed in vain counts as several probes.
+        if !self.needs_probe {
+            self.next_probe_attempt +=
+                probe_bytes * PROBE_STEP_DIVISOR / config.compaction_step_bytes / 2;
+        }
+    }
+
+    /// Checkpoints a few slots whose garbage may be far above its estimate, because their deleted
+    /// keys were larger than the others. Probes continue for as long as they free much.
+    fn plan_probe<F: FileSystem>(
+        &mut self,
+        slots: &Slots<F>,
+        config: &EngineConfig,
+    ) -> Option<Vec<Task<F>>> {
+        std::mem::take(&mut self.needs_probe).then_some(())?;
+        let compaction_step_bytes = config.compaction_step_bytes / PROBE_STEP_DIVISOR;
+        let config = &EngineConfig { compaction_step_bytes, ..*config };
+        let tasks = self.continue_sweep(slots, config, |sections| {
+            let slot_bytes = sum_disk_bytes(sections);
+            let replacement_count: u64 =
+                sections[1..].iter().map(|section| section.contents().replacement_count).sum();
+            let max_garbage_bytes =
+                slot_bytes.min(replacement_count * get_min_large_key_bytes(config.block_bytes));
+            let is_suspect = can_checkpoint(sections, config)
+                && max_garbage_bytes > compute_budget(slot_bytes, config, SpacePolicy::Idle) / 2;
+            Vec::from_iter(is_suspect.then(|| Task::new(sections, CHECKPOINT_LEVEL)))
+        })?;
+        self.probe_bytes = tasks.iter().map(|task| sum_disk_bytes(&task.inputs)).sum();
+        Some(tasks)
     }
 
     /// Starts to merge a level in all slots once any slot has `merge_fan_in` sections of it, unless
@@ -280,18 +349,26 @@ impl Planner {
         let needs_copy = |Section { run, .. }: &&Section<F>| {
             run.needs_rewrite.load(Ordering::Relaxed)
                 || (usage.small_file_count > MAX_SMALL_FILE_COUNT && is_small(run, config))
+                || (usage.is_disk_full && run.get_dead_bytes() > 0)
                 || (usage.is_over_budget && run.get_dead_bytes() > run.file_length / 4)
         };
         let plan_slot = |sections: &[Section<F>]| {
             if needs_checkpoint && can_checkpoint(sections, config) {
                 return vec![Task::new(sections, CHECKPOINT_LEVEL)];
             }
-            let copy =
-                |section: &Section<F>| Task::new(std::slice::from_ref(section), section.level);
-            sections.iter().filter(needs_copy).map(copy).collect()
+            sections.iter().filter(needs_copy).map(Task::copy_section).collect()
         };
+        self.continue_sweep(slots, config, plan_slot)
+    }
+
+    fn continue_sweep<F: FileSystem>(
+        &mut self,
+        slots: &Slots<F>,
+        config: &EngineConfig,
+        plan_slot: impl Fn(&[Section<F>]) -> Vec<Task<F>>,
+    ) -> Option<Vec<Task<F>>> {
         for cursor in [self.checkpoint_cursor, 0] {
-            let (tasks, next_cursor) = collect_tasks(slots, cursor, config, plan_slot);
+            let (tasks, next_cursor) = collect_tasks(slots, cursor, config, &plan_slot);
             if !tasks.is_empty() {
                 self.checkpoint_cursor = next_cursor.unwrap_or(0);
                 return Some(tasks);

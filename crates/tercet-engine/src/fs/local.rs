@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::{FallocateFlags, OFlags};
+use rustix::io::Errno;
 
 use super::{File, FileSystem, ReleaseQueue};
 
@@ -67,17 +68,29 @@ impl LocalFileSystem {
 }
 
 /// Copying a data directory leaves its files unsynced, and can make its pre-written WAL segments
-/// sparse. On a full disk, a write to a hole would fail, which stops the process.
+/// sparse. Without room for their holes, the node starts but cannot open them for writing.
 fn adopt_file(entry: &fs::DirEntry) -> io::Result<()> {
     let metadata = entry.metadata()?;
     if !metadata.is_file() {
         return Ok(());
     }
-    if metadata.blocks() * 512 < metadata.len() {
-        let file = OpenOptions::new().write(true).open(entry.path())?;
-        rustix::fs::fallocate(file, FallocateFlags::empty(), 0, metadata.len())?;
+    match allocate_holes(&entry.path(), &metadata) {
+        Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
+        _ => fs::File::open(entry.path())?.sync_all(),
     }
-    fs::File::open(entry.path())?.sync_all()
+}
+
+/// On a full disk, a synchronous write to a hole would fail, which stops the process.
+fn allocate_holes(path: &Path, metadata: &fs::Metadata) -> io::Result<()> {
+    if metadata.blocks() * 512 >= metadata.len() {
+        return Ok(());
+    }
+    let file = OpenOptions::new().write(true).open(path)?;
+    match rustix::fs::fallocate(file, FallocateFlags::empty(), 0, metadata.len()) {
+        // A file system that compresses has fewer blocks, and may be unable to reserve any.
+        Err(Errno::OPNOTSUPP) => Ok(()),
+        result => Ok(result?),
+    }
 }
 
 impl FileSystem for LocalFileSystem {
@@ -92,7 +105,9 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn open_synchronous(&self, name: &str) -> io::Result<LocalFile> {
-        self.open_with_flags(name, OFlags::from_bits_retain(libc::O_DSYNC as u32))
+        let file = self.open_with_flags(name, OFlags::from_bits_retain(libc::O_DSYNC as u32))?;
+        allocate_holes(&self.path.join(name), &file.direct.metadata()?)?;
+        Ok(file)
     }
 
     fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {

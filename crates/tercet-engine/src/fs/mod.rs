@@ -25,7 +25,7 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Creates an empty file, replacing any file of that name.
     fn create(&self, name: &str) -> io::Result<Self::File>;
     fn open(&self, name: &str) -> io::Result<Self::File>;
-    /// Opens a file so that each write is durable when it returns.
+    /// Opens a file so that each write is durable when it returns, and needs no new space.
     fn open_synchronous(&self, name: &str) -> io::Result<Self::File>;
     fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()>;
     /// Open handles of the file remain readable.

@@ -20,6 +20,7 @@ pub use file::{ReadBuffer, Run};
 pub use filter::{FilterEntry, KeyContent};
 use index::Fences;
 pub use index::LargeKey;
+pub use section_builder::get_min_large_key_bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{HashRange, Lsn, Slot};
 use tercet_prefetch::PrefetchQueue;

@@ -10,6 +10,11 @@ const BLOCKS_PER_LARGE_KEY: usize = 16;
 /// The most that the directory copies of a large key's name, and of its key-level effects.
 const MAX_COPIED_BYTES: usize = 1024;
 
+/// The directory has the size of each key from this size on.
+pub fn get_min_large_key_bytes(block_bytes: usize) -> u64 {
+    (block_bytes * BLOCKS_PER_LARGE_KEY) as u64
+}
+
 #[derive(Default)]
 struct CurrentKey {
     hash: u64,
@@ -42,7 +47,7 @@ pub struct SectionBuilder {
 
 impl SectionBuilder {
     pub fn new(block_bytes: usize) -> Self {
-        Self { min_large_key_bytes: (block_bytes * BLOCKS_PER_LARGE_KEY) as u64, ..Self::default() }
+        Self { min_large_key_bytes: get_min_large_key_bytes(block_bytes), ..Self::default() }
     }
 
     pub fn reset(&mut self, data_offset: u64, is_complete: bool) {

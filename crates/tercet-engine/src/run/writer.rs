@@ -78,6 +78,10 @@ impl<F: FileSystem> RunWriter<F> {
         self.id
     }
 
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     pub fn section_count(&self) -> usize {
         self.directory.len()
     }
@@ -124,9 +128,13 @@ impl<F: FileSystem> RunWriter<F> {
         self.block.clear();
     }
 
-    pub fn finish_section(&mut self, header: SectionHeader) {
+    /// Returns the size of the section's blocks.
+    pub fn finish_section(&mut self, header: SectionHeader) -> u64 {
         self.finish_block(None);
-        self.directory.push((header, self.section.finish(&mut self.index)));
+        let contents = self.section.finish(&mut self.index);
+        let data_length = contents.data_length;
+        self.directory.push((header, contents));
+        data_length
     }
 
     /// Writes the buffered blocks, once they fill a write.

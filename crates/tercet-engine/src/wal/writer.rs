@@ -1,15 +1,18 @@
-use std::io::{IoSlice, Write};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io::{ErrorKind, IoSlice, Write};
 
 use memmap2::{Advice, MmapMut};
 
 use super::Wal;
 use super::frame::{Frame, HEADER_LENGTH};
-use crate::error::{IoContext, Result};
+use crate::error::{EngineError, IoContext, Result};
 use crate::format::FileKind;
 use crate::fs::{File, FileSystem};
 
 pub struct WalWriter<F: FileSystem> {
-    open_segment: Option<(u64, F::File)>,
+    /// Between batches, at most one.
+    open_segments: BTreeMap<u64, F::File>,
     /// Huge pages, if possible: a direct write pins each page and makes it a DMA segment.
     frame_buffer: MmapMut,
     /// `None` if the current segment was started before the last restart.
@@ -23,7 +26,7 @@ impl<F: FileSystem> WalWriter<F> {
         _ = frame_buffer.advise(Advice::HugePage);
         // The first write must not wait for the page fault.
         frame_buffer[0] = 1;
-        Self { open_segment: None, frame_buffer, segment_frame_count: None }
+        Self { open_segments: BTreeMap::new(), frame_buffer, segment_frame_count: None }
     }
 
     /// Makes `batch` durable at `wal.durable_position`. After a non-fatal error nothing is written.
@@ -38,6 +41,18 @@ impl<F: FileSystem> WalWriter<F> {
         let (last_position, last_frame) = frames.clone().last().expect("batch is not empty");
         let end_position = last_position + last_frame.padded_length() as u64;
         wal.reserve(end_position, retained_bytes)?;
+        // Opening a segment can fail for lack of space, which is harmless before the first write.
+        for number in frames.clone().map(|(position, _)| position / wal.segment_bytes) {
+            if let Entry::Vacant(entry) = self.open_segments.entry(number) {
+                let name = FileKind::Segment.format_name(number);
+                entry.insert(match wal.fs.open_synchronous(&name) {
+                    Err(error) if error.kind() == ErrorKind::StorageFull => {
+                        return Err(EngineError::no_space(&name));
+                    }
+                    result => result.sync_context(&name)?,
+                });
+            }
+        }
         for (position, frame) in frames {
             let mut payload = &mut self.frame_buffer[HEADER_LENGTH..][..frame.payload_length];
             let length = payload.write_vectored(batch).expect("writing to a slice cannot fail");
@@ -48,6 +63,7 @@ impl<F: FileSystem> WalWriter<F> {
                     .sync_context(&FileKind::Segment.format_name(position / wal.segment_bytes));
             }
         }
+        self.open_segments.retain(|&number, _| number >= end_position / wal.segment_bytes);
         wal.durable_position.set(end_position);
         Ok(())
     }
@@ -59,14 +75,7 @@ impl<F: FileSystem> WalWriter<F> {
             wal.frames_per_segment.set(frame_count);
         }
         self.segment_frame_count = self.segment_frame_count.map(|count| count + 1);
-        let number = position / wal.segment_bytes;
-        let (_, file) = match &mut self.open_segment {
-            Some(segment) if segment.0 == number => segment,
-            other => {
-                let file = wal.fs.open_synchronous(&FileKind::Segment.format_name(number))?;
-                other.insert((number, file))
-            }
-        };
+        let file = &self.open_segments[&(position / wal.segment_bytes)];
         let encoded = frame.encode(position, wal.salt, &mut self.frame_buffer);
         file.write_direct(position % wal.segment_bytes, encoded)
     }

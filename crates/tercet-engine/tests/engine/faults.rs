@@ -125,7 +125,7 @@ fn scrub_reports_only_the_damaged_slot_and_a_snapshot_repairs_it() {
     let mut builder = node.engine.create_snapshot_builder().unwrap();
     builder.add_effects(1, &peer_effects).unwrap();
     builder.finish_slot(1, state.last_lsn, state.history).unwrap();
-    node.writer.install_snapshot(builder.finish().unwrap(), &[1]).unwrap();
+    node.writer.install_snapshot(&builder.finish().unwrap(), &[1]).unwrap();
     while node.engine.run_scrub_step(&mut |_| {}).unwrap() {}
     assert!(node.engine.get_corrupt_slots().is_empty());
     assert_eq!(open_node(&disk).unwrap().read_keyspace(1).unwrap(), build_keyspace(&peer_effects));
@@ -187,7 +187,8 @@ fn snapshot_outlives_an_installation_with_an_unknown_outcome() {
     let snapshot = builder.finish().unwrap();
 
     disk.set_error_probability(1.0);
-    assert!(node.writer.install_snapshot(snapshot, &[3]).unwrap_err().is_fatal());
+    assert!(node.writer.install_snapshot(&snapshot, &[3]).unwrap_err().is_fatal());
+    drop(snapshot);
     disk.set_error_probability(0.0);
     node.run_background_steps().unwrap();
     disk.kill_process();

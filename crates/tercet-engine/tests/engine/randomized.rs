@@ -140,7 +140,7 @@ impl Simulation {
         if !self.is_compacting {
             self.node.engine.run_compaction_step(&mut |_| {})?;
         }
-        let result = self.node.writer.install_snapshot(snapshot, &[slot]);
+        let result = self.node.writer.install_snapshot(&snapshot, &[slot]);
         self.update_model(model, result)
     }
 

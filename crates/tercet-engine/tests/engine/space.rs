@@ -166,9 +166,6 @@ fn checkpoint_min_tail_defers_checkpoints_but_not_merges() {
 #[test]
 fn small_removals_reclaim_large_data() {
     type Node = TestNode<SimulatedFileSystem>;
-    fn encode_delete(key: &str) -> Vec<u8> {
-        encode_effects(key, |encoder| encoder.delete_key())
-    }
     let strings: Vec<_> = (0..500)
         .map(|index| encode_set(&index.to_string(), &generate_bytes(index, 2000)))
         .collect();
@@ -253,4 +250,65 @@ fn filters_stay_within_their_memory_budget() {
     // Each flush adds 12,500 bytes of filter, and the fences reach 2,000.
     assert!(measure_peak_bytes(u64::MAX) > 75_000);
     assert!(measure_peak_bytes(30_000) < 30_000);
+}
+
+fn encode_delete(key: &str) -> Vec<u8> {
+    encode_effects(key, |encoder| encoder.delete_key())
+}
+
+/// Every level has files that span many slots, so a sweep alone needs several times the reserve.
+#[test]
+fn deletes_free_a_full_disk_with_many_levels() {
+    const SLOT_COUNT: u64 = 128;
+    for checkpoint_min_tail_bytes in [0, 1 << 30] {
+        let disk = SimulatedDisk::new(0);
+        disk.set_capacity(12 << 20);
+        let config = EngineConfig {
+            checkpoint_min_tail_bytes,
+            reserved_bytes: 512 << 10,
+            ..create_config()
+        };
+        let mut node = TestNode::open(disk.mount(), config).unwrap();
+        let mut commit = |index: u64, effects| {
+            node.commit((index % SLOT_COUNT) as u16, [effects]).unwrap();
+            node.run_background_steps().unwrap();
+            node.engine.is_disk_full().unwrap()
+        };
+        let encode_key = |index: u64| encode_set(&index.to_string(), &generate_bytes(index, 3000));
+        let key_count = (0..).find(|&index| commit(index, encode_key(index))).unwrap();
+        assert!(key_count * 3000 > 8 << 20, "key_count {key_count}");
+        for index in (0..key_count).step_by(3) {
+            commit(index, encode_delete(&index.to_string()));
+        }
+        node.flush();
+        assert!(!node.engine.is_disk_full().unwrap());
+        let count_keys = |slot| node.read_keyspace(slot as u16).unwrap().len() as u64;
+        let expected_count = key_count + 1 - key_count.div_ceil(3);
+        assert_eq!((0..SLOT_COUNT).map(count_keys).sum::<u64>(), expected_count);
+    }
+}
+
+#[test]
+fn deleted_keys_that_are_larger_than_the_others_are_reclaimed() {
+    for value_length in [3000, 50_000] {
+        let mut node = TestNode::open(SimulatedDisk::new(0).mount(), create_config()).unwrap();
+        let deleted_keys =
+            Vec::from_iter((0..100_000 / value_length).map(|index| format!("large:{index}")));
+        for slot in 0..32 {
+            let small_keys = (0..500).map(|index| encode_set(&index.to_string(), b"value"));
+            let generate_set = |key: &String| {
+                encode_set(key, &generate_bytes(HASHER.hash_key(key.as_bytes()), value_length))
+            };
+            node.commit(slot, small_keys.chain(deleted_keys.iter().map(generate_set))).unwrap();
+        }
+        node.flush();
+        let full_bytes = node.engine.get_statistics().run_bytes;
+        for slot in 0..32 {
+            node.commit(slot, deleted_keys.iter().map(|key| encode_delete(key))).unwrap();
+        }
+        // The first flush is due by its size, so only the second finds the node idle.
+        (0..2).for_each(|_| node.flush());
+        let run_bytes = node.engine.get_statistics().run_bytes;
+        assert!(run_bytes < full_bytes / 5, "run_bytes {run_bytes}, full_bytes {full_bytes}");
+    }
 }

@@ -21,6 +21,9 @@ use crate::{
     RecordBatch, Slot, SlotRange,
 };
 
+/// An owner does not compare a record of up to this length with [`ReplicaMessage::RecordLimit`].
+pub const MAX_UNCHECKED_RECORD_LENGTH: usize = 1 << 20;
+
 /// The first message on an append or lease connection. A storage node whose ID is not
 /// `storage_node` closes the connection, because another disk now has the address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -159,7 +162,7 @@ pub enum ReplicaMessage {
     },
     /// The slots are not fenced or attached for these epochs, or no longer.
     Rejected(Vec<Rejection>),
-    /// Sent when the value changes; a new connection starts with `false`, for which the owner
+    /// Sent when the value changes, and as the greeting of a new connection, for which the owner
     /// waits. While a quorum is full, the owner refuses writes other than removals.
     DiskFull(bool),
     Relayed(HandoffNotice),
@@ -171,6 +174,9 @@ pub enum ReplicaMessage {
     Throttled,
     /// The replica's promises for these slots still count only together with its partners'.
     Obligated(Vec<(Slot, Epoch)>),
+    /// The length of the largest record that the disk has room for. The owner refuses a write that
+    /// exceeds a quorum's. A new connection starts with `None`. Since cluster version 5.
+    RecordLimit(Option<u64>),
 }
 
 /// A replica's durable log at the time of a fence.

@@ -3,15 +3,15 @@
 use tercet_prefetch::Lookahead;
 
 use super::slot::Stream;
-use super::{ConnectionId, DiskSpace, Replica};
+use super::{ConnectionId, Replica};
 use crate::durable::{LogState, LogWrite};
 use crate::message::{
     Attachment, Hello, Promise, Rejection, RejectionReason, ReplicaMessage, SlotProgress, Trust,
     WriterMessage,
 };
 use crate::{
-    Epoch, Incarnation, LogPosition, Lsn, NodeId, Record, RecordError, RecordKind, SLOT_COUNT,
-    Slot, SlotRange, Time,
+    Epoch, Incarnation, LogPosition, Lsn, NodeId, Record, RecordError, SLOT_COUNT, Slot, SlotRange,
+    Time,
 };
 
 /// A reason to close a connection.
@@ -147,6 +147,14 @@ impl Replica {
         }
     }
 
+    /// Drops a large record for which the disk has no room. Its owner sends it again.
+    pub fn refuse_large_record(&mut self, connection: ConnectionId, slot: Slot) {
+        let stream = self.slots.get(slot).and_then(|state| state.stream.as_ref());
+        if stream.is_some_and(|stream| stream.connection == connection) {
+            self.detach_slot(slot, RejectionReason::Unavailable);
+        }
+    }
+
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         if !self.connections.contains_key(&connection) {
             return;
@@ -165,9 +173,7 @@ impl Replica {
         self.handle_hello(hello)?;
         let incarnation = hello.incarnation;
         self.connections.insert(id, AppendConnection { incarnation, ..Default::default() });
-        if self.is_disk_full() {
-            self.messages.push_back((id, ReplicaMessage::DiskFull(true)));
-        }
+        self.report_disk_space(id);
         Ok(())
     }
 
@@ -299,6 +305,7 @@ impl Replica {
             is_fence_queued: true,
             commit_lsn: 0,
             held_records: Default::default(),
+            attach_time: now,
             witness_session: None,
         });
         state.mark_changed(&mut self.queue);
@@ -345,7 +352,7 @@ impl Replica {
     fn accept_record(&mut self, record: Record) -> Result<bool, ProtocolError> {
         let (header, length) = (*record.header(), record.as_bytes().len());
         let state = self.slots.get_mut(header.slot).expect("an attached slot is hosted");
-        let stream = state.stream.as_mut().expect("the slot is attached");
+        let stream = state.stream.as_ref().expect("the slot is attached");
         if header.lsn < stream.next_lsn {
             return Ok(true);
         }
@@ -355,15 +362,20 @@ impl Replica {
                 position: record.position(),
             });
         }
-        if self.disk_space == DiskSpace::Exhausted && header.kind == RecordKind::Effects {
+        // A record behind a gap takes no space, and keeps the slot attached for its catch-up.
+        let is_receiving_snapshot = state.is_receiving_snapshot;
+        let is_appended = header.lsn == state.log.last_lsn + 1 && !is_receiving_snapshot;
+        if (is_appended || stream.witness_session.is_some())
+            && !self.space.admit_record(&record, Some(stream))
+        {
             return Ok(false);
         }
+        let stream = state.stream.as_mut().expect("the slot is attached");
         stream.next_lsn += 1;
         self.counters.streamed_records += 1;
         self.counters.streamed_bytes += length as u64;
 
-        let is_receiving_snapshot = state.is_receiving_snapshot;
-        if header.lsn == state.log.last_lsn + 1 && !is_receiving_snapshot {
+        if is_appended {
             state.append_record(record, &mut self.queue);
         } else if header.lsn > state.log.last_lsn {
             // Holding it would copy it, while leases wait for this replica's lock.

@@ -10,7 +10,7 @@ use tercet_prefetch::Lookahead;
 
 use super::copy_choice::{CopyKind, choose_copy_kind, list_sources};
 use super::slot::SlotReplica;
-use super::{DiskSpace, DiskWrite, Replica};
+use super::{DiskWrite, Replica};
 use crate::message::{
     ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadTarget, RejectionReason,
 };
@@ -36,17 +36,24 @@ pub struct SnapshotEnd {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct ActiveCopy {
+pub(super) struct ActiveCopy {
     peer: NodeId,
     kind: CopyKind,
     /// The slots that the peer has not finished answering.
     slots: BTreeSet<Slot>,
+    requested_count: usize,
+}
+
+impl ActiveCopy {
+    pub fn new(peer: NodeId, kind: CopyKind, slots: BTreeSet<Slot>) -> Self {
+        Self { peer, kind, requested_count: slots.len(), slots }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct CatchUp {
     /// A superset of the slots that need data.
-    pending_slots: BTreeSet<Slot>,
+    pub pending_slots: BTreeSet<Slot>,
     /// Slots whose witness session needs adopted records that are not requested yet.
     adopting_slots: BTreeSet<Slot>,
     copies: BTreeMap<CopyId, ActiveCopy>,
@@ -71,7 +78,11 @@ impl CatchUp {
         self.lower_deadline(Time(0));
     }
 
-    fn lower_deadline(&mut self, time: Time) {
+    pub fn has_copy(&self, kind: CopyKind) -> bool {
+        self.copies.values().any(|copy| copy.kind == kind)
+    }
+
+    pub fn lower_deadline(&mut self, time: Time) {
         self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
     }
 }
@@ -95,11 +106,10 @@ impl Replica {
             let Some(state) = self.slots.get_mut(slot) else { return false };
             let Some(kind) = choose_copy_kind(state, &self.limits) else { return false };
             let is_hedged = kind == CopyKind::ShortGap;
-            if self.disk_space == DiskSpace::Exhausted && !is_hedged {
-                state.catch_up.retry_time = now + MAX_RETRY_DELAY;
-            }
-            if state.catch_up.retry_time > now {
-                self.catch_up.lower_deadline(state.catch_up.retry_time);
+            let copy_time = self.space.find_copy_time(state).unwrap_or(now + MAX_RETRY_DELAY);
+            let copy_time = copy_time.max(state.catch_up.retry_time);
+            if copy_time > now {
+                self.catch_up.lower_deadline(copy_time);
                 return true;
             }
             if (state.catch_up.has_bulk_request && !is_hedged) || state.is_receiving_snapshot {
@@ -133,8 +143,9 @@ impl Replica {
             }
             busy.contains(&lane)
         });
-        let copies =
-            batches.into_iter().map(|((peer, kind), slots)| ActiveCopy { peer, kind, slots });
+        let copies = (batches.into_iter())
+            .map(|((peer, kind), slots)| ActiveCopy::new(peer, kind, slots))
+            .chain(self.plan_shrinking_copy(now));
         copies.map(|copy| self.start_copy(copy, now)).collect()
     }
 
@@ -172,6 +183,11 @@ impl Replica {
     /// False once the replica has cancelled the request; the driver may then stop reading.
     pub fn is_copy_active(&self, id: CopyId) -> bool {
         self.catch_up.copies.contains_key(&id)
+    }
+
+    /// Whether the driver must report a snapshot that is not smaller than the slot as `Failed`.
+    pub fn is_copy_for_space(&self, id: CopyId) -> bool {
+        self.catch_up.copies.get(&id).is_some_and(|copy| copy.kind == CopyKind::SmallerSnapshot)
     }
 
     fn is_copy_for_claim(&self, id: CopyId) -> bool {
@@ -296,9 +312,10 @@ impl Replica {
                     RecordKind::EpochStart => header.epoch > state.log.history.last_epoch(),
                     _ => header.epoch == state.log.history.last_epoch(),
                 };
-            let has_space =
-                self.disk_space != DiskSpace::Exhausted || header.kind != RecordKind::Effects;
-            if is_identified && is_successor && has_space {
+            if is_identified
+                && is_successor
+                && self.space.admit_record(record, state.stream.as_ref())
+            {
                 state.append_record(record.clone(), &mut self.queue);
             }
         }
@@ -315,6 +332,15 @@ impl Replica {
     /// Ends a request, whether it completed, failed or timed out. `snapshots` are those that the
     /// engine has received whole. If there are any, one [`DiskWrite::InstallSnapshots`] follows.
     pub fn handle_copy_end(&mut self, id: CopyId, mut snapshots: Vec<SnapshotEnd>, now: Time) {
+        if self.is_copy_for_space(id) {
+            let copy = &self.catch_up.copies[&id];
+            let answered_count = copy.requested_count - copy.slots.len() + snapshots.len();
+            let is_installed = |slot: &&Slot| snapshots.iter().any(|end| end.slot == **slot);
+            // A first slot that does not fit must not keep the others from their turn.
+            let mut unanswered = copy.slots.iter().skip_while(is_installed).copied();
+            let next_slot = unanswered.nth(usize::from(answered_count == 0));
+            self.space.handle_shrink_end(4 * snapshots.len() > 3 * answered_count, next_slot, now);
+        }
         if !snapshots.is_empty() {
             snapshots.retain(|snapshot| self.accept_snapshot(id, snapshot));
             let slots: Vec<Slot> = snapshots.iter().map(|snapshot| snapshot.slot).collect();

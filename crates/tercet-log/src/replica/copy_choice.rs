@@ -16,6 +16,8 @@ pub(super) enum CopyKind {
     Snapshot,
     /// The snapshot of one slot that its peer is slow to produce, which must not delay others.
     SlowSnapshot,
+    /// Snapshots for an exhausted disk, which are installed only if they free space.
+    SmallerSnapshot,
     /// A claimant's adopted records, for a witness.
     AdoptedRecords,
     /// Records that this node has acknowledged as a witness, which no peer may have any more.
@@ -24,7 +26,7 @@ pub(super) enum CopyKind {
 
 impl CopyKind {
     pub fn is_snapshot(self) -> bool {
-        matches!(self, Self::Snapshot | Self::SlowSnapshot)
+        matches!(self, Self::Snapshot | Self::SlowSnapshot | Self::SmallerSnapshot)
     }
 
     pub fn get_max_slot_count(self, limits: &ReplicaLimits) -> usize {

@@ -9,6 +9,7 @@ mod append;
 mod boot;
 mod catch_up;
 mod copy_choice;
+mod disk_space;
 mod failure_detector;
 mod held_records;
 mod hosting;
@@ -25,12 +26,14 @@ use std::mem;
 pub use append::ProtocolError;
 pub use boot::BootHistory;
 pub use catch_up::{CopyId, SnapshotEnd};
+pub use disk_space::DiskSpace;
 pub use failure_detector::{FailureDetector, HealthView};
 pub use hosting::{Hosting, ReplicaRole, ReplicaStatus};
 use tercet_prefetch::Lookahead;
 
 use self::append::AppendConnection;
 use self::catch_up::CatchUp;
+use self::disk_space::SpaceState;
 use self::lease::LeaseGroups;
 use self::slot::{SlotMap, SlotReplica, WriteQueue};
 use self::witness::Witnesses;
@@ -59,17 +62,6 @@ pub enum DiskWrite {
     DropSlots(Vec<Slot>),
     /// Takes effect after all other kinds of its batch.
     Witness(WitnessWrite),
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum DiskSpace {
-    #[default]
-    Available,
-    /// Owners are told to stop adding data. Records are still accepted, because a refusal would
-    /// leave a gap that also blocks removals.
-    Low,
-    /// Only fences, epoch starts and removals are accepted.
-    Exhausted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -129,7 +121,7 @@ pub struct Replica {
     lost_nodes: Vec<NodeId>,
     is_disk_current: bool,
     is_superseded: bool,
-    disk_space: DiskSpace,
+    space: SpaceState,
     slots: SlotMap,
     queue: WriteQueue,
     /// The slots changed by the batch that the driver is writing.
@@ -169,7 +161,7 @@ impl Replica {
             lost_nodes: Vec::new(),
             is_disk_current: false,
             is_superseded: false,
-            disk_space: DiskSpace::Available,
+            space: SpaceState::default(),
             slots,
             queue: WriteQueue::default(),
             in_flight_slots: Vec::new(),
@@ -282,18 +274,5 @@ impl Replica {
 
     pub fn poll_message(&mut self) -> Option<(ConnectionId, ReplicaMessage)> {
         self.messages.pop_front()
-    }
-
-    pub fn handle_disk_space(&mut self, disk_space: DiskSpace) {
-        let was_full = self.is_disk_full();
-        self.disk_space = disk_space;
-        if self.is_disk_full() != was_full {
-            let message = ReplicaMessage::DiskFull(!was_full);
-            self.messages.extend(self.connections.keys().map(|&id| (id, message.clone())));
-        }
-    }
-
-    pub fn is_disk_full(&self) -> bool {
-        self.disk_space != DiskSpace::Available
     }
 }

@@ -9,7 +9,9 @@ use super::witness::WitnessSession;
 use super::{ConnectionId, DiskWrite, ReplicaRole};
 use crate::durable::{LogState, LogWrite, Obligation};
 use crate::message::{RejectionReason, Trust};
-use crate::{Epoch, EpochHistory, Incarnation, LogPosition, Lsn, NodeId, Record, RecordKind, Slot};
+use crate::{
+    Epoch, EpochHistory, Incarnation, LogPosition, Lsn, NodeId, Record, RecordKind, Slot, Time,
+};
 
 /// The part of a [`SlotReplica`] that a streamed record, its acknowledgement and its commit use.
 const APPEND_STATE_BYTES: usize = offset_of!(SlotReplica, stream) + offset_of!(Stream, history);
@@ -61,6 +63,7 @@ pub(super) struct Stream {
     /// The owner's commit LSN, which can be past the end of the replica's log.
     pub commit_lsn: Lsn,
     pub history: EpochHistory,
+    pub attach_time: Time,
     pub witness_session: Option<Box<WitnessSession>>,
 }
 

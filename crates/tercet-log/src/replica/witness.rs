@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 
 use super::slot::{SlotReplica, WriteQueue};
-use super::{ConnectionId, DiskSpace, DiskWrite, Replica};
+use super::{ConnectionId, DiskWrite, Replica};
 use crate::durable::{Obligation, WitnessWrite};
 use crate::message::{ReplicaMessage, SlotProgress, Trust, WitnessRequest};
 use crate::{Lsn, NodeId, Record, Slot};
@@ -100,11 +100,12 @@ impl Replica {
     /// The slot is attached in the request's epoch.
     pub(super) fn handle_witness_request(&mut self, request: WitnessRequest) {
         let WitnessRequest { slot, partner, commit_lsn, .. } = request;
+        let has_space = !self.is_disk_full();
         let state = self.slots.get_mut(slot).expect("an attached slot is hosted");
         let is_repeated =
             state.get_witness_session().is_some_and(|session| session.partner == partner);
         // A replica that has lost data may have been one of the two holders of its gap (I9).
-        let is_able = state.trust != Trust::Stale && self.disk_space == DiskSpace::Available;
+        let is_able = state.trust != Trust::Stale && has_space;
         if is_repeated || !is_able || !state.peers.contains(&partner) {
             return;
         }

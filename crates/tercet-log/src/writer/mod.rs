@@ -36,8 +36,8 @@ use self::streams::BACKGROUND_RETRY_DELAY;
 use self::witness::WitnessSchedule;
 use crate::message::{HandoffNotice, Promise, ReplicaMessage, SlotProgress, WriterMessage};
 use crate::{
-    DiskMark, Epoch, Incarnation, LogPosition, NodeId, REPLICA_COUNT, Record, RecordBatch,
-    RecordKind, Slot, SlotRange, Time,
+    DiskMark, Epoch, Incarnation, LogPosition, NodeId, QUORUM_SIZE, REPLICA_COUNT, Record,
+    RecordBatch, RecordKind, Slot, SlotRange, Time,
 };
 
 /// After this long without progress, the outcome of an uncommitted record is reported as unknown.
@@ -276,6 +276,8 @@ impl Writer {
                 }
             }
             ReplicaMessage::Relayed(notice) => self.events.push_back(Event::Notice(notice)),
+            ReplicaMessage::RecordLimit(limit) => link.record_limit = limit,
+            ReplicaMessage::DiskFull(is_disk_full) if is_disk_full == link.is_disk_full => {}
             ReplicaMessage::DiskFull(is_disk_full) => {
                 link.is_disk_full = is_disk_full;
                 for slot in link.slots.clone() {
@@ -341,6 +343,17 @@ impl Writer {
 
     pub fn status(&self, slot: Slot) -> Option<SlotStatus> {
         Some(self.slots.get(slot)?.reported_status)
+    }
+
+    /// Whether so many replicas of `slot` lack room for a record of `length` bytes that it could
+    /// not commit.
+    pub fn exceeds_record_limit(&self, slot: Slot, length: usize) -> bool {
+        let Some(writer) = self.slots.get(slot) else { return false };
+        let limits = (writer.replicas.iter())
+            .filter(|replica| replica.is_voter && replica.is_attached)
+            .map(|replica| self.links.by_node[&replica.node].record_limit);
+        let has_room = |limit: &Option<u64>| limit.is_none_or(|limit| length as u64 <= limit);
+        limits.clone().filter(has_room).count() < QUORUM_SIZE.min(limits.count())
     }
 
     /// The number of connections that were closed because a replica confirmed what was never sent.

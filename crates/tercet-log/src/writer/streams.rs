@@ -14,9 +14,15 @@ pub(super) const BACKGROUND_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 impl Writer {
     pub fn handle_connected(&mut self, node: NodeId) {
+        self.handle_greeting(node, false);
+    }
+
+    /// Starts a connection whose first message was `DiskFull(is_disk_full)`.
+    pub fn handle_greeting(&mut self, node: NodeId, is_disk_full: bool) {
         self.handle_disconnected(node);
         let link = self.links.get_mut(node);
-        link.outbox = Some(Outbox::default());
+        (link.outbox, link.is_disk_full, link.record_limit) =
+            (Some(Outbox::default()), is_disk_full, None);
         let slots = Vec::from_iter(link.slots.iter().copied());
         self.open_streams(node, slots);
     }

@@ -215,8 +215,9 @@ impl StorageProcess {
         let (mut receiver, _) = self.copies.remove(&socket).expect("the socket belongs to a copy");
         self.needs_batch = true;
         if let Packet::ReadResponse(response) = packet {
-            let result = receiver.handle_items(&self.node, response.items, now);
-            if result.is_ok() && !response.is_last {
+            let result = (receiver.handle_items(&self.node, response.items, now))
+                .and_then(|()| receiver.has_reached_limit(&self.node));
+            if matches!(result, Ok(false)) && !response.is_last {
                 self.copies.insert(socket, (receiver, now + COPY_TIMEOUT));
                 return Ok(());
             }

@@ -100,14 +100,15 @@ impl<F: FileSystem> BatchWriter<F> {
                 result => result?,
             }
             self.log_writes.clear();
-            match self.remaining_writes.pop_front() {
+            let result = match self.remaining_writes.front() {
                 Some(DiskWrite::InstallSnapshots { copy, snapshots }) => {
-                    let staged = node.staged_snapshots.lock().remove(&copy);
+                    let staged = node.staged_snapshots.lock().remove(copy);
+                    let staged = staged.expect("the snapshot was staged");
                     let slots: Vec<_> = snapshots.iter().map(|snapshot| snapshot.slot).collect();
-                    self.writer
-                        .install_snapshot(staged.expect("the snapshot was staged"), &slots)?;
+                    let result = self.writer.install_snapshot(&staged, &slots);
+                    result.inspect_err(|_| _ = node.staged_snapshots.lock().insert(*copy, staged))
                 }
-                Some(DiskWrite::DropSlots(slots)) => self.writer.remove_slots(&slots)?,
+                Some(DiskWrite::DropSlots(slots)) => self.writer.remove_slots(slots),
                 _ => {
                     if self.witness_writes.contains(&WitnessWrite::Clear) {
                         // A crash after the removal must not look like a loss.
@@ -124,7 +125,12 @@ impl<F: FileSystem> BatchWriter<F> {
                     node.batch_timer.stop();
                     return Ok(BatchOutcome::Durable { wal_position: self.writer.wal_position() });
                 }
+            };
+            match result {
+                Err(error) if !error.is_fatal() => return Ok(BatchOutcome::Blocked(error)),
+                result => result?,
             }
+            self.remaining_writes.pop_front();
         }
     }
 }

@@ -1,15 +1,22 @@
 //! The receiving side of a catch-up request.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{Result, SnapshotBuilder};
-use tercet_log::message::ReadItem;
+use tercet_log::message::{ReadError, ReadItem};
 use tercet_log::replica::{CopyId, SnapshotEnd};
 use tercet_log::{Record, Slot, Time};
 
 use super::StorageNode;
+use super::fragments::Destination;
 use super::read::measure_item;
+
+/// A request is ended and installed at this many compaction steps, because its slots hold streamed
+/// records. On a full disk, it is ended at this share of a step.
+const MAX_SNAPSHOT_STEP_COUNT: u64 = 2;
+const FULL_DISK_STEP_DIVISOR: u64 = 8;
 
 /// Passes a peer's records to the replica, and writes its snapshots to one file.
 pub struct CopyReceiver<F: FileSystem> {
@@ -18,6 +25,9 @@ pub struct CopyReceiver<F: FileSystem> {
     received_bytes: usize,
     complete_snapshot_bytes: usize,
     last_complete_slot: Option<Slot>,
+    /// The complete snapshots that are not installed, because they would free no space.
+    rejected_slots: BTreeSet<Slot>,
+    accepted_count: usize,
 }
 
 impl<F: FileSystem> CopyReceiver<F> {
@@ -28,6 +38,8 @@ impl<F: FileSystem> CopyReceiver<F> {
             received_bytes: 0,
             complete_snapshot_bytes: 0,
             last_complete_slot: None,
+            rejected_slots: BTreeSet::new(),
+            accepted_count: 0,
         }
     }
 
@@ -35,9 +47,23 @@ impl<F: FileSystem> CopyReceiver<F> {
         self.received_bytes
     }
 
-    /// The size of the snapshots that [`Self::finish`] would install now.
-    pub fn complete_snapshot_bytes(&self) -> usize {
-        self.complete_snapshot_bytes
+    /// Whether the driver must end the request, because of the size of its snapshots.
+    pub fn has_reached_limit(&self, node: &StorageNode<F>) -> Result<bool> {
+        if self.builder.is_none() {
+            return Ok(false);
+        }
+        let space = node.engine.measure_free_space()?;
+        if space.spare_bytes == 0 {
+            // A slot that does not fit gets a request of its own, or it would end each one.
+            _ = self.last_complete_slot.is_none() && self.handle_slow_peer(node);
+            return Ok(true);
+        }
+        let step_bytes = node.options.engine.compaction_step_bytes;
+        let max_bytes = match space.is_full {
+            true => step_bytes / FULL_DISK_STEP_DIVISOR,
+            false => step_bytes * MAX_SNAPSHOT_STEP_COUNT,
+        };
+        Ok(self.complete_snapshot_bytes as u64 >= max_bytes)
     }
 
     /// An error discards the snapshots received so far; the driver then calls [`Self::finish`].
@@ -60,10 +86,19 @@ impl<F: FileSystem> CopyReceiver<F> {
             ReadItem::SnapshotEnd { slot, lsn, history } => {
                 self.complete_snapshot_bytes = self.received_bytes;
                 self.last_complete_slot = Some(slot);
-                self.get_builder(node)?.finish_slot(slot, lsn, history)
+                let is_smaller = self.get_builder(node)?.finish_slot(slot, lsn, history)?;
+                let mut replica = node.lock_replica();
+                if is_smaller || !replica.is_copy_for_space(self.id) {
+                    self.accepted_count += 1;
+                } else {
+                    self.rejected_slots.insert(slot);
+                    let failure = ReadItem::Failed { slot, error: ReadError::Unreadable };
+                    replica.handle_copy_item(self.id, failure, now);
+                }
+                Ok(())
             }
             ReadItem::Records(batch) => {
-                self.handle_records(node, &Vec::from_iter(batch.decode().map_while(Result::ok)))
+                self.handle_records(node, Vec::from_iter(batch.decode().map_while(Result::ok)))
             }
             item => {
                 if let (ReadItem::Failed { .. }, Some(builder)) = (&item, &mut self.builder) {
@@ -75,10 +110,17 @@ impl<F: FileSystem> CopyReceiver<F> {
         }
     }
 
-    fn handle_records(&self, node: &StorageNode<F>, records: &[Record]) -> Result<()> {
-        let files = records.iter().filter_map(|record| node.write_record_file(record).transpose());
-        let files: Vec<_> = files.collect::<Result<_>>()?;
-        node.offer_records(files, |replica| replica.handle_copy_records(self.id, records));
+    fn handle_records(&self, node: &StorageNode<F>, records: Vec<Record>) -> Result<()> {
+        let (mut files, mut stored_records) = (Vec::new(), Vec::with_capacity(records.len()));
+        for record in records {
+            match node.write_record_file(&record)? {
+                Destination::Wal => {}
+                Destination::File(file) => files.push(file),
+                Destination::Nowhere => continue,
+            }
+            stored_records.push(record);
+        }
+        node.offer_records(files, |replica| replica.handle_copy_records(self.id, &stored_records));
         Ok(())
     }
 
@@ -90,8 +132,9 @@ impl<F: FileSystem> CopyReceiver<F> {
     ) -> Result<()> {
         let mut result = Ok(());
         node.engine.read_witness_log(&mut |records| {
-            result = self.handle_records(node, &records);
-            pace(records.iter().map(|record| record.as_bytes().len()).sum());
+            let byte_count = records.iter().map(|record| record.as_bytes().len()).sum();
+            result = self.handle_records(node, records);
+            pace(byte_count);
             let is_active = result.is_ok() && node.lock_replica().is_copy_active(self.id);
             if is_active { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
@@ -112,11 +155,12 @@ impl<F: FileSystem> CopyReceiver<F> {
     /// Ends the request, however far it got. The next batch installs the complete snapshots.
     pub fn finish(self, node: &StorageNode<F>, now: Time) -> Result<()> {
         let mut snapshots = Vec::new();
-        let builder = self.builder.filter(|_| self.complete_snapshot_bytes > 0);
+        let builder = self.builder.filter(|_| self.accepted_count > 0);
         let result = builder.map_or(Ok(()), |mut builder| {
             builder.abandon_slot();
             let staged = builder.finish()?;
-            snapshots.extend(staged.slots().iter().map(|end| SnapshotEnd {
+            let ends = staged.slots().iter().filter(|end| !self.rejected_slots.contains(&end.slot));
+            snapshots.extend(ends.map(|end| SnapshotEnd {
                 slot: end.slot,
                 lsn: end.lsn,
                 history: end.history.clone(),

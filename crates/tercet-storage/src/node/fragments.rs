@@ -23,7 +23,7 @@ pub enum FragmentError {
 struct PartialRecord<F: FileSystem> {
     encoded: Vec<u8>,
     length: usize,
-    file: Option<RecordFileWriter<F>>,
+    file: Destination<RecordFileWriter<F>>,
 }
 
 /// The incomplete records of one append connection.
@@ -32,14 +32,33 @@ pub struct FragmentAssembler<F: FileSystem> {
     records: BTreeMap<Slot, PartialRecord<F>>,
 }
 
-/// A record without a file goes to the WAL, whose writer retries and reports errors.
-fn keep_fatal_error<T>(result: Option<Result<T, EngineError>>) -> Result<Option<T>, EngineError> {
-    match result {
-        Some(Err(error)) if !error.is_fatal() => {
-            tracing::warn!(%error, "a large record is written to the WAL instead of its own file");
-            Ok(None)
-        }
-        result => result.transpose(),
+/// Where a record is written.
+pub(super) enum Destination<T> {
+    Wal,
+    File(T),
+    /// The disk has no room. In the WAL, the record would block fences and removals.
+    Nowhere,
+}
+
+impl<T> Destination<T> {
+    /// After most errors the record goes to the WAL, whose writer retries and reports errors.
+    fn write_file<U>(
+        self,
+        write: impl FnOnce(T) -> Result<U, EngineError>,
+    ) -> Result<Destination<U>, EngineError> {
+        Ok(match self {
+            Self::Wal => Destination::Wal,
+            Self::Nowhere => Destination::Nowhere,
+            Self::File(file) => match write(file) {
+                Ok(file) => Destination::File(file),
+                Err(error) if error.is_out_of_space() => Destination::Nowhere,
+                Err(error) if error.is_fatal() => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%error, "a large record is written to the WAL instead of its own file");
+                    Destination::Wal
+                }
+            },
+        })
     }
 }
 
@@ -75,7 +94,7 @@ impl<F: FileSystem> FragmentAssembler<F> {
         if !receipt.is_last {
             let write =
                 |mut file: RecordFileWriter<F>| file.write_prefix(&partial.encoded).map(|()| file);
-            partial.file = keep_fatal_error(partial.file.map(write))?;
+            partial.file = partial.file.write_file(write)?;
             self.records.insert(slot, partial);
             return Ok(receipt);
         }
@@ -84,30 +103,36 @@ impl<F: FileSystem> FragmentAssembler<F> {
         if !encoded.is_empty() || record.header().slot != slot {
             return Err(invalid().into());
         }
-        let file = keep_fatal_error(partial.file.map(|file| file.finish(&record)))?;
+        let file = match partial.file.write_file(|file| file.finish(&record))? {
+            Destination::Wal => None,
+            Destination::File(file) => Some(file),
+            Destination::Nowhere => {
+                node.lock_replica().refuse_large_record(self.connection, slot);
+                return Ok(receipt);
+            }
+        };
         node.offer_records(file, |replica| replica.handle_large_record(self.connection, record))?;
         Ok(receipt)
     }
 }
 
 impl<F: FileSystem> StorageNode<F> {
-    /// A file must not use the space that is reserved for fences and removals.
     fn create_record_file(
         &self,
         length: usize,
-    ) -> Result<Option<RecordFileWriter<F>>, EngineError> {
-        let needs_file =
-            self.engine.needs_record_file(length) && !self.lock_replica().is_disk_full();
-        keep_fatal_error(needs_file.then(|| self.engine.create_record_file(length)))
+    ) -> Result<Destination<RecordFileWriter<F>>, EngineError> {
+        match self.engine.needs_record_file(length) {
+            true => Destination::File(length)
+                .write_file(|length| self.engine.create_record_file(length)),
+            false => Ok(Destination::Wal),
+        }
     }
 
-    /// Returns `None` for a small record.
     pub(super) fn write_record_file(
         &self,
         record: &Record,
-    ) -> Result<Option<RecordFile<F>>, EngineError> {
-        let file = self.create_record_file(record.as_bytes().len())?;
-        keep_fatal_error(file.map(|file| file.finish(record)))
+    ) -> Result<Destination<RecordFile<F>>, EngineError> {
+        self.create_record_file(record.as_bytes().len())?.write_file(|file| file.finish(record))
     }
 
     /// Puts `files` in the same batch as any appends of `handle_records`. The unused ones are removed.

@@ -39,7 +39,6 @@ impl<F: FileSystem> StorageNode<F> {
         let disk_space = self.measure_disk_space()?;
         let corrupt_slots = self.engine.get_corrupt_slots();
         let mut replica = self.lock_replica();
-        replica.handle_disk_space(disk_space);
         for slot in corrupt_slots {
             replica.handle_corrupt_slot(slot);
         }
@@ -96,23 +95,26 @@ impl<F: FileSystem> StorageNode<F> {
         }
     }
 
-    fn measure_disk_space(&self) -> Result<DiskSpace> {
-        let is_full = self.engine.is_disk_full()?;
-        let available_bytes = self.engine.get_available_bytes()?;
-        // Owners get one interval's notice. If a quorum dropped records that were already sent, the
-        // slots would stall, and refuse reads and removals too.
-        let was_full = self.lock_replica().is_disk_full();
+    /// Also informs the replica, and through it the owners.
+    pub(super) fn measure_disk_space(&self) -> Result<DiskSpace> {
+        let (is_full, space) = (self.engine.is_disk_full()?, self.engine.measure_free_space()?);
         let statistics = self.engine.get_statistics();
         let mut status = self.status.lock();
         status.disk_used_bytes = statistics.wal_bytes + statistics.run_bytes;
-        status.disk_total_bytes = status.disk_used_bytes.saturating_add(available_bytes);
-        Ok(if was_full && available_bytes < self.options.engine.reserved_bytes / 2 {
-            DiskSpace::Exhausted
-        } else if is_full {
-            DiskSpace::Low
-        } else {
-            DiskSpace::Available
-        })
+        status.disk_total_bytes = status.disk_used_bytes.saturating_add(space.available_bytes);
+        drop(status);
+        let disk_space = match is_full {
+            true if space.is_exhausted => DiskSpace::Exhausted,
+            true => DiskSpace::Low,
+            false => DiskSpace::Available,
+        };
+        let mut replica = self.lock_replica();
+        replica.handle_disk_space(disk_space);
+        replica.set_spare_bytes(space.spare_bytes);
+        if self.announces_record_limit.load(Ordering::Relaxed) {
+            replica.announce_record_limit();
+        }
+        Ok(disk_space)
     }
 }
 

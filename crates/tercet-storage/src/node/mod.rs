@@ -35,6 +35,7 @@ use tercet_log::replica::{
     ReplicaRole, ReplicaStatus,
 };
 use tercet_log::{NodeId, SlotRange, Time};
+use tercet_wire::ClusterVersion;
 pub use volatile_mark::{MarkStore, VolatileMark};
 
 use self::batch::BatchTimer;
@@ -90,6 +91,7 @@ pub struct StorageNode<F: FileSystem> {
     marks: MarkRecorder,
     has_down_peer: AtomicBool,
     has_lagging_peer: AtomicBool,
+    announces_record_limit: AtomicBool,
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
     /// For the next batch. Locked after `replica`.
     record_files: Mutex<Vec<RecordFile<F>>>,
@@ -129,11 +131,14 @@ impl<F: FileSystem> StorageNode<F> {
             marks,
             has_down_peer: AtomicBool::new(false),
             has_lagging_peer: AtomicBool::new(false),
+            announces_record_limit: AtomicBool::new(false),
             staged_snapshots: Mutex::default(),
             record_files: Mutex::default(),
             status: Mutex::default(),
         };
         node.apply_topology(topology, now);
+        // The first greeting must show a full disk. Maintenance repeats this, and reports an error.
+        _ = node.measure_disk_space();
         node.status.lock().replica = node.lock_replica().get_status();
         (node, BatchWriter::new(writer, boot_count))
     }
@@ -187,6 +192,8 @@ impl<F: FileSystem> StorageNode<F> {
             .flat_map(|hosting| &hosting.peers)
             .any(|peer| down_nodes.contains(peer));
         self.has_down_peer.store(has_down_peer, Ordering::Relaxed);
+        let has_record_limits = topology.get_cluster_version() >= ClusterVersion(5);
+        self.announces_record_limit.store(has_record_limits, Ordering::Relaxed);
         let lost_nodes = topology.storage_nodes.iter().filter(|(_, node)| node.is_superseded);
         let mut replica = self.lock_replica();
         // The driver polls for this verdict.

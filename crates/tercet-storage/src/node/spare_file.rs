@@ -30,9 +30,12 @@ pub(super) fn write_with_spare_space(
 }
 
 fn create_spare_file(fs: &impl FileSystem) -> io::Result<()> {
-    match fs.open(SPARE_FILE_NAME).and_then(|file| file.get_length()) {
-        Ok(length) if length == SPARE_BYTES as u64 => Ok(()),
-        _ => fs.create(SPARE_FILE_NAME)?.write_direct(0, &AlignedBuffer::new(SPARE_BYTES)),
+    // A copy of the directory could store zeros as a hole.
+    let (mut contents, mut stored) = (AlignedBuffer::new(SPARE_BYTES), vec![0; SPARE_BYTES]);
+    contents.fill(u8::MAX);
+    match fs.open(SPARE_FILE_NAME).and_then(|file| file.read_cached(0, &mut stored)) {
+        Ok(()) if stored == *contents => Ok(()),
+        _ => fs.create(SPARE_FILE_NAME)?.write_direct(0, &contents),
     }
 }
 

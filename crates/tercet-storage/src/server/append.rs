@@ -139,8 +139,8 @@ pub(super) async fn serve_connection(
     connection: Connection,
 ) -> anyhow::Result<()> {
     let (reply_sender, replies) = mpsc::channel(MAX_QUEUED_REPLIES);
-    // The greeting shows that this thread is not blocked by the disk. It repeats the initial state.
-    reply_sender.try_send(ReplicaMessage::DiskFull(false))?;
+    // The greeting shows that this thread is not blocked by the disk.
+    reply_sender.try_send(ReplicaMessage::DiskFull(server.node.lock_replica().is_disk_full()))?;
     server.append.reply_queues.lock().insert(id, reply_sender);
     let (file_sender, file_messages) = mpsc::channel(MAX_QUEUED_FRAGMENTS);
     let result = tokio::select! {

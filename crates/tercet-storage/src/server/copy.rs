@@ -21,8 +21,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A slot whose snapshot yields no data for this long gets a request of its own.
 const SLOW_SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
-/// A request is ended and installed at this size, because its slots hold streamed records.
-const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
 
 /// The most bytes of copied records that wait for the next WAL batch.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
@@ -97,7 +95,7 @@ async fn receive_copy(
         server.metrics.copied_bytes.inc_by(response_bytes as u64);
         let is_slow = response_bytes == 0 && data_time.elapsed() >= SLOW_SNAPSHOT_DELAY;
         if response.is_last
-            || receiver.complete_snapshot_bytes() >= MAX_SNAPSHOT_BYTES
+            || receiver.has_reached_limit(node)?
             || !node.lock_replica().is_copy_active(id)
             || (is_slow && receiver.handle_slow_peer(node))
             // The next request tells the peer of the urgency.

@@ -3,6 +3,7 @@
 mod data_directory;
 mod differing_replicas;
 mod fencing;
+mod full_disks;
 mod readiness;
 mod reads;
 mod wire;

@@ -2,6 +2,7 @@
 //! writers or a disk.
 
 mod catch_up;
+mod disk_space;
 mod failure_detector;
 mod fencing;
 mod leases;
