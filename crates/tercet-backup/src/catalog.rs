@@ -51,7 +51,7 @@ impl Display for Selection<'_> {
 }
 
 /// Returns `None` if the snapshot was never completed.
-async fn find_last_increment(location: &Location, name: &str) -> Result<Option<usize>> {
+pub async fn find_last_increment(location: &Location, name: &str) -> Result<Option<usize>> {
     let names = location.list_names(&format!("{name}/manifests")).await?;
     let names = names.iter().filter(|name| is_object_name("manifests", name));
     Ok(names.filter_map(|name| name.parse().ok()).max())

@@ -11,7 +11,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tercet_log::{Lsn, SLOT_COUNT, Slot};
+use tercet_log::{Epoch, Lsn, SLOT_COUNT, Slot};
 use tercet_wire::ClusterVersion;
 
 const MAGIC: [u8; 4] = *b"TCTB";
@@ -182,26 +182,58 @@ impl MetadataChange {
     }
 }
 
-impl Manifest {
+/// Left by a writer that has stopped for good, so that another can append to its backup.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Each slot's last archived LSN.
+    pub lsns: BTreeMap<Slot, Option<Lsn>>,
+    pub epochs: BTreeMap<Slot, Epoch>,
+    pub metadata: Metadata,
+    pub metadata_confirmed_ms: u64,
+    pub stored_bytes: u64,
+}
+
+impl Checkpoint {
     pub fn encode(&self) -> Result<Vec<u8>> {
-        let (version, body) = match &self.extension {
-            Some(extension) => (FORMAT_VERSION, postcard::to_stdvec(&(self, extension))?),
-            None => (1, postcard::to_stdvec(self)?),
-        };
-        let checksum = crc_fast::crc32_iscsi(&body);
-        Ok([&MAGIC[..], &version.to_le_bytes(), &checksum.to_le_bytes(), &body].concat())
+        Ok(add_header(FORMAT_VERSION, &postcard::to_stdvec(self)?))
     }
 
     pub fn decode(input: &[u8]) -> Result<Self> {
-        let &[magic, version, checksum] =
-            input.as_chunks().0.first_chunk().context("manifest is truncated")?;
-        let (version, body) = (u32::from_le_bytes(version), &input[12..]);
-        ensure!(magic == MAGIC, "invalid magic number");
-        ensure!(
-            (1..=FORMAT_VERSION).contains(&version),
-            "backup has format version {version}, but this release supports only versions up to {FORMAT_VERSION}"
-        );
-        ensure!(crc_fast::crc32_iscsi(body) == u32::from_le_bytes(checksum), "checksum mismatch");
+        Ok(postcard::from_bytes(split_header(input)?.1)?)
+    }
+}
+
+fn add_header(version: u32, body: &[u8]) -> Vec<u8> {
+    let checksum = crc_fast::crc32_iscsi(body);
+    [&MAGIC[..], &version.to_le_bytes(), &checksum.to_le_bytes(), body].concat()
+}
+
+/// Returns the format version and the body.
+fn split_header(input: &[u8]) -> Result<(u32, &[u8])> {
+    let &[magic, version, checksum] =
+        input.as_chunks().0.first_chunk().context("manifest is truncated")?;
+    let (version, body) = (u32::from_le_bytes(version), &input[12..]);
+    ensure!(magic == MAGIC, "invalid magic number");
+    ensure!(
+        (1..=FORMAT_VERSION).contains(&version),
+        "backup has format version {version}, but this release supports only versions up to {FORMAT_VERSION}"
+    );
+    ensure!(crc_fast::crc32_iscsi(body) == u32::from_le_bytes(checksum), "checksum mismatch");
+    Ok((version, body))
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        Ok(match &self.extension {
+            Some(extension) => {
+                add_header(FORMAT_VERSION, &postcard::to_stdvec(&(self, extension))?)
+            }
+            None => add_header(1, &postcard::to_stdvec(self)?),
+        })
+    }
+
+    pub fn decode(input: &[u8]) -> Result<Self> {
+        let (version, body) = split_header(input)?;
         let (manifest, rest) = postcard::take_from_bytes(body)?;
         let extension = (version > 1).then(|| postcard::from_bytes(rest)).transpose()?;
         Ok(Self { extension, ..manifest })
@@ -233,7 +265,7 @@ pub fn parse_backup_name(name: &str) -> Option<u64> {
 
 /// The directories of a backup, in the order of their deletion: a writer stops once its
 /// reservation is gone, and a backup without manifests is never restored.
-pub const OBJECT_DIRECTORIES: [&str; 3] = ["writers", "manifests", "data"];
+pub const OBJECT_DIRECTORIES: [&str; 4] = ["checkpoints", "writers", "manifests", "data"];
 
 /// Whether a backup can have written `name` in one of its [`OBJECT_DIRECTORIES`].
 pub fn is_object_name(directory: &str, name: &str) -> bool {
@@ -242,7 +274,7 @@ pub fn is_object_name(directory: &str, name: &str) -> bool {
     };
     match (directory, name.split_once('-')) {
         ("writers", None) => is_number(name, 20),
-        ("manifests", None) => is_number(name, 8),
+        ("manifests" | "checkpoints", None) => is_number(name, 8),
         ("data", Some((increment, index))) => is_number(increment, 8) && is_number(index, 6),
         _ => false,
     }
@@ -250,6 +282,11 @@ pub fn is_object_name(directory: &str, name: &str) -> bool {
 
 pub fn format_reservation_path(backup_name: &str, writer_id: u64) -> String {
     format!("{backup_name}/writers/{writer_id:020}")
+}
+
+/// `increment` is the one that the next writer starts with.
+pub fn format_checkpoint_path(backup_name: &str, increment: usize) -> String {
+    format!("{backup_name}/checkpoints/{increment:08}")
 }
 
 pub fn format_manifest_path(backup_name: &str, increment: usize) -> String {

@@ -1,6 +1,6 @@
 use tercet_golden::Golden;
 
-use crate::format::{Extension, Item, Manifest};
+use crate::format::{Checkpoint, Extension, Item, Manifest};
 
 #[test]
 fn golden_backup() {
@@ -8,6 +8,7 @@ fn golden_backup() {
         .add_stored::<Item>("item")
         .add_stored::<Manifest>("manifest")
         .add_stored::<Extension>("manifest extension")
+        .add_stored::<Checkpoint>("checkpoint")
         .add_bytes("empty manifest", &Manifest::default().encode().unwrap())
         .check_file("backup");
 }

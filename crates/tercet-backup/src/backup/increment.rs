@@ -13,9 +13,12 @@ use super::metadata::MetadataTracker;
 use super::object_writer::{Destination, ObjectWriter};
 use super::progress::Progress;
 use super::reservation::Reservation;
-use crate::format::{FORMAT_2_CLUSTER_VERSION, Manifest, format_manifest_path};
+use super::resumption::{StoppedBackup, acquire_stopped_backup};
+use crate::format::{
+    Checkpoint, FORMAT_2_CLUSTER_VERSION, Manifest, format_checkpoint_path, format_manifest_path,
+};
 use crate::location::Location;
-use crate::reader::{ItemSink, Positions, Source};
+use crate::reader::{ItemSink, Source};
 
 /// Archiving goes on without the controllers, so most increments wait only this long for them.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,9 +42,8 @@ pub struct BackupWriter {
     destination: Destination,
     progress: Progress,
     metadata: MetadataTracker,
-    stored_bytes: u64,
     /// As of the last complete increment.
-    archived_lsns: Positions,
+    checkpoint: Checkpoint,
     /// A failed write may still take effect, so it is repeated with the same contents.
     pending_manifest: Option<(Bytes, IncrementSummary)>,
 }
@@ -53,17 +55,46 @@ impl BackupWriter {
         progress: Progress,
         progress_timeout: Duration,
     ) -> Result<Self> {
-        let metadata =
-            timeout(CONTROLLER_TIMEOUT, MetadataTracker::start(source.controller.clone()));
-        let metadata = metadata.await.context("no controller leader answers")?;
+        let metadata = start_tracker(&source).await?;
         let time_ms = *source.read_clock().await?.start();
         let reservation = timeout(progress_timeout, Reservation::acquire(location, time_ms)).await;
         let reservation = reservation.with_context(|| describe_stall(progress_timeout))??;
-        Ok(Self {
+        let lsns = SlotRange::ALL.iter().map(|slot| (slot, None)).collect();
+        let checkpoint = Checkpoint { lsns, ..Checkpoint::default() };
+        let backup = StoppedBackup { reservation, next_increment: 0, checkpoint };
+        Ok(Self::new(source, backup, metadata, progress, progress_timeout))
+    }
+
+    /// Continues the backup that a stopped command has left, if there is one. Its increments fail
+    /// rather than take snapshots.
+    pub async fn resume(
+        source: Source,
+        location: &Location,
+        progress: Progress,
+        progress_timeout: Duration,
+    ) -> Result<Option<Self>> {
+        let metadata = start_tracker(&source).await?;
+        let acquire =
+            timeout(progress_timeout, acquire_stopped_backup(location, source.cluster_id));
+        let Some(backup) = acquire.await?? else { return Ok(None) };
+        metadata
+            .rebase_changes(&backup.checkpoint.metadata, backup.checkpoint.metadata_confirmed_ms);
+        let source = Source { takes_snapshots: false, ..source };
+        Ok(Some(Self::new(source, backup, metadata, progress, progress_timeout)))
+    }
+
+    fn new(
+        source: Source,
+        StoppedBackup { reservation, next_increment, checkpoint }: StoppedBackup,
+        metadata: MetadataTracker,
+        progress: Progress,
+        progress_timeout: Duration,
+    ) -> Self {
+        Self {
             name: reservation.backup_name.clone(),
             destination: Destination {
                 reservation,
-                increment: 0,
+                increment: next_increment,
                 next_object_index: Arc::default(),
                 upload_notifier: Arc::default(),
                 snapshot_retry_timeout: progress_timeout,
@@ -71,11 +102,25 @@ impl BackupWriter {
             progress_timeout,
             progress,
             metadata,
-            stored_bytes: 0,
+            checkpoint,
             source,
             pending_manifest: None,
-            archived_lsns: SlotRange::ALL.iter().map(|slot| (slot, None)).collect(),
-        })
+        }
+    }
+
+    /// Lets the next command continue the backup. The last increment must have succeeded.
+    pub async fn release(self) -> Result<()> {
+        if !self.is_format_2() {
+            return Ok(());
+        }
+        let Destination { reservation, increment, .. } = &self.destination;
+        let release = async {
+            let path = format_checkpoint_path(&self.name, *increment);
+            reservation.write_object(&path, self.checkpoint.encode()?.into()).await?;
+            reservation.release().await;
+            Ok(())
+        };
+        timeout(self.progress_timeout, release).await?
     }
 
     /// After an error or cancellation, the next call repeats the increment. One that may be the
@@ -96,10 +141,13 @@ impl BackupWriter {
         }
     }
 
+    fn is_format_2(&self) -> bool {
+        self.source.controller.get_topology().get_cluster_version() >= FORMAT_2_CLUSTER_VERSION
+    }
+
     /// Uploads the data, and sets `pending_manifest`.
     async fn copy_increment(&mut self, is_last: bool) -> Result<IncrementSummary> {
-        let version = self.source.controller.get_topology().get_cluster_version();
-        let is_format_2 = version >= FORMAT_2_CLUSTER_VERSION;
+        let is_format_2 = self.is_format_2();
         let source = Source { reads_tails: is_format_2, ..self.source.clone() };
         let start_ms = *source.read_clock().await?.start();
         let create_writer = || ObjectWriter::new(self.destination.clone());
@@ -107,8 +155,9 @@ impl BackupWriter {
             let duration = if is_last { CONTROLLER_TIMEOUT } else { CONFIRMATION_TIMEOUT };
             Ok(timeout(duration, self.metadata.confirm()).await.is_ok())
         };
+        let Checkpoint { lsns, epochs, .. } = &self.checkpoint;
         let (round, is_metadata_confirmed) =
-            tokio::try_join!(source.read_slots(&self.archived_lsns, create_writer), confirm)?;
+            tokio::try_join!(source.read_checked_slots(lsns, epochs, create_writer), confirm)?;
         let mut tail_writer = create_writer();
         for item in round.tail_items {
             tail_writer.add_item(item).await?;
@@ -122,13 +171,14 @@ impl BackupWriter {
         if is_metadata_confirmed || extension.metadata_confirmed_ms > start_ms {
             extension.metadata_confirmed_ms = start_ms;
         }
-        let is_metadata_confirmed = extension.metadata_confirmed_ms == start_ms;
+        let metadata_confirmed_ms = extension.metadata_confirmed_ms;
+        let is_metadata_confirmed = metadata_confirmed_ms == start_ms;
         let manifest = Manifest {
             cluster_id: source.cluster_id.0,
             start_ms,
             end_ms: *end_times.end(),
             has_snapshots: round.has_snapshots,
-            metadata: if is_format_2 { Default::default() } else { metadata },
+            metadata: if is_format_2 { Default::default() } else { metadata.clone() },
             frames: round.outputs.concat(),
             extension: is_format_2.then_some(extension),
         };
@@ -137,11 +187,13 @@ impl BackupWriter {
             tracing::warn!("log records expired before they were archived; the backup has a gap");
         }
         let encoded = manifest.encode()?;
-        self.stored_bytes += manifest.count_stored_bytes() + encoded.len() as u64;
-        let stored_bytes = self.stored_bytes;
+        let stored_bytes =
+            self.checkpoint.stored_bytes + manifest.count_stored_bytes() + encoded.len() as u64;
         let summary = IncrementSummary { start_ms, stored_bytes, has_gap, is_metadata_confirmed };
         self.pending_manifest = Some((encoded.into(), summary));
-        self.archived_lsns = round.positions;
+        let (lsns, epochs) = (round.positions, round.epochs);
+        self.checkpoint =
+            Checkpoint { lsns, epochs, metadata, metadata_confirmed_ms, stored_bytes };
         Ok(summary)
     }
 
@@ -159,6 +211,11 @@ impl BackupWriter {
         }
         Ok(())
     }
+}
+
+async fn start_tracker(source: &Source) -> Result<MetadataTracker> {
+    let start = timeout(CONTROLLER_TIMEOUT, MetadataTracker::start(source.controller.clone()));
+    start.await.context("no controller leader answers")
 }
 
 fn describe_stall(progress_timeout: Duration) -> String {

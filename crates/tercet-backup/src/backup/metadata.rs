@@ -18,7 +18,8 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct ObservedChange {
     time: Instant,
-    earliest_time: Instant,
+    /// `None` if `change` has it.
+    earliest_time: Option<Instant>,
     change: MetadataChange,
 }
 
@@ -46,7 +47,7 @@ impl Recorder {
             .collect();
         let time = Instant::now();
         let has_contact = time - state.confirmed_time < CONTACT_TIMEOUT;
-        let earliest_time = if has_contact { time } else { state.confirmed_time };
+        let earliest_time = Some(if has_contact { time } else { state.confirmed_time });
         let changes = MetadataChange::list_differences(&state.metadata, &metadata, 0).into_iter();
         state.changes.extend(changes.map(|change| ObservedChange { time, earliest_time, change }));
         state.metadata = metadata;
@@ -92,6 +93,15 @@ impl MetadataTracker {
         Self { recorder, _tasks: tasks }
     }
 
+    /// Makes the changes so far relative to `metadata`, the state of a backup that is continued.
+    pub fn rebase_changes(&self, metadata: &Metadata, confirmed_ms: u64) {
+        let state = &mut *self.recorder.state.lock();
+        let time = Instant::now();
+        let changes = MetadataChange::list_differences(metadata, &state.metadata, confirmed_ms);
+        let observe = |change| ObservedChange { time, earliest_time: None, change };
+        state.changes = changes.into_iter().map(observe).collect();
+    }
+
     /// Returns once all changes before this call are recorded.
     pub async fn confirm(&self) {
         self.recorder.confirm().await;
@@ -105,7 +115,7 @@ impl MetadataTracker {
             |time| now_ms.saturating_sub(now.duration_since(time).as_millis() as u64);
         let changes = state.changes.drain(..).map(|observed| MetadataChange {
             time_ms: convert_time(observed.time),
-            earliest_ms: convert_time(observed.earliest_time),
+            earliest_ms: observed.earliest_time.map_or(observed.change.earliest_ms, convert_time),
             ..observed.change
         });
         let extension = Extension {

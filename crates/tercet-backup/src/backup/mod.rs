@@ -5,6 +5,7 @@ mod metadata;
 mod object_writer;
 mod progress;
 mod reservation;
+mod resumption;
 mod retention;
 
 use std::cell::Cell;
@@ -19,6 +20,7 @@ use retention::delete_old_backups;
 use tercet_loader::{CONTROLLER_TIMEOUT, connect_to_cluster};
 use tercet_net::NetworkConfig;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::location::{Location, LocationArgs};
@@ -79,18 +81,18 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             ..Source::new(network, controller)
         };
         let progress = Progress::new(source.clone(), args.continuous);
-        let (backup, first) = create_backup(&args, &source, &location, &progress).await?;
         if args.continuous {
             let interval = args.archive_interval.saturating_mul(INCREMENTS_PER_REPORT);
             let reporter =
                 tokio::spawn(progress.clone().publish_changes(interval.min(MAX_REPORT_INTERVAL)));
-            let last = archive_continuously(&args, &source, &location, &progress, backup).await?;
+            let last = archive_continuously(&args, &source, &location, &progress).await?;
             reporter.abort();
             check_metadata(&last)?;
             // An aborted report can still commit, and would make the last one fail.
             _ = tokio::time::timeout(CONTROLLER_TIMEOUT, source.controller.read_topology()).await;
             progress.publish().await;
         } else {
+            let (backup, first) = create_backup(&args, &source, &location, &progress).await?;
             check_metadata(&first)?;
             progress.publish().await;
             apply_retention(&args, &source, &location, &backup.name).await?;
@@ -141,10 +143,23 @@ async fn archive_continuously(
     source: &Source,
     location: &Location,
     progress: &Progress,
-    mut backup: BackupWriter,
 ) -> Result<IncrementSummary> {
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (is_created_sender, is_created) = watch::channel(false);
+    let create_first = async {
+        let (backup, _) = create_backup(args, source, location, progress).await?;
+        is_created_sender.send_replace(true);
+        anyhow::Ok((backup, signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
+    };
+    let continue_previous = async {
+        if let Err(error) =
+            continue_stopped_backup(args, source, location, progress, is_created).await
+        {
+            tracing::warn!("the times since the previous backup cannot be restored: {error:#}");
+        }
+        Ok(())
+    };
+    let (mut backup, mut interrupt, mut terminate) =
+        tokio::try_join!(create_first, continue_previous)?.0;
     let archive = async {
         // After a failed snapshot, it doubles with each further failure.
         let mut retry_delay = None;
@@ -186,9 +201,38 @@ async fn archive_continuously(
     let result: Result<()> =
         tokio::select! { result = archive => result, () = wait_for_signal() => Ok(()) };
     result?;
+    let finish = async {
+        let last = archive_until(args, &mut backup, || true).await?;
+        if let Err(error) = backup.release().await {
+            tracing::warn!("the next command cannot continue this backup: {error:#}");
+        }
+        Ok(last)
+    };
     tokio::select! {
-        result = archive_until(args, &mut backup, || true) => result,
+        result = finish => result,
         () = wait_for_signal() => anyhow::bail!("stopped before the last increment was complete"),
+    }
+}
+
+/// Appends to the backup of the previous command until the new snapshot has ended, which leaves no
+/// gap. It is not retried, since the new backup waits for it.
+async fn continue_stopped_backup(
+    args: &BackupArgs,
+    source: &Source,
+    location: &Location,
+    progress: &Progress,
+    mut is_created: watch::Receiver<bool>,
+) -> Result<()> {
+    let resume =
+        BackupWriter::resume(source.clone(), location, progress.clone(), args.progress_timeout);
+    let Some(mut backup) = resume.await? else { return Ok(()) };
+    loop {
+        let is_last = *is_created.borrow_and_update();
+        backup.write_increment(false).await?;
+        if is_last {
+            return Ok(());
+        }
+        _ = tokio::time::timeout(args.archive_interval, is_created.changed()).await;
     }
 }
 

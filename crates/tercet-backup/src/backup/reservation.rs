@@ -22,27 +22,44 @@ pub struct Reservation {
 
 impl Reservation {
     /// Takes the name of `time_ms`, or of a slightly later time if another backup has that.
-    ///
-    /// Of two writers, the one that lists later sees both objects. Unlike a conditional write,
-    /// this works with every file system and S3-compatible store.
     pub async fn acquire(location: &Location, mut time_ms: u64) -> Result<Self> {
         for _ in 0..MAX_ATTEMPTS {
-            let backup_name = format_backup_name(time_ms);
-            let path = format_reservation_path(&backup_name, rand::random());
-            location.write_object(&path, Vec::new()).await?;
-            if location.list_names(&format!("{backup_name}/writers")).await?.len() == 1
-                && location.list_names(&backup_name).await? == ["writers"]
+            if let Some(reservation) =
+                Self::try_acquire(location, format_backup_name(time_ms)).await?
             {
-                return Ok(Self { location: location.clone(), backup_name, path });
-            }
-            if let Err(error) = location.delete_object(&path).await {
-                tracing::warn!("{error:#}");
+                if location.list_names(&reservation.backup_name).await? == ["writers"] {
+                    return Ok(reservation);
+                }
+                reservation.release().await;
             }
             let delay_ms = rand::random_range(1..50);
             sleep(Duration::from_millis(delay_ms)).await;
             time_ms += delay_ms;
         }
         anyhow::bail!("cannot reserve a name in {} in {MAX_ATTEMPTS} attempts", location.name)
+    }
+
+    /// Returns `None` if the backup has another writer, even one that has crashed.
+    ///
+    /// Of two writers, the one that lists later sees both objects. Unlike a conditional write,
+    /// this works with every file system and S3-compatible store.
+    pub async fn try_acquire(location: &Location, backup_name: String) -> Result<Option<Self>> {
+        let path = format_reservation_path(&backup_name, rand::random());
+        location.write_object(&path, Vec::new()).await?;
+        let writers = location.list_names(&format!("{backup_name}/writers")).await?;
+        let reservation = Self { location: location.clone(), backup_name, path };
+        if writers.len() == 1 {
+            return Ok(Some(reservation));
+        }
+        reservation.release().await;
+        Ok(None)
+    }
+
+    /// After a failure, no other writer can take the name.
+    pub async fn release(&self) {
+        if let Err(error) = self.location.delete_object(&self.path).await {
+            tracing::warn!("{error:#}");
+        }
     }
 
     pub async fn check_object(&self, path: &str) -> Result<()> {

@@ -98,20 +98,21 @@ impl Copier {
         }
         match item {
             ReadItem::Effects { slot, effects } => self.items.push(Item::Effects { slot, effects }),
-            ReadItem::SnapshotEnd { slot, lsn, .. } => {
-                self.get_progress(slot)?.read_lsn = Some(lsn);
+            ReadItem::SnapshotEnd { slot, lsn, history } => {
+                let progress = self.get_progress(slot)?;
+                (progress.read_lsn, progress.read_epoch) = (Some(lsn), history.find_epoch(lsn));
                 self.items.push(Item::SnapshotEnd { slot, lsn });
             }
             ReadItem::Records(batch) => {
                 for record in batch.decode() {
                     let record = record?;
-                    let tercet_log::RecordHeader { slot, lsn, .. } = *record.header();
-                    let read_lsn = &mut self.get_progress(slot)?.read_lsn;
+                    let tercet_log::RecordHeader { slot, lsn, epoch, .. } = *record.header();
+                    let SlotProgress { read_lsn, read_epoch, .. } = self.get_progress(slot)?;
                     ensure!(
                         *read_lsn == lsn.checked_sub(1),
                         "LSN {lsn} of slot {slot} does not follow {read_lsn:?}"
                     );
-                    *read_lsn = Some(lsn);
+                    (*read_lsn, *read_epoch) = (Some(lsn), Some(epoch));
                     self.items.push(create_record_item(&record));
                 }
             }

@@ -15,7 +15,7 @@ use probe::Probes;
 pub use source::Source;
 use tail::Tail;
 use tercet_cluster::Topology;
-use tercet_log::{Lsn, NodeId, Slot};
+use tercet_log::{Epoch, LogPosition, Lsn, NodeId, Slot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -30,6 +30,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 struct SlotProgress {
     /// The LSN that the items so far reach, or `None` if the slot needs a snapshot.
     read_lsn: Option<Lsn>,
+    /// Of the record at `read_lsn`, if known.
+    read_epoch: Option<Epoch>,
     /// An upper bound of the LSNs acknowledged before the round started.
     target_lsn: Option<Lsn>,
     /// A replica that no longer has the next record. A second one makes a snapshot necessary.
@@ -45,6 +47,15 @@ impl SlotProgress {
     /// Once true, it stays so for the round.
     fn is_complete(&self) -> bool {
         self.has_tail || (self.target_lsn.is_some() && self.read_lsn >= self.target_lsn)
+    }
+
+    /// Whether the log that ends at `end` lacks the last record that was read. That takes a loss of
+    /// committed records, after which their LSNs are reused.
+    fn has_diverged(&self, probes: &Probes, end: LogPosition) -> bool {
+        let (Some(lsn), Some(epoch)) = (self.read_lsn, self.read_epoch) else { return false };
+        let mut logs = probes.0.iter().filter(|(_, probe)| probe.get_last_position() == end);
+        end.lsn < lsn
+            || logs.any(|(_, probe)| probe.history.find_epoch(lsn).is_some_and(|at| at != epoch))
     }
 
     /// Selects the replica from which to read up to `min_lsn`.
@@ -90,6 +101,9 @@ type Slots = BTreeMap<Slot, SlotProgress>;
 /// The LSN up to which each slot has been read, or `None` if it needs a snapshot.
 pub type Positions = BTreeMap<Slot, Option<Lsn>>;
 
+/// The epoch of the record at each slot's position, where it is known.
+pub type Epochs = BTreeMap<Slot, Epoch>;
+
 /// Takes the items of one request to one storage node. Each slot's items are in order, across sinks.
 pub trait ItemSink: Send + 'static {
     type Output: Send;
@@ -102,6 +116,7 @@ pub trait ItemSink: Send + 'static {
 /// The result of [`Source::read_slots`].
 pub struct Round<T> {
     pub positions: Positions,
+    pub epochs: Epochs,
     /// Of the sinks, in the order in which they finished.
     pub outputs: Vec<T>,
     pub has_snapshots: bool,
@@ -117,14 +132,28 @@ impl Source {
         positions: &Positions,
         create_sink: impl Fn() -> S,
     ) -> Result<Round<S::Output>> {
+        self.read_checked_slots(positions, &Epochs::new(), create_sink).await
+    }
+
+    /// Like [`Self::read_slots`], but takes a snapshot of a slot whose log no longer has the record
+    /// that `positions` and `epochs` identify.
+    pub async fn read_checked_slots<S: ItemSink>(
+        &self,
+        positions: &Positions,
+        epochs: &Epochs,
+        create_sink: impl Fn() -> S,
+    ) -> Result<Round<S::Output>> {
         let mut round = Round {
             positions: Positions::new(),
+            epochs: Epochs::new(),
             outputs: Vec::new(),
             has_snapshots: false,
             tail_items: Vec::new(),
         };
-        let start_slot =
-            |(&slot, &read_lsn)| (slot, SlotProgress { read_lsn, ..SlotProgress::default() });
+        let start_slot = |(&slot, &read_lsn)| {
+            let read_epoch = epochs.get(&slot).copied();
+            (slot, SlotProgress { read_lsn, read_epoch, ..SlotProgress::default() })
+        };
         let mut slots: Slots = positions.iter().map(start_slot).collect();
         let (mut previous_count, mut progress_time) = (usize::MAX, Instant::now());
         loop {
@@ -161,6 +190,7 @@ impl Source {
             }
             self.run_attempt(stall, &pending, &mut slots, &create_sink, &mut round).await?;
         }
+        round.epochs.extend(slots.iter().filter_map(|(&slot, at)| Some((slot, at.read_epoch?))));
         round.positions.extend(slots.into_iter().map(|(slot, progress)| (slot, progress.read_lsn)));
         Ok(round)
     }
@@ -186,6 +216,9 @@ impl Source {
             let (Some(progress), Some(end)) = (slots.get_mut(&slot), probes.find_log_end()) else {
                 continue;
             };
+            if progress.has_diverged(&probes, end) {
+                *progress = SlotProgress::default();
+            }
             let was_complete = progress.is_complete();
             // A later probe lowers the bound if the records that determined it were uncommitted
             // and have been truncated.
@@ -218,6 +251,8 @@ impl Source {
             }
         }
 
+        let needs_snapshots = requests.keys().any(|&(_, is_snapshot)| is_snapshot);
+        ensure!(self.takes_snapshots || !needs_snapshots, "the next log records have expired");
         let mut tasks = JoinSet::new();
         for ((node, is_snapshot), slots) in requests {
             round.has_snapshots |= is_snapshot;
@@ -254,21 +289,41 @@ mod tests {
     use super::*;
 
     #[test]
+    fn reused_lsn_is_a_divergence() {
+        let (read_lsn, read_epoch) = (Some(5), Some(Epoch(1)));
+        let progress = SlotProgress { read_lsn, read_epoch, ..SlotProgress::default() };
+        let has_diverged = |second_start_lsn, last_lsn| {
+            let mut probe = create_probe(last_lsn);
+            probe.history.push(LogPosition { epoch: Epoch(1), lsn: 1 });
+            probe.history.push(LogPosition { epoch: Epoch(2), lsn: second_start_lsn });
+            let end = probe.get_last_position();
+            progress.has_diverged(&Probes(vec![(NodeId(1), probe)]), end)
+        };
+        assert_eq!(
+            [has_diverged(6, 9), has_diverged(5, 9), has_diverged(3, 4)],
+            [false, true, true]
+        );
+    }
+
+    fn create_probe(last_lsn: Lsn) -> LogProbe {
+        LogProbe {
+            slot: 0,
+            trust: Trust::Verified,
+            history: Default::default(),
+            last_lsn,
+            commit_lsn: last_lsn,
+            witnessed_position: None,
+        }
+    }
+
+    #[test]
     fn selection_avoids_stalled_and_lagging_replicas() {
         let (mut topology, mut probes) = (Topology::default(), Probes::default());
         for (id, is_down, last_lsn) in [(1, true, 9), (2, false, 3), (3, false, 9)] {
             topology
                 .storage_nodes
                 .insert(NodeId(id), StorageNode { is_down, ..Default::default() }.into());
-            let probe = LogProbe {
-                slot: 0,
-                trust: Trust::Verified,
-                history: Default::default(),
-                last_lsn,
-                commit_lsn: last_lsn,
-                witnessed_position: None,
-            };
-            probes.0.push((NodeId(id), probe));
+            probes.0.push((NodeId(id), create_probe(last_lsn)));
         }
         let progress = SlotProgress { previous_node: Some(NodeId(3)), ..SlotProgress::default() };
         let select = |min_lsn, stall| progress.select_node(&topology, &probes, min_lsn, stall);

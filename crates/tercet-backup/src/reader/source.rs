@@ -34,6 +34,8 @@ pub struct Source {
     /// Whether a round may end with [`Round::tail_items`](super::Round::tail_items) instead of
     /// waiting for an owner.
     pub reads_tails: bool,
+    /// If not, a round that needs one fails.
+    pub takes_snapshots: bool,
 }
 
 /// The items of one read request.
@@ -76,6 +78,7 @@ impl Source {
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             log_read_interval: None,
             reads_tails: false,
+            takes_snapshots: true,
         }
     }
 

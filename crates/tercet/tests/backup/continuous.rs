@@ -145,6 +145,25 @@ fn new_snapshots_leave_no_gap() {
 }
 
 #[test]
+fn restart_leaves_no_gap() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    Archiver::start(&mut cluster, "1h").stop(&mut cluster);
+    increment_counters(&mut client);
+    let time = capture_time();
+    increment_counters(&mut client);
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.wait_for_time_ranges(&cluster, 2);
+    increment_counters(&mut client);
+    archiver.stop(&mut cluster);
+
+    cluster.run_command(&["restore", &archiver.location, "--overwrite", "--time", &time]);
+    assert_counters_equal(&mut client, "1");
+    cluster.run_command(&["restore", &archiver.location, "--overwrite"]);
+    assert_counters_equal(&mut client, "3");
+}
+
+#[test]
 fn expired_log_causes_a_reported_gap_and_a_new_snapshot() {
     let mut cluster = Cluster::builder()
         .env("TERCET_MAX_RETAINED_WAL", "0")

@@ -3,6 +3,7 @@
 mod clocks;
 mod continuous;
 mod destination;
+mod interrupted_restore;
 mod metadata;
 mod operation;
 mod outages;

@@ -1,4 +1,4 @@
-//! A backup of format 1, written by the released program, restores completely.
+//! Backups that released programs have written restore completely.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -9,8 +9,9 @@ use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, wait_for_value, wa
 
 use crate::support::*;
 
-const FIXTURE_DIRECTORY: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backup/fixtures/format-1");
+fn get_fixture_directory(name: &str) -> String {
+    format!("{}/tests/backup/fixtures/{name}", env!("CARGO_MANIFEST_DIR"))
+}
 
 /// The writes in the snapshot, in the log before the time in the file `time`, and in the log after it.
 const PHASES: [&[&str]; 3] = [
@@ -87,6 +88,20 @@ fn write_phase(client: &mut ClusterClient, phase: usize) {
 
 #[test]
 fn format_1_backup_restores_at_each_time() {
+    check_fixture(&get_fixture_directory("format-1"));
+}
+
+#[test]
+fn backup_of_c671c9f_restores_at_each_time() {
+    check_fixture(&get_fixture_directory("format-1-c671c9f"));
+}
+
+#[test]
+fn format_2_backup_restores_at_each_time() {
+    check_fixture(&get_fixture_directory("format-2"));
+}
+
+fn check_fixture(directory: &str) {
     let reference = Cluster::builder().compute_nodes(1).start();
     let mut client = reference.connect();
     write_phase(&mut client, 0);
@@ -98,11 +113,11 @@ fn format_1_backup_restores_at_each_time() {
 
     let cluster = Cluster::builder().compute_nodes(1).start();
     let mut client = cluster.connect();
-    let time = fs::read_to_string(Path::new(FIXTURE_DIRECTORY).join("time")).unwrap();
-    cluster.run_command(&["restore", FIXTURE_DIRECTORY, "--time", &time]);
+    let time = fs::read_to_string(Path::new(directory).join("time")).unwrap();
+    cluster.run_command(&["restore", directory, "--time", &time]);
     assert_eq!(call_all(&mut client, READS), expected_by_phase[&1]);
     let output =
-        cluster.run_command(&["restore", FIXTURE_DIRECTORY, "--overwrite", "--users-and-settings"]);
+        cluster.run_command(&["restore", directory, "--overwrite", "--users-and-settings"]);
     assert!(output.starts_with("Restored 12 keys"), "{output}");
     assert_eq!(call_all(&mut client, READS), expected_by_phase[&2]);
     wait_until("the function and the user", DEFAULT_TIMEOUT, || {
@@ -112,19 +127,20 @@ fn format_1_backup_restores_at_each_time() {
 }
 
 #[test]
-#[ignore = "writes the fixture with the program that RELEASED_TERCET names"]
+#[ignore = "writes the fixture FIXTURE_NAME with the program that RELEASED_TERCET names"]
 fn write_fixture() {
+    let directory = &get_fixture_directory(&std::env::var("FIXTURE_NAME").unwrap());
     let binary = std::env::var("RELEASED_TERCET").unwrap();
     let mut cluster = Cluster::builder().binary(binary).compute_nodes(1).start();
     let mut client = cluster.connect();
     write_phase(&mut client, 0);
-    let mut backup = cluster.build_command(&["backup", FIXTURE_DIRECTORY, "--continuous"]);
+    let mut backup = cluster.build_command(&["backup", directory, "--continuous"]);
     let pid = cluster.processes_mut().spawn(&mut backup, "backup");
     wait_until("the snapshot", DEFAULT_TIMEOUT, || {
         cluster.processes_mut().read_log("backup").contains("Created backup")
     });
     write_phase(&mut client, 1);
-    fs::write(Path::new(FIXTURE_DIRECTORY).join("time"), capture_time()).unwrap();
+    fs::write(Path::new(directory).join("time"), capture_time()).unwrap();
     write_phase(&mut client, 2);
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::TERM).unwrap();
     let get_status = || cluster.processes_mut().get_exit_status(pid);
