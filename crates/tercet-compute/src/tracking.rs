@@ -11,8 +11,10 @@ use std::sync::{Arc, Weak};
 
 use crossbeam_utils::CachePadded;
 use indexmap::IndexMap;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
+use tercet_log::Slot;
+use tercet_resp::hash_slot;
 
 use crate::clients::{Client, ClientId};
 
@@ -41,11 +43,36 @@ pub(crate) struct Tracker {
     pub options: RwLock<TrackingOptions>,
     /// The running transaction or script has tracked a key after a write that is not logged yet.
     pub has_read_after_write: AtomicBool,
+    deferral: Mutex<Deferral>,
+}
+
+/// An invalidation must not overtake the reply that it invalidates.
+#[derive(Default)]
+struct Deferral {
+    /// The slots in which the running request has tracked keys.
+    slots: BTreeSet<Slot>,
+    invalidations: Vec<Option<Vec<Vec<u8>>>>,
 }
 
 impl Tracker {
     pub fn new(client: Arc<Client>) -> Self {
-        Self { client, options: RwLock::default(), has_read_after_write: AtomicBool::new(false) }
+        let (options, has_read_after_write, deferral) = Default::default();
+        Self { client, options, has_read_after_write, deferral }
+    }
+
+    /// Keeps the invalidations for `slot` until [`Self::finish_request`].
+    pub fn defer_invalidations(&self, slot: Slot) {
+        self.deferral.lock().slots.insert(slot);
+    }
+
+    /// The session must add the request's reply to its output before it next takes messages.
+    pub fn finish_request(&self) {
+        self.has_read_after_write.store(false, Relaxed);
+        let Deferral { invalidations, .. } = std::mem::take(&mut *self.deferral.lock());
+        for keys in invalidations {
+            let keys = keys.as_ref().map(|keys| Vec::from_iter(keys.iter().map(Vec::as_slice)));
+            self.push_invalidation(keys.as_deref());
+        }
     }
 
     fn skips_writer(&self, writer: Option<ClientId>) -> bool {
@@ -57,6 +84,19 @@ impl Tracker {
         if self.skips_writer(writer) {
             return;
         }
+        let Deferral { slots, invalidations } = &mut *self.deferral.lock();
+        let is_deferred = !slots.is_empty()
+            && keys.is_none_or(|keys| keys.iter().any(|key| slots.contains(&hash_slot(key))));
+        if is_deferred {
+            invalidations.push(keys.map(|keys| keys.iter().map(|key| key.to_vec()).collect()));
+        }
+        // The keys that were cached earlier must not wait.
+        if !is_deferred || keys.is_none() {
+            self.push_invalidation(keys);
+        }
+    }
+
+    fn push_invalidation(&self, keys: Option<&[&[u8]]>) {
         let options = self.options.read_recursive();
         let receiver = options.redirect.as_ref().unwrap_or(&self.client);
         if receiver.is_killed() {

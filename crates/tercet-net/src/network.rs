@@ -173,6 +173,10 @@ impl Network {
             let mut stream = self.dialer.open_stream(address).await?;
             configure_socket(&stream)?;
             SockRef::from(&stream).set_tcp_user_timeout(Some(DELIVERY_TIMEOUT))?;
+            if service == Service::Forward {
+                // The kernel must not retransmit commands that their client has abandoned.
+                stream.set_zero_linger()?;
+            }
             stream.write_all(&preamble.encode_with_versions(self.version.get_range())).await?;
             let peer_versions = read_version_header(&mut stream).await?;
             self.check_listener_versions(service, peer_versions)?;

@@ -126,3 +126,17 @@ fn refuses_wildcard_as_identity() {
         assert_eq!(is_refused, (!is_valid).then_some(true), "{listen}, {advertise:?}");
     }
 }
+
+#[tokio::test]
+async fn dropped_tunnel_discards_its_unsent_data() {
+    let network = Network::default();
+    let mut listener = network.bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_address().unwrap().to_string();
+    let (sender, (_, mut receiver)) =
+        tokio::join!(network.connect(&address, Service::Forward), listener.accept());
+    // This fits in the send buffer, and not in the receive window.
+    let (mut sender, message) = (sender.unwrap(), vec![0_u8; 1 << 20]);
+    _ = tokio::time::timeout(std::time::Duration::from_secs(1), sender.send(&message)).await;
+    drop(sender);
+    assert!(receiver.receive::<Vec<u8>>().await.is_err());
+}

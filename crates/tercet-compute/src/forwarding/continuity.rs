@@ -6,6 +6,7 @@
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use tercet_log::Time;
 
@@ -18,6 +19,8 @@ pub(crate) struct Continuity {
     period: Mutex<Option<(Time, Time)>>,
     /// No controller leader has been heard for so long that slots may have moved unnoticed.
     pub is_map_stale: AtomicBool,
+    /// When a client was last redirected for that reason.
+    pub fallback_time: AtomicCell<Time>,
 }
 
 impl Continuity {

@@ -4,10 +4,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use tercet_commands::CommandError;
+use tercet_commands::{CommandError, CommandResult};
 use tercet_log::{Slot, SlotRange, Time};
 use tokio::time::sleep;
 
+use crate::clients::Client;
 use crate::config::split_address;
 use crate::node::Node;
 use crate::replication::read_time;
@@ -17,6 +18,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_FAILED_CHECK_COUNT: u32 = 6;
 /// A handoff that has held its slot for this long may have completed without this node's knowledge.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(1);
+/// A redirected client asks for the map within this time.
+const RELOAD_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) async fn detect_stale_map(node: &'static Node) {
     let (mut message_count, mut failed_check_count) = (0, 0_u32);
@@ -43,6 +46,17 @@ pub(crate) async fn detect_stale_map(node: &'static Node) {
     }
 }
 
+/// After MOVED, node-redis asks the same node for the map, and others only if that fails.
+pub(crate) fn check_map_request(node: &Node, client: &Client) -> CommandResult {
+    if read_time() > node.continuity.fallback_time.load() + RELOAD_DURATION
+        || client.details.lock().get_library() != "node-redis"
+    {
+        return Ok(());
+    }
+    let message = "CLUSTERDOWN This node reaches no controller, so its slot map may be outdated";
+    Err(CommandError::Coded(message.into()))
+}
+
 /// If this node hears from no controller, a MOVED to a node of another zone, whose map may be newer.
 pub(crate) fn find_fallback_redirect(node: &Node, slot: Slot) -> Option<CommandError> {
     if !node.continuity.is_map_stale.load(Relaxed) {
@@ -53,6 +67,7 @@ pub(crate) fn find_fallback_redirect(node: &Node, slot: Slot) -> Option<CommandE
     let peers = topology.compute_nodes.values();
     let peer =
         peers.filter(|peer| peer.zone != *own_zone && !peer.is_down).choose(&mut rand::rng())?;
+    node.continuity.fallback_time.store(read_time());
     let (host, port) = split_address(&peer.address);
     Some(CommandError::Moved { slot, host: host.into(), port })
 }

@@ -20,6 +20,7 @@ use super::Subscriptions;
 use super::feeds::Feeds;
 use super::queue::Queue;
 use super::routes::{Route, select_routes};
+use tercet_resp::hash_slot;
 
 pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
@@ -81,10 +82,12 @@ impl Bus {
     pub fn publish(&self, scope: PublishScope, channel: &[u8], payload: &[u8]) -> usize {
         match scope {
             PublishScope::Shard => {
-                if let dropped_count @ 1.. = self.feeds.enqueue_message(channel, payload) {
+                let slot = hash_slot(channel);
+                let origin = (slot, self.subscriptions.get_served_epoch(slot));
+                if let dropped_count @ 1.. = self.feeds.enqueue_message(origin, channel, payload) {
                     self.dropped_message_count.fetch_add(dropped_count as u64, Relaxed);
                 }
-                return self.subscriptions.deliver_to_shard(channel, payload);
+                return self.subscriptions.deliver_to_shard(origin, channel, payload);
             }
             PublishScope::Cluster => self.broadcast(channel, payload),
             PublishScope::Node => {}

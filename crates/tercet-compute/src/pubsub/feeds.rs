@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tercet_log::{NodeId, Slot};
+use tercet_log::{Epoch, NodeId, Slot};
 use tercet_net::{Connection, Network, Service};
 use tercet_resp::hash_slot;
 use tokio::sync::watch;
@@ -31,6 +31,8 @@ pub(crate) struct ShardMessage {
     payload: Bytes,
     /// If this is not 0, the message only confirms the request with that `subscription_number`.
     confirmed_number: u64,
+    /// The slot's epoch on the sender, or 0 from an older release.
+    epoch: Epoch,
 }
 
 #[derive(Default)]
@@ -45,18 +47,23 @@ pub(crate) struct Feeds(RwLock<Vec<Arc<Feed>>>);
 
 impl Feeds {
     /// Returns the number of feeds that dropped the message because they lag.
-    pub(super) fn enqueue_message(&self, channel: &[u8], payload: &[u8]) -> usize {
+    pub(super) fn enqueue_message(
+        &self,
+        (slot, epoch): (Slot, Epoch),
+        channel: &[u8],
+        payload: &[u8],
+    ) -> usize {
         let feeds = self.0.read();
         if feeds.is_empty() {
             return 0;
         }
-        let slot = hash_slot(channel);
         let message_bytes = size_of::<ShardMessage>() + channel.len() + payload.len();
         let selected_feeds = feeds.iter().filter(|feed| feed.slots.read().contains(&slot));
         let copy_message = || ShardMessage {
             channel: Bytes::copy_from_slice(channel),
             payload: Bytes::copy_from_slice(payload),
             confirmed_number: 0,
+            epoch,
         };
         selected_feeds.filter(|feed| !feed.queue.try_push(copy_message(), message_bytes)).count()
     }
@@ -103,9 +110,9 @@ pub(crate) async fn receive_feed(
                     connection.sender.flush().await?;
                 }
                 message = connection.receiver.receive() => {
-                    let ShardMessage { channel, payload, confirmed_number } = message?;
+                    let ShardMessage { channel, payload, confirmed_number, epoch } = message?;
                     if confirmed_number == 0 {
-                        subscriptions.deliver_to_shard(&channel, &payload);
+                        subscriptions.deliver_to_shard((hash_slot(&channel), epoch), &channel, &payload);
                     } else {
                         let confirmations = &subscriptions.feed_confirmations;
                         confirmations.send_modify(|map| _ = map.insert(id, confirmed_number));

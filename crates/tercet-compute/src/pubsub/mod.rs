@@ -13,14 +13,14 @@ pub(crate) use {bus::BusMessage, feeds::ShardMessage};
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use ahash::HashMap;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 use tercet_commands::matches_glob;
-use tercet_log::{NodeId, Slot, SlotRange};
+use tercet_log::{Epoch, NodeId, SLOT_COUNT, Slot, SlotRange};
 use tercet_resp::{ReplyWriter, hash_slot};
 use tokio::sync::{Notify, watch};
 
@@ -83,10 +83,22 @@ impl Registry {
     }
 }
 
+struct SlotEpochs(Box<[AtomicU32]>);
+
+impl Default for SlotEpochs {
+    fn default() -> Self {
+        Self((0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect())
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Subscriptions {
     /// Messages are delivered under the read lock, so none follows an unsubscription.
     registry: RwLock<Registry>,
+    /// The last epoch in which this node served each slot.
+    served_epochs: SlotEpochs,
+    /// The highest epoch of a delivered shard message.
+    delivered_epochs: SlotEpochs,
     /// Notified when a shard channel may have subscribers although its slot is not served here.
     pub has_foreign_channel: Notify,
     /// Counts the subscriptions to such channels.
@@ -168,9 +180,30 @@ impl Subscriptions {
         receiver_count
     }
 
-    pub fn deliver_to_shard(&self, channel: &[u8], payload: &[u8]) -> usize {
+    /// Call before `slot` is served.
+    pub fn set_served_epoch(&self, slot: Slot, epoch: Epoch) {
+        self.served_epochs.0[usize::from(slot)].store(epoch.0, Relaxed);
+    }
+
+    fn get_served_epoch(&self, slot: Slot) -> Epoch {
+        Epoch(self.served_epochs.0[usize::from(slot)].load(Relaxed))
+    }
+
+    /// Drops a message that a slow feed brings after one from a later owner of `slot`.
+    pub fn deliver_to_shard(
+        &self,
+        (slot, epoch): (Slot, Epoch),
+        channel: &[u8],
+        payload: &[u8],
+    ) -> usize {
         let registry = self.registry.read();
         let subscribers = registry.get_subscribers(ChannelKind::Shard, channel);
+        let last_epoch = &self.delivered_epochs.0[usize::from(slot)];
+        if subscribers.is_empty()
+            || (epoch.0 != 0 && last_epoch.fetch_max(epoch.0, Relaxed) > epoch.0)
+        {
+            return 0;
+        }
         push_to_all(subscribers, &[b"smessage", channel, payload])
     }
 

@@ -90,9 +90,12 @@ impl Connection {
         if session.is_runnable() || (is_writable && !session.get_output().is_empty()) {
             return Ok(TurnEnd::Yield);
         }
-        if session.accepts_input() && self.transport.may_have_input() && session.poll_input_space()
-        {
-            return Ok(TurnEnd::Yield);
+        if self.transport.may_have_input() {
+            if !session.accepts_input() {
+                session.schedule_read_ahead();
+            } else if session.poll_input_space() {
+                return Ok(TurnEnd::Yield);
+            }
         }
         Ok(TurnEnd::Wait)
     }

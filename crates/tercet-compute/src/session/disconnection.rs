@@ -27,9 +27,10 @@ impl Session {
 
     /// Call at the end of each batch.
     #[inline]
-    pub(super) fn update_commit_wait(&mut self, has_dispatched: bool, now: Time) {
+    pub(super) fn update_wait_start(&mut self, has_dispatched: bool, now: Time) {
         let is_waiting = match self.batch_end {
-            BatchEnd::CommitsPending => true,
+            BatchEnd::CommitsPending | BatchEnd::HandoffPending | BatchEnd::FetchPending => true,
+            _ if self.operation.is_some() => true,
             BatchEnd::Interrupted => {
                 self.replies.has_pending_commits()
                     && self.replies.is_full()
@@ -37,16 +38,29 @@ impl Session {
             }
             _ => false,
         };
-        let start = self.commit_wait_start.filter(|_| !has_dispatched);
-        self.commit_wait_start = is_waiting.then(|| start.unwrap_or(now));
+        let start = self.wait_start.filter(|_| !has_dispatched);
+        self.wait_start = is_waiting.then(|| start.unwrap_or(now));
+    }
+
+    #[inline]
+    pub(super) fn has_waited_long(&self) -> bool {
+        self.wait_start.is_some_and(|start| read_time() >= start + PARK_TIMEOUT)
+    }
+
+    /// Call if the socket has input that the session does not accept. It does once the wait is long.
+    #[inline]
+    pub fn schedule_read_ahead(&mut self) {
+        let (Some(start), now) = (self.wait_start, read_time()) else { return };
+        if now >= self.read_ahead_time && now < start + PARK_TIMEOUT {
+            self.read_ahead_time = start + PARK_TIMEOUT;
+            self.client.wake_after(self.read_ahead_time.duration_since(now));
+        }
     }
 
     /// Call before each batch of a client that has hung up.
     #[cold]
     pub(super) fn discard_abandoned_requests(&self) {
-        if self.batch_end == BatchEnd::HandoffPending
-            || self.commit_wait_start.is_some_and(|start| read_time() >= start + PARK_TIMEOUT)
-        {
+        if self.batch_end == BatchEnd::HandoffPending || self.has_waited_long() {
             self.client.request_close();
         }
     }

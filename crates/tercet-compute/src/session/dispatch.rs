@@ -17,6 +17,7 @@ use super::replies::ReplyQueue;
 use super::{SessionState, SlotScope};
 use crate::clients::Origin;
 use crate::commands::{make_abort_error, queue_command};
+use crate::map_reload::check_map_request;
 use crate::owned_command::{OwnedCommand, SharedInput};
 use crate::pubsub::{PublishScope, may_subscribe_anywhere};
 use crate::replication::ClockReading;
@@ -106,6 +107,9 @@ impl Batch {
                 state.record_call(None, (spec, arguments), &[], self.end_command(), Origin::Client);
                 replies.finish_reply(offset, None, state.finish_command());
                 return Ok(Dispatch::Completed);
+            }
+            (Handler::Server(ClusterSlots), _) if state.transaction.is_none() => {
+                check_map_request(state.node, &state.client)?
             }
             (Handler::Server(Watch), Some(slot)) if state.transaction.is_none() => {
                 state.check_watch_connection(slot, arguments)?

@@ -47,7 +47,7 @@ use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::{BlockState, Client, Endpoints};
 use crate::execution::prefetch_requests;
 use crate::owned_command::{OwnedCommand, SharedInput};
-use crate::replication::{ClockReading, read_clocks};
+use crate::replication::{ClockReading, read_clocks, read_time};
 use crate::residency::KeyFetch;
 use crate::statistics::Total;
 use crate::worker::{TIME_SLICE, Worker};
@@ -102,8 +102,10 @@ pub(crate) struct Session {
     /// The next request arrived before the reply to an earlier one was sent.
     is_inside_pipeline: bool,
     pipeline_end: PipelineEnd,
-    /// Since when the next request has been waiting for earlier commits.
-    commit_wait_start: Option<Time>,
+    /// Since when the next request has been waiting for this node.
+    wait_start: Option<Time>,
+    /// The time of the last wake-up that [`Self::schedule_read_ahead`] has scheduled.
+    read_ahead_time: Time,
     has_read_all_input: bool,
 }
 
@@ -139,7 +141,8 @@ impl Session {
             batch_end: BatchEnd::InputExhausted,
             is_inside_pipeline: false,
             pipeline_end: PipelineEnd::default(),
-            commit_wait_start: None,
+            wait_start: None,
+            read_ahead_time: Time(0),
             has_read_all_input: false,
         }
     }
@@ -247,6 +250,7 @@ impl Session {
         now: Option<ClockReading>,
     ) -> usize {
         if input.is_empty() {
+            self.wait_start = self.wait_start.filter(|_| self.operation.is_some());
             return 0;
         }
         if self.client.is_input_closed() {
@@ -314,7 +318,7 @@ impl Session {
                     break BatchEnd::HandoffPending;
                 }
                 Dispatch::FetchPending(fetch) => {
-                    state.arrival = self.arrival;
+                    (state.arrival, state.start_time) = (self.arrival, read_time());
                     batch.retained_slot = None;
                     self.prefetch_pipeline(fetch.slot, &input[offset..], length);
                     let is_pending = fetch.poll_response(&self.client.waker).is_pending();
@@ -331,7 +335,7 @@ impl Session {
                 Dispatch::Operation(command) => {
                     batch.retained_slot = None;
                     let mut state = self.state.take().expect("no operation is running");
-                    state.arrival = self.arrival;
+                    (state.arrival, state.start_time) = (self.arrival, now.monotonic);
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     let is_read = command.spec.is_pure_read()
                         && matches!(command.spec.handler, Handler::Data(_));
@@ -363,7 +367,7 @@ impl Session {
             batch.retained_slot = None;
             offset += self.handle_parse_error(error, &input[offset..], shared_input);
         }
-        self.update_commit_wait(offset > 0, now.monotonic);
+        self.update_wait_start(offset > 0, now.monotonic);
         self.is_inside_pipeline = offset < input.len()
             && (self.is_inside_pipeline || self.operation.is_some() || !self.replies.is_empty());
         offset
@@ -516,9 +520,10 @@ impl Session {
                 return true;
             }
             Some(state) if !state.is_authenticated => 0,
-            // Many clients send a whole pipeline before they read any reply. A blocked client's
+            // Many clients send a whole pipeline before they read any reply. A waiting client's
             // disconnection arrives only after all of its input.
             _ if self.replies.is_buffer_full()
+                || self.has_waited_long()
                 || self.client.block_state.load() == BlockState::Blocked =>
             {
                 self.worker.node.config.max_request_buffer.as_u64() as usize

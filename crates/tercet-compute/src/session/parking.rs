@@ -56,8 +56,10 @@ impl SessionState {
             let admission_error =
                 match node.slots.try_admit(slot, access, self.arrival, &self.client.waker) {
                     Ok(locked) => {
-                        // The commands of a transaction or script are checked against this user.
-                        self.refresh_metadata();
+                        // All commands of a transaction or script are checked against one user.
+                        if !holds_other_slot {
+                            self.refresh_metadata();
+                        }
                         return Ok(locked);
                     }
                     Err(admission_error) => admission_error,
@@ -111,7 +113,7 @@ impl SessionState {
             }
             wait_for_wakeup(interval).await;
             match admission_error {
-                AdmissionError::Locked | AdmissionError::NoLease => {
+                AdmissionError::Locked | AdmissionError::NoLease | AdmissionError::Congested => {
                     self.check_connected_after_delay()?
                 }
                 _ => self.check_connected()?,
@@ -155,7 +157,7 @@ impl SessionState {
 
     /// After a short, routine wait, a half-closed connection still expects its replies.
     pub fn check_connected_after_delay(&self) -> CommandResult {
-        if read_time() < self.arrival.monotonic + PARK_TIMEOUT && !self.client.is_killed() {
+        if read_time() < self.start_time + PARK_TIMEOUT && !self.client.is_killed() {
             return Ok(());
         }
         self.check_connected()

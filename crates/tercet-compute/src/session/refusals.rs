@@ -5,6 +5,7 @@
 //! the [pipeline ends](super::pipeline_end).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -13,7 +14,6 @@ use tercet_log::{Slot, Time};
 
 use super::SessionState;
 use crate::commands::Aggregation;
-use crate::map_reload::find_fallback_redirect;
 use crate::slots::{Access, AdmissionError};
 
 /// A multiplexed connection may never be idle, so a refusal ends this long after it was last sent.
@@ -186,7 +186,7 @@ impl SessionState {
         }
         match (error, node.slots.try_admit(slot, Access::Modify, self.arrival, Waker::noop())) {
             (CommandError::Moved { .. }, _) => false,
-            _ if find_fallback_redirect(node, slot).is_some() => false,
+            _ if node.continuity.is_map_stale.load(Relaxed) => false,
             (CommandError::Busy(_), admission) => matches!(admission, Err(Locked)),
             (_, admission) => {
                 matches!(admission, Err(NoLease | NotServed { .. } | NoQuorum | Stalled))

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
-use tercet_log::Slot;
+use tercet_log::{Slot, Time};
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::forward::Forwarding;
@@ -59,6 +59,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub caching_command_count: u8,
     /// A clock reading taken after the current operation's request arrived.
     pub arrival: ClockReading,
+    /// When the current request was dispatched.
+    pub(super) start_time: Time,
     pub(super) refusals: Refusals,
     pub operation_scope: Option<SlotScope>,
     pub memory_account: Arc<MemoryAccount>,
@@ -111,6 +113,7 @@ impl SessionState {
             tracking: None,
             caching_command_count: 0,
             arrival: read_clocks(),
+            start_time: Time(0),
             refusals: Refusals::default(),
             operation_scope: None,
             has_pending_commits: false,
@@ -234,11 +237,10 @@ impl SessionState {
     }
 
     /// Remembers the keys of a read-only command, if the client may cache its reply. Their
-    /// invalidations must not overtake it, so messages wait for [`Self::finish_tracked_reads`].
+    /// invalidations must not overtake it, so they wait for [`Self::finish_tracked_reads`].
     #[inline]
     pub fn track_keys(&self, execution: &mut Execution, spec: &CommandSpec, arguments: &[&[u8]]) {
         let Some((tracker, mode)) = &self.tracking else { return };
-        self.client.set_messages_deferred(true);
         let is_cached = match mode {
             TrackingMode::AllReads => true,
             TrackingMode::OptIn => self.caching_command_count > 0,
@@ -246,6 +248,7 @@ impl SessionState {
             TrackingMode::Broadcast => false,
         };
         if is_cached && spec.flags.contains(CommandFlags::READONLY) {
+            execution.get_slot().inspect(|&slot| tracker.defer_invalidations(slot));
             tracker.has_read_after_write.fetch_or(execution.has_written(), Relaxed);
             let tracked_keys = &mut execution.get_observers().tracked_keys;
             let max_key_count = self.metadata.settings.tracking_max_key_count;
@@ -260,7 +263,7 @@ impl SessionState {
     pub(super) fn finish_tracked_reads(&self) {
         self.client.set_messages_deferred(false);
         if let Some((tracker, _)) = &self.tracking {
-            tracker.has_read_after_write.store(false, Relaxed);
+            tracker.finish_request();
         }
     }
 

@@ -91,3 +91,80 @@ fn paused_request_is_checked_against_the_current_permissions() {
     assert!(format!("{:?}", transaction_client.receive()).contains("NOPERM"));
     admin.assert_replies("EXISTS k", "0");
 }
+
+/// Returns a request that runs on the slot of `key` until the script is killed.
+fn make_endless_script(key: &str) -> String {
+    format!("EVAL 'while true do end' 1 {key}")
+}
+
+#[test]
+fn write_behind_a_long_command_of_its_connection_is_discarded() {
+    let cluster = start_single_node();
+    let [mut client, mut observer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let client_id = client.call("CLIENT ID").as_integer().unwrap();
+    observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
+    client.send(&format!("{}\nSET b abandoned", make_endless_script("a")));
+    observer.wait_for_reply("EXISTS a", "BUSY");
+    drop(client);
+    std::thread::sleep(Duration::from_millis(300));
+    observer.assert_replies("SCRIPT KILL", "+OK");
+    wait_for_close(&mut observer, client_id);
+    observer.assert_replies("EXISTS b", "0");
+}
+
+#[test]
+fn parked_write_before_a_long_pipeline_is_discarded() {
+    let cluster = start_single_node();
+    let [mut client, mut script_client, mut observer] =
+        [(); 3].map(|()| Client::connect_to_first(&cluster));
+    let client_id = client.call("CLIENT ID").as_integer().unwrap();
+    observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
+    script_client.send(&make_endless_script("a"));
+    observer.wait_for_reply("EXISTS a", "BUSY");
+    observer.assert_replies("CONFIG SET busy-reply-threshold 600000", "+OK");
+    client.send("SET a abandoned");
+    // More than the socket buffers hold, so the close follows only if the node reads it.
+    client.0.send(["SET", "b", &"x".repeat(24 << 20)]).unwrap();
+    drop(client);
+    wait_for_close(&mut observer, client_id);
+    observer.assert_replies("SCRIPT KILL\nEXISTS a\nEXISTS b", "+OK | 0 | 0");
+}
+
+#[test]
+fn running_script_keeps_the_permissions_with_which_it_started() {
+    const WAIT: &str = "local function now() local t = redis.call(\"TIME\") return t[1] * 1e6 + t[2] end \
+                        local deadline = now() + ARGV[1] while now() < deadline do end";
+    let cluster = start_single_node();
+    let [mut admin, mut client, mut other] = [(); 3].map(|()| Client::connect_to_first(&cluster));
+    admin.assert_replies("ACL SETUSER app on nopass ~* +@all\nSET other 1", "+OK | +OK");
+    // KEYS has to wait for the slot that these lock.
+    other.send(&format!("EVAL '{WAIT}' 1 other 10000\n").repeat(300));
+    let calls = "redis.call(\"KEYS\", \"x\") return redis.call(\"INCR\", KEYS[1])";
+    let script = format!("redis.call(\"INCR\", KEYS[1]) {WAIT} {calls}");
+    client.assert_replies(&format!("AUTH app x\nEVAL '{script}' 1 k 1000000"), "+OK");
+    admin.wait_for_reply("INFO commandstats", "cmdstat_incr");
+    admin.assert_replies("ACL SETUSER app -@write", "+OK");
+    // A timeout of that wait undoes the script.
+    let expected = if client.receive().as_error().is_some() { "null" } else { "'2'" };
+    admin.assert_replies("GET k", expected);
+}
+
+#[test]
+fn half_closed_connection_completes_a_long_pipeline_of_short_waits() {
+    use std::io::{Read, Write};
+    const PAIR_COUNT: usize = 300;
+    let cluster = start_single_node();
+    let mut other = Client::connect_to_first(&cluster);
+    other.assert_replies("SETBIT k 8000000 1", "0");
+    wait_until("no single wait is long", DEFAULT_TIMEOUT, || {
+        other.send(&"BITCOUNT k\n".repeat(5000));
+        let mut stream =
+            std::net::TcpStream::connect(&cluster.get_addresses(Role::Compute)[0]).unwrap();
+        stream.write_all("SET {k}a 1\nWAIT 0 0\n".repeat(PAIR_COUNT).as_bytes()).unwrap();
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+        let mut replies = String::new();
+        _ = stream.read_to_string(&mut replies);
+        (0..5000).for_each(|_| drop(other.receive()));
+        replies == "+OK\r\n:2\r\n".repeat(PAIR_COUNT)
+    });
+}

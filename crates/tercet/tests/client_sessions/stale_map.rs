@@ -115,5 +115,9 @@ fn node_redis_is_sent_to_another_zone_by_a_node_without_leases_and_controllers()
         cluster.read_log(owner).contains("no slot has a lease")
     });
     let mut client = Client::connect(&cluster.node(owner).address).set_library("node-redis", "6");
-    client.wait_for_reply("SET k v", "MOVED");
+    // It asks the same node for the map first.
+    wait_until("the map is refused after a redirect", DEFAULT_TIMEOUT, || {
+        client.wait_for_reply("SET k v", "MOVED");
+        client.call("CLUSTER SLOTS").as_error().is_some()
+    });
 }

@@ -105,3 +105,19 @@ fn noloop_tracks_a_key_that_is_read_after_its_write() {
         cache.assert_received(">['invalidate', ['k']]");
     }
 }
+
+#[test]
+fn script_delays_no_invalidation_for_another_slot() {
+    let cluster = start_single_node();
+    let [mut client, mut writer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    client.call("HELLO 3");
+    client.assert_replies(
+        "CONFIG SET busy-reply-threshold 1\nCLIENT TRACKING ON\nGET price",
+        "+OK | +OK | null",
+    );
+    client.send("EVAL 'redis.call(\"GET\", KEYS[1]) while true do end' 1 other");
+    writer.wait_for_reply("EXISTS other", "BUSY");
+    writer.assert_replies("SET price 1", "+OK");
+    client.assert_received(">['invalidate', ['price']]");
+    writer.assert_replies("SCRIPT KILL", "+OK");
+}
