@@ -2,7 +2,6 @@
 //!
 //! Each client pushes 1, 2, 3, ... to the list `{order}:NAME`, and accepts no error.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -10,7 +9,7 @@ use std::time::Duration;
 
 use fred::prelude::{ClientLike, ListInterface, ServerConfig};
 use tercet_bench::testbed::{Fault, TercetCluster, TercetConfig, Testbed};
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, allow_known_failure, wait_until};
 
 use crate::{build_script_command, wait_for_success};
 
@@ -83,12 +82,10 @@ fn pipelines_keep_their_order_across_handoffs_and_evacuation() {
         let elements = list.as_array().unwrap().iter();
         let mut numbers: Vec<usize> =
             elements.map(|element| element.as_str().unwrap().parse().unwrap()).collect();
-        // docs/clients.md describes what these two do to a pipeline that is partly redirected.
-        let mut seen_numbers = HashSet::new();
-        match name {
-            "redis-rs" => numbers.retain(|&number| seen_numbers.insert(number)),
-            "fred" => numbers.chunks_mut(PIPELINE_LENGTH).for_each(<[_]>::sort_unstable),
-            _ => {}
+        if name == "fred" {
+            let is_sorted = numbers.is_sorted();
+            allow_known_failure(is_sorted.then_some(()).ok_or("fred reordered a pipeline".into()));
+            numbers.chunks_mut(PIPELINE_LENGTH).for_each(<[_]>::sort_unstable);
         }
         let mismatch = numbers.into_iter().zip(1..).find(|(actual, expected)| actual != expected);
         assert_eq!(mismatch, None, "{name} reordered, repeated or lost a write");

@@ -20,7 +20,7 @@ pub(crate) enum Policy {
     Pipelines,
     /// StackExchange.Redis never sends a transaction again. It is notified on a Pub/Sub channel.
     Transactions,
-    /// Everything, for this long after the slot has left. node-redis is sent SMIGRATED meanwhile.
+    /// Everything, for this long after the slot has left, and until the pipeline ends. node-redis is sent SMIGRATED meanwhile.
     /// A MOVED would fail its pipeline, and the commands in flight to a node without slots.
     Temporary(Duration),
     /// Everything, while some reads get a MOVED that names this node, which can trigger a reload.
@@ -36,6 +36,8 @@ impl Policy {
             "node-redis" if details.accepts_maintenance_pushes => {
                 Some(Self::Temporary(NOTIFICATION_TIMEOUT))
             }
+            // It sends the whole of a partly redirected pipeline again.
+            "redis-rs" => Some(Self::Temporary(SETTLING_DURATION)),
             "jedis" => Some(Self::Pipelines),
             "SE.Redis" => Some(Self::Transactions),
             "Lettuce" if details.library_version.starts_with("6.") => {

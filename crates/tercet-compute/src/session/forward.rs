@@ -12,6 +12,7 @@ use tercet_log::{Slot, Time};
 use tercet_resp::{Protocol, RequestParser, encode_request};
 
 use super::forwarded_pipeline::ForwardedPipeline;
+use super::forwarded_scripts::{copy_source, has_digest, has_source};
 use super::{BatchEnd, ReplyMode, Session, SessionState, SlotScope};
 use crate::acl::User;
 use crate::execution::make_unserved_error;
@@ -34,6 +35,7 @@ pub(super) struct Forwarding {
     /// When the connection was last given a reason to reload its map, or began to need one.
     last_redirect_time: Time,
     last_forwarding_time: Time,
+    pub last_eval_time: Time,
     /// A request of the current pipeline was forwarded, so a MOVED would leave it applied in part.
     pub is_pipeline_forwarded: bool,
     /// Only `is_pipeline_forwarded` has prevented a redirect.
@@ -264,10 +266,15 @@ impl SessionState {
         let (topology, own_id) = (self.node.controller.get_topology(), self.node.ownership.node_id);
         // All commands for one slot must take one tunnel, even if the slot moves meanwhile.
         let mut owners = HashMap::default();
-        let mut requests = Vec::new();
+        let (mut requests, mut has_new_script) = (Vec::new(), false);
         for (spec, slot, length) in iter_requests(input).take(MAX_COMMAND_COUNT) {
             // A subscriber must be able to read what the publisher wrote before publishing.
             let is_late_publish = spec.flags.contains(CommandFlags::PUBSUB) && !requests.is_empty();
+            // The script is cached here only once it has been executed.
+            if has_new_script && has_digest(spec) {
+                break;
+            }
+            has_new_script |= has_source(spec);
             let find_owner = || self.node.find_owner(&topology, slot);
             match *owners.entry(slot).or_insert_with(find_owner) {
                 Some(owner)
@@ -276,15 +283,24 @@ impl SessionState {
                         && !self.refusals.contains(SlotScope::One(slot))
                         && !self.forwarding.is_retry_pending(slot) =>
                 {
-                    requests.push((owner, slot, length))
+                    requests.push((owner, spec, slot, length))
                 }
                 _ => break,
             }
         }
         requests.truncate(1 + requests.iter().rposition(|request| request.0 != own_id)?);
         let (mut pipeline, mut offset) = (ForwardedPipeline::new(topology), 0);
-        for (owner, slot, length) in requests {
-            pipeline.add_command(owner, slot, 1).extend_from_slice(&input[offset..][..length]);
+        let mut size_bytes = 0;
+        for (owner, spec, slot, length) in requests {
+            let request = &input[offset..][..length];
+            let expansion = has_digest(spec).then(|| self.expand_digest(request)).flatten();
+            let encoded = expansion.as_deref().unwrap_or(request);
+            size_bytes += encoded.len();
+            if size_bytes > MAX_INLINE_COST && offset > 0 {
+                break;
+            }
+            let script = has_source(spec).then(|| copy_source(request)).flatten();
+            pipeline.add_command(owner, slot, 1, script).extend_from_slice(encoded);
             offset += length;
         }
         Some(Decision::Forward(pipeline, offset))
@@ -298,7 +314,7 @@ impl SessionState {
             return Decision::Redirect(self.redirect_slot(slot));
         };
         let mut pipeline = ForwardedPipeline::new(topology);
-        let encoded = pipeline.add_command(owner, slot, commands.len() + 2);
+        let encoded = pipeline.add_command(owner, slot, commands.len() + 2, None);
         encode_request(encoded, &["MULTI"]);
         commands.iter().for_each(|command| encode_request(encoded, &command.get_arguments()));
         encode_request(encoded, &["EXEC"]);

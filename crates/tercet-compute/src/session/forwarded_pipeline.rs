@@ -31,6 +31,8 @@ struct Command {
     slot: Slot,
     /// The client gets the last reply only. A transaction has several.
     reply_count: usize,
+    /// The source of an EVAL.
+    script: Option<Vec<u8>>,
 }
 
 pub(super) struct ForwardedPipeline {
@@ -52,8 +54,14 @@ impl ForwardedPipeline {
     }
 
     /// Returns the buffer to which the caller must append the command.
-    pub fn add_command(&mut self, owner: NodeId, slot: Slot, reply_count: usize) -> &mut Vec<u8> {
-        self.commands.push(Command { owner, slot, reply_count });
+    pub fn add_command(
+        &mut self,
+        owner: NodeId,
+        slot: Slot,
+        reply_count: usize,
+        script: Option<Vec<u8>>,
+    ) -> &mut Vec<u8> {
+        self.commands.push(Command { owner, slot, reply_count, script });
         self.encoded_commands.entry(owner).or_default()
     }
 
@@ -84,7 +92,7 @@ impl ForwardedPipeline {
             if let Exchange::Sent { tunnel, input } = exchange {
                 let receive = state.receive_replies(tunnel, input, command, &mut replies);
                 match state.await_peer(command.owner, &peers[&command.owner], receive).await {
-                    Ok(offset) => state.inspect_reply(command.slot, &replies[offset..]),
+                    Ok(offset) => state.inspect_reply(command, &replies[offset..]),
                     Err(error) => *exchange = Exchange::Failed(error),
                 }
             }
@@ -216,8 +224,11 @@ impl SessionState {
     }
 
     /// Applies what the owner's session has recorded with `reply` to the rest of this one.
-    fn inspect_reply(&mut self, slot: Slot, reply: &[u8]) {
-        if reply.starts_with(b"-UNKNOWNOUTCOME ") {
+    fn inspect_reply(&mut self, command: &Command, reply: &[u8]) {
+        let slot = command.slot;
+        if let Some(source) = command.script.as_ref().filter(|_| !reply.starts_with(b"-")) {
+            self.cache_forwarded_script(source);
+        } else if reply.starts_with(b"-UNKNOWNOUTCOME ") {
             self.record_unknown_outcome();
         } else if reply.starts_with(b"-MOVED ") {
             self.redirect_slot(slot);

@@ -12,6 +12,7 @@ mod disconnection;
 mod dispatch;
 mod forward;
 mod forwarded_pipeline;
+mod forwarded_scripts;
 mod memory_account;
 mod operation;
 mod parking;

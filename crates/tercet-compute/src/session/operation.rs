@@ -7,6 +7,7 @@ use tercet_resp::ReplyWriter;
 
 use super::SessionState;
 use super::blocking::{BlockedCommand, Wakeup};
+use super::forwarded_scripts::has_source;
 use super::reroute::Reroute;
 use crate::clients::Origin;
 use crate::commands::ServerContext;
@@ -128,6 +129,9 @@ async fn run_command(
             continue;
         }
         let Some((request, duration)) = block_request else {
+            if has_source(spec) {
+                state.forwarding.last_eval_time = state.start_time;
+            }
             // A shard channel needs the slot's lease, but none of its data.
             let uses_data = !spec.flags.contains(CommandFlags::PUBSUB);
             return Ok(finish_execution(state, &mut execution, reply).await?.filter(|_| uses_data));

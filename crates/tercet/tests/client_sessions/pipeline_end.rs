@@ -192,3 +192,24 @@ fn long_transaction_is_undone_and_redirected_for_a_handoff() {
     client.assert_received("-MOVED...");
     Client::connect_to_owner(&cluster, "a").assert_replies("EXISTS {a}count", "0");
 }
+
+#[test]
+fn redis_rs_pipeline_is_executed_or_redirected_as_a_whole() {
+    const COMMAND_COUNT: usize = 20;
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "redis-rs", "1.8.0");
+    let requests = std::thread::spawn(move || {
+        // Each WAIT takes a commit, so the handoff falls inside a pipeline.
+        let pipeline = ["WAIT 0 0\nINCR a"; COMMAND_COUNT].join("\n");
+        loop {
+            client.send(&pipeline);
+            let replies = Vec::from_iter(pipeline.lines().map(|_| client.receive().as_integer()));
+            if replies.contains(&None) {
+                return replies;
+            }
+        }
+    });
+    drain_owner(&cluster, "a");
+    let replies = requests.join().unwrap();
+    assert!(replies.iter().skip(1).step_by(2).all(Option::is_none), "{replies:?}");
+}

@@ -122,3 +122,30 @@ fn generated_scripts_displace_neither_loaded_scripts_nor_functions() {
     }
     other.assert_replies(&format!("FCALL f3 0\nSCRIPT EXISTS {GRANT_DIGEST}"), "null | [1]");
 }
+
+#[test]
+fn forwarded_script_is_known_to_the_rest_of_its_pipeline() {
+    let cluster = Cluster::start();
+    let mut client = crate::forwarding::connect_as_jedis(&cluster);
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    client.assert_replies(
+        &format!("EVAL {GRANT} 1 b\nEVALSHA {GRANT_DIGEST} 1 c\nEVALSHA {GRANT_DIGEST} 1 a"),
+        "1 | 1 | 1",
+    );
+}
+
+#[test]
+fn script_survives_a_crash_of_its_node_before_the_controllers_have_it() {
+    let mut cluster = start_single_node();
+    let controllers = cluster.find_nodes(Role::Controller);
+    let mut client = Client::connect_to_first(&cluster);
+    cluster.kill_nodes(&controllers);
+    client.assert_replies(&format!("EVAL {GRANT} 1 a"), "1");
+    let node = cluster.find_nodes(Role::Compute)[0];
+    cluster.kill(node);
+    controllers.into_iter().chain([node]).for_each(|index| cluster.restart(index));
+    cluster.connect().call_until_success(["GET", "a"]);
+    let reply = Client::connect_to_first(&cluster).call(&format!("EVALSHA {GRANT_DIGEST} 1 a"));
+    let error = reply.as_error().filter(|error| error.starts_with("NOSCRIPT"));
+    tercet_testkit::expect_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
+}
