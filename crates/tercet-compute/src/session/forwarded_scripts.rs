@@ -40,10 +40,12 @@ impl SessionState {
         if read_time() > self.forwarding.last_eval_time + DISTRIBUTION_DURATION {
             return None;
         }
-        let mut arguments = RequestParser::default().parse(request).ok()??.arguments.to_vec();
+        let mut parser = RequestParser::default();
+        let mut arguments = parser.parse(request).ok()??.arguments.to_vec();
         let source = self.node.scripts.cache.get_source(&parse_digest(arguments[1])?)?;
         let is_read_only = arguments[0].eq_ignore_ascii_case(b"EVALSHA_RO");
         let name: &[u8] = if is_read_only { b"EVAL_RO" } else { b"EVAL" };
+        // The user needs the permissions for both forms.
         self.user.check_command(resolve_command(&arguments).ok()?, &arguments).ok()?;
         (arguments[0], arguments[1]) = (name, &source);
         self.user.check_command(resolve_command(&arguments).ok()?, &arguments).ok()?;
