@@ -160,7 +160,7 @@ fn half_closed_connection_completes_a_long_pipeline_of_short_waits() {
         other.send(&"BITCOUNT k\n".repeat(5000));
         let mut stream =
             std::net::TcpStream::connect(&cluster.get_addresses(Role::Compute)[0]).unwrap();
-        stream.write_all("SET {k}a 1\nWAIT 0 0\n".repeat(PAIR_COUNT).as_bytes()).unwrap();
+        stream.write_all("SET {k}a 1\nWAIT 2 0\n".repeat(PAIR_COUNT).as_bytes()).unwrap();
         stream.shutdown(std::net::Shutdown::Write).unwrap();
         let mut replies = String::new();
         _ = stream.read_to_string(&mut replies);

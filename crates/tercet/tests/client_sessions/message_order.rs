@@ -32,7 +32,7 @@ fn write_with_an_unknown_outcome_is_neither_announced_nor_confirmed() {
         ("PUBLISH c plain", "-ERR The message was not published"),
         ("MULTI\nPUBLISH c transaction\nEXEC", "+OK | +QUEUED | ["),
         ("EVAL 'redis.call(\"PUBLISH\", \"c\", \"script\")' 0", "null"),
-        ("MULTI\nWAIT 0 0\nEXEC", "+OK | +QUEUED | [0]"),
+        ("MULTI\nWAIT 2 1\nEXEC", "+OK | +QUEUED | [0]"),
     ];
     wait_until("each write executes, and its connection stays open", DEFAULT_TIMEOUT, || {
         let mut cluster = Cluster::start();
