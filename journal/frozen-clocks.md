@@ -12,3 +12,12 @@
   its own waits for a later renewal. A handoff waits for one more renewal, so that it refuses no read that has executed.
 - **Tests.** `takeover::clocks::reply_without_a_record_waits_for_the_replicas`. A test that froze a zone without dropping its packets
   was discarded: it passed without the fix, since the new topology was already in the node's socket.
+
+Independent testing of the fix (model-run) found four gaps, whose tests are in `client_sessions::confirmation`:
+
+| Gap | Fix |
+|---|---|
+| A watched EXEC that logged nothing got MOVED when its confirmation failed, and ioredis repeated it without WATCH | It gets a null |
+| A watched slot other than the transaction's was not confirmed | EXEC waits for that before it executes |
+| A script got CLUSTERDOWN after the timeout, and a late renewal still published its message | It gets UNKNOWNOUTCOME |
+| The second read of a pipeline waited for other clients' commits | A reply that awaits only a confirmation does not count as a pending commit |

@@ -11,8 +11,9 @@ use crate::replication::{CommitError, SlotLog};
 #[derive(Clone)]
 pub(crate) struct CommitDependency {
     pub log: Arc<SlotLog>,
+    /// 0 if only `confirmation` is awaited.
     pub lsn: Lsn,
-    /// Whether the record holds the command's own changes.
+    /// Whether the record holds the command's own changes, or its messages wait for it.
     pub is_write: bool,
     /// Set if the command logged nothing, and no renewal has confirmed the owner since it arrived.
     pub confirmation: Option<Confirmation>,

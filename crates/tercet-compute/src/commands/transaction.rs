@@ -12,6 +12,7 @@ use tercet_log::Slot;
 
 use super::script_host::HANDOFF_TIME_LIMIT;
 use super::{Origin, ServerContext, make_coded_error};
+use crate::commit_dependency::CommitDependency;
 use crate::execution::Execution;
 use crate::execution::make_unserved_error;
 use crate::owned_command::OwnedCommand;
@@ -273,7 +274,12 @@ impl ServerContext<'_> {
                 if watches.flag.load(Relaxed) {
                     return Ok(false);
                 }
-                self.execution.finish()?;
+                // The transaction's record shows only that this node still owns its own slot.
+                if let Some(dependency) = self.execution.finish()?
+                    && (CommitDependency { lsn: 0, ..dependency }).wait_for_commit().await.is_err()
+                {
+                    return Ok(false);
+                }
             }
             let Some(slot) = slot else { return Ok(!watches.flag.load(Relaxed)) };
             let commands = [&transaction.commands[..], &watches.commands];

@@ -464,13 +464,15 @@ impl Execution {
             self.effects.clear();
         }
         self.flags = CommandFlags::empty();
+        // A message may be published although the reply's wait times out, so a retry could repeat it.
+        let has_effect = is_write || self.messages.iter().any(Message::is_from_client);
         if !self.messages.is_empty() {
             let log = self.locked_slot.as_ref().map(|locked| &locked.log);
             let (node, confirmation) = (self.worker.node, self.find_confirmation());
             let messages = std::mem::take(&mut self.messages);
             node.outbox.publish_after_commit(&node.bus, log, confirmation, messages);
         }
-        self.find_dependency(is_write)
+        self.find_dependency(has_effect)
     }
 
     fn notify_observers(&mut self, writer: Option<ClientId>, ready_keys: &mut VecDeque<Vec<u8>>) {
@@ -511,9 +513,10 @@ impl Execution {
     #[inline]
     fn find_dependency(&self, is_write: bool) -> Option<CommitDependency> {
         let log = &self.locked_slot.as_ref()?.log;
-        let lsn = if self.uses_committed_view { 0 } else { log.last_lsn() };
+        let is_committed = self.uses_committed_view || log.last_lsn() <= log.commit_lsn();
+        let lsn = if is_committed { 0 } else { log.last_lsn() };
         let confirmation = self.find_confirmation();
-        (lsn > log.commit_lsn() || confirmation.is_some()).then(|| CommitDependency {
+        (!is_committed || confirmation.is_some()).then(|| CommitDependency {
             log: log.clone(),
             lsn,
             is_write,

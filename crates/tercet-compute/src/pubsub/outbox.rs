@@ -72,6 +72,10 @@ impl Message {
         Self { scope, bytes, channel_length: channel.len(), publication }
     }
 
+    pub fn is_from_client(&self) -> bool {
+        self.publication.is_some()
+    }
+
     pub fn get_length(&self) -> usize {
         self.bytes.len()
     }

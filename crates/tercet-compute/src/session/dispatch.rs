@@ -66,7 +66,7 @@ impl Batch {
             return Dispatch::Completed;
         }
         state.refresh_metadata();
-        state.has_pending_commits = replies.has_pending_commits();
+        state.has_pending_commits = replies.has_uncommitted_replies();
         state.refusals.is_last_request_retried_here = false;
         let (spec, error) = match resolve_command(arguments) {
             Ok(spec) => match self.dispatch_command(state, replies, spec, arguments) {

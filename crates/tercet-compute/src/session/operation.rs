@@ -102,8 +102,18 @@ async fn run_command(
             result.inspect_err(|error| _ = context.session.try_reroute(error))?;
             context.session.reroute = Reroute::Forbidden;
         } else if matches!(spec.handler, Handler::Server(Exec)) {
+            let has_watches = context.session.watches.is_some();
             context.execute_exec(spec, &arguments).await?;
-            return finish_execution(state, &mut execution, reply).await;
+            let mut dependency = finish_execution(state, &mut execution, reply).await?;
+            // After a retryable error, some clients would repeat the transaction without its WATCH.
+            if let Some(dependency) =
+                dependency.take_if(|dependency| has_watches && !dependency.is_write)
+                && dependency.wait_for_commit().await.is_err()
+            {
+                reply.clear();
+                ReplyWriter::new(reply, state.protocol).write_null_array();
+            }
+            return Ok(dependency);
         }
         context.session.recheck_permissions(checked_generation, spec, &arguments)?;
         let block_request = context.execute_command(spec, &arguments).await;

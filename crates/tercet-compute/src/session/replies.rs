@@ -59,6 +59,8 @@ pub(super) struct ReplyQueue {
     pub may_defer_replies: bool,
     pub withheld_output: WithheldOutput,
     next_sequence_number: u64,
+    /// Replies from this sequence number on wait only for a confirmation.
+    commit_sequence_end: u64,
     /// The pending replies of commands that wrote nothing.
     pending_read_count: usize,
     /// While there are such replies, `next_sequence_number` at the latest execution in each scope.
@@ -83,6 +85,7 @@ impl ReplyQueue {
             may_defer_replies: true,
             withheld_output: WithheldOutput::Nothing,
             next_sequence_number: 0,
+            commit_sequence_end: 0,
             pending_read_count: 0,
             last_executions: BTreeMap::new(),
             running_scope: None,
@@ -164,11 +167,14 @@ impl ReplyQueue {
             self.buffer.truncate(offset);
         }
         if let Some(dependency) = dependency {
-            let is_delayed = !dependency.is_write && dependency.lsn > dependency.log.commit_lsn();
+            let is_delayed = !dependency.is_write && dependency.lsn > 0;
             self.worker.statistics.add(Total::DelayedReads, is_delayed.into());
             let range = offset..self.buffer.len();
             let (batch_offset, sequence_number) = (self.batch_offset, self.next_sequence_number);
             self.next_sequence_number += 1;
+            if is_delayed || dependency.is_write {
+                self.commit_sequence_end = self.next_sequence_number;
+            }
             self.pending_read_count += usize::from(!dependency.is_write);
             self.pending.push_back(PendingReply {
                 range,
@@ -411,6 +417,12 @@ impl ReplyQueue {
     #[inline]
     pub fn has_pending_commits(&self) -> bool {
         !self.pending.is_empty()
+    }
+
+    /// Whether a pending reply may reveal a write that has not committed.
+    #[inline]
+    pub fn has_uncommitted_replies(&self) -> bool {
+        self.pending.front().is_some_and(|reply| reply.sequence_number < self.commit_sequence_end)
     }
 
     pub fn list_pending_writes(&self) -> Vec<CommitDependency> {

@@ -2,6 +2,7 @@
 
 mod blocking;
 mod client_memory;
+mod confirmation;
 mod cross_slot;
 mod disconnection;
 mod expensive_commands;
