@@ -1,5 +1,19 @@
 //! Redis's glob patterns, as used by KEYS, SCAN, PSUBSCRIBE and ACL rules.
 
+use crate::CommandResult;
+
+/// The most bytes after a pattern's literal prefix. Each byte of a text may be compared with all.
+const MAX_PATTERN_BYTES: usize = 1024;
+
+/// Refuses a pattern whose matching could block an event loop.
+pub fn check_glob(pattern: &[u8]) -> CommandResult {
+    if pattern.len() - get_literal_prefix(pattern).len() > MAX_PATTERN_BYTES {
+        let message = format!("pattern exceeds {MAX_PATTERN_BYTES} bytes after its literal prefix");
+        return Err(message.into());
+    }
+    Ok(())
+}
+
 /// Returns whether `text` matches `pattern`, in O(`pattern.len()` × `text.len()`) time at worst.
 pub fn matches_glob(pattern: &[u8], text: &[u8]) -> bool {
     let (mut pattern, mut text) = (pattern, text);

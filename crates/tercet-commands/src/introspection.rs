@@ -7,8 +7,8 @@ use crate::keys::{KeyLocator, KeySpec};
 use crate::lookup::get_top_level_commands;
 use crate::syntax::write_arguments;
 use crate::{
-    AclCategories, CommandError, CommandFlags, CommandResult, CommandSpec, KeyFlags, find_command,
-    get_all_commands, matches_glob, resolve_command,
+    AclCategories, CommandError, CommandFlags, CommandResult, CommandSpec, KeyFlags, check_glob,
+    find_command, get_all_commands, matches_glob, resolve_command,
 };
 
 impl CommandSpec {
@@ -115,6 +115,7 @@ pub(crate) fn execute_command_list(
         [] => {}
         [b"filterby", b"module", _] => specs.clear(),
         [b"filterby", b"pattern", pattern] => {
+            check_glob(pattern)?;
             specs.retain(|spec| matches_glob(pattern, spec.name.as_bytes()))
         }
         [b"filterby", b"aclcat", name] => {

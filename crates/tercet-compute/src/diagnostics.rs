@@ -18,6 +18,8 @@ use crate::settings::Parameter;
 
 const MAX_LOGGED_ARGUMENT_COUNT: usize = 32;
 const MAX_LOGGED_ARGUMENT_BYTES: usize = 128;
+/// Formatting a line of MONITOR takes about 30 ns for each byte, on an event loop.
+const MAX_MONITORED_BYTES: usize = 1 << 20;
 const MAX_LATENCY_SAMPLE_COUNT: usize = 160;
 
 pub(crate) fn read_unix_time() -> Duration {
@@ -223,6 +225,10 @@ impl Monitors {
         let time = read_unix_time();
         let mut line = format!("{}.{:06} [0 {source}]", time.as_secs(), time.subsec_micros());
         for argument in redact_arguments(spec, arguments) {
+            if line.len() + argument.len() > MAX_MONITORED_BYTES {
+                line.push_str(" \"... (more arguments)\"");
+                break;
+            }
             line.push_str(" \"");
             for &byte in argument {
                 match byte {

@@ -18,14 +18,18 @@ const MAX_RESERVED_BYTES: u64 = 64 << 10;
 
 /// Decodes the payload of RESTORE, after verifying its version and checksum.
 pub fn decode_payload(payload: &[u8]) -> Result<RdbValue<'static>> {
-    decode_value(verify_payload(payload)?.input)
+    decode_payload_within(payload, u64::MAX)
+}
+
+/// Like [`decode_payload`], unless compressed strings and streams' shared field names expand to more
+/// than `max_expanded_bytes`.
+pub fn decode_payload_within(payload: &[u8], max_expanded_bytes: u64) -> Result<RdbValue<'static>> {
+    Decoder { expansion_budget: max_expanded_bytes, ..verify_payload(payload)? }.read_typed_value()
 }
 
 /// Decodes a type byte and the value that follows it.
 pub fn decode_value(input: &[u8]) -> Result<RdbValue<'static>> {
-    let mut decoder = Decoder { input };
-    let [type_byte] = decoder.read_array()?;
-    decoder.read_value(type_byte)
+    Decoder::new(input).read_typed_value()
 }
 
 /// Decodes the payload of FUNCTION RESTORE to the source code of each library.
@@ -47,14 +51,30 @@ fn verify_payload(payload: &[u8]) -> Result<Decoder<&[u8]>> {
     if crc_fast::checksum(CHECKSUM_ALGORITHM, content) != u64::from_le_bytes(*checksum) {
         return Err(RdbError::ChecksumMismatch);
     }
-    Ok(Decoder { input })
+    Ok(Decoder::new(input))
 }
 
 pub(crate) struct Decoder<R> {
     pub(crate) input: R,
+    expansion_budget: u64,
 }
 
 impl<R: Read> Decoder<R> {
+    pub(crate) fn new(input: R) -> Self {
+        Self { input, expansion_budget: u64::MAX }
+    }
+
+    pub(crate) fn charge_expansion(&mut self, bytes: u64) -> Result<()> {
+        self.expansion_budget =
+            self.expansion_budget.checked_sub(bytes).ok_or(RdbError::TooLarge)?;
+        Ok(())
+    }
+
+    fn read_typed_value(&mut self) -> Result<RdbValue<'static>> {
+        let [type_byte] = self.read_array()?;
+        self.read_value(type_byte)
+    }
+
     pub(crate) fn read_array<const N: usize>(&mut self) -> Result<[u8; N]> {
         let mut bytes = [0; N];
         self.input.read_exact(&mut bytes)?;
@@ -114,6 +134,7 @@ impl<R: Read> Decoder<R> {
                 let compressed = self.read_bytes(compressed_length)?;
                 let is_plausible =
                     length <= MAX_STRING_BYTES.min(compressed_length * MAX_COMPRESSION_RATIO);
+                self.charge_expansion(if is_plausible { length } else { 0 })?;
                 let bytes = is_plausible
                     .then(|| lzf::decompress(&compressed, length as usize).ok())
                     .flatten();

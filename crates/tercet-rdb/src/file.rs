@@ -93,7 +93,7 @@ pub struct FileReader<R> {
 impl<R: BufRead> FileReader<R> {
     /// Reads the file header.
     pub fn new(input: R) -> Result<Self> {
-        let mut decoder = Decoder { input: RecordingReader::new(input) };
+        let mut decoder = Decoder::new(RecordingReader::new(input));
         let header: [u8; 9] = decoder.read_array()?;
         let version = header.strip_prefix(b"REDIS").or(header.strip_prefix(b"VALKEY"));
         let version = parse_number(version.ok_or(RdbError::Invalid("file header"))?)?;

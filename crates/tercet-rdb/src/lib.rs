@@ -19,7 +19,7 @@ mod template;
 mod value;
 
 pub use bytes::Bytes;
-pub use decoder::{decode_library_payload, decode_payload, decode_value};
+pub use decoder::{decode_library_payload, decode_payload, decode_payload_within, decode_value};
 pub use encoder::{Dialect, ValueFormat, encode_library_payload, finish_payload};
 pub use file::{FileEntry, FileReader, KeyHeader};
 pub use file_writer::{EncodedEntries, FileWriter};
@@ -40,6 +40,8 @@ pub enum RdbError {
     UnsupportedType(u8),
     #[error("the server wrote the RDB data while it was importing slots from another")]
     UnfinishedSlotMigration,
+    #[error("RDB data expands beyond its limit")]
+    TooLarge,
     #[error("RDB data has an invalid {0}")]
     Invalid(&'static str),
 }

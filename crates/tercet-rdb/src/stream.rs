@@ -39,7 +39,12 @@ impl<'a> NodeCursor<'a> {
     }
 }
 
-fn append_node(stream: &mut Stream, base_id: StreamId, listpack: &[u8]) -> Result<()> {
+fn append_node(
+    decoder: &mut Decoder<impl Read>,
+    stream: &mut Stream,
+    base_id: StreamId,
+) -> Result<()> {
+    let listpack = &decoder.read_string()?;
     let elements = decode_listpack(listpack)?;
     let mut cursor = NodeCursor(&elements);
     cursor.take_elements(2)?;
@@ -58,6 +63,7 @@ fn append_node(stream: &mut Stream, base_id: StreamId, listpack: &[u8]) -> Resul
             let field_count = cursor.take_integer()?;
             encode_items(cursor.take_elements(field_count.saturating_mul(2))?)
         } else {
+            decoder.charge_expansion(names.iter().map(|name| name.len() as u64).sum())?;
             let fields = names.iter().zip(cursor.take_elements(name_count)?);
             encode_items(&fields.flat_map(|(name, value)| [name, value]).collect::<Vec<_>>())
         };
@@ -77,7 +83,7 @@ impl ListpackSuffix {
     /// Returns a server's form, given its DUMP of a stream whose only value is [`Self::PROBE_BYTES`]
     /// bytes that are not zero.
     pub fn detect_from_dump(payload: &[u8]) -> Result<Self> {
-        let mut decoder = Decoder { input: payload.get(1..).ok_or(INVALID_STREAM)? };
+        let mut decoder = Decoder::new(payload.get(1..).ok_or(INVALID_STREAM)?);
         let (_node_count, _base_id) = (decoder.read_length()?, decoder.read_string()?);
         // The entry's element count, its suffix and the terminator follow the value's suffix.
         match decoder.read_string()?[..] {
@@ -101,7 +107,7 @@ impl<R: Read> Decoder<R> {
         let mut stream = Stream::default();
         for _ in 0..self.read_length()? {
             let base_id = self.read_string()?[..].try_into().map_err(|_| INVALID_STREAM)?;
-            append_node(&mut stream, u128::from_be_bytes(base_id).into(), &self.read_string()?)?;
+            append_node(self, &mut stream, u128::from_be_bytes(base_id).into())?;
         }
         let length = self.read_length()?;
         if length != stream.len() as u64 {

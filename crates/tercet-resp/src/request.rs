@@ -113,6 +113,10 @@ impl RequestParser {
     /// Continues with up to `max_count` arguments of a request for which [`Self::parse`] returned
     /// [`ProtocolError::NotCollected`]. Returns its length once it is complete, and keeps doing so.
     pub fn scan(&mut self, input: &[u8], max_count: usize) -> Result<Option<usize>, ProtocolError> {
+        if input.first() != Some(&b'*') {
+            self.required_length = 0;
+            return Ok(memchr::memchr(b'\n', input).map(|index| index + 1));
+        }
         if self.resume_offset == 0 {
             (self.argument_count, self.resume_offset) =
                 self.parse_count(input)?.expect("`parse` has read the header");
@@ -234,6 +238,9 @@ impl RequestParser {
         };
         self.resume_offset = 0;
         let arguments = self.inline.split_line(&input[..newline_index])?;
+        if arguments.len() > self.limits.max_collected_count {
+            return Err(ProtocolError::NotCollected);
+        }
         Ok(Some(Request { arguments, length: newline_index + 1 }))
     }
 }

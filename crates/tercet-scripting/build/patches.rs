@@ -130,6 +130,25 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
     ("ltablib.c", "for (i = e; i > pos; i--) {", "$0 lua_pollinterrupt(L, 0);"),
     ("ltablib.c", "static int sort_comp (lua_State *L, int a, int b) {", "$0 lua_pollinterrupt(L, 0);"),
     ("ltablib.c", "if (lua_type(L, -1) == LUA_TNUMBER) {", "lua_pollinterrupt(L, 0); $0"),
+    ("lstrlib.c", "static const char *classend (MatchState *ms, const char *p) {", "$0 const char *start = p;"),
+    ("lstrlib.c", "} while (*p != ']');", "$0 lua_pollinterrupt(ms->L, p - start);"),
+    ("lstrlib.c", "static const char *match (MatchState *ms, const char *s, const char *p);",
+        "#define singlematch(c, p, ep) ((ep) - (p) > 64 ? lua_pollinterrupt(ms->L, (ep) - (p)) : (void)0, singlematch(c, p, ep))\n$0"),
+    ("lstrlib.c", "if (news[i] != L_ESC)", "if (i % 64 >= 62) lua_pollinterrupt(ms->L, 0); $0"),
+    ("lstrlib.c", "if (init < 0) init = 0;", "lua_pollinterrupt(L, l2); $0"),
+    // Converting a string to a number reads all of it.
+    ("lvm.c", "const TValue *luaV_tonumber (", "const TValue *(luaV_tonumber) ("),
+    ("lvm.h", "LUAI_FUNC const TValue *luaV_tonumber (const TValue *obj, TValue *n);",
+        "$0\n#define luaV_tonumber(o, n) (ttisstring(o) ? tercet_charge(L, tsvalue(o)->len) : 0, luaV_tonumber(o, n))\n"),
+    ("lbaselib.c", "n = strtoul(s1, &s2, base);", "lua_pollinterrupt(L, lua_objlen(L, 1)); $0"),
+    // The compiler appended to a list of jumps in linear time, so a long expression took minutes.
+    // The order of a list has no meaning, so the longer one is appended to the shorter.
+    ("lcode.c", "int list = *l1;\n    int next;\n    while ((next = getjump(fs, list)) != NO_JUMP)  /* find last element */\n      list = next;\n    fixjump(fs, list, l2);",
+        "int last1 = *l1, last2 = l2;
+         while (getjump(fs, last1) != NO_JUMP && getjump(fs, last2) != NO_JUMP)
+           last1 = getjump(fs, last1), last2 = getjump(fs, last2);
+         if (getjump(fs, last1) == NO_JUMP) fixjump(fs, last1, l2);
+         else { fixjump(fs, last2, *l1); *l1 = l2; }"),
 
     // Each loop over a string, a table or the heap yields to the host.
     ("lstring.c", "memcpy(ts+1, str, l*sizeof(char));", "tercet_copy(L, (char *)(ts+1), str, l);"),

@@ -1,6 +1,6 @@
 //! The subcommands of FUNCTION.
 
-use tercet_commands::matches_glob;
+use tercet_commands::{check_glob, matches_glob};
 use tercet_rdb::{RdbError, decode_library_payload, encode_library_payload};
 use tercet_resp::ReplyWriter;
 
@@ -118,6 +118,7 @@ impl Libraries {
             }
         }
         let pattern = pattern.as_deref().unwrap_or(b"*");
+        check_glob(pattern).map_err(|error| ScriptError(error.to_string()))?;
         let libraries: Vec<_> = self
             .iter()
             .filter(|library| matches_glob(pattern, library.name.to_ascii_lowercase().as_bytes()))

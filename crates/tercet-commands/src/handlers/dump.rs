@@ -1,12 +1,15 @@
 //! DUMP and RESTORE.
 
 use tercet_data::ExpiryUpdate;
-use tercet_rdb::{RdbError, RdbValue, decode_payload};
+use tercet_rdb::{RdbError, RdbValue, decode_payload_within};
 
 use super::expiry::TimeFormat;
 use super::key::delete_key;
 use crate::arguments::{Options, parse_integer};
 use crate::{CommandError, CommandResult, Context, EventClasses};
+
+/// A larger value exceeds the limit of a log record.
+const MAX_EXPANDED_BYTES: u64 = 1 << 30;
 
 pub(crate) fn execute_dump(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let value = context.transaction.get_value(arguments[1])?.map(RdbValue::from);
@@ -48,12 +51,14 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
         0 => None,
         _ => Some(format.parse_deadline(ttl, 1, context, arguments).unwrap_or(i64::MAX)),
     };
-    let value = decode_payload(arguments[3]).map_err(|error| match error {
-        RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {
-            "DUMP payload version or checksum are wrong"
-        }
-        _ => "Bad data format",
-    })?;
+    let value =
+        decode_payload_within(arguments[3], MAX_EXPANDED_BYTES).map_err(|error| match error {
+            RdbError::TooLarge => "the payload expands to more than 1 GiB",
+            RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {
+                "DUMP payload version or checksum are wrong"
+            }
+            _ => "Bad data format",
+        })?;
     context.reply.write_ok();
     if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
         return delete_key(context, key).map(drop);

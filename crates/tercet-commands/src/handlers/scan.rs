@@ -4,7 +4,7 @@ use tercet_data::ValueType;
 use tercet_resp::{DoubleBuffer, ReplyWriter};
 
 use crate::arguments::{Options, parse_lenient_unsigned};
-use crate::{CommandError, CommandResult, Context, matches_glob};
+use crate::{CommandError, CommandResult, Context, check_glob, matches_glob};
 
 /// The options after the cursor of a SCAN command.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +42,7 @@ impl<'a> ScanOptions<'a> {
                 _ => return Err(CommandError::Syntax),
             }
         }
+        parsed.pattern.map(check_glob).transpose()?;
         Ok(parsed)
     }
 

@@ -111,7 +111,8 @@ fn sort_elements(
         }
         return sort_numerically(elements, elements.clone().into_iter());
     };
-    let weights = copy_values(transaction, elements.iter().map(|&element| (pattern, element)))?;
+    let sources = elements.iter().map(|&element| (pattern, element));
+    let weights = copy_values(transaction, elements.len(), sources)?;
     if !options.is_alphabetic {
         let texts = weights.iter().map(|weight| weight.as_deref().unwrap_or_default());
         return sort_numerically(elements, texts);
@@ -163,11 +164,12 @@ pub(crate) fn execute_sort(
     if options.output_patterns.is_empty() {
         options.output_patterns.push(Pattern::Element);
     }
+    let element_count = elements.len();
     let elements = elements.iter().skip(options.offset).take(options.limit.unwrap_or(usize::MAX));
     let patterns = &options.output_patterns;
     let sources =
         elements.flat_map(|&element| patterns.iter().map(move |pattern| (pattern, element)));
-    let values = copy_values(context.transaction, sources)?;
+    let values = copy_values(context.transaction, element_count, sources)?;
     let Some(destination) = options.destination else {
         context.reply.write_array_header(values.len());
         values.into_iter().for_each(|value| context.reply.write_optional_bulk(value));

@@ -9,17 +9,23 @@ use crate::CommandResult;
 /// [`MAX_COPY_RATIO`] times the slot's memory.
 const MAX_EXCESS_BYTES: usize = 128 << 20;
 const MAX_COPY_RATIO: usize = 8;
+/// The `Vec` of a copy, and the rounding of its allocation.
+const COPY_OVERHEAD_BYTES: usize = 32;
 
-/// Returns the value of each pattern for its element.
+/// Returns the value of each pattern for its element. The sorted key has `element_count`.
 pub(super) fn copy_values<'a>(
     transaction: &mut Transaction,
+    element_count: usize,
     sources: impl Iterator<Item = (&'a Pattern<'a>, &'a [u8])>,
 ) -> CommandResult<Vec<Option<Vec<u8>>>> {
-    let max_bytes = MAX_EXCESS_BYTES + MAX_COPY_RATIO * transaction.table().memory_bytes();
+    // A packed element can take less memory than the overhead of its one copy.
+    let max_bytes = MAX_EXCESS_BYTES
+        + MAX_COPY_RATIO * transaction.table().memory_bytes()
+        + element_count * COPY_OVERHEAD_BYTES;
     let mut total_bytes = 0;
     let copy_value = |(pattern, element): (&Pattern, _)| {
         let value = pattern.read_value(transaction, element)?;
-        total_bytes += value.as_ref().map_or(1, |value| value.len() + 1);
+        total_bytes += value.as_ref().map_or(0, Vec::len) + COPY_OVERHEAD_BYTES;
         if total_bytes > max_bytes {
             return Err(format!("the values of the patterns exceed {max_bytes} bytes").into());
         }

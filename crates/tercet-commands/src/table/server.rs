@@ -239,7 +239,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_refused("module|loadex", -3, "admin noscript no_async_loading", NO_MODULES),
                 define_refused("module|unload", 3, "admin noscript no_async_loading", NO_MODULES),
             ]),
-            define_server("monitor", 1, "admin noscript loading stale", Monitor).with_difference("Shows commands when they execute, before they commit."),
+            define_server("monitor", 1, "admin noscript loading stale", Monitor).with_difference("Shows commands when they execute, before they commit. Omits arguments after the first MiB."),
             define_refused("psync", -3, "admin noscript no_async_loading no_multi", NO_REPLICAS),
             define_refused("replconf", -1, "admin noscript loading stale allow_busy", NO_REPLICAS),
             define_refused("replicaof", 3, "admin noscript stale no_async_loading", NO_REPLICAS),

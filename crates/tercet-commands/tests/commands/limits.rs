@@ -106,3 +106,30 @@ fn distance_between_antipodes_is_a_number() {
     );
     slot.assert_reply("ZCOUNT {t}distances 20020 20021", "1");
 }
+
+#[test]
+fn refuses_a_long_pattern_unless_it_is_literal() {
+    let mut slot = TestSlot::new();
+    let text = "x".repeat(2000);
+    slot.assert_reply(&format!("SADD set {text}"), "1");
+    assert_eq!(slot.execute_command(&format!("SSCAN set 0 MATCH *[{text}]")).0, Outcome::Failed);
+    assert_eq!(slot.execute_command(&format!("SSCAN set 0 MATCH {text}*")).0, Outcome::Succeeded);
+}
+
+#[test]
+fn sort_counts_the_memory_of_empty_copies() {
+    let mut slot = TestSlot::new();
+    slot.assert_reply(&format!("RPUSH list{}", " ".repeat(20_000)), "20000");
+    let command = format!("SORT_RO list BY nosort{}", " GET #".repeat(400));
+    assert_eq!(slot.execute_command(&command).0, Outcome::Failed);
+}
+
+#[test]
+fn copy_stops_encoding_at_the_limit_of_the_effects() {
+    let mut slot = TestSlot::new();
+    let members = String::from_iter((0..1000).map(|index| format!(" {index}")));
+    slot.assert_reply(&format!("SADD {{t}}set{members}"), "1000");
+    slot.max_effects_len = 10_000;
+    slot.assert_reply(&format!("COPY {{t}}set {:d<4096}", "{t}"), "1");
+    assert!((10_001..15_000).contains(&slot.effects.len()));
+}

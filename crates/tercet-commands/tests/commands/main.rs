@@ -23,6 +23,7 @@ struct TestSlot {
     is_retry: bool,
     /// The effects of the last command.
     effects: Vec<u8>,
+    max_effects_len: usize,
     sink: EventSink,
 }
 
@@ -34,6 +35,7 @@ impl TestSlot {
             now_ms: 1000,
             is_retry: false,
             effects: Vec::new(),
+            max_effects_len: usize::MAX,
             sink,
         }
     }
@@ -43,6 +45,7 @@ impl TestSlot {
         self.effects.clear();
         self.sink.events.clear();
         let mut transaction = self.table.begin(self.now_ms, &mut self.effects);
+        transaction.limit_effects(self.max_effects_len);
         let mut context =
             Context::new(&mut transaction, ReplyWriter::new(&mut output, Protocol::Resp2));
         (context.events, context.is_retry) = (Some(&mut self.sink), self.is_retry);

@@ -7,7 +7,7 @@ mod listing;
 mod scan;
 mod traversal;
 
-use tercet_commands::{CommandError, CommandResult, get_literal_prefix};
+use tercet_commands::{CommandError, CommandResult, check_glob, get_literal_prefix};
 use tercet_log::{Slot, SlotRange};
 use tercet_resp::{get_hash_tag, hash_slot};
 
@@ -44,6 +44,7 @@ impl ServerContext<'_> {
     }
 
     pub(super) async fn execute_keys(&mut self, pattern: &[u8]) -> CommandResult {
+        check_glob(pattern)?;
         self.write_keys(find_pattern_slots(pattern), pattern, usize::MAX).await
     }
 

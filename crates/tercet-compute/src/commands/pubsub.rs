@@ -1,6 +1,6 @@
 //! The Pub/Sub commands.
 
-use tercet_commands::{CommandError, CommandResult};
+use tercet_commands::{CommandError, CommandResult, check_glob};
 
 use super::{Origin, ServerContext};
 use crate::pubsub::ChannelKind;
@@ -14,6 +14,9 @@ impl ServerContext<'_> {
     ) -> CommandResult {
         if kind == ChannelKind::Shard && self.origin != Origin::Client {
             return Err("SSUBSCRIBE isn't allowed for a DENY BLOCKING client".into());
+        }
+        if kind == ChannelKind::Pattern {
+            channels.iter().copied().try_for_each(check_glob)?;
         }
         let client = &self.session.client;
         client.details.lock().has_used_shard_channels |= kind == ChannelKind::Shard;
@@ -69,6 +72,7 @@ impl ServerContext<'_> {
             return Err(CommandError::from_subcommand_syntax(arguments));
         }
         let pattern = arguments.get(2).copied();
+        pattern.map(check_glob).transpose()?;
         self.reply.write_bulk_array(self.node.slots.subscriptions.find_channels(kind, pattern));
         Ok(())
     }

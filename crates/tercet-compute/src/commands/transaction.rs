@@ -24,6 +24,7 @@ use crate::worker::TimeSlice;
 
 /// How often EXEC tries to lock its slot together with the watched ones before it replies null.
 const MAX_LOCK_ATTEMPTS: u64 = 16;
+const UNREGISTER_BATCH_SIZE: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct QueuedTransaction {
@@ -61,13 +62,16 @@ impl Watches {
     }
 
     pub async fn unregister(self, slots: &Slots) {
-        for command in &self.commands {
+        let mut time_slice = TimeSlice::start();
+        for command in self.commands {
             let slot = command.slot.expect("WATCH has keys");
-            let update = slots.update_observers(slot, |observers| {
-                let keys = &command.get_arguments()[1..];
-                keys.iter().for_each(|key| observers.remove_watch(key, &self.flag));
-            });
-            update.await;
+            for keys in command.get_arguments()[1..].chunks(UNREGISTER_BATCH_SIZE) {
+                let update = slots.update_observers(slot, |observers| {
+                    keys.iter().for_each(|key| observers.remove_watch(key, &self.flag));
+                });
+                update.await;
+                time_slice.yield_if_exhausted().await;
+            }
         }
     }
 }

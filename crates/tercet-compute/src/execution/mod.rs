@@ -348,6 +348,7 @@ impl Execution {
     ) -> R {
         let owned = &mut **self.locked_slot.as_mut().expect("a slot is attached");
         let mut transaction = owned.table.begin(self.now_ms, &mut self.effects);
+        transaction.limit_effects(Record::MAX_PAYLOAD_LENGTH);
         // Only commands count as uses of a key.
         transaction.record_accesses(false);
         if self.events.is_some() {

@@ -26,7 +26,7 @@ use crate::replication::{ClockReading, read_clocks};
 use crate::slots::{Access, LockedSlot};
 use crate::statistics::Total;
 use crate::tracking::{Tracker, TrackingMode};
-use crate::worker::Worker;
+use crate::worker::{TimeSlice, Worker};
 
 /// The setting of CLIENT REPLY.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -380,10 +380,12 @@ impl SessionState {
         self.remove_watches().await;
         self.stop_tracking();
         self.node.monitors.unregister(&self.client);
+        let mut time_slice = TimeSlice::start();
         for kind in ChannelKind::ALL {
-            let channels = self.client.subscriptions.lock()[kind as usize].clone();
-            for channel in channels {
+            let find_channel = || self.client.subscriptions.lock()[kind as usize].first().cloned();
+            while let Some(channel) = find_channel() {
                 self.node.slots.subscriptions.unsubscribe(kind, &channel, &self.client);
+                time_slice.yield_if_exhausted().await;
             }
         }
         self.must_flush_messages = true;

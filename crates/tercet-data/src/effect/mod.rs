@@ -256,12 +256,19 @@ pub struct EffectEncoder<'a> {
     output: &'a mut Vec<u8>,
     key_hash: u64,
     key: &'a [u8],
+    max_output_len: usize,
 }
 
 impl<'a> EffectEncoder<'a> {
     #[inline]
     pub fn new(output: &'a mut Vec<u8>, key_hash: u64, key: &'a [u8]) -> Self {
-        Self { output, key_hash, key }
+        Self { output, key_hash, key, max_output_len: usize::MAX }
+    }
+
+    /// See [`crate::Transaction::limit_effects`].
+    #[inline]
+    pub(crate) fn with_limit(self, max_output_len: usize) -> Self {
+        Self { max_output_len, ..self }
     }
 
     /// Appends an effect whose body is `integers` followed by `bytes`.
@@ -274,6 +281,9 @@ impl<'a> EffectEncoder<'a> {
         bytes: &[u8],
     ) {
         debug_assert_eq!(member.is_some(), opcode.class() == EffectClass::MemberUpdate);
+        if self.output.len() > self.max_output_len {
+            return;
+        }
         let integers_len: usize = integers.iter().copied().map(varint::get_encoded_len).sum();
         let body_len = integers_len + bytes.len();
         self.output.reserve(24 + self.key.len() + member.map_or(0, <[u8]>::len) + body_len);

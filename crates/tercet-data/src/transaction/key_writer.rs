@@ -110,11 +110,7 @@ impl<'a> KeyWriter<'a> {
     #[inline]
     pub fn log(&mut self, encode: impl FnOnce(&mut EffectEncoder<'_>)) {
         if !self.is_new() {
-            encode(&mut EffectEncoder::new(
-                self.context.effects,
-                self.lookup.key_hash,
-                self.lookup.key,
-            ));
+            encode(&mut self.context.create_encoder(self.lookup.key_hash, self.lookup.key));
         }
     }
 

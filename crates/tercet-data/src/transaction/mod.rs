@@ -86,11 +86,17 @@ type Events = Option<Vec<(KeyEvent, Vec<u8>)>>;
 struct WriteContext<'a> {
     table: &'a mut SlotTable,
     effects: &'a mut Vec<u8>,
+    max_effects_len: usize,
     events: &'a mut Events,
     now_ms: u64,
 }
 
 impl WriteContext<'_> {
+    #[inline]
+    fn create_encoder<'a>(&'a mut self, key_hash: u64, key: &'a [u8]) -> EffectEncoder<'a> {
+        EffectEncoder::new(self.effects, key_hash, key).with_limit(self.max_effects_len)
+    }
+
     #[inline]
     fn record_event(&mut self, event: KeyEvent, key: &[u8]) {
         if let Some(events) = self.events {
@@ -105,7 +111,7 @@ impl WriteContext<'_> {
         Lookup { key, key_hash, position }: Lookup<'_>,
         mut entry: Option<Entry>,
     ) {
-        let mut encoder = EffectEncoder::new(self.effects, key_hash, key);
+        let mut encoder = self.create_encoder(key_hash, key);
         if let Some(entry) = &mut entry {
             encoder.put_entry(entry);
             entry.set_referenced(true);
@@ -140,6 +146,7 @@ impl WriteContext<'_> {
 pub struct Transaction<'a> {
     table: &'a mut SlotTable,
     effects: &'a mut Vec<u8>,
+    max_effects_len: usize,
     events: Events,
     now_ms: u64,
     expired_key_count: usize,
@@ -173,6 +180,7 @@ impl<'a> Transaction<'a> {
         Self {
             table,
             effects,
+            max_effects_len: usize::MAX,
             events: None,
             now_ms,
             expired_key_count: 0,
@@ -204,6 +212,13 @@ impl<'a> Transaction<'a> {
     /// The effects buffer, including what it held before this transaction.
     pub fn effects(&self) -> &[u8] {
         self.effects
+    }
+
+    /// Omits further effects once the buffer is longer than `max_len`. Such a buffer is incomplete,
+    /// so the caller must discard it and undo the writes.
+    #[inline]
+    pub fn limit_effects(&mut self, max_len: usize) {
+        self.max_effects_len = max_len;
     }
 
     /// Makes reads of keys return their committed version. The transaction must not write, and
@@ -260,6 +275,7 @@ impl<'a> Transaction<'a> {
         WriteContext {
             table: self.table,
             effects: self.effects,
+            max_effects_len: self.max_effects_len,
             events: &mut self.events,
             now_ms: self.now_ms,
         }

@@ -4,11 +4,11 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tercet_data::stream::StreamId;
-use tercet_data::{KeyHasher, SlotTable};
+use tercet_data::stream::{Stream, StreamDelta, StreamId, encode_items};
+use tercet_data::{KeyHasher, SlotTable, ValueView};
 use tercet_rdb::{
     Dialect, FileEntry, FileReader, KeyHeader, RdbError, RdbValue, decode_library_payload,
-    decode_payload, decode_value, encode_library_payload,
+    decode_payload, decode_payload_within, decode_value, encode_library_payload,
 };
 
 /// The file, its number of function libraries, and whether it has field deadlines.
@@ -280,4 +280,17 @@ fn mutated_payload_is_refused_or_replays_to_the_stored_value() {
         accepted_count += 1;
     }
     assert!(accepted_count > 1000, "only {accepted_count} payloads were accepted");
+}
+
+#[test]
+fn limits_the_expansion_of_shared_field_names() {
+    let mut stream = Stream::default();
+    let items = &encode_items(&[&[b'n'; 1000][..], b"v"]);
+    for milliseconds in 1..=100 {
+        let id = StreamId { milliseconds, sequence: 0 };
+        stream.apply(&StreamDelta::Append { id, items }).unwrap();
+    }
+    let payload = RdbValue::from(ValueView::Stream(&stream)).encode_payload(Dialect::Redis);
+    assert!(decode_payload_within(&payload, 1 << 20).is_ok());
+    assert!(matches!(decode_payload_within(&payload, 50_000), Err(RdbError::TooLarge)));
 }

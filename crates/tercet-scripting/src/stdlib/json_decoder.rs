@@ -16,6 +16,8 @@ pub(super) extern "C-unwind" fn decode_json(lua: Lua) -> c_int {
     if matches!(input, [0, _, ..] | [_, 0, ..]) {
         lua.raise("JSON parser does not support UTF-16 or UTF-32");
     }
+    // White space and numbers are scanned without a poll.
+    lua.poll_interrupt(input.len());
     let mut decoder = Decoder { lua, input, offset: 0, token_offset: 0, unescaped: Vec::new() };
     let token = decoder.read_token();
     decoder.complete_value(token, 1);

@@ -42,6 +42,7 @@ impl<'a> Format<'a> {
 
     fn parse_size(&mut self, default: usize) -> usize {
         let digit_count = self.remaining.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        self.lua.poll_interrupt(digit_count);
         let digits = self.remaining.split_off(..digit_count).unwrap_or_default();
         let size = digits
             .iter()

@@ -1,6 +1,6 @@
 //! The sandbox, and the limits on time, memory and recursion.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_resp::Value;
 use tercet_scripting::{Abort, REQUIRED_STACK_BYTES};
@@ -103,6 +103,57 @@ fn aborts_unbounded_loops_despite_error_handlers() {
         assert_eq!(node.host.command_count, 0, "{source}");
         assert_eq!(node.evaluate("return 1", &[]), Value::Integer(1));
     }
+}
+
+/// Each iteration reads megabytes, so the number of iterations until the abort shows the delay.
+#[test]
+fn polls_in_proportion_to_the_bytes_read() {
+    for (text, call) in [
+        ("string.rep('1', 4e6)", "tonumber(text)"),
+        ("string.rep('1', 4e6)", "tonumber(text, 2)"),
+        ("string.rep('1', 4e6)", "local _ = text + 1"),
+        ("string.rep(' ', 4e6) .. 1", "cjson.decode(text)"),
+        ("'c' .. string.rep('0', 4e6)", "pcall(struct.size, text)"),
+        ("'[' .. string.rep('x', 4e6) .. ']'", "string.find('a', text)"),
+        ("string.rep('%1', 1e6)", "string.gsub('', '(a?)', text)"),
+    ] {
+        let mut node = Node::new();
+        node.host.max_command_count = Some(0);
+        let source = format!("local text = {text} while true do redis.call('echo', 1) {call} end");
+        assert_eq!(node.execute(&[b"EVAL", source.as_bytes(), b"0"]), Err(Abort), "{call}");
+        assert!(node.host.command_count <= 2, "{call}: {}", node.host.command_count);
+    }
+}
+
+#[test]
+fn compiles_long_conditions_in_linear_time() {
+    let mut node = Node::new();
+    let start = Instant::now();
+    let source = format!("local a return {}7", "a or ".repeat(60_000));
+    assert_eq!(node.evaluate(&source, &[]), Value::Integer(7));
+    node.assert_error(&format!("local a return {}7", "a or ".repeat(400_000)), "too long");
+    assert!(start.elapsed() < Duration::from_secs(30));
+    let source = "local count = 0 for bits = 0, 31 do
+        local function get(bit) return math.floor(bits / 2^bit) % 2 == 1 and bit + 1 end
+        local a, b, c, d, e = get(0), get(1), get(2), get(3), get(4)
+        count = count + ((a and b and not c and 1 or (d or e or a) and (b or c)) or 100)
+        end return count";
+    let evaluate_bits = |bits: i64| {
+        let [a, b, c, d, e] = [0, 1, 2, 3, 4].map(|bit| bits >> bit & 1 == 1);
+        match (a && b && !c, (d || e || a) && (b || c)) {
+            (true, _) => 1,
+            (false, true) => {
+                if b {
+                    2
+                } else {
+                    3
+                }
+            }
+            (false, false) => 100,
+        }
+    };
+    let expected = (0..32).map(evaluate_bits).sum();
+    assert_eq!(node.evaluate(source, &[]), Value::Integer(expected));
 }
 
 #[test]

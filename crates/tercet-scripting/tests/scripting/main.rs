@@ -19,6 +19,8 @@ const MEMORY_LIMIT_BYTES: usize = 32 << 20;
 struct EchoHost {
     command_count: usize,
     deadline: Option<Instant>,
+    /// The first poll after more commands aborts the script.
+    max_command_count: Option<usize>,
 }
 
 impl ScriptHost for EchoHost {
@@ -34,7 +36,9 @@ impl ScriptHost for EchoHost {
     }
 
     fn check_interrupt(&mut self) -> Result<(), Abort> {
-        if self.deadline.is_some_and(|deadline| Instant::now() > deadline) {
+        if self.deadline.is_some_and(|deadline| Instant::now() > deadline)
+            || self.max_command_count.is_some_and(|count| self.command_count > count)
+        {
             Err(Abort)
         } else {
             Ok(())

@@ -96,3 +96,17 @@ fn write_is_not_acknowledged_without_a_quorum() {
         |error: &str| ["UNKNOWNOUTCOME", "CLUSTERDOWN"].iter().any(|code| error.starts_with(code));
     assert!(reply.as_error().is_some_and(is_expected), "{reply:?}");
 }
+
+#[test]
+fn inline_exec_of_such_a_request_leaves_the_event_loop_too() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies("MULTI", "+OK");
+    client.0.send_raw(&encode_command("EXISTS", "{t}", 1_000_000)).unwrap();
+    client.assert_received("+QUEUED");
+    let read_times = || ["event-loop", "bulk-loop"].map(|name| read_cpu_time(&cluster, name));
+    let start_times = read_times();
+    client.assert_replies("PING\nEXEC\nPING", "+QUEUED | [0, +PONG] | +PONG");
+    let [loop_time, bulk_time] = [0, 1].map(|index| read_times()[index] - start_times[index]);
+    assert!(loop_time < 2 * bulk_time, "event loop {loop_time:?}, bulk loop {bulk_time:?}");
+}
