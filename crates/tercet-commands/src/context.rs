@@ -31,6 +31,8 @@ pub struct Context<'a, 't> {
     /// The format of DUMP.
     pub dialect: Dialect,
     pub key_frequencies: Option<&'a dyn KeyFrequencies>,
+    /// The undeclared keys that made the command return [`Outcome::NotResident`], if it found several.
+    pub missed_keys: Vec<Vec<u8>>,
     pub(crate) block_request: Option<Box<BlockRequest>>,
 }
 
@@ -75,6 +77,7 @@ impl<'a, 't> Context<'a, 't> {
             clock_uncertainty_ms: 0,
             dialect: Dialect::Redis,
             key_frequencies: None,
+            missed_keys: Vec::new(),
             block_request: None,
         }
     }

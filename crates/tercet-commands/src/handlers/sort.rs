@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tercet_data::{End, Transaction, ValueView};
+use tercet_data::{End, ValueView};
 use tercet_resp::hash_slot;
 
 use super::pop::apply_limit;
@@ -100,7 +100,7 @@ fn sort_numerically<'a>(
 }
 
 fn sort_elements(
-    transaction: &mut Transaction,
+    context: &mut Context,
     elements: &mut Vec<&[u8]>,
     options: &SortOptions,
 ) -> CommandResult {
@@ -112,7 +112,7 @@ fn sort_elements(
         return sort_numerically(elements, elements.clone().into_iter());
     };
     let sources = elements.iter().map(|&element| (pattern, element));
-    let weights = copy_values(transaction, elements.len(), sources)?;
+    let weights = copy_values(context, elements.len(), sources)?;
     if !options.is_alphabetic {
         let texts = weights.iter().map(|weight| weight.as_deref().unwrap_or_default());
         return sort_numerically(elements, texts);
@@ -156,7 +156,7 @@ pub(crate) fn execute_sort(
     let mut elements: Vec<_> =
         lengths.into_iter().filter_map(|length| remaining.split_off(..length)).collect();
     if !options.keeps_order {
-        sort_elements(context.transaction, &mut elements, &options)?;
+        sort_elements(context, &mut elements, &options)?;
     }
     if options.is_descending {
         elements.reverse();
@@ -169,7 +169,7 @@ pub(crate) fn execute_sort(
     let patterns = &options.output_patterns;
     let sources =
         elements.flat_map(|&element| patterns.iter().map(move |pattern| (pattern, element)));
-    let values = copy_values(context.transaction, element_count, sources)?;
+    let values = copy_values(context, element_count, sources)?;
     let Some(destination) = options.destination else {
         context.reply.write_array_header(values.len());
         values.into_iter().for_each(|value| context.reply.write_optional_bulk(value));

@@ -3,7 +3,7 @@
 use tercet_data::{Transaction, ValueView};
 use tercet_resp::hash_slot;
 
-use crate::CommandResult;
+use crate::{CommandError, CommandResult, Context};
 
 /// Patterns can name one value any number of times. The copies may take this much more than
 /// [`MAX_COPY_RATIO`] times the slot's memory.
@@ -14,24 +14,31 @@ const COPY_OVERHEAD_BYTES: usize = 32;
 
 /// Returns the value of each pattern for its element. The sorted key has `element_count`.
 pub(super) fn copy_values<'a>(
-    transaction: &mut Transaction,
+    context: &mut Context,
     element_count: usize,
     sources: impl Iterator<Item = (&'a Pattern<'a>, &'a [u8])>,
 ) -> CommandResult<Vec<Option<Vec<u8>>>> {
     // A packed element can take less memory than the overhead of its one copy.
     let max_bytes = MAX_EXCESS_BYTES
-        + MAX_COPY_RATIO * transaction.table().memory_bytes()
+        + MAX_COPY_RATIO * context.transaction.table().memory_bytes()
         + element_count * COPY_OVERHEAD_BYTES;
     let mut total_bytes = 0;
-    let copy_value = |(pattern, element): (&Pattern, _)| {
-        let value = pattern.read_value(transaction, element)?;
+    let copy_value = |(pattern, element): (&Pattern, _)| -> CommandResult<_> {
+        // Stopping at the first missing key would repeat the command for each one.
+        let value = pattern.read_value(context.transaction, element).or_else(|error| {
+            let key = context.transaction.take_missed_key().ok_or(error)?;
+            total_bytes += key.len();
+            context.missed_keys.push(key);
+            CommandResult::Ok(None)
+        })?;
         total_bytes += value.as_ref().map_or(0, Vec::len) + COPY_OVERHEAD_BYTES;
         if total_bytes > max_bytes {
             return Err(format!("the values of the patterns exceed {max_bytes} bytes").into());
         }
         Ok(value)
     };
-    sources.map(copy_value).collect()
+    let values = sources.map(copy_value).collect();
+    if context.missed_keys.is_empty() { values } else { Err(CommandError::NotResident) }
 }
 
 pub(super) enum Pattern<'a> {

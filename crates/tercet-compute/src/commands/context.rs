@@ -21,6 +21,8 @@ use crate::slots::{Access, LockedSlot};
 /// Rounds of fetching without the slot's lock. If eviction undoes them all, the command fetches
 /// under the lock.
 const MAX_FETCH_ROUNDS: usize = 3;
+/// How often a script or transaction starts over for large keys before it gets TRYAGAIN.
+const MAX_RESTART_COUNT: usize = 16;
 
 /// Futures of rare paths are boxed, to keep them out of the size of every operation.
 pub(crate) struct ServerContext<'a> {
@@ -46,6 +48,19 @@ impl ServerContext<'_> {
         }
         self.execution.attach_slot(locked, read_clocks());
         Ok(())
+    }
+
+    /// Fetches the large key for which an execution was undone, unless that takes long.
+    pub async fn prepare_restart(
+        session: &mut SessionState,
+        (slot, keys): (Slot, MissingKeys),
+        restart_count: &mut usize,
+    ) -> CommandResult {
+        *restart_count += 1;
+        if *restart_count > MAX_RESTART_COUNT {
+            return Err(CommandError::NotResident);
+        }
+        session.fetch_keys(slot, keys).await
     }
 
     async fn fetch_declared_keys(
@@ -96,7 +111,7 @@ impl ServerContext<'_> {
             }
             _ => self.execute_without_slot(spec, arguments).await.map(|()| None),
         };
-        if self.session.awaited_reply_bytes.is_some() {
+        if self.session.awaited_reply_bytes.is_some() || self.execution.keys_for_restart.is_some() {
             return None;
         }
         let block_request = result.unwrap_or_else(|error| {

@@ -191,17 +191,29 @@ impl ServerContext<'_> {
         // See `defers_refusal`.
         let is_conflict = |error: &CommandError| has_watches && error.is_retryable();
         let (offset, start) = (self.reply.get_offset(), Instant::now());
-        let mut reserved_bytes = 0;
+        let (mut reserved_bytes, mut restart_count) = (0, 0);
         let result = loop {
             let result = self.attempt_transaction(&transaction, &mut watches).await;
-            let Some(bytes) = self.session.awaited_reply_bytes.take() else { break result };
-            // The holder of the memory may be waiting for the slot, so the transaction starts over.
+            let (keys, bytes) =
+                (self.execution.keys_for_restart.take(), self.session.awaited_reply_bytes.take());
+            if keys.is_none() && bytes.is_none() {
+                break result;
+            }
+            // It has been undone, and waits without its lock, which the holder of memory may need.
             _ = self.execution.finish();
             *self.execution = self.session.create_execution(read_clocks(), false);
             self.reply.buffer.truncate(offset);
-            // Doubling bounds the attempts: nothing is refused once the reservation is the limit.
-            reserved_bytes = bytes.max(2 * reserved_bytes);
-            if let Err(error) = Box::pin(self.session.wait_for_reply_memory(reserved_bytes)).await {
+            let wait = match keys {
+                Some(keys) => {
+                    Box::pin(Self::prepare_restart(self.session, *keys, &mut restart_count)).await
+                }
+                None => {
+                    // Doubling bounds the attempts: a reservation above the limit covers any reply.
+                    reserved_bytes = bytes.unwrap_or(0).max(2 * reserved_bytes);
+                    Box::pin(self.session.wait_for_reply_memory(reserved_bytes)).await
+                }
+            };
+            if let Err(error) = wait {
                 break Err(error);
             }
         };

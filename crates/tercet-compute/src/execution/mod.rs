@@ -120,10 +120,10 @@ pub(crate) struct Execution {
     /// Set by FLUSHALL. The message is sent last, so that it follows the replies of earlier reads.
     pub invalidates_all_caches: bool,
     pub side_effects: SideEffects,
-    /// The undeclared key that the last command found not to be resident.
-    missed_key: Option<Vec<u8>>,
+    /// The undeclared keys that the last command found not to be resident.
+    missed_keys: Vec<Vec<u8>>,
     /// Set if the execution has stopped, and can start over once these are fetched.
-    pub keys_for_restart: Option<Box<MissingKeys>>,
+    pub keys_for_restart: Option<Box<(Slot, MissingKeys)>>,
     /// The total wait for fetches under the slot's lock.
     pub fetch_time: std::time::Duration,
     fetched_memory: FetchedMemory,
@@ -166,7 +166,7 @@ impl Execution {
             rollback_error: None,
             invalidates_all_caches: false,
             side_effects: SideEffects::default(),
-            missed_key: None,
+            missed_keys: Vec::new(),
             keys_for_restart: None,
             fetch_time: std::time::Duration::ZERO,
             fetched_memory: FetchedMemory::default(),
@@ -241,7 +241,8 @@ impl Execution {
         let mut is_resident = true;
         if !table.is_fully_resident() && !self.is_serving_waiters {
             check_waiter_requirements(locked, spec, arguments, |key| {
-                (is_resident, self.missed_key) = (false, Some(key.to_vec()));
+                is_resident = false;
+                self.missed_keys.push(key.to_vec());
             });
         }
         is_resident &=
@@ -270,7 +271,7 @@ impl Execution {
         let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
         let dump_dialect = self.dump_dialect;
         let outcome;
-        (outcome, self.missed_key) = self.access_table(|transaction, events, _| {
+        (outcome, self.missed_keys) = self.access_table(|transaction, events, _| {
             transaction.allow_partial_keys(uses_partial_key);
             // A write of several keys must not find one undecided after it has changed another.
             if uses_partial_key && spec.is_write() {
@@ -279,7 +280,7 @@ impl Execution {
                     is_decided = is_decided && transaction.contains_key(key).is_ok();
                 });
                 if !is_decided {
-                    return (Outcome::NotResident, transaction.take_missed_key());
+                    return (Outcome::NotResident, Vec::from_iter(transaction.take_missed_key()));
                 }
             }
             if uses_committed_view {
@@ -295,10 +296,12 @@ impl Execution {
             context.key_frequencies = Some(key_statistics);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);
+            let mut missed_keys = context.missed_keys;
             if !spec.is_write() && !matches!(outcome, Outcome::ReplyTooLarge { .. }) {
                 lookup_counts = (transaction.hit_count(), transaction.miss_count());
             }
-            (outcome, transaction.take_missed_key())
+            missed_keys.extend(transaction.take_missed_key());
+            (outcome, missed_keys)
         });
         self.key_counts[0] += lookup_counts.0;
         self.key_counts[1] += lookup_counts.1;
@@ -425,9 +428,13 @@ impl Execution {
     /// Undoes the writes, and drops the deferred messages. If the writes are too many to undo on an
     /// event loop, or some have no undo record, that costs a reload of the slot.
     pub fn roll_back(&mut self) {
+        self.roll_back_within(MAX_UNDONE_BYTES);
+    }
+
+    fn roll_back_within(&mut self, max_undone_bytes: usize) {
         self.is_rolled_back = true;
         self.messages.clear();
-        let (slots, can_undo) = (&self.worker.node.slots, self.can_undo_writes());
+        let (slots, can_undo) = (&self.worker.node.slots, self.effects.len() <= max_undone_bytes);
         if !self.has_written() && !self.is_record_too_large() {
             // The events of expired keys were dropped, so those keys must expire again.
             if let Some(locked) = self.locked_slot.as_mut().filter(|_| can_undo)
@@ -437,9 +444,6 @@ impl Execution {
                 self.effects.clear();
             }
             return;
-        }
-        if can_undo {
-            self.reload_unrevertible_keys();
         }
         let mut locked = self.locked_slot.take().expect("a slot is attached");
         if can_undo && locked.table.roll_back_unsealed() {

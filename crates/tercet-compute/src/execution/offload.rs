@@ -81,6 +81,14 @@ impl Execution {
         result
     }
 
+    /// [`Self::roll_back`] before a restart. A reload of the slot would cancel the load that the
+    /// restart needs, so any number of writes is undone, on an offload thread if they are many.
+    pub(super) async fn roll_back_for_restart(&mut self) {
+        self.reload_unrevertible_keys();
+        let undo = |execution: &mut Self| execution.roll_back_within(usize::MAX);
+        if self.can_undo_writes() { undo(self) } else { self.run_offloaded(undo).await }
+    }
+
     async fn run_offloaded<R: Send + 'static>(
         &mut self,
         action: impl FnOnce(&mut Self) -> R + Send + 'static,
@@ -107,14 +115,14 @@ impl Execution {
     fn take_transfer(&mut self) -> impl FnOnce(&mut Self) + Send + use<> {
         let slot_state = (self.locked_slot.take(), self.now_ms, self.uses_committed_view);
         let client_state = (self.writer, self.is_no_touch, self.max_reply_bytes);
-        let changes = (take(&mut self.effects), self.flags, self.missed_key.take());
+        let changes = (take(&mut self.effects), self.flags, take(&mut self.missed_keys));
         let results = (self.events.take(), take(&mut self.messages), take(&mut self.key_counts));
         let is_rolled_back = self.is_rolled_back;
         move |target| {
             target.is_rolled_back = is_rolled_back;
             (target.locked_slot, target.now_ms, target.uses_committed_view) = slot_state;
             (target.writer, target.is_no_touch, target.max_reply_bytes) = client_state;
-            (target.effects, target.flags, target.missed_key) = changes;
+            (target.effects, target.flags, target.missed_keys) = changes;
             (target.events, target.messages, target.key_counts) = results;
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
@@ -17,8 +18,11 @@ use tercet_resp::RequestParser;
 
 use super::Execution;
 use crate::commands::make_coded_error;
+use crate::commit_dependency::CommitDependency;
 use crate::node::Node;
-use crate::residency::{KeyFetch, LARGE_KEY_BYTES};
+use crate::replication::SlotLog;
+use crate::residency::{FetchedMemory, KeyFetch, LARGE_KEY_BYTES};
+use crate::slot_store::SlotStore;
 use crate::slots::OwnedSlot;
 
 /// Of one command or transaction, and of the rest of its pipeline.
@@ -143,6 +147,20 @@ impl MissingKeys {
     }
 }
 
+/// Returns whether the unlogged changes of `table` can be undone. A key without an undo record is
+/// evicted instead, for which its earlier changes must have committed.
+async fn wait_until_undoable(table: &mut SlotTable, log: &Arc<SlotLog>) -> CommandResult<bool> {
+    if table.can_roll_back_unsealed() {
+        return Ok(true);
+    }
+    let lsn = log.last_lsn();
+    let dependency =
+        CommitDependency { log: log.clone(), lsn, is_write: false, confirmation: None };
+    dependency.wait_for_commit().await.or(Err(CommandError::NotResident))?;
+    table.advance_commit(lsn);
+    Ok(table.can_roll_back_unsealed())
+}
+
 impl Execution {
     /// The keys of a write whose `new` or `expired` event depends on a state that is only in storage.
     /// Without these events, a key that is overwritten needs no fetch.
@@ -165,13 +183,10 @@ impl Execution {
         spec.get_keys(arguments).filter(is_needed).collect()
     }
 
-    /// Loads the large keys that a rollback is about to evict, if the script will be repeated.
+    /// Loads the large keys that a rollback is about to evict, for a script that will be repeated.
     /// Otherwise each attempt would evict the keys that the earlier ones have loaded.
     pub(super) fn reload_unrevertible_keys(&mut self) {
-        let Some(locked) = self.locked_slot.as_ref().filter(|_| self.keys_for_restart.is_some())
-        else {
-            return;
-        };
+        let locked = self.locked_slot.as_ref().expect("a slot is attached");
         for (key, size_bytes) in locked.table.find_unrevertible_keys() {
             let size_bytes = size_bytes.map_or(LARGE_KEY_BYTES, |bytes| bytes as u64);
             // A value can be larger in storage than in memory.
@@ -212,9 +227,9 @@ impl Execution {
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> CommandResult {
-        let (node, can_restart) = (self.worker.node, !self.has_written() || self.can_undo_writes());
+        let node = self.worker.node;
         // The keys that a command has missed one by one must stay until it has run.
-        if self.missed_key.is_none() {
+        if self.missed_keys.is_empty() {
             self.evict_for_fetches()?;
         }
         let keys_for_events = self.find_keys_for_events(spec, arguments);
@@ -222,35 +237,55 @@ impl Execution {
         let (slot, owned) = (locked.slot, &mut **locked);
         let mut missing_keys = MissingKeys::default();
         missing_keys.add_command(&owned.table, spec, arguments);
-        missing_keys.0.extend(self.missed_key.take().map(|key| (key, None)));
+        missing_keys.0.extend(self.missed_keys.drain(..).map(|key| (key, None)));
         for key in keys_for_events {
             missing_keys.0.entry(key.to_vec()).or_insert_with(|| Some(vec![Bytes::new()]));
         }
         if missing_keys.is_empty() {
             return Err(CommandError::NotResident);
         }
-        let (residency, table) = (&node.ownership.residency, &mut owned.table);
+        let (residency, table, log) = (&node.ownership.residency, &mut owned.table, &owned.log);
         let (start, old_bytes) = (std::time::Instant::now(), table.memory_bytes());
         node.running_scripts.begin_fetch(slot);
         let fetch_keys = async {
+            if missing_keys.0.len() > 1 {
+                let keys = Vec::from_iter(missing_keys.0.keys().map(Vec::as_slice));
+                for keys in keys.chunks(MAX_CONCURRENT_FETCHES) {
+                    // An ownership change needs the lock, and nothing can evict these keys.
+                    if node.slots.is_change_pending(slot) {
+                        return Err(CommandError::NotResident);
+                    }
+                    let added_bytes = table.memory_bytes().saturating_sub(old_bytes);
+                    if !FetchedMemory::is_permitted(added_bytes, &residency.memory) {
+                        return Err(make_coded_error("OOM the command's keys exceed --max-memory"));
+                    }
+                    let result = residency.fetch_small_keys_into(slot, table, keys).await;
+                    result.or(Err(CommandError::NotResident))?;
+                }
+            }
             for (key, members) in missing_keys.0 {
-                if residency.fetch_into(slot, table, &key, members.as_deref()).await? {
+                let result = residency.fetch_into(slot, table, &key, members.as_deref()).await;
+                if result.or(Err(CommandError::NotResident))? {
                     continue;
                 }
                 // Starting over is cheaper than locking the slot while a large key loads.
-                if can_restart {
-                    self.keys_for_restart = Some(Box::new(MissingKeys([(key, None)].into())));
-                    return Err(FetchError::Overloaded);
+                if wait_until_undoable(table, log).await? {
+                    return Ok(Some(key));
                 }
-                residency.load_into(slot, table, &key).await?;
+                residency.load_into(slot, table, &key).await.or(Err(CommandError::NotResident))?;
             }
-            Ok(())
+            Ok(None)
         };
         let result = fetch_keys.await;
         self.fetch_time += start.elapsed();
         self.fetched_memory.add_bytes(owned.table.memory_bytes().saturating_sub(old_bytes));
         node.slots.finish_table_update(slot, &mut owned.table);
-        result.or(Err(CommandError::NotResident))
+        let Some(large_key) = result? else { return Ok(()) };
+        self.roll_back_for_restart().await;
+        if self.side_effects.irreversible_command.is_none() {
+            self.keys_for_restart = Some(Box::new((slot, MissingKeys([(large_key, None)].into()))));
+        }
+        Err(CommandError::NotResident)
     }
 
     fn evict_for_fetches(&mut self) -> CommandResult {

@@ -49,6 +49,11 @@ impl FetchedMemory {
             let evicted_bytes = table.evict_cold_keys(KEYS_PER_VISIT, now_ms, false);
             self.excess_bytes = self.excess_bytes.saturating_sub(evicted_bytes);
         }
-        self.excess_bytes < MIN_ALLOWED_BYTES || !memory.is_exhausted()
+        Self::is_permitted(self.excess_bytes, memory)
+    }
+
+    /// Whether an execution may hold `byte_count` that cannot be evicted.
+    pub fn is_permitted(byte_count: usize, memory: &MemoryBudget) -> bool {
+        byte_count < MIN_ALLOWED_BYTES || !memory.is_exhausted()
     }
 }

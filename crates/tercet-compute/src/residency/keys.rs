@@ -157,6 +157,28 @@ impl ResidencyManager {
         Ok(false)
     }
 
+    /// Fetches the small ones of `keys` concurrently. The caller holds the slot's lock.
+    pub async fn fetch_small_keys_into(
+        self: &Arc<Self>,
+        slot: Slot,
+        table: &mut SlotTable,
+        keys: &[&[u8]],
+    ) -> Result<(), FetchError> {
+        let tickets = Vec::from_iter(keys.iter().filter_map(|key| {
+            let is_missing = table.get_residency(key) == Residency::Missing;
+            is_missing.then(|| acquire_ticket(table, key)).flatten()
+        }));
+        let reads = tickets.iter().map(async |ticket| {
+            self.read_key(slot, &Bytes::copy_from_slice(ticket.key()), HashRange::ALL).await
+        });
+        for (ticket, fetched) in tickets.iter().zip(try_join_all(reads).await?) {
+            if let FetchedKey::Small(loaded) = fetched {
+                table.install_key(ticket, loaded);
+            }
+        }
+        Ok(())
+    }
+
     /// Loads a large key for a script that holds the slot's lock and cannot start over.
     pub async fn load_into(
         self: &Arc<Self>,

@@ -18,9 +18,6 @@ use crate::owned_command::OwnedCommand;
 use crate::replication::{ClockReading, read_clocks};
 use crate::slots::Access;
 
-/// How often a script starts over for large keys before it gets TRYAGAIN.
-const MAX_RESTART_COUNT: usize = 16;
-
 pub(super) type Operation = Pin<Box<dyn Future<Output = Completion>>>;
 
 pub(super) struct Completion {
@@ -123,13 +120,10 @@ async fn run_command(
             Box::pin(await_feeds(state.node, &arguments[1..])).await;
         }
         drop(arguments);
-        if let (Some(keys), Some(slot)) = (execution.keys_for_restart.take(), execution.get_slot())
-            && restart_count < MAX_RESTART_COUNT
-        {
-            restart_count += 1;
+        if let Some(keys) = execution.keys_for_restart.take() {
             execution.finish()?;
             reply.clear();
-            Box::pin(state.fetch_keys(slot, *keys)).await?;
+            Box::pin(ServerContext::prepare_restart(state, *keys, &mut restart_count)).await?;
             continue;
         }
         if let Some(bytes) = state.awaited_reply_bytes.take() {

@@ -1,7 +1,10 @@
 //! Commands on keys that are not in memory.
 
+use std::time::{Duration, Instant};
+
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
+use crate::expensive_commands::read_cpu_time;
 use crate::keyspace::scan_keys;
 use crate::support::{Client, start_single_node};
 
@@ -96,7 +99,7 @@ fn members_are_removed_and_expire_while_their_key_loads() {
     client.assert_replies("HPEXPIRE {t}h 300 FIELDS 1 1", "[1]");
     let index = cluster.find_nodes(Role::Compute)[0];
     cluster.kill(index);
-    std::thread::sleep(std::time::Duration::from_millis(300));
+    std::thread::sleep(Duration::from_millis(300));
     cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
     cluster.restart(index);
     cluster.connect().call_until_success(["GET", "{t}absent"]);
@@ -119,4 +122,50 @@ fn members_are_removed_and_expire_while_their_key_loads() {
             Some(expected)
         );
     }
+}
+
+#[test]
+fn sort_fetches_the_keys_of_its_pattern_together() {
+    const COUNT: usize = 10_000;
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let fill = format!(
+        "for id = 1, {COUNT} do redis.call(\"RPUSH\", KEYS[1], id) \
+        redis.call(\"SET\", \"{{t}}\" .. id, \"-\" .. string.rep(0, 500) .. id) end"
+    );
+    client
+        .assert_replies(&format!("EVAL '{fill}' 1 {{t}}ids\nCONFIG SET maxmemory 1"), "null | +OK");
+    wait_until("the values are evicted", DEFAULT_TIMEOUT, || {
+        client.read_info_counter("used_memory_dataset") < 300 * COUNT as u64
+    });
+    let start_time = read_cpu_time(&cluster, "");
+    client.assert_replies("SORT_RO {t}ids BY {t}* LIMIT 0 2", "['10000', '9999']");
+    // A pass for each key takes several times as long.
+    let time = read_cpu_time(&cluster, "") - start_time;
+    assert!(time < Duration::from_secs(3), "{time:?}");
+}
+
+#[test]
+fn script_that_has_written_much_does_not_lock_its_slot_while_a_key_loads() {
+    let mut cluster = start_single_node();
+    let fill =
+        "for n = 1, 6000 do redis.call('SADD', KEYS[1], string.format('%050d', n):rep(20)) end";
+    assert_eq!(cluster.connect().call(["EVAL", fill, "1", "{t}set"]).as_error(), None);
+    let index = cluster.find_nodes(Role::Compute)[0];
+    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    let start = Instant::now();
+    cluster.restart(index);
+    cluster.connect().call_until_success(["XADD", "{t}log", "*", "field", &"x".repeat(10_000)]);
+    // XADD to a large stream has no undo record.
+    let script = "EVAL 'redis.call(\"APPEND\", KEYS[1], string.rep(\"x\", 1e5)) \
+        redis.call(\"XADD\", \"{t}log\", \"*\", \"field\", 1) return redis.call(\"SCARD\", \"{t}set\")' 1 {t}text";
+    let mut client = Client::connect_to_first(&cluster);
+    client.send(&format!("XADD {{t}}log * field 1\n{script}"));
+    let may_be_loaded = start.elapsed() > Duration::from_secs(3);
+    client.assert_received("'...");
+    match client.receive().as_error() {
+        Some(_) => client.wait_for_reply(script, "6000"),
+        None => assert!(may_be_loaded, "the script waited for the load"),
+    }
+    client.assert_replies("STRLEN {t}text\nXLEN {t}log", "100000 | 3");
 }
