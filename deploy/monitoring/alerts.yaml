@@ -141,7 +141,7 @@ groups:
           summary: "No backup of this cluster has ever completed"
           runbook: docs/runbook.md#the-backup-is-stale
       - alert: TercetBackupGap
-        expr: delta(tercet_controller_backup_gaps[1h]) > 0
+        expr: increase(tercet_controller_backup_gaps[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "Log records expired before they were archived"

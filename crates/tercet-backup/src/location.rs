@@ -1,6 +1,7 @@
 //! The directory or bucket that holds backups.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub struct LocationArgs {
 pub struct Location {
     store: Arc<dyn ObjectStore>,
     pub name: String,
+    /// `None` for a bucket.
+    directory: Option<PathBuf>,
     /// Doubles whenever a transfer exceeds it, so that a slow link is not taken for a dead one.
     transfer_timeout: Arc<Mutex<Duration>>,
 }
@@ -59,11 +62,13 @@ impl Location {
             ))
         };
         let store = open_store().with_context(|| format!("cannot open backup location {name}"))?;
-        Ok(Self::new(store, name.trim_end_matches('/').to_owned()))
+        let directory = (!name.contains("://")).then(|| name.into());
+        Ok(Self { directory, ..Self::new(store, name.trim_end_matches('/').to_owned()) })
     }
 
     pub fn new(store: Arc<dyn ObjectStore>, name: String) -> Self {
-        Self { store, name, transfer_timeout: Arc::new(Mutex::new(FIRST_TRANSFER_TIMEOUT)) }
+        let transfer_timeout = Arc::new(Mutex::new(FIRST_TRANSFER_TIMEOUT));
+        Self { store, name, directory: None, transfer_timeout }
     }
 
     /// Repeats `attempt`, which must be idempotent, with longer timeouts.
@@ -123,6 +128,32 @@ impl Location {
         let object = path.into();
         let result = self.transfer(|| async { ignore_not_found(self.store.delete(&object).await) });
         result.await.map(drop).with_context(|| self.describe_failure("delete", path))
+    }
+
+    /// Deletes the files `NAME#NUMBER` that killed writers have left in the local directory `path`,
+    /// and which listings omit. Then removes `path` and its parent, if they are empty.
+    pub async fn delete_unfinished_uploads(
+        &self,
+        path: &str,
+        is_object_name: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let Some(directory) = self.directory.as_ref().map(|root| root.join(path)) else {
+            return Ok(());
+        };
+        let Ok(mut entries) = tokio::fs::read_dir(&directory).await else { return Ok(()) };
+        while let Some(entry) = entries.next_entry().await? {
+            if let Some((name, number)) = entry.file_name().to_string_lossy().split_once('#')
+                && is_object_name(name)
+                && number.parse::<u64>().is_ok()
+            {
+                let result = tokio::fs::remove_file(entry.path()).await;
+                result.with_context(|| self.describe_failure("delete", path))?;
+            }
+        }
+        for empty_directory in directory.ancestors().take(2) {
+            _ = tokio::fs::remove_dir(empty_directory).await;
+        }
+        Ok(())
     }
 
     async fn list_directory(&self, path: &str) -> Result<ListResult> {

@@ -79,6 +79,8 @@ async fn delete_backup(location: &Location, name: &str) -> Result<()> {
             .buffer_unordered(MAX_CONCURRENT_DELETIONS)
             .try_collect::<()>()
             .await?;
+        let is_own = |object_name: &str| is_object_name(directory, object_name);
+        location.delete_unfinished_uploads(&format!("{name}/{directory}"), is_own).await?;
     }
     Ok(())
 }

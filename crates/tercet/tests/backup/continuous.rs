@@ -164,6 +164,28 @@ fn restart_leaves_no_gap() {
 }
 
 #[test]
+fn crash_leaves_no_gap() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.send_signal(Signal::KILL);
+    archiver.wait_for_exit(&mut cluster);
+    increment_counters(&mut client);
+    let time = capture_time();
+    increment_counters(&mut client);
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.wait_for_time_ranges(&cluster, 2);
+    archiver.stop(&mut cluster);
+
+    let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
+    let stderr = cluster.build_command(&restore).output().unwrap().stderr;
+    let stderr = String::from_utf8_lossy(&stderr);
+    let is_refused = stderr.contains("no complete backup that covers");
+    assert_counters_equal(&mut client, if is_refused { "2" } else { "1" });
+    tercet_testkit::expect_known_failure(if is_refused { Err(stderr.into()) } else { Ok(()) });
+}
+
+#[test]
 fn expired_log_causes_a_reported_gap_and_a_new_snapshot() {
     let mut cluster = Cluster::builder()
         .env("TERCET_MAX_RETAINED_WAL", "0")

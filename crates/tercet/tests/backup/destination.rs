@@ -78,12 +78,14 @@ fn retention_keeps_foreign_files_and_backups_that_have_just_started() {
         &format!("{running_name}/data/00000000-000000"),
     ];
     let obsolete_path = "20200101T000000.000Z/data/00000000-000000";
-    for path in kept_paths.iter().chain([&obsolete_path]) {
+    let unfinished_path = "20200102T000000.000Z/data/00000000-000000#1";
+    for path in kept_paths.iter().chain([&obsolete_path, &unfinished_path]) {
         create_old_file(&directory.join(path));
     }
     cluster.run_command(&["backup", directory.to_str().unwrap(), "--retention", "7d"]);
     assert_eq!(kept_paths.map(|path| directory.join(path).exists()), [true; 5]);
     assert!(!directory.join(obsolete_path).exists());
+    assert!(!directory.join("20200102T000000.000Z").exists());
 }
 
 #[test]
