@@ -7,3 +7,5 @@ Found by independent testing of residency (model-run). The commands with a `FIEL
 **Fix.** Rules for these commands, with `check_removal` where they remove. A long member is read by a stream.
 
 **Test.** `commands_on_single_members_work_while_their_key_loads`
+
+The proof that a partial hash exists had the same limit: with fields over 1 MiB, every sampled range was empty or too large. The last resort is now a stream of the first two members (`hash_of_long_fields_is_served_while_it_loads`).

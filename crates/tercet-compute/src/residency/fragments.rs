@@ -102,6 +102,30 @@ impl ResidencyManager {
         .await
     }
 
+    /// Reads the members with the lowest hashes, however long they are. Returns the last hash of
+    /// the range that is complete.
+    pub(super) async fn read_first_members(
+        self: &Arc<Self>,
+        target: ReadTarget,
+        key: Bytes,
+    ) -> io::Result<(u64, LoadedKey)> {
+        let member_range = HashRange::ALL;
+        let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes: None };
+        self.read_with_retries(target.slot, operation, |mut stream| async move {
+            let (mut builder, mut hashes) = (KeyBuilder::new(0..=u64::MAX), Vec::new());
+            while let Some(effects) = receive_effects(&mut stream).await? {
+                builder.push_effects(&effects).map_err(io::Error::other)?;
+                hashes.extend(decode_effects(&effects).filter_map(|next| next.ok()?.member_hash()));
+                // One of the members may be the one that a command removes.
+                if let [_, .., last_hash] = hashes[..] {
+                    return Ok((last_hash, builder.finish()));
+                }
+            }
+            Ok((u64::MAX, builder.finish()))
+        })
+        .await
+    }
+
     /// Starts or joins a read of `member`, which may have any size, as may a key without members.
     /// The result is installed even if no command waits for it any longer.
     pub(super) fn join_fragment_read(

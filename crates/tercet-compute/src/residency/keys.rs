@@ -154,7 +154,14 @@ impl ResidencyManager {
                 return Ok(true);
             }
         }
-        Ok(false)
+        // The members may be so long that every range was empty or too large for a fetch.
+        let target = self.get_read_target(slot).ok_or(FetchError::Fenced)?;
+        let Ok(Ok((last_hash, sample))) =
+            timeout(LOAD_TIMEOUT, self.read_first_members(target, key)).await
+        else {
+            return Ok(false);
+        };
+        Ok(table.install_sample(ticket, &(0..=last_hash), &sample, self.read_expiry_time_ms(slot)))
     }
 
     /// Fetches the small ones of `keys` concurrently. The caller holds the slot's lock.

@@ -144,6 +144,8 @@ pub struct Load {
     pub(crate) priority: Priority,
     pub(crate) attempt: u32,
     pub(crate) replica_offset: usize,
+    /// The slots were listed as empty, so their scan need not wait for the loads that carry data.
+    pub(crate) is_empty: bool,
 }
 
 pub(crate) enum Report {
@@ -170,7 +172,7 @@ pub struct Outcome {
 
 impl Load {
     pub(crate) fn new(work: Work, destinations: Destinations, priority: Priority) -> Self {
-        Self { work, destinations, priority, attempt: 0, replica_offset: 0 }
+        Self { work, destinations, priority, attempt: 0, replica_offset: 0, is_empty: false }
     }
 
     /// Whether it may keep its thread busy. The others should not wait for a thread behind it.
@@ -179,7 +181,7 @@ impl Load {
     }
 
     pub(crate) fn is_paced(&self) -> bool {
-        matches!(self.work, Work::Scan(_) | Work::Key(_) | Work::MemberRange(..))
+        !self.is_empty && matches!(self.work, Work::Scan(_) | Work::Key(_) | Work::MemberRange(..))
     }
 
     pub(crate) fn get_priority(&self) -> Priority {

@@ -30,6 +30,10 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
 const WRITE_RATE_SMOOTHING: f32 = 1.0 / 16.0;
 const MAX_SLOTS_PER_SCAN: usize = 256;
+/// These scans all run at once, and each has a connection.
+const MAX_SLOTS_PER_EMPTY_SCAN: usize = 2048;
+/// The listed size of an empty slot includes the records that start its last epochs.
+const MAX_EMPTY_SLOT_BYTES: u64 = 256;
 const MAX_RANGES_PER_SLOT: u64 = 1024;
 
 #[derive(Clone, Debug)]
@@ -291,7 +295,7 @@ impl LoadScheduler {
     /// Starts the large keys of newly listed slots, and cuts the rest into scans of bounded size.
     fn plan_loads(&mut self, now: Time, listed_slots: &[Slot]) {
         let (mut batch, mut batch_bytes): (Destinations, _) = (Vec::new(), 0);
-        let mut batch_priority = Priority::OwnedScan;
+        let (mut batch_priority, mut empty_slots) = (Priority::OwnedScan, Vec::new());
         for &slot in listed_slots {
             let entry = &self.entries[slot];
             let is_owned = entry.goal == Goal::Owned;
@@ -303,6 +307,11 @@ impl LoadScheduler {
             let large_keys = std::mem::take(&mut listing.large_keys);
             let small_bytes = listing.estimated_bytes.saturating_sub(large_keys.values().sum());
             let destination = entry.destination.clone();
+            if is_owned && listing.estimated_bytes <= MAX_EMPTY_SLOT_BYTES && large_keys.is_empty()
+            {
+                empty_slots.push(destination);
+                continue;
+            }
             for (key, bytes) in large_keys {
                 self.start_key(now, slot, key, bytes);
             }
@@ -327,6 +336,10 @@ impl LoadScheduler {
         }
         if !batch.is_empty() {
             self.push_load(now, Load::new(Work::Scan(HashRange::ALL), batch, batch_priority));
+        }
+        for slots in empty_slots.chunks(MAX_SLOTS_PER_EMPTY_SCAN) {
+            let load = Load::new(Work::Scan(HashRange::ALL), slots.to_vec(), Priority::OwnedScan);
+            self.push_load(now, Load { is_empty: true, ..load });
         }
     }
 

@@ -30,6 +30,16 @@ pub fn restart_node(cluster: &mut Cluster, flag: &str, value: &str) -> Client {
     Client::connect_to_first(cluster)
 }
 
+/// The sum over the compute nodes.
+pub fn read_metric(cluster: &Cluster, name: &str) -> u64 {
+    let prefix = format!("tercet_compute_{name} ");
+    let read_value = |index| {
+        let text = cluster.node(index).fetch_path("/metrics");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse::<u64>().ok()).unwrap()
+    };
+    cluster.find_nodes(Role::Compute).into_iter().map(read_value).sum()
+}
+
 fn evict_all_keys(client: &mut Client) {
     client.assert_replies("CONFIG SET maxmemory 1", "+OK");
     wait_until("the values are evicted", DEFAULT_TIMEOUT, || {
@@ -195,6 +205,28 @@ fn commands_on_single_members_work_while_their_key_loads() {
     {
         assert_eq!(call_until_loaded(&mut client, command), expected, "{command}");
     }
+}
+
+#[test]
+fn hash_of_long_fields_is_served_while_it_loads() {
+    let mut cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    for field in [b"a", b"b", b"c", b"d"] {
+        client.0.call([&b"HSET"[..], b"h", field, &[b'x'; 2_000_000]]);
+    }
+    let mut client = restart_node(&mut cluster, "--max-load-rate", SLOW_LOAD_RATE);
+    client.assert_replies("HGET h absent\nHSTRLEN h a\nHDEL h b", "null | 2000000 | 1");
+}
+
+#[test]
+fn empty_slots_do_not_wait_for_the_load_of_a_large_key() {
+    let mut cluster = start_single_node();
+    fill_key(&mut Client::connect_to_first(&cluster), "z", 30_000, "'ZADD', key, n, value");
+    let mut client = restart_node(&mut cluster, "--max-load-rate", SLOW_LOAD_RATE);
+    wait_until("the empty slots are loaded", DEFAULT_TIMEOUT, || {
+        read_metric(&cluster, "loading_slots") == 1
+    });
+    client.assert_replies("ZCARD z", "-TRYAGAIN...");
 }
 
 #[test]

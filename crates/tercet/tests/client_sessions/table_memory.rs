@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
-use crate::large_keys::{fill_key, restart_node};
+use crate::large_keys::{fill_key, read_metric, restart_node};
 use crate::support::{Client, configure_single_node, drain_owner, start_single_node};
 
 const MEGABYTE: u64 = 1_000_000;
@@ -24,15 +24,6 @@ fn assert_growth(client: &mut Client, max_megabytes: u64, action: impl FnOnce(&m
     action(client);
     let growth = read_peak_bytes(client).saturating_sub(old_bytes) / MEGABYTE;
     assert!(growth < max_megabytes, "the resident size grew by {growth} MB");
-}
-
-fn read_metric(cluster: &Cluster, name: &str) -> u64 {
-    let prefix = format!("tercet_compute_{name} ");
-    let read_value = |index| {
-        let text = cluster.node(index).fetch_path("/metrics");
-        text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse::<u64>().ok()).unwrap()
-    };
-    cluster.find_nodes(Role::Compute).into_iter().map(read_value).sum()
 }
 
 #[test]
