@@ -10,5 +10,6 @@ Found by a review of the project's records (model-run).
 | Loading before the commit LSN is published | Listed as unforced | `reports_commit_lsn_before_recovery` already fixes the order, and one thread publishes both events |
 | Other slots in a takeover | Its timeout was longer than its run | A 2 s timeout, and a variant whose takeover lasts longer than that |
 | `Unavailable` | One acknowledged write ended a gap | An owner that keeps returning errors is a violation too |
-| `promises` | One random sequence | Every sequence, with a fixed seed |
+| `promises` | One random sequence | Every sequence, with a fixed seed. No failure led to the choice of the seed |
+| The checkers | One write for each pipeline, and correct clocks | `tercet-chaos` splits a quarter of its pipelines, and a `listing` run has two compute nodes 2 h off |
 | Event loop time of DUMP in a script | The case was removed | Restored |

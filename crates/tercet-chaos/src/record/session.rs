@@ -120,7 +120,12 @@ impl<'a> Session<'a> {
     /// operations still pending.
     pub fn exchange(&mut self) -> io::Result<bool> {
         self.connection.set_timeout(READ_TIMEOUT);
-        self.connection.send_raw(&self.output)?;
+        // A pipeline can reach the server in several segments.
+        let (head, tail) = self
+            .output
+            .split_at(rand::random_range(0..=4 * self.output.len()).min(self.output.len()));
+        self.connection.send_raw(head)?;
+        self.connection.send_raw(tail)?;
         self.output.clear();
         self.receive_replies()
     }

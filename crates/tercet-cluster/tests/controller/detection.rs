@@ -169,6 +169,13 @@ fn heal_whose_links_return_over_ten_seconds_ends_with_every_slot_served() {
         let mut cluster = run_gradual_heal(seed, 100, false);
         cluster.run_for(100 * MILLISECOND);
         assert!(cluster.get_status().is_serving, "seed {seed}");
+        cluster.run_until(|cluster| cluster.get_status().is_stable);
+        cluster.assert_no_slot_moves(20 * SECOND);
+        let slots = cluster.get_topology().slots.clone();
+        let max_epoch =
+            slots.ranges().iter().map(|(_, placement)| placement.assigned_owner.epoch).max();
+        // The 30 compute nodes start with one epoch each.
+        assert!(max_epoch <= Some(tercet_log::Epoch(60)), "seed {seed}: {max_epoch:?}");
     }
 }
 
