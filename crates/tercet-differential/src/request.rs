@@ -143,6 +143,12 @@ pub(crate) fn generate_requests(
             }
         }
     }
+    // Redis 7.2 refuses BLOCK in a script. Redis 7.4 ignores it there, as both do in a transaction.
+    for request in &mut requests {
+        if request.mode == Mode::Script && request.has_argument("BLOCK") {
+            request.mode = Mode::Multi;
+        }
+    }
     requests.retain(|request| !request.is_incomparable());
     requests
 }

@@ -51,6 +51,15 @@ impl InProcessServer {
             .for_each(|key| satisfy_requirement(key, Requirement::Metadata));
         let now_ms = UNIX_EPOCH.elapsed().expect("the clock is after 1970").as_millis() as u64;
         let mut effects = Vec::new();
+        // Only a live field proves that a partial hash exists, so a node first fetches a sample.
+        for key in spec.get_keys(&arguments) {
+            let mut transaction = self.table.begin(now_ms, &mut effects);
+            transaction.allow_partial_keys(true);
+            if transaction.contains_key(key).is_err() && self.table.take_sample_request(key) {
+                let result = self.store.sample_members(&mut self.table, key, now_ms);
+                result.unwrap_or_else(|error| panic!("cannot sample a key of {request}: {error}"));
+            }
+        }
         for is_repeated in [false, true] {
             let mut transaction = self.table.begin(now_ms, &mut effects);
             transaction.allow_partial_keys(true);
