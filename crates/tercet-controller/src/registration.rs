@@ -32,10 +32,17 @@ pub async fn find_refusal(
     let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
     loop {
         let state = node.read_state().await?;
-        let result = leader.planner.lock().check_registration(&state, command);
+        let (result, may_displace) = {
+            let planner = leader.planner.lock();
+            (
+                planner.check_registration(&state, command),
+                planner.may_displace_process(&state, command),
+            )
+        };
         match result {
             Err(ControllerError::AddressInUse(_) | ControllerError::DiskInUse(_))
                 if Instant::now() < deadline => {}
+            Ok(()) if may_displace => {}
             result => return Ok(result.err()),
         }
         sleep(POLL_INTERVAL).await;

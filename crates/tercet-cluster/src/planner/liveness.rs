@@ -66,6 +66,10 @@ impl Reports {
         self.storage.contains_key(&node)
     }
 
+    pub fn iter_storage_reports(&self) -> impl Iterator<Item = &StorageReport> {
+        self.storage.values().map(|(_, report)| &**report)
+    }
+
     pub fn remove_expired(&mut self, now: Time) {
         self.storage.retain(|_, (time, _)| now < *time + STORAGE_REPORT_TIMEOUT);
         self.compute.retain(|_, (time, _)| now < *time + COMPUTE_REPORT_TIMEOUT);

@@ -78,6 +78,7 @@ impl Default for PlannerConfig {
 /// `true` or the topology changes. Apply its commands before the next call.
 pub struct Planner {
     config: PlannerConfig,
+    start_time: Time,
     last_plan_time: Time,
     tolerance: Tolerance,
     reports: Reports,
@@ -120,6 +121,7 @@ impl Planner {
     pub fn new(config: PlannerConfig, now: Time) -> Self {
         Self {
             config,
+            start_time: now,
             last_plan_time: now,
             tolerance: Tolerance::Automatic,
             reports: Reports::default(),

@@ -6,6 +6,7 @@ mod evacuation;
 mod failed_links;
 mod mock_cluster;
 mod overload;
+mod registration;
 mod replica_change;
 mod returns;
 mod slot_history;

@@ -173,7 +173,12 @@ impl Replica {
         self.queue.writes.push(DiskWrite::DropSlots(vec![slot]));
     }
 
-    /// Reports evidence from outside the disk that it has all that earlier boots acknowledged.
+    /// Reports a mark outside the disk which proves that it has all that earlier boots acknowledged.
+    pub fn record_matching_mark(&mut self) {
+        self.has_matching_mark = true;
+    }
+
+    /// Reports that the disk counts as current, which may rest on an operator's statement.
     pub fn confirm_disk(&mut self) {
         self.is_disk_current = true;
     }
@@ -183,15 +188,16 @@ impl Replica {
         self.lost_nodes = nodes;
     }
 
-    /// With a peer down there are no three promises, and a plain restart must not block service. So
-    /// a disk that is known to be current votes, after the compute nodes have had time to present
-    /// their marks. Any other waits for the peer, which may hold the only copy of a record. A lost
-    /// peer holds nothing, so it is like one whose promise is `Stale`.
+    /// A plain restart must not make claims need all three replicas. So a disk with a matching mark
+    /// votes, after the compute nodes have had time to present theirs. One that only counts as
+    /// current does so with a peer down. Any other waits for the peer, which may hold the only copy
+    /// of a record. A lost peer holds nothing, so it is like one whose promise is `Stale`.
     pub(super) fn get_voting_trust(&self, state: &SlotReplica, now: Time) -> Trust {
         let absent_nodes = if self.is_disk_current { &self.down_nodes } else { &self.lost_nodes };
         let is_exempt = state.trust == Trust::Unverified
             && now >= self.start_time + LEASE_DURATION
-            && state.peers.iter().any(|peer| absent_nodes.contains(peer));
+            && (self.has_matching_mark
+                || state.peers.iter().any(|peer| absent_nodes.contains(peer)));
         if is_exempt { Trust::Verified } else { state.trust }
     }
 

@@ -475,3 +475,21 @@ fn witness_keeps_the_record_that_a_claimant_adopted() {
         cluster.wait_for_writes();
     });
 }
+
+/// No replica is recorded as down, and no compute node reaches all three.
+#[test]
+fn takeover_after_plain_restart_needs_no_third_promise() {
+    run_script(|cluster, owner| {
+        let lsn = execute_write(cluster, owner);
+        let [first, second] =
+            Vec::from_iter(COMPUTE_HOSTS.into_iter().filter(|&host| host != owner))
+                .try_into()
+                .unwrap();
+        block_links(cluster, &[first], &[A], FOREVER);
+        block_links(cluster, &[second], &[B], FOREVER);
+        cluster.inject_fault(C, Fault::Kill, SHORT);
+        cluster.inject_fault(owner, Fault::Kill, FOREVER);
+        cluster.wait_for_writes();
+        assert_eq!(get_epoch_start_lsn(cluster, C), lsn + 1);
+    });
+}

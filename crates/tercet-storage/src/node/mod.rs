@@ -117,6 +117,10 @@ impl<F: FileSystem> StorageNode<F> {
         if marks.is_disk_current() {
             replica.confirm_disk();
         }
+        // With accepted losses, the best copy is found only by asking all three replicas.
+        if marks.has_matching_mark && !options.accepts_data_loss {
+            replica.record_matching_mark();
+        }
         let boot_count = replica.mark().boot_count;
         let node = Self {
             id,

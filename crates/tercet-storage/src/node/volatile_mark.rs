@@ -26,6 +26,7 @@ pub trait MarkStore: Debug + Send + Sync {
 pub(super) struct MarkRecorder {
     store: Option<Arc<dyn MarkStore>>,
     disk_uuid: u128,
+    pub has_matching_mark: bool,
     /// Until this is set nothing is stored, or a second restart would hide a rollback.
     is_disk_current: AtomicBool,
 }
@@ -38,12 +39,12 @@ impl MarkRecorder {
     ) -> Self {
         let stored = store.as_ref().and_then(|store| store.load_mark(disk_uuid));
         // A later boot may have run on another machine.
-        let is_disk_current = stored.is_some_and(|stored| {
+        let has_matching_mark = stored.is_some_and(|stored| {
             stored.disk.boot_count == recovered.disk.boot_count
                 && stored.disk.wal_position <= recovered.disk.wal_position
                 && stored.witness_position <= recovered.witness_position
         });
-        Self { store, disk_uuid, is_disk_current: is_disk_current.into() }
+        Self { store, disk_uuid, has_matching_mark, is_disk_current: has_matching_mark.into() }
     }
 
     pub fn is_disk_current(&self) -> bool {

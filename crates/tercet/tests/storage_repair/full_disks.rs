@@ -144,7 +144,9 @@ fn node_that_filled_up_and_fell_behind_recovers_after_deletes() {
     move_to_file_system(&mut cluster, c, 340, 0);
     wait_until_ready(&cluster, c);
     let (mut client, value) = (cluster.connect(), generate_value(3, MIB / 8));
-    let keys = Vec::from_iter((0..2400).map(|index| format!("filler:{index}")));
+    // Every slot that has data then lags.
+    let keys =
+        Vec::from_iter((0..2400).map(|index| format!("{{{}}}:filler:{index}", index % TAG_COUNT)));
     keys.iter().for_each(|key| _ = client.call_until_success([b"SET", key.as_bytes(), &value]));
     wait_for_metric(&cluster, c, "disk_full", 1);
     wait_for_metric(&cluster, c, "lagging_slots", 1);
