@@ -65,7 +65,7 @@ pub struct MockCluster {
     /// Real time spent in the planner and the state machine.
     pub controller_time: Duration,
     pub delta_byte_count: usize,
-    state: ClusterState,
+    pub state: ClusterState,
     /// Updated by encoded deltas only.
     subscriber: Topology,
 }

@@ -12,7 +12,9 @@ const HEADER_LENGTH: usize = 16;
 
 /// Durably replaces the file `name`. After a crash it holds either its old or its new contents.
 pub fn write_checked_file(fs: &impl FileSystem, name: &str, contents: &[u8]) -> Result<()> {
-    let content_length = u32::try_from(contents.len()).expect("contents are shorter than 4 GiB");
+    let content_length = u32::try_from(contents.len())
+        .map_err(|_| std::io::ErrorKind::FileTooLarge.into())
+        .context("write", name)?;
     let end = HEADER_LENGTH + contents.len();
     let mut buffer = AlignedBuffer::new(end);
     buffer[..4].copy_from_slice(&MAGIC);

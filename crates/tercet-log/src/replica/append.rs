@@ -380,6 +380,10 @@ impl Replica {
         } else if header.lsn > state.log.last_lsn {
             // Holding it would copy it, while leases wait for this replica's lock.
             if length > self.limits.max_held_bytes / 16 {
+                if stream.is_sending_tail() && !is_receiving_snapshot {
+                    let attach_time = stream.attach_time;
+                    self.request_own_snapshot(header.slot, attach_time);
+                }
                 return Ok(false);
             }
             stream.held_records.push_record(&record);

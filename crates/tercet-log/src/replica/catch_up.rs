@@ -206,6 +206,20 @@ impl Replica {
         true
     }
 
+    /// Closes one slot's gap by a snapshot, so that its commits do not wait for the gaps of all slots.
+    pub(super) fn request_own_snapshot(&mut self, slot: Slot, now: Time) {
+        let copies = self.catch_up.copies.iter().filter(|(_, copy)| {
+            matches!(copy.kind, CopyKind::LongGap | CopyKind::Committed)
+                && copy.slots.contains(&slot)
+        });
+        for id in Vec::from_iter(copies.map(|(&id, _)| id)) {
+            self.finish_slot_copy(id, slot, Some(Duration::ZERO), now);
+        }
+        let state = self.slots.get_mut(slot).expect("an attached slot is hosted");
+        state.catch_up.too_old_lsn = Some(state.log.last_lsn);
+        state.catch_up.has_slow_snapshot = true;
+    }
+
     /// Whether commits may be waiting for the request, whose rate the driver then does not limit.
     pub fn poll_copy_urgency(&mut self, id: CopyId, now: Time) -> bool {
         if now >= self.catch_up.next_urgency_check {

@@ -54,7 +54,7 @@ impl Default for SpaceState {
 impl Stream {
     /// An owner sends its uncommitted records before its commit LSN. Commits wait for those if it
     /// attaches again because they were dropped, and they are few.
-    fn is_sending_tail(&self) -> bool {
+    pub fn is_sending_tail(&self) -> bool {
         self.commit_lsn == 0
     }
 

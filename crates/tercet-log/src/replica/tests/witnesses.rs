@@ -39,3 +39,24 @@ fn witness_without_owner_commits_its_gap_as_it_arrives() {
     harness.sync();
     assert_eq!(harness.durable.commit_lsn, 50);
 }
+
+#[test]
+fn record_too_large_to_hold_waits_only_for_a_snapshot_of_its_slot() {
+    let (mut harness, owner) = Harness::with_records(1);
+    let header = *build_record(owner.starts, 1000).header();
+    let records = RecordBatch::from(Record::new(header, &vec![0; 17 << 20]));
+    let send_tail = |harness: &mut Harness| {
+        harness.attach(owner, 1000);
+        let requests = harness.replica.poll_copy_requests(harness.now);
+        harness
+            .send(owner, WriterMessage::Append { records: records.clone(), commits: Vec::new() });
+        requests
+    };
+    let [log_request] = send_tail(&mut harness).try_into().unwrap();
+    let [snapshot_request] = send_tail(&mut harness).try_into().unwrap();
+    let snapshot = SnapshotEnd { slot: SLOT, lsn: 999, history: build_history(owner.starts) };
+    harness.replica.handle_copy_end(snapshot_request.request_id, vec![snapshot], harness.now);
+    send_tail(&mut harness);
+    assert_eq!(harness.sync().acknowledgements, [(1, 1000)]);
+    assert!(harness.replica.is_copy_active(log_request.request_id));
+}
