@@ -6,4 +6,4 @@ Found by the promise check, and repeated by independent testing (model-run), aft
 
 **Fix.** A WAL segment's holes are allocated when it is opened for writing, and a failure only blocks the batch. `spare` has other bytes. A snapshot's installation or a slot's removal that finds no WAL space is also retried; it used to end the process.
 
-**Test.** `node_with_sparse_files_starts_without_free_space`.
+**Tests.** `node_with_sparse_files_starts_without_free_space`, `removal_of_slots_waits_for_space_in_the_wal`.

@@ -134,3 +134,29 @@ impl<F: FileSystem> BatchWriter<F> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tercet_cluster::{ClusterId, Topology};
+    use tercet_engine::EngineConfig;
+    use tercet_log::NodeId;
+    use tercet_simdisk::SimulatedDisk;
+
+    use super::*;
+    use crate::node::{NodeOptions, RecoveredDisk};
+
+    #[test]
+    fn removal_of_slots_waits_for_space_in_the_wal() {
+        let disk = SimulatedDisk::new(0);
+        let options = NodeOptions { engine: EngineConfig::minimal(), ..NodeOptions::default() };
+        let mut recovered = RecoveredDisk::open(disk.mount(), options, 0).unwrap();
+        recovered.start_boot(ClusterId(1), None).unwrap();
+        let (node, mut writer) =
+            StorageNode::start(recovered, NodeId(1), &Topology::default(), Time(0));
+        disk.set_capacity(disk.get_used_bytes());
+        writer.remaining_writes.extend(vec![DiskWrite::DropSlots(vec![0]); 100]);
+        assert!(matches!(writer.write_batch(&node), Ok(BatchOutcome::Blocked(_))));
+        disk.set_capacity(u64::MAX);
+        assert!(matches!(writer.write_batch(&node), Ok(BatchOutcome::Durable { .. })));
+    }
+}
