@@ -73,7 +73,7 @@ impl ComputeConfig {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct OwnershipConfig {
-    /// How reads are shown to be current
+    /// How reads are shown to be current; lease saves their round trip to another zone, but assumes that clocks never stop
     #[arg(long, value_enum, default_value_t)]
     pub read_mode: ReadMode,
 
