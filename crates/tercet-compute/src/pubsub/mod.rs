@@ -275,3 +275,32 @@ fn push_to_all(subscribers: &[Arc<Client>], elements: &[&[u8]]) -> usize {
     }
     subscribers.len()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+    use crate::client_memory::ClientMemory;
+    use crate::clients::{Clients, Endpoints};
+    use crate::config::ComputeConfig;
+    use crate::replica_endpoint::EndpointRole;
+
+    #[test]
+    fn message_of_an_earlier_owner_is_dropped_after_one_of_a_later_owner() {
+        let flags = "compute --zone a --listen 127.0.0.1:1 --controllers 127.0.0.1:2".split(' ');
+        let matches = ComputeConfig::augment_args(Command::new("compute")).get_matches_from(flags);
+        let config = ComputeConfig::from_arg_matches(&matches).unwrap();
+        let memory = Box::leak(Box::new(ClientMemory::new(&config, 1 << 30)));
+        let (remote, role) = (([127, 0, 0, 1], 1).into(), EndpointRole::Primary);
+        let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
+        let client = Clients::default().register(&config, memory, endpoints, Waker::noop().clone());
+        let subscriptions = Subscriptions::default();
+        subscriptions.subscribe(ChannelKind::Shard, b"c", &client);
+        let deliver = |epoch| subscriptions.deliver_to_shard((hash_slot(b"c"), Epoch(epoch)), b"c", b"");
+        // An older release sends epoch 0.
+        assert_eq!([1, 1, 2, 1, 0, 2].map(deliver), [1, 1, 1, 0, 1, 1]);
+    }
+}

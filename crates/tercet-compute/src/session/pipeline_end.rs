@@ -38,6 +38,13 @@ impl Barrier {
         let remaining = PARK_TIMEOUT.saturating_sub(now.duration_since(self.start));
         MAX_SEGMENT_GAP.min(remaining)
     }
+
+    /// A backlog that outlasted the previous attempt needs a longer one, once its replies are sent.
+    fn withhold_again(&mut self, now: Time) {
+        if now >= self.release_time + MAX_SEGMENT_GAP {
+            self.release_time = now + now.duration_since(self.start).min(MAX_BARRIER_DURATION);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -55,18 +62,11 @@ pub(super) struct PipelineEnd {
 }
 
 impl PipelineEnd {
-    fn prolong_barrier(&mut self, arrival: Time, now: Time) {
-        let barrier = self.barrier.get_or_insert(Barrier {
-            start: now,
-            last_arrival: now,
-            release_time: now,
-        });
+    fn prolong_barrier(&mut self, arrival: Time, now: Time) -> &mut Barrier {
+        let barrier = Barrier { start: now, last_arrival: arrival, release_time: now + PARK_TIMEOUT };
+        let barrier = self.barrier.get_or_insert(barrier);
         barrier.last_arrival = arrival;
-        if now >= barrier.release_time {
-            // A backlog that outlasted the previous attempt needs a longer one.
-            let duration = now.duration_since(barrier.start);
-            barrier.release_time = now + duration.clamp(PARK_TIMEOUT, MAX_BARRIER_DURATION);
-        }
+        barrier
     }
 }
 
@@ -116,9 +116,9 @@ impl Session {
         if let Some(state) = &mut self.state {
             let is_requested = state.forwarding.is_redirect_due || self.client.has_move_reports();
             end.request_time = is_requested.then(|| end.request_time.unwrap_or(now));
-            if state.take_outdated_refusal()
-                || end.request_time.is_some_and(|time| now > time + PIPELINE_TIMEOUT)
-            {
+            if state.take_outdated_refusal() {
+                end.prolong_barrier(arrival, now).withhold_again(now);
+            } else if end.request_time.is_some_and(|time| now > time + PIPELINE_TIMEOUT) {
                 end.prolong_barrier(arrival, now);
             }
             if self.input.is_empty() && !self.replies.is_buffer_full() {

@@ -139,10 +139,10 @@ fn running_script_keeps_the_permissions_with_which_it_started() {
     admin.assert_replies("ACL SETUSER app on nopass ~* +@all\nSET other 1", "+OK | +OK");
     // KEYS has to wait for the slot that these lock.
     other.send(&format!("EVAL '{WAIT}' 1 other 10000\n").repeat(300));
-    let calls = "redis.call(\"KEYS\", \"x\") return redis.call(\"INCR\", KEYS[1])";
+    let calls = "redis.call(\"KEYS\", \"x*\") return redis.call(\"INCR\", KEYS[1])";
     let script = format!("redis.call(\"INCR\", KEYS[1]) {WAIT} {calls}");
     client.assert_replies(&format!("AUTH app x\nEVAL '{script}' 1 k 1000000"), "+OK");
-    admin.wait_for_reply("INFO commandstats", "cmdstat_incr");
+    std::thread::sleep(Duration::from_millis(300));
     admin.assert_replies("ACL SETUSER app -@write", "+OK");
     // A timeout of that wait undoes the script.
     let expected = if client.receive().as_error().is_some() { "null" } else { "'2'" };

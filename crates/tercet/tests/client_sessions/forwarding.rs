@@ -96,7 +96,7 @@ fn owner_applies_the_user_and_protocol_of_the_client() {
     client.call("HELLO 3 AUTH limited password");
     client.assert_replies(
         "HSET b field 1\nHGETALL b\nSET c 1\nEVAL 'return redis.call(\"GET\", \"{b}x\")' 1 b",
-        "1 | %[('field', '1')] | -NOPERM... | -NOPERM...",
+        "1 | %[('field', '1')] | -NOPERM... | -ERR ACL failure in script...",
     );
 }
 

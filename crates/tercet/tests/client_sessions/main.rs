@@ -22,6 +22,7 @@ mod owner_change;
 mod pipeline_end;
 mod protocol;
 mod pubsub;
+mod random_pipelines;
 mod replica_endpoint;
 mod residency;
 mod retry_order;

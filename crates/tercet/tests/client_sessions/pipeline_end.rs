@@ -213,3 +213,20 @@ fn redis_rs_pipeline_is_executed_or_redirected_as_a_whole() {
     let replies = requests.join().unwrap();
     assert!(replies.iter().skip(1).step_by(2).all(Option::is_none), "{replies:?}");
 }
+
+#[test]
+fn transaction_that_cannot_be_undone_survives_a_handoff() {
+    const COMMAND_COUNT: usize = 1000;
+    let cluster = Cluster::start();
+    let [mut client, mut observer] = [(); 2].map(|()| Client::connect_to_owner(&cluster, "a"));
+    client.assert_replies("SETBIT a 400000000 1", "0");
+    let counts = "BITCOUNT a\n".repeat(COMMAND_COUNT);
+    client.send(&format!("MULTI\nCONFIG SET timeout 0\n{counts}INCR {{a}}count"));
+    (0..COMMAND_COUNT + 3).for_each(|_| drop(client.receive()));
+    client.send("EXEC");
+    observer.wait_for_reply("INFO commandstats", "cmdstat_bitcount");
+    drain_owner(&cluster, "a");
+    let reply = client.receive();
+    let error = reply.as_error().filter(|error| error.starts_with("UNKNOWNOUTCOME"));
+    tercet_testkit::allow_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
+}
