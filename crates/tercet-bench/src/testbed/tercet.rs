@@ -217,7 +217,7 @@ impl TercetCluster {
         eprintln!("tercet: waited {:.1?} for compaction", start_time.elapsed());
     }
 
-    /// Waits until each slot's successor holds the slot's large keys, and returns how long it took.
+    /// Waits until each slot's successor holds the large keys that fit, and returns how long it took.
     pub fn wait_for_successors(&self) -> anyhow::Result<Duration> {
         let start_time = Instant::now();
         let mut last_cold_time = start_time;
@@ -227,6 +227,8 @@ impl TercetCluster {
                 // A `--binary` without successors lacks the metric.
                 cold_key_count +=
                     read_metric(node, "tercet_compute_cold_large_keys")?.unwrap_or(0.0);
+                cold_key_count -=
+                    read_metric(node, "tercet_compute_excess_large_keys")?.unwrap_or(0.0);
             }
             if cold_key_count > 0.0 {
                 ensure!(

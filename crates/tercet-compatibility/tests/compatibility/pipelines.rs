@@ -92,6 +92,28 @@ fn pipelines_keep_their_order_across_handoffs_and_evacuation() {
     }
 }
 
+#[test]
+fn glide_batches_keep_their_order_across_a_crash() {
+    let mut cluster = Cluster::start();
+    let stop_file = cluster.directory().join("stop");
+    let mut command = build_script_command("python/crash_order.py");
+    command.arg(&stop_file).arg(cluster.port().to_string());
+    let pid = cluster.processes_mut().spawn(&mut command, "glide");
+    let wait_for_batches = |cluster: &Cluster| {
+        let mut client = cluster.connect();
+        let mut read_count = || client.call_until_success(["INCRBY", "order", "0"]).as_integer();
+        let min_count = read_count().map(|count| count + 2 * PIPELINE_LENGTH as i64);
+        wait_until("GLIDE makes progress", DEFAULT_TIMEOUT, || read_count() >= min_count);
+    };
+    wait_for_batches(&cluster);
+    cluster.kill(cluster.find_owner("order"));
+    wait_for_batches(&cluster);
+    File::create(stop_file).unwrap();
+    let output = wait_for_success(cluster.processes_mut(), pid, "glide");
+    let is_ordered = output.contains("reordered batches: 0\n");
+    allow_known_failure(is_ordered.then_some(()).ok_or("GLIDE reordered a batch".into()));
+}
+
 fn wait_for_handoff(cluster: &Cluster, old_owner: NodeIndex) {
     wait_until("the slot moves", DEFAULT_TIMEOUT, || cluster.find_owner("order") != old_owner);
     wait_for_progress(cluster);

@@ -299,7 +299,8 @@ mod tests {
         let client = Clients::default().register(&config, memory, endpoints, Waker::noop().clone());
         let subscriptions = Subscriptions::default();
         subscriptions.subscribe(ChannelKind::Shard, b"c", &client);
-        let deliver = |epoch| subscriptions.deliver_to_shard((hash_slot(b"c"), Epoch(epoch)), b"c", b"");
+        let deliver =
+            |epoch| subscriptions.deliver_to_shard((hash_slot(b"c"), Epoch(epoch)), b"c", b"");
         // An older release sends epoch 0.
         assert_eq!([1, 1, 2, 1, 0, 2].map(deliver), [1, 1, 1, 0, 1, 1]);
     }

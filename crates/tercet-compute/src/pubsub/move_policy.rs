@@ -26,6 +26,8 @@ impl MovePolicy {
             "ioredis" if details.library_version.starts_with("5.") => Self::CloseConnection,
             // If the connection also carries commands, their MOVED makes it subscribe again.
             "redis-rs" if is_only_subscribing(client) => Self::CloseConnection,
+            // SMIGRATED moves them. `sunsubscribe` makes it destroy the commands in flight to a drained node.
+            "node-redis" if details.accepts_maintenance_pushes => Self::Keep,
             "jedis" if details.accepts_maintenance_pushes => Self::KeepUntilDrain,
             library if library.starts_with("Glide") => Self::KeepUntilDrain,
             "go-redis" | "jedis" | "Lettuce" | "redis-py" => Self::Keep,

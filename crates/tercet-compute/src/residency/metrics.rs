@@ -18,6 +18,7 @@ pub(super) struct Metrics {
     pub evicted_bytes: Counter,
     pub loading_slots: Gauge,
     pub cold_large_keys: Gauge,
+    pub excess_large_keys: Gauge,
     pub followed_bytes: Gauge,
 }
 
@@ -36,9 +37,16 @@ impl Metrics {
             registry.register(name, help, counter.clone());
             counter
         });
-        let [loading_slots, cold_large_keys, followed_bytes] = [
+        let [loading_slots, cold_large_keys, excess_large_keys, followed_bytes] = [
             ("loading_slots", "Served slots that are still loading"),
-            ("cold_large_keys", "Large keys that this node is loading as a successor"),
+            (
+                "cold_large_keys",
+                "Large keys that this node should hold as a successor, and does not",
+            ),
+            (
+                "excess_large_keys",
+                "Those of the cold large keys that exceed the successor's budget",
+            ),
             ("followed_bytes", "Memory that holds slots of other nodes"),
         ]
         .map(|(name, help)| {
@@ -54,6 +62,7 @@ impl Metrics {
             evicted_bytes,
             loading_slots,
             cold_large_keys,
+            excess_large_keys,
             followed_bytes,
         }
     }

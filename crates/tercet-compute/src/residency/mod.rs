@@ -220,7 +220,9 @@ impl ResidencyManager {
         if was_loading && status.loading_slot_count == 0 {
             tracing::info!("finished loading slots");
         }
-        self.metrics.cold_large_keys.set(status.cold_large_key_count.into());
+        let excess_count = status.excess_large_key_count;
+        self.metrics.excess_large_keys.set(excess_count.into());
+        self.metrics.cold_large_keys.set((status.cold_large_key_count + excess_count).into());
         self.metrics.followed_bytes.set(self.get_memory_status().followed_bytes as i64);
     }
 
@@ -229,9 +231,12 @@ impl ResidencyManager {
     }
 
     pub(crate) fn get_status(&self) -> LoadStatus {
+        let excess_large_key_count = self.metrics.excess_large_keys.get() as u32;
         LoadStatus {
             loading_slot_count: self.metrics.loading_slots.get() as u32,
-            cold_large_key_count: self.metrics.cold_large_keys.get() as u32,
+            cold_large_key_count: (self.metrics.cold_large_keys.get() as u32)
+                .saturating_sub(excess_large_key_count),
+            excess_large_key_count,
         }
     }
 

@@ -22,6 +22,7 @@ use super::SessionState;
 use super::operation::{Completion, Operation};
 use super::parking::RETRY_INTERVAL;
 use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
+use crate::replication::read_clocks;
 
 /// Replies of this size are sent before more are received.
 const MAX_HELD_BYTES: usize = 128 << 10;
@@ -73,6 +74,8 @@ impl ForwardedPipeline {
         Box::pin(async move {
             let reply = self.execute(&mut state).await;
             state.must_flush_messages = true;
+            // A later local read needs a lease that postdates these writes, whose slots may have left.
+            state.arrival = read_clocks();
             Completion::from_reply(state, reply)
         })
     }

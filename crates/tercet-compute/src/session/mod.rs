@@ -429,6 +429,9 @@ impl Session {
             completion;
         self.operation = None;
         state.release_publication(&self.replies);
+        if state.arrival.monotonic > self.arrival.monotonic {
+            self.arrival = state.arrival;
+        }
         if self.is_delegating {
             return self.finish_delegation(state, reply);
         }

@@ -63,7 +63,8 @@ pub(super) struct PipelineEnd {
 
 impl PipelineEnd {
     fn prolong_barrier(&mut self, arrival: Time, now: Time) -> &mut Barrier {
-        let barrier = Barrier { start: now, last_arrival: arrival, release_time: now + PARK_TIMEOUT };
+        let barrier =
+            Barrier { start: now, last_arrival: arrival, release_time: now + PARK_TIMEOUT };
         let barrier = self.barrier.get_or_insert(barrier);
         barrier.last_arrival = arrival;
         barrier

@@ -133,6 +133,12 @@ impl Entry {
         self.keys.values().filter(|state| matches!(state, KeyState::Loading(..))).count()
     }
 
+    /// The listed large keys that are neither loaded nor loading.
+    pub fn count_excess_keys(&self) -> usize {
+        let listed_keys = self.listing.iter().flat_map(|listing| listing.large_keys.keys());
+        listed_keys.filter(|&key| !self.keys.contains_key(key)).count()
+    }
+
     pub fn has_large_keys_loaded(&self) -> bool {
         self.listing.is_some() && self.keys.values().all(|state| matches!(state, KeyState::Loaded))
     }

@@ -51,6 +51,8 @@ pub struct LoadStatus {
     pub loading_slot_count: u32,
     /// Large keys that the node should hold as a successor, and has not loaded yet.
     pub cold_large_key_count: u32,
+    /// Large keys that it does not load, because they exceed its budget.
+    pub excess_large_key_count: u32,
 }
 
 pub(crate) struct LoadScheduler {
@@ -211,10 +213,11 @@ impl LoadScheduler {
     }
 
     pub fn get_status(&self) -> LoadStatus {
-        let successors = self.iter_active_entries().filter(|(_, e)| e.goal == Goal::LargeKeys);
+        let successors = || self.iter_active_entries().filter(|(_, e)| e.goal == Goal::LargeKeys);
         LoadStatus {
             loading_slot_count: self.loading_slots.len() as u32,
-            cold_large_key_count: successors.map(|(_, e)| e.count_loading_keys() as u32).sum(),
+            cold_large_key_count: successors().map(|(_, e)| e.count_loading_keys() as u32).sum(),
+            excess_large_key_count: successors().map(|(_, e)| e.count_excess_keys() as u32).sum(),
         }
     }
 

@@ -130,3 +130,27 @@ fn repeated_dbsize_follows_writes_and_deadlines() {
     client.assert_replies("CONFIG SET import-clock-ms 0\nDBSIZE", "+OK | 2");
     assert!(client.call_for_text("INFO keyspace").contains("keys=2,expires=0,"));
 }
+
+/// `redis-cli --bigkeys` and `--hotkeys` send TYPE to the node that listed the key.
+#[test]
+fn node_describes_every_key_that_its_scan_lists() {
+    let cluster = tercet_testkit::Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "a");
+    client.assert_replies("SET a 1", "+OK");
+    crate::support::drain_owner(&cluster, "a");
+    let (mut cursor, mut outcome) = ("0".to_owned(), Ok(()));
+    loop {
+        let reply = client.call(&format!("SCAN {cursor} COUNT 10000"));
+        let [next_cursor, keys] = reply.as_array().unwrap() else { panic!("{reply:?}") };
+        if !keys.as_array().unwrap().is_empty()
+            && let Some(error) = client.call("TYPE a").as_error()
+        {
+            assert!(error.starts_with("MOVED"), "{error}");
+            outcome = Err(error.to_owned());
+        }
+        cursor = next_cursor.as_str().unwrap().to_owned();
+        if cursor == "0" {
+            return tercet_testkit::expect_known_failure(outcome);
+        }
+    }
+}

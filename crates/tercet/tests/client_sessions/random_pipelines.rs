@@ -1,8 +1,7 @@
 //! Each request of a random pipeline gets its own reply, in order, whatever path it takes.
 
-use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
 use tercet_testkit::{Cluster, Value};
 
 use crate::forwarding::connect_as;
@@ -27,7 +26,7 @@ fn summarize_reply(reply: &Value) -> String {
 }
 
 /// Returns the requests and the summaries of their replies.
-fn generate_pipeline(rng: &mut SmallRng, counters: &mut [usize; 3]) -> (String, Vec<String>) {
+fn generate_pipeline(rng: &mut ChaCha8Rng, counters: &mut [usize; 3]) -> (String, Vec<String>) {
     let (mut requests, mut expected) = (Vec::new(), Vec::new());
     for _ in 0..rng.random_range(1..12) {
         let index = rng.random_range(0..TAGS.len());
@@ -67,14 +66,15 @@ fn replies_match_their_requests_beside_pushes_and_large_values() {
     let mut client = connect_as(&cluster, "jedis", "5.2.0");
     client.call("HELLO 3");
     client.call("SUBSCRIBE news");
-    let (mut rng, mut counters) = (SmallRng::seed_from_u64(1), [0; 3]);
+    let (mut rng, mut counters) = (ChaCha8Rng::seed_from_u64(1), [0; 3]);
     for round in 0..40 {
         let (requests, expected) = generate_pipeline(&mut rng, &mut counters);
         client.send(&format!("PING\n{requests}\nPING"));
         std::thread::sleep(std::time::Duration::from_millis(rng.random_range(0..20)));
         let replies = std::iter::repeat_with(|| client.receive());
         let replies = replies.filter(|reply| !matches!(reply, Value::Push(_))).skip(1);
-        let actual = Vec::from_iter(replies.take(expected.len() + 1).map(|reply| summarize_reply(&reply)));
+        let actual =
+            Vec::from_iter(replies.take(expected.len() + 1).map(|reply| summarize_reply(&reply)));
         assert_eq!(actual[..expected.len()], expected, "round {round}");
     }
 }

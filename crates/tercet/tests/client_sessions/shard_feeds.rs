@@ -83,3 +83,14 @@ fn confirmed_subscription_on_another_node_gets_the_next_message() {
     publisher.assert_replies("SPUBLISH c third", "0");
     subscriber.assert_received("['smessage', 'c', 'first']");
 }
+
+#[test]
+fn node_redis_keeps_its_subscription_until_it_is_sent_the_move() {
+    let cluster = Cluster::start();
+    let mut subscriber = Client::connect_to_owner(&cluster, "c").set_library("node-redis", "6.4.0");
+    subscriber.call("HELLO 3");
+    subscriber
+        .assert_replies("CLIENT MAINT_NOTIFICATIONS ON\nSSUBSCRIBE c", "+OK | >['ssubscribe'...");
+    drain_owner(&cluster, "c");
+    subscriber.assert_received(">['SMIGRATED'...");
+}

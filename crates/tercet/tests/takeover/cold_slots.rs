@@ -132,3 +132,15 @@ fn overwriting_a_cold_key_is_not_reported_as_new() {
     let message = subscriber.receive().unwrap();
     assert_eq!(message.as_array().unwrap()[2].as_str(), Some("{slot}:created"));
 }
+
+#[test]
+fn large_key_beyond_the_budget_of_its_successor_counts_as_cold() {
+    let cluster = Cluster::builder().env("TERCET_MAX_MEMORY", "256MB").start();
+    cluster.connect().call_until_success(["SETRANGE", BOARD, "40000000", "x"]);
+    wait_until("a successor reports the key", TIMEOUT, || {
+        cluster.find_nodes(Role::Compute).into_iter().any(|index| {
+            read_metric(&cluster, index, "cold_large_keys") == 1
+                && read_metric(&cluster, index, "excess_large_keys") == 1
+        })
+    });
+}
