@@ -76,17 +76,17 @@ fn transaction_reads_a_key_after_it_has_deleted_a_large_one() {
 }
 
 /// Returns a node that needs 20 s to load the hash `h`, and of which only the field `offer` is in
-/// memory. On a slow machine, that field has expired already.
-fn start_with_loading_hash() -> (Cluster, Client, SystemTime) {
+/// memory. That field expires `ttl_ms` after it is written.
+fn start_with_loading_hash(ttl_ms: u64) -> (Cluster, Client, SystemTime) {
     let mut cluster = start_single_node();
     let mut client = Client::connect_to_first(&cluster);
     let fill =
         "for index = 1, 20000 do redis.call(\"HSET\", KEYS[1], index, string.rep(\"v\", 1000)) end";
     client.assert_replies(
-        &format!("EVAL '{fill}' 1 h\nSET {{h}}small 1\nHSETEX h PX 4000 FIELDS 1 offer 1"),
+        &format!("EVAL '{fill}' 1 h\nSET {{h}}small 1\nHSETEX h PX {ttl_ms} FIELDS 1 offer 1"),
         "null | +OK | 1",
     );
-    let deadline = SystemTime::now() + Duration::from_millis(4100);
+    let deadline = SystemTime::now() + Duration::from_millis(ttl_ms + 100);
     let index = cluster.find_nodes(Role::Compute)[0];
     cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
     cluster.restart(index);
@@ -97,17 +97,21 @@ fn start_with_loading_hash() -> (Cluster, Client, SystemTime) {
 
 #[test]
 fn watch_fails_when_a_field_of_a_loading_hash_expires() {
-    let (_cluster, mut client, deadline) = start_with_loading_hash();
-    client.wait_for_reply("WATCH h", "+OK");
-    let was_live = client.call("HGET h offer") == "1".into();
+    // A slow machine needs a longer lifetime, or the field expires before it is watched.
+    let watch_live_field = |ttl_ms| {
+        let (cluster, mut client, deadline) = start_with_loading_hash(ttl_ms);
+        client.wait_for_reply("WATCH h", "+OK");
+        (client.call("HGET h offer") == "1".into()).then_some((cluster, client, deadline))
+    };
+    let (_cluster, mut client, deadline) =
+        [3000, 10_000, 40_000].into_iter().find_map(watch_live_field).unwrap();
     wait_until("the field has expired", DEFAULT_TIMEOUT, || SystemTime::now() > deadline);
-    client.assert_replies("MULTI\nSET {h}receipt 1", "+OK | +QUEUED");
-    assert!(client.call("EXEC") == Value::Null || !was_live);
+    client.assert_replies("MULTI\nSET {h}receipt 1\nEXEC", "+OK | +QUEUED | null");
 }
 
 #[test]
 fn refused_deletion_of_two_keys_deletes_neither() {
-    let (cluster, mut client, deadline) = start_with_loading_hash();
+    let (cluster, mut client, deadline) = start_with_loading_hash(4000);
     client.call("HGET h offer");
     wait_until("the field has expired", DEFAULT_TIMEOUT, || SystemTime::now() > deadline);
     let reply = client.call("DEL {h}small h");

@@ -14,6 +14,7 @@ mod key_statistics;
 mod keyspace;
 mod large_keys;
 mod large_replies;
+mod loading_keys;
 mod many_arguments;
 mod map_reload;
 mod message_order;
