@@ -1,11 +1,14 @@
 //! Backups while parts of the cluster are down.
 
+use std::process::Command;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::thread;
+use std::time::Duration;
+use std::{fs, thread};
 
 use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::continuous::Archiver;
+use crate::support::*;
 
 const WRITER_COUNT: usize = 16;
 
@@ -61,4 +64,64 @@ fn backups_have_the_acknowledged_writes_of_slots_without_an_owner() {
     }
     cluster.run_command(&["restore", &archiver.location, "--overwrite"]);
     assert_eq!(read_counters(&cluster), expected);
+}
+
+fn set_key(cluster: &Cluster, value: &str) {
+    cluster.connect().call_until_success(["SET", "key", value]);
+}
+
+fn assert_key_is_restored(cluster: &Cluster, location: &str, expected: &str) {
+    set_key(cluster, "later");
+    cluster.run_command(&["restore", location, "--overwrite", "--key", "key"]);
+    assert_eq!(cluster.connect().call_until_success(["GET", "key"]).as_str(), Some(expected));
+}
+
+#[test]
+fn backup_needs_the_third_replica_after_a_rollback() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let [complete, lagging, rolled_back] = cluster.find_nodes(Role::Storage)[..] else { panic!() };
+    let owner = cluster.find_nodes(Role::Compute)[0];
+    let [location, copy] = ["backups", "copy"].map(|name| cluster.directory().join(name));
+    let location = location.to_str().unwrap();
+    let data_directory = cluster.node(rolled_back).data_dir.clone().unwrap();
+    // A replica stores a commit LSN with its next write.
+    for key in ["key", "other", "third"] {
+        cluster.connect().call_until_success(["SET", key, "old"]);
+        thread::sleep(Duration::from_millis(200));
+    }
+    cluster.pause(rolled_back);
+    let status = Command::new("cp").arg("-a").args([&data_directory, &copy]).status();
+    assert!(status.unwrap().success());
+    cluster.resume(rolled_back);
+    cluster.kill(lagging);
+    set_key(&cluster, "new");
+    cluster.kill_nodes(&[complete, rolled_back, owner]);
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(copy, data_directory).unwrap();
+    [lagging, rolled_back].into_iter().for_each(|index| cluster.restart(index));
+
+    let backup = cluster.build_command(&["backup", location, "--storage-timeout", "3s"]);
+    assert_fails_with(backup, "could not be read from a quorum");
+    cluster.restart(complete);
+    cluster.run_command(&["backup", location]);
+    cluster.restart(owner);
+    assert_key_is_restored(&cluster, location, "new");
+}
+
+#[test]
+fn backup_reads_from_the_partner_of_a_witness() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let [witness, peer, _] = cluster.find_nodes(Role::Storage)[..] else { panic!() };
+    cluster.kill(witness);
+    let value = "x".repeat(1 << 20);
+    (0..64).for_each(|_| set_key(&cluster, &value));
+    cluster.node_mut(witness).set_flag("--catch-up-rate", "1MB");
+    cluster.restart(witness);
+    cluster.kill(peer);
+    set_key(&cluster, "witnessed");
+
+    let location = cluster.directory().join("backups").display().to_string();
+    cluster.run_command(&["backup", &location, "--storage-timeout", "20s"]);
+    cluster.restart(peer);
+    assert_key_is_restored(&cluster, &location, "witnessed");
 }
