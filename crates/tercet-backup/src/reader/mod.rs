@@ -36,8 +36,8 @@ struct SlotProgress {
     target_lsn: Option<Lsn>,
     /// A replica that no longer has the next record. A second one makes a snapshot necessary.
     too_old_node: Option<NodeId>,
-    /// The replica of the last request.
-    previous_node: Option<NodeId>,
+    /// The replicas of the last two requests, the latest last.
+    previous_nodes: [Option<NodeId>; 2],
     min_snapshot_lsn: Lsn,
     /// [`Round::tail_items`] has the records after `read_lsn`.
     has_tail: bool,
@@ -58,9 +58,9 @@ impl SlotProgress {
             || logs.any(|(_, probe)| probe.history.find_epoch(lsn).is_some_and(|at| at != epoch))
     }
 
-    /// Selects the replica from which to read up to `min_lsn`.
+    /// Selects the replica from which to read up to `min_lsn`. Equally good ones take turns.
     fn select_node(
-        &self,
+        &mut self,
         topology: &Topology,
         probes: &Probes,
         min_lsn: Lsn,
@@ -73,16 +73,16 @@ impl SlotProgress {
             usize::from(get_slot_group(candidates.first()?.1.slot)) % candidates.len();
         candidates.rotate_left(first_index);
         let best = candidates.into_iter().min_by_key(|(node, probe)| {
-            let is_lagging = probe.last_lsn < min_lsn;
             (
                 topology.storage_nodes[node].is_down && stall < Stall::Long,
-                is_lagging && stall >= Stall::Short,
+                probe.commit_lsn < min_lsn && stall >= Stall::Short,
                 self.too_old_node == Some(*node),
-                is_lagging,
-                self.previous_node == Some(*node),
+                probe.last_lsn < min_lsn,
+                self.previous_nodes.iter().rposition(|previous| *previous == Some(*node)),
             )
         });
-        best.map(|(node, _)| *node)
+        self.previous_nodes = [self.previous_nodes[1], best.map(|(node, _)| *node)];
+        self.previous_nodes[1]
     }
 }
 
@@ -233,10 +233,10 @@ impl Source {
                 if let Some(read_lsn) = progress.read_lsn.filter(|&lsn| lsn >= min_lsn) {
                     let mut holders = probes;
                     holders.0.retain(|(_, probe)| probe.get_last_position() == end);
-                    progress.previous_node = progress.select_node(&topology, &holders, 0, stall);
+                    let selected_node = progress.select_node(&topology, &holders, 0, stall);
                     let mut holders = holders.0.into_iter();
                     if let Some((node, probe)) =
-                        holders.find(|(node, _)| Some(*node) == progress.previous_node)
+                        holders.find(|(node, _)| Some(*node) == selected_node)
                     {
                         let tail = Tail { probe, read_lsn, items: Vec::new() };
                         tails_by_node.entry(node).or_default().insert(slot, tail);
@@ -245,7 +245,7 @@ impl Source {
                 }
             }
             if let Some(node) = progress.select_node(&topology, &probes, min_lsn, stall) {
-                (progress.previous_node, progress.min_snapshot_lsn) = (Some(node), min_lsn);
+                progress.min_snapshot_lsn = min_lsn;
                 let request = requests.entry((node, progress.read_lsn.is_none())).or_default();
                 request.insert(slot, *progress);
             }
@@ -325,11 +325,19 @@ mod tests {
                 .insert(NodeId(id), StorageNode { is_down, ..Default::default() }.into());
             probes.0.push((NodeId(id), create_probe(last_lsn)));
         }
-        let progress = SlotProgress { previous_node: Some(NodeId(3)), ..SlotProgress::default() };
-        let select = |min_lsn, stall| progress.select_node(&topology, &probes, min_lsn, stall);
+        let progress =
+            SlotProgress { previous_nodes: [None, Some(NodeId(3))], ..SlotProgress::default() };
+        let select = |min_lsn, stall| { progress }.select_node(&topology, &probes, min_lsn, stall);
         assert_eq!(select(3, Stall::None), Some(NodeId(2)));
         assert_eq!(select(9, Stall::None), Some(NodeId(3)));
         assert_eq!(select(9, Stall::Short), Some(NodeId(3)));
         assert_eq!(select(9, Stall::Long), Some(NodeId(1)));
+
+        let mut progress = SlotProgress::default();
+        let nodes = [(); 4].map(|()| progress.select_node(&topology, &probes, 0, Stall::Long));
+        assert_eq!(nodes, [1, 2, 3, 1].map(|id| Some(NodeId(id))));
+        probes.0[0].1.commit_lsn = 8;
+        let nodes = [(); 2].map(|()| progress.select_node(&topology, &probes, 9, Stall::Long));
+        assert_eq!(nodes, [Some(NodeId(3)); 2]);
     }
 }
