@@ -67,6 +67,11 @@ impl Chunk {
         &self.records[self.find_end(base_lsn.min(last_lsn))..self.find_end(last_lsn)]
     }
 
+    /// Like [`Self::get_records`], for a reader that keeps them.
+    pub fn share_records(&self, base_lsn: Lsn, last_lsn: Lsn) -> Bytes {
+        self.records.slice_ref(self.get_records(base_lsn, last_lsn))
+    }
+
     /// The offset after the chunk's records up to `lsn`.
     fn find_end(&self, lsn: Lsn) -> usize {
         if lsn >= self.last_lsn {

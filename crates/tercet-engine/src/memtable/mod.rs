@@ -152,6 +152,11 @@ impl MemtableSnapshot {
         self.get_records(0, last_lsn).map(|records| records.len() as u64).sum()
     }
 
+    /// Like [`Self::get_records`], for a reader that keeps them. Some may be empty.
+    pub fn share_records(&self, base_lsn: Lsn, last_lsn: Lsn) -> impl Iterator<Item = Bytes> {
+        self.chunks.iter().map(move |chunk| chunk.share_records(base_lsn, last_lsn))
+    }
+
     /// The encoded records after `base_lsn` up to `last_lsn`, in slices of whole records.
     pub fn get_records(&self, base_lsn: Lsn, last_lsn: Lsn) -> impl Iterator<Item = &[u8]> {
         let slices = self.chunks.iter().map(move |chunk| chunk.get_records(base_lsn, last_lsn));

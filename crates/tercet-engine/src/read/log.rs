@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
+use bytes::Bytes;
 use tercet_log::durable::LogWrite;
 use tercet_log::message::{ReadError, ReadItem};
 use tercet_log::{EpochHistory, LogPosition, Lsn, Record, RecordBatch, SLOT_COUNT, Slot};
@@ -144,8 +145,8 @@ impl<F: FileSystem> Engine<F> {
             let memtable = data.memtable.create_snapshot();
             drop(data);
             memtable
-                .get_records(next_lsn - 1, last_lsn)
-                .for_each(|records| output.add_records(records));
+                .share_records(next_lsn - 1, last_lsn)
+                .for_each(|records| output.add_shared_records(records));
         }
         output.end_items.push(ReadItem::LogEnd { slot, commit_lsn });
         None
@@ -192,8 +193,14 @@ impl<F: FileSystem> Engine<F> {
                         // An expired file ends the slot's range, like an expired segment.
                         Entry::AppendFile(reference) => {
                             if let Ok(record) = reference.read_record(&*self.shared.fs) {
-                                sorter.add_record(&record);
                                 sorter.emit_records(ranges, output);
+                                let range = ranges.get_mut(&record.header().slot);
+                                if let Some(range) =
+                                    range.filter(|next| next.is_next(record.position()))
+                                {
+                                    range.next_lsn += 1;
+                                    output.add_shared_records(record.as_bytes().clone());
+                                }
                             }
                         }
                         _ => {}
@@ -224,6 +231,16 @@ impl LogOutput<'_> {
             self.emit_items();
             self.records.reserve(ITEM_BYTES + ITEM_BYTES / 8);
         }
+    }
+
+    /// Like [`Self::add_records`], without a copy of large `records`. One record can have 512 MiB,
+    /// and several readers ask for it during a takeover.
+    fn add_shared_records(&mut self, records: Bytes) {
+        if records.len() < ITEM_BYTES {
+            return self.add_records(&records);
+        }
+        self.emit_items();
+        self.emit_item(ReadItem::Records(RecordBatch(records)));
     }
 
     fn emit_items(&mut self) {
