@@ -50,14 +50,22 @@ impl ResidencyManager {
     ) -> io::Result<LoadedKey> {
         let key = Bytes::copy_from_slice(key);
         let mut name = self.read_fragment(target, key.clone(), FIRST_HASH).await?;
-        if name.value_type() == Some(ValueType::Hash) {
-            let _permit = self.hash_read_permits.acquire().await;
-            if self.find_field_deadline(target, key.clone()).await? {
-                name = self.read_fragment(target, key, HashRange::ALL).await?;
-            }
+        if name.value_type() == Some(ValueType::Hash)
+            && self.find_field_deadline(target, key.clone()).await?
+        {
+            name = self.read_whole_hash(target, &key).await?;
         }
         name.evict_value();
         Ok(name)
+    }
+
+    pub(super) async fn read_whole_hash(
+        self: &Arc<Self>,
+        target: ReadTarget,
+        key: &[u8],
+    ) -> io::Result<LoadedKey> {
+        let _permit = self.hash_read_permits.acquire().await;
+        self.read_fragment(target, Bytes::copy_from_slice(key), HashRange::ALL).await
     }
 
     /// Whether any field of a hash has a deadline.
@@ -66,6 +74,7 @@ impl ResidencyManager {
         target: ReadTarget,
         key: Bytes,
     ) -> io::Result<bool> {
+        let _permit = self.hash_read_permits.acquire().await;
         let member_range = HashRange::ALL;
         let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes: None };
         self.read_with_retries(target.slot, operation, |mut stream| async move {
@@ -127,12 +136,14 @@ impl ResidencyManager {
     }
 
     /// Starts or joins a read of `member`, which may have any size, as may a key without members.
-    /// The result is installed even if no command waits for it any longer.
+    /// The result is installed even if no command waits for it any longer. `estimated_bytes` is the
+    /// size of the key, if its load may not have started.
     pub(super) fn join_fragment_read(
         self: &Arc<Self>,
         slot: Slot,
         ticket: &FetchTicket,
         member: &Bytes,
+        estimated_bytes: Option<u64>,
     ) -> FragmentRead {
         let (mut reads, id) = (self.fragment_reads.lock(), (ticket.clone(), member.clone()));
         if let Some((_, read)) = reads.iter().find(|(other_id, _)| *other_id == id) {
@@ -149,6 +160,12 @@ impl ResidencyManager {
         let (manager, result) = (self.clone(), read.clone());
         self.loader_runtime.spawn(async move {
             if let Some(fragment) = result.await {
+                // The unknown fields of a hash can expire only once it is loaded.
+                if let (Some(ValueType::Hash), Some(bytes)) =
+                    (fragment.value_type(), estimated_bytes)
+                {
+                    drop(manager.demand_key(slot, id.0.key(), bytes));
+                }
                 let install = |table: &mut SlotTable| table.install_member(&id.0, &id.1, &fragment);
                 manager.slots.with_table(slot, install).await;
             }

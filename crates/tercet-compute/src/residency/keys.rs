@@ -82,7 +82,9 @@ impl ResidencyManager {
         members: Option<&[Bytes]>,
     ) -> Result<(), FetchError> {
         let KeyFetch { slot, ticket, .. } = fetch;
-        if let Some(fragments) = self.fetch_members(*slot, ticket, name, members).await? {
+        if let Some(fragments) =
+            self.fetch_members(*slot, ticket, name, Some(estimated_bytes), members).await?
+        {
             self.slots.with_table(*slot, |table| install_members(table, ticket, &fragments)).await;
             return Ok(());
         }
@@ -124,16 +126,21 @@ impl ResidencyManager {
             self.get_read_target(slot).map(|target| self.join_fetch(target, table, &key, true));
             return Ok(true);
         }
-        if table.get_residency(&key) != Residency::Partial
-            && let FetchedKey::Small(loaded) = self.read_key(slot, &key, HashRange::ALL).await?
-        {
-            table.install_key(&ticket, loaded);
-            return Ok(true);
+        let mut key_bytes = None;
+        if table.get_residency(&key) != Residency::Partial {
+            match self.read_key(slot, &key, HashRange::ALL).await? {
+                FetchedKey::Small(loaded) => {
+                    table.install_key(&ticket, loaded);
+                    return Ok(true);
+                }
+                FetchedKey::Large { estimated_bytes } => key_bytes = Some(estimated_bytes),
+            }
         }
-        if let Some(target) = self.get_read_target(slot).filter(|_| needs_value(members)) {
-            self.join_fetch(target, table, &key, true);
+        if let Some(target) = self.get_read_target(slot) {
+            self.join_fetch(target, table, &key, needs_value(members));
         }
-        let fragments = self.fetch_members(slot, &ticket, table.find_name(&key), members).await?;
+        let fragments =
+            self.fetch_members(slot, &ticket, table.find_name(&key), key_bytes, members).await?;
         Ok(fragments.is_some_and(|fragments| install_members(table, &ticket, &fragments)))
     }
 
@@ -239,6 +246,8 @@ impl ResidencyManager {
         needs_value: bool,
     ) -> Option<Rc<KeyFetch>> {
         let client = self.get_fetch_client();
+        // The unknown fields of a hash can expire only once it is loaded.
+        let needs_value = needs_value || table.get_value_type(key) == Some(ValueType::Hash);
         let (ticket, is_shared) = match table.begin_fetch(key) {
             Some(ticket) => (ticket, false),
             None => (table.get_fetch_ticket(key)?.clone(), true),
@@ -310,6 +319,7 @@ impl ResidencyManager {
         slot: Slot,
         ticket: &FetchTicket,
         name: Option<LoadedKey>,
+        estimated_bytes: Option<u64>,
         members: Option<&'a [Bytes]>,
     ) -> Result<Option<Fragments<'a>>, FetchError> {
         let Some(members) = members.filter(|all| (1..=MAX_FETCHED_MEMBERS).contains(&all.len()))
@@ -329,7 +339,11 @@ impl ResidencyManager {
             {
                 return Ok((member, fragment.into()));
             }
-            let result = timeout(LOAD_TIMEOUT, self.join_fragment_read(slot, ticket, member)).await;
+            let result = timeout(
+                LOAD_TIMEOUT,
+                self.join_fragment_read(slot, ticket, member, estimated_bytes),
+            )
+            .await;
             Ok((member, result.ok().flatten().ok_or(FetchError::Unavailable)?))
         };
         try_join_all(members.iter().map(fetch_member)).await.map(Some)

@@ -11,13 +11,17 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tercet_cluster::LOG_PROBE_VERSION;
-use tercet_data::{LoadedKey, LoadedSegment, MissingNames, ScanTicket, SegmentBuilder, SlotTable};
+use tercet_data::{
+    FetchTicket, LoadedKey, LoadedSegment, MissingNames, Residency, ScanTicket, SegmentBuilder,
+    SlotTable,
+};
 use tercet_log::message::{LogProbe, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Lsn, REPLICA_COUNT, Slot};
+use tercet_residency::acquire_ticket;
 use tokio::time::{Instant, sleep};
 
 use super::reader::ReadStream;
-use super::{LARGE_KEY_BYTES, ResidencyManager};
+use super::{LARGE_KEY_BYTES, ResidencyManager, make_read_target};
 use crate::replication::SlotLog;
 
 /// No attempt starts later, once every replica has had one.
@@ -37,6 +41,8 @@ pub(crate) enum Retention {
 pub(crate) struct NameRead {
     missing: MissingNames,
     ticket: ScanTicket,
+    /// Set for a partial hash, whose fields must all be read to tell whether it exists.
+    fetch_ticket: Option<FetchTicket>,
     target: ReadTarget,
     result: Option<ReadResult>,
 }
@@ -50,12 +56,15 @@ impl NameRead {
     /// Call under the slot's lock.
     pub fn begin(table: &mut SlotTable, log: &SlotLog, missing: MissingNames) -> Self {
         let ticket = table.begin_scan(missing.hash_range());
-        let target = ReadTarget {
-            slot: log.slot(),
-            owner_epoch: Some(log.epoch()),
-            min_lsn: log.commit_lsn(),
+        let fetch_ticket = match &missing {
+            MissingNames::LargeKey { key, .. }
+                if table.get_residency(key) == Residency::Partial =>
+            {
+                acquire_ticket(table, key)
+            }
+            _ => None,
         };
-        Self { missing, ticket, target, result: None }
+        Self { missing, ticket, fetch_ticket, target: make_read_target(log), result: None }
     }
 
     /// Installs what [`ResidencyManager::read_names`] has read. Another table ignores it.
@@ -65,7 +74,10 @@ impl NameRead {
                 _ = table.install_segment(&self.ticket, segment)
             }
             (Some(ReadResult::LargeKey(name)), MissingNames::LargeKey { key, .. }) => {
-                table.install_large_name(&self.ticket, key, name);
+                match &self.fetch_ticket {
+                    Some(ticket) => _ = table.install_key(ticket, name),
+                    None => table.install_large_name(&self.ticket, key, name),
+                }
             }
             _ => {}
         }
@@ -96,6 +108,9 @@ impl ResidencyManager {
                     Retention::Fingerprints => segment.evict_values(),
                 }
                 ReadResult::Segment(segment)
+            }
+            MissingNames::LargeKey { key, .. } if read.fetch_ticket.is_some() => {
+                ReadResult::LargeKey(self.read_whole_hash(read.target, key).await?)
             }
             MissingNames::LargeKey { key, .. } => {
                 ReadResult::LargeKey(self.read_large_name(read.target, key).await?)

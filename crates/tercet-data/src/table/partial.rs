@@ -7,7 +7,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{FetchTicket, Footprint, LoadedKey, Residency, SlotTable, has_passed};
+use super::{FetchTicket, Footprint, LoadedKey, MissingNames, Residency, SlotTable, has_passed};
 use crate::entry::Entry;
 use crate::hash_index::Position;
 use crate::value::map::{self, LargeMap};
@@ -101,6 +101,22 @@ impl SlotTable {
     pub fn find_name(&self, key: &[u8]) -> Option<LoadedKey> {
         let entry = self.get_entry(self.hasher.hash_key(key), key)?;
         Some(LoadedKey(Some(entry.create_name(true))))
+    }
+
+    /// The first partial hash from `cursor` on that has no live field, and so may have expired.
+    pub(crate) fn find_undecided_hash(&self, cursor: u64, now_ms: u64) -> Option<MissingNames> {
+        let is_undecided = |entry: &Entry| {
+            entry.value_type() == ValueType::Hash
+                && !has_passed(entry.deadline_ms(), now_ms)
+                && !has_live_member(entry, now_ms, |_| true)
+        };
+        let (key_hash, key) = (self.fetches.iter().filter(|next| next.members.is_some()))
+            .map(|placeholder| (placeholder.ticket.key_hash(), placeholder.ticket.key()))
+            .filter(|&(key_hash, key)| {
+                key_hash >= cursor && self.get_entry(key_hash, key).is_some_and(is_undecided)
+            })
+            .min()?;
+        Some(MissingNames::LargeKey { key_hash, key: key.to_vec() })
     }
 
     pub(crate) fn mark_member_absent(&mut self, key_hash: u64, key: &[u8], member: &[u8]) {

@@ -54,7 +54,7 @@ impl FetchTicket {
 }
 
 pub(super) struct Placeholder {
-    ticket: FetchTicket,
+    pub ticket: FetchTicket,
     /// The fetch failed, but the members of a partial key remain known.
     is_cancelled: bool,
     pub members: Option<Box<MemberState>>,

@@ -49,7 +49,7 @@ impl Scans {
 pub enum MissingNames {
     /// For [`SlotTable::install_segment`]. Any first part of the range makes progress.
     Range(RangeInclusive<u64>),
-    /// For [`SlotTable::install_large_name`].
+    /// For [`SlotTable::install_large_name`], or [`SlotTable::install_key`] if the key is partial.
     LargeKey { key_hash: u64, key: Vec<u8> },
 }
 

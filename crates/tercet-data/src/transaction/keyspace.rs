@@ -174,6 +174,7 @@ impl Transaction<'_> {
         }
         let missing =
             self.table.find_large_key().or_else(|| self.table.find_due_names(self.now_ms));
+        let missing = missing.or_else(|| self.table.find_undecided_hash(0, self.now_ms));
         missing.map_or(Ok(Some(self.table.key_count())), Err)
     }
 
@@ -197,7 +198,9 @@ impl Transaction<'_> {
     ) -> NamesResult<u64> {
         // The scan stops before the first missing name.
         let mut end = None;
-        if let Some(missing) = self.table.find_missing_names(cursor, read_count) {
+        let missing = self.table.find_missing_names(cursor, read_count).into_iter();
+        let missing = missing.chain(self.table.find_undecided_hash(cursor, self.now_ms));
+        if let Some(missing) = missing.min_by_key(|missing| *missing.hash_range().start()) {
             end = Some(missing.hash_range().start() & !CURSOR_SUFFIX_MASK);
             if end <= Some(cursor) {
                 return Err(missing);
@@ -231,7 +234,7 @@ impl Transaction<'_> {
 
     /// Selects a key of the latest version. After an error, repeat the call with the same `random`.
     pub fn get_random_key(&mut self, mut random: u64) -> NamesResult<Option<Vec<u8>>> {
-        if !self.table.has_all_names() {
+        if !self.table.has_all_names() || self.table.find_undecided_hash(0, self.now_ms).is_some() {
             let later_key = self.find_next_key(random & !CURSOR_SUFFIX_MASK)?;
             return if later_key.is_some() { Ok(later_key) } else { self.find_next_key(0) };
         }

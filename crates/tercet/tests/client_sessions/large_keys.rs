@@ -67,18 +67,46 @@ fn call_until_loaded(client: &mut Client, command: &str) -> String {
     reply
 }
 
-#[test]
-fn cold_hash_without_live_fields_is_absent() {
+/// Returns a node that has not loaded `{t}h`, whose fields have all expired.
+fn start_with_expired_hash() -> (Cluster, Client) {
     let mut cluster = start_single_node();
     let mut client = Client::connect_to_first(&cluster);
-    fill_key(&mut client, "{t}h", 2000, "'HSET', key, n, value");
-    let expire = "for n = 1, 2000 do redis.call(\"HPEXPIRE\", KEYS[1], 1000, \"FIELDS\", 1, n) end";
+    fill_key(&mut client, "{t}h", 4000, "'HSET', key, n, value");
+    let expire = "for n = 1, 4000 do redis.call(\"HPEXPIRE\", KEYS[1], 1000, \"FIELDS\", 1, n) end";
     client.assert_replies(&format!("EXPIRE {{t}}h 1000\nEVAL '{expire}' 1 {{t}}h"), "1 | null");
     cluster.kill(cluster.find_nodes(Role::Compute)[0]);
     std::thread::sleep(Duration::from_secs(1));
-    let mut client = restart_node(&mut cluster, "--max-load-rate", "1MB");
+    let client = restart_node(&mut cluster, "--max-load-rate", SLOW_LOAD_RATE);
+    (cluster, client)
+}
+
+#[test]
+fn cold_hash_without_live_fields_is_absent() {
+    let (_cluster, mut client) = start_with_expired_hash();
     assert_eq!(call_until_loaded(&mut client, "EXISTS {t}h"), "0");
     client.assert_replies("HSET {t}h field value\nTTL {t}h", "1 | -1");
+}
+
+#[test]
+fn loading_hash_without_live_fields_is_not_listed() {
+    for (command, expected) in [("DBSIZE", "0"), ("KEYS *", "[]")] {
+        let (_cluster, mut client) = start_with_expired_hash();
+        // This leaves a partial hash without a field.
+        client.call("HGET {t}h absent");
+        client.assert_replies(command, expected);
+    }
+}
+
+#[test]
+fn watched_hash_is_loaded_so_that_its_fields_expire() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    fill_key(&mut client, "h", 2000, "'HSETEX', key, 'EX', 5, 'FIELDS', 1, n, value");
+    evict_all_keys(&mut client);
+    client.assert_replies("WATCH h", "+OK");
+    wait_until("the hash expires", DEFAULT_TIMEOUT, || {
+        !client.call_for_text("INFO keyspace").contains("db0")
+    });
 }
 
 #[test]
