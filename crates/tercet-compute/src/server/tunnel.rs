@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use tercet_net::{Connection, Listener, Receiver, Service};
+use tercet_net::{Connection, Listener, Service};
+use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -62,42 +63,55 @@ async fn execute_commands(
     mut commands: &[u8],
     connection: &mut Connection,
 ) -> io::Result<()> {
-    loop {
-        let has_output =
-            |session: &Session| !session.get_output().is_empty() || session.is_finished();
-        tokio::select! {
-            biased;
-            error = wait_for_hangup(&mut connection.receiver) => return Err(error),
-            result = advance_until(session, std::mem::take(&mut commands), has_output) => result?,
-            () = sleep(HEARTBEAT_INTERVAL) => {}
+    let Connection { sender, receiver } = connection;
+    let client = session.get_client();
+    let hangup = Notify::new();
+    // Ends if the sender gives up. Commands that are still waiting must then not execute.
+    let receive_hangups = async {
+        loop {
+            receiver.receive::<()>().await?;
+            client.mark_input_closed();
+            hangup.notify_one();
         }
-        if session.is_finished() {
-            return Err(io::ErrorKind::ConnectionAborted.into());
+    };
+    let send_replies = async {
+        loop {
+            let has_output =
+                |session: &Session| !session.get_output().is_empty() || session.is_finished();
+            tokio::select! {
+                biased;
+                result = advance_until(session, std::mem::take(&mut commands), has_output) => result?,
+                // The sender waits for a message that shows the delivery of its request.
+                () = hangup.notified() => {}
+                () = sleep(HEARTBEAT_INTERVAL) => {}
+            }
+            if session.is_finished() && !session.try_refuse_discarded_requests() {
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            // An empty message is a heartbeat.
+            let output = session.get_output();
+            let message = Bytes::copy_from_slice(&output[..output.len().min(MAX_WRITE_BYTES)]);
+            if !message.is_empty() {
+                session.consume_output(message.len());
+            }
+            if session.is_idle() {
+                return io::Result::Ok(message);
+            }
+            // The send can wait without bound, while a suspended command holds its slot's lock.
+            tokio::select! {
+                biased;
+                result = sender.send(&message) => result?,
+                result = advance_until(session, &[], |_| false) => result?,
+            }
+            tokio::task::yield_now().await;
         }
-        // An empty message is a heartbeat.
-        let output = session.get_output();
-        let message = Bytes::copy_from_slice(&output[..output.len().min(MAX_WRITE_BYTES)]);
-        if !message.is_empty() {
-            session.consume_output(message.len());
-        }
-        if session.is_idle() {
-            return connection.send(&message).await;
-        }
-        // The send can wait without bound, while a suspended command holds its slot's lock.
-        tokio::select! {
-            biased;
-            result = connection.sender.send(&message) => result?,
-            error = wait_for_hangup(&mut connection.receiver) => return Err(error),
-            result = advance_until(session, &[], |_| false) => result?,
-        }
-        tokio::task::yield_now().await;
-    }
-}
-
-/// Completes if the sender gives up. Commands that are still waiting must then not execute.
-async fn wait_for_hangup(receiver: &mut Receiver) -> io::Error {
-    _ = receiver.receive::<()>().await;
-    io::ErrorKind::BrokenPipe.into()
+    };
+    let last_message = tokio::select! {
+        biased;
+        result = receive_hangups => return result,
+        result = send_replies => result?,
+    };
+    connection.send(&last_message).await
 }
 
 /// Executes `commands` and the session's earlier input until `is_done`. Fails if it is killed.

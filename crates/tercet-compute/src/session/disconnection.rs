@@ -4,8 +4,9 @@
 //! execute, unless they have waited so long that the client may have sent them elsewhere.
 
 use tercet_log::Time;
+use tercet_resp::{Protocol, RequestParser};
 
-use super::parking::PARK_TIMEOUT;
+use super::parking::{PARK_TIMEOUT, make_disconnection_error};
 use super::{BatchEnd, Session};
 use crate::replication::read_time;
 
@@ -55,6 +56,23 @@ impl Session {
             self.read_ahead_time = start + PARK_TIMEOUT;
             self.client.wake_after(self.read_ahead_time.duration_since(now));
         }
+    }
+
+    /// Call when a tunnel's session [is finished](Self::is_finished). Returns whether it has added
+    /// replies for requests that it did not execute, without which other owners' replies are lost.
+    pub fn try_refuse_discarded_requests(&mut self) -> bool {
+        if !self.client.has_hung_up()
+            || self.state.as_ref().is_none_or(|state| state.forwarding.has_lost_replies)
+        {
+            return false;
+        }
+        let (mut parser, mut writer) =
+            (RequestParser::default(), self.replies.get_writer(Protocol::Resp2));
+        while let Ok(Some(request)) = parser.parse(&self.input[self.input_offset..]) {
+            self.input_offset += request.length;
+            make_disconnection_error().write_to(&mut writer);
+        }
+        !self.replies.is_empty()
     }
 
     /// Call before each batch of a client that has hung up.

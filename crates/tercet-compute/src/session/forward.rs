@@ -1,5 +1,6 @@
 //! Decides which requests go through a [tunnel](crate::forwarding), and to which node.
 
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -8,13 +9,14 @@ use tercet_commands::{
     CommandError, CommandFlags, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand,
     resolve_command,
 };
-use tercet_log::{Slot, Time};
+use tercet_log::{NodeId, Slot, Time};
 use tercet_resp::{Protocol, RequestParser, encode_request};
 
 use super::forwarded_pipeline::ForwardedPipeline;
 use super::forwarded_scripts::{copy_source, has_digest, has_source};
 use super::{BatchEnd, ReplyMode, Session, SessionState, SlotScope};
 use crate::acl::User;
+use crate::clients::Client;
 use crate::execution::make_unserved_error;
 use crate::forwarding::{BACKLOG_DURATION, MAX_HOP_COUNT, Policy, Request};
 use crate::replication::{ClockReading, read_time};
@@ -36,6 +38,8 @@ pub(super) struct Forwarding {
     last_redirect_time: Time,
     last_forwarding_time: Time,
     pub last_eval_time: Time,
+    /// A tunnel has failed, so some requests that were consumed have no reply.
+    pub has_lost_replies: bool,
     /// A request of the current pipeline was forwarded, so a MOVED would leave it applied in part.
     pub is_pipeline_forwarded: bool,
     /// Only `is_pipeline_forwarded` has prevented a redirect.
@@ -140,7 +144,8 @@ impl SessionState {
         let is_stateless = self.watches.is_none()
             && self.tracking.is_none()
             && self.reply_mode == ReplyMode::On
-            && !self.is_no_touch;
+            && !self.is_no_touch
+            && !self.refusals.blocks_messages();
         (is_current && is_stateless).then_some(policy)
     }
 
@@ -256,7 +261,7 @@ impl SessionState {
     /// Refuses the rest of the pipeline's commands for `slot`, and stops forwarding them.
     pub(super) fn redirect_slot(&mut self, slot: Slot) -> CommandError {
         self.forwarding.record_redirect(slot);
-        let redirect = self.node.find_redirect(slot);
+        let redirect = self.node.find_redirect(slot).or_else(|| self.find_return_redirect(slot));
         self.refuse_slot(slot, redirect.unwrap_or_else(|| make_unserved_error(slot)))
     }
 
@@ -266,7 +271,7 @@ impl SessionState {
         let (topology, own_id) = (self.node.controller.get_topology(), self.node.ownership.node_id);
         // All commands for one slot must take one tunnel, even if the slot moves meanwhile.
         let mut owners = HashMap::default();
-        let (mut requests, mut has_new_script) = (Vec::new(), false);
+        let (mut requests, mut has_new_script) = (Vec::<(NodeId, _, _, _)>::new(), false);
         for (spec, slot, length) in iter_requests(input).take(MAX_COMMAND_COUNT) {
             // A subscriber must be able to read what the publisher wrote before publishing.
             let is_late_publish = spec.flags.contains(CommandFlags::PUBSUB) && !requests.is_empty();
@@ -276,9 +281,13 @@ impl SessionState {
             }
             has_new_script |= has_source(spec);
             let find_owner = || self.node.find_owner(&topology, slot);
+            // A script may publish too, and only one owner can order that.
+            let is_data_command = matches!(spec.handler, Handler::Data(_));
             match *owners.entry(slot).or_insert_with(find_owner) {
                 Some(owner)
                     if is_forwardable(spec)
+                        && (is_data_command
+                            || requests.iter().all(|request| request.0 == owner))
                         && !is_late_publish
                         && !self.refusals.contains(SlotScope::One(slot))
                         && !self.forwarding.is_retry_pending(slot) =>
@@ -364,6 +373,10 @@ impl Session {
         state.set_protocol(if request.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 });
         state.forwarding.hop_count = request.hop_count;
         self.parser.set_limits(super::get_request_limits(state));
+    }
+
+    pub fn get_client(&self) -> Arc<Client> {
+        self.client.clone()
     }
 
     /// Whether every request has been executed, and its reply taken.

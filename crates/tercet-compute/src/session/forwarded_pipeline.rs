@@ -4,7 +4,7 @@
 //! session of the owner gets all commands for a slot, in order, so I7 and I8 hold as they do there.
 
 use std::collections::BTreeMap;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,12 +15,13 @@ use futures_util::future::join_all;
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_commands::CommandError;
 use tercet_log::{NodeId, Slot};
+use tercet_net::{Connection, Receiver};
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
 use super::SessionState;
 use super::operation::{Completion, Operation};
-use super::parking::RETRY_INTERVAL;
+use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL};
 use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
 use crate::replication::read_clocks;
 
@@ -42,11 +43,12 @@ pub(super) struct ForwardedPipeline {
     encoded_commands: BTreeMap<NodeId, Vec<u8>>,
 }
 
-/// The state of one owner's part of the pipeline.
-enum Exchange {
-    NotSent,
-    Sent { tunnel: Tunnel, input: BytesMut },
-    Failed(io::Error),
+/// The replies of one owner.
+struct Input<'a> {
+    receiver: &'a mut Receiver,
+    buffer: BytesMut,
+    /// A message has shown that the owner got the commands.
+    is_acknowledged: bool,
 }
 
 impl ForwardedPipeline {
@@ -87,41 +89,70 @@ impl ForwardedPipeline {
         let sends = self.encoded_commands.into_iter().map(async |(owner, commands)| {
             (owner, state.send_commands(owner, &peers[&owner], commands).await)
         });
-        let mut exchanges = BTreeMap::from_iter(join_all(sends).await);
-        let mut replies = Vec::new();
-        for command in &self.commands {
-            state.limit_held_replies(&mut replies).await;
-            let exchange = exchanges.get_mut(&command.owner).expect("each owner has an exchange");
-            if let Exchange::Sent { tunnel, input } = exchange {
-                let receive = state.receive_replies(tunnel, input, command, &mut replies);
-                match state.await_peer(command.owner, &peers[&command.owner], receive).await {
-                    Ok(offset) => state.inspect_reply(command, &replies[offset..]),
-                    Err(error) => *exchange = Exchange::Failed(error),
+        let mut tunnels = BTreeMap::from_iter(join_all(sends).await);
+        let (mut senders, mut inputs) = (Vec::new(), BTreeMap::new());
+        for (&owner, tunnel) in &mut tunnels {
+            let input = match tunnel {
+                Ok(None) => continue,
+                Ok(Some(Tunnel { connection: Connection { sender, receiver }, .. })) => {
+                    senders.push(sender);
+                    Ok(Input { receiver, buffer: BytesMut::new(), is_acknowledged: false })
                 }
-            }
-            match exchange {
-                Exchange::Sent { .. } => {}
-                Exchange::NotSent => {
+                Err(error) => Err(error.kind()),
+            };
+            inputs.insert(owner, input);
+        }
+        // A client that half-closes still expects the replies, and would repeat commands without one.
+        // So each owner decides what to discard, as for a client of its own.
+        let client = state.client.clone();
+        let report_hangup = async {
+            wait_until(|| client.has_hung_up()).await;
+            join_all(senders.into_iter().map(|sender| sender.send(&()))).await;
+            pending().await
+        };
+        let mut replies = Vec::new();
+        let merge_replies = async {
+            for command in &self.commands {
+                state.limit_held_replies(&mut replies).await;
+                let Some(input) = inputs.get_mut(&command.owner) else {
                     let error = state.redirect_slot(command.slot);
                     let writer = &mut ReplyWriter::new(&mut replies, state.protocol);
                     state.write_rejection(None, &error, writer);
-                }
-                // The command may execute at any later time. UNKNOWNOUTCOME would promise that the
-                // next read is final, and a later command could overtake it (I8).
-                Exchange::Failed(error) => {
-                    tracing::debug!(%error, "closing a connection whose forwarded command has no reply");
-                    state.client.request_close();
-                    return replies;
-                }
+                    continue;
+                };
+                let input = input.as_mut().map_err(|kind| *kind)?;
+                let receive = state.receive_replies(input, command, &mut replies);
+                let offset =
+                    state.await_peer(command.owner, &peers[&command.owner], receive).await?;
+                state.inspect_reply(command, &replies[offset..]);
             }
-        }
-        for exchange in exchanges.into_values() {
-            if let Exchange::Sent { tunnel, .. } = exchange {
-                node.tunnels.recycle(tunnel);
-            }
+            Ok(())
+        };
+        let result: io::Result<()> = tokio::select! {
+            biased;
+            result = report_hangup => result,
+            result = merge_replies => result,
+        };
+        // The command may execute at any later time. UNKNOWNOUTCOME would promise that the next read
+        // is final, and a later command could overtake it (I8).
+        if let Err(error) = result {
+            tracing::debug!(%error, "closing a connection whose forwarded command has no reply");
+            state.forwarding.has_lost_replies = true;
+            client.request_close();
+        } else if !client.has_hung_up() {
+            tunnels
+                .into_values()
+                .flatten()
+                .flatten()
+                .for_each(|tunnel| node.tunnels.recycle(tunnel));
         }
         replies
     }
+}
+
+/// Whatever changes `condition` must wake the connection's task.
+async fn wait_until(condition: impl Fn() -> bool) {
+    poll_fn(|_| if condition() { Poll::Ready(()) } else { Poll::Pending }).await
 }
 
 /// Whether `reply` is an error of [`tercet_commands::CommandError::is_retryable`].
@@ -142,14 +173,18 @@ fn parse_refusal(slot: Slot, reply: &[u8]) -> CommandError {
 }
 
 impl SessionState {
-    async fn send_commands(&self, id: NodeId, peer: &ComputeNode, commands: Vec<u8>) -> Exchange {
+    /// Returns `None` if nothing was sent.
+    async fn send_commands(
+        &self,
+        id: NodeId,
+        peer: &ComputeNode,
+        commands: Vec<u8>,
+    ) -> io::Result<Option<Tunnel>> {
         let open = self.node.tunnels.open(&self.node.network, peer, self.forwarding.hop_count);
-        let Ok(mut tunnel) = self.await_peer(id, peer, open).await else {
-            return Exchange::NotSent;
-        };
+        let Ok(mut tunnel) = self.await_peer(id, peer, open).await else { return Ok(None) };
         // The request's age is unknown, since this process may have been paused before reading it.
         if self.check_connected().is_err() {
-            return Exchange::NotSent;
+            return Ok(None);
         }
         let request = Request {
             client_address: self.client.endpoints.remote,
@@ -159,13 +194,27 @@ impl SessionState {
             commands: commands.into(),
         };
         let send = async { timeout(SILENCE_TIMEOUT, tunnel.connection.send(&request)).await? };
-        match self.await_peer(id, peer, send).await {
-            Ok(()) => Exchange::Sent { tunnel, input: BytesMut::new() },
-            Err(error) => Exchange::Failed(error),
+        self.await_peer(id, peer, self.await_delivery(send)).await?;
+        Ok(Some(tunnel))
+    }
+
+    /// Fails soon after the client's hangup, so that undelivered commands are not retransmitted.
+    async fn await_delivery<T>(
+        &self,
+        transfer: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let wait_for_timeout = async {
+            wait_until(|| self.client.has_hung_up()).await;
+            sleep(PARK_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            result = transfer => result,
+            () = wait_for_timeout => Err(io::ErrorKind::TimedOut.into()),
         }
     }
 
-    /// Awaits `transfer`, unless the peer fails or the client's connection is closed first.
+    /// Awaits `transfer`, unless the peer fails or the client's connection is killed first.
     async fn await_peer<T>(
         &self,
         id: NodeId,
@@ -179,15 +228,11 @@ impl SessionState {
         let wait_for_failure = async {
             _ = self.node.controller.watch_topology().wait_for(has_failed).await;
         };
-        // Both wake the connection's task. A close that this node requests still awaits the replies.
-        let is_abandoned = || self.client.has_hung_up() || self.client.is_killed();
-        let wait_for_disconnection =
-            poll_fn(|_| if is_abandoned() { Poll::Ready(()) } else { Poll::Pending });
         tokio::select! {
             biased;
             result = transfer => result,
             () = wait_for_failure => Err(io::Error::other("the node is down")),
-            () = wait_for_disconnection => Err(io::ErrorKind::ConnectionAborted.into()),
+            () = wait_until(|| self.client.is_killed()) => Err(io::ErrorKind::ConnectionAborted.into()),
         }
     }
 
@@ -195,8 +240,7 @@ impl SessionState {
     /// nothing.
     async fn receive_replies(
         &self,
-        tunnel: &mut Tunnel,
-        input: &mut BytesMut,
+        Input { receiver, buffer: input, is_acknowledged }: &mut Input<'_>,
         command: &Command,
         replies: &mut Vec<u8>,
     ) -> io::Result<usize> {
@@ -207,14 +251,15 @@ impl SessionState {
                 if let Some(length) = scanner.scan(input).map_err(io::Error::other)? {
                     break length;
                 }
-                let receiver = &mut tunnel.connection.receiver;
-                input.extend_from_slice(
-                    &receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT).await?,
-                );
+                let receive = receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT);
+                let message = match std::mem::replace(is_acknowledged, true) {
+                    true => receive.await?,
+                    false => self.await_delivery(receive).await?,
+                };
+                input.extend_from_slice(&message);
                 // The command has executed, so its reply must not be given up.
                 let limit = self.node.client_memory.limit_bytes;
-                let is_reserved = || self.memory_account.poll_reservation(input.len(), limit);
-                poll_fn(|_| if is_reserved() { Poll::Ready(()) } else { Poll::Pending }).await;
+                wait_until(|| self.memory_account.poll_reservation(input.len(), limit)).await;
             };
             // The refusal of a queued command says more than EXECABORT.
             match is_refusal(&reply) {

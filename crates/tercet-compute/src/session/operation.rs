@@ -12,7 +12,7 @@ use super::reroute::Reroute;
 use crate::clients::Origin;
 use crate::commands::ServerContext;
 use crate::commit_dependency::CommitDependency;
-use crate::execution::Execution;
+use crate::execution::{Execution, make_unserved_error};
 use crate::feed_manager::await_feeds;
 use crate::owned_command::OwnedCommand;
 use crate::replication::{ClockReading, read_clocks};
@@ -97,7 +97,6 @@ async fn run_command(
         if let Some(slot) = slot {
             let result = context.attach_slot(slot, access, &[std::slice::from_ref(command)]).await;
             result.inspect_err(|error| _ = context.session.try_reroute(error))?;
-            context.session.reroute = Reroute::Forbidden;
         } else if matches!(spec.handler, Handler::Server(Exec)) {
             let has_watches = context.session.watches.is_some();
             context.execute_exec(spec, &arguments).await?;
@@ -120,6 +119,16 @@ async fn run_command(
             Box::pin(await_feeds(state.node, &arguments[1..])).await;
         }
         drop(arguments);
+        if let Some(slot) = slot
+            && execution.is_rolled_back()
+            && execution.side_effects.irreversible_command.is_none()
+            && reply.starts_with(format!("-{}", make_unserved_error(slot)).as_bytes())
+        {
+            execution.finish()?;
+            if Box::pin(state.try_reroute_after_handoff(slot)).await {
+                return Ok(None);
+            }
+        }
         if let Some(keys) = execution.keys_for_restart.take() {
             execution.finish()?;
             reply.clear();
@@ -141,6 +150,7 @@ async fn run_command(
             return Ok(finish_execution(state, &mut execution, reply).await?.filter(|_| uses_data));
         };
 
+        state.reroute = Reroute::Forbidden;
         let blocked = BlockedCommand::register(
             state,
             &mut execution,

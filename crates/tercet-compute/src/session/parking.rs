@@ -168,11 +168,14 @@ impl SessionState {
     pub fn check_connected(&self) -> CommandResult {
         if self.client.is_input_closed() {
             self.client.request_close();
-            let message = "The connection closed before the command was executed";
-            return Err(CommandError::TryAgain(message.into()));
+            return Err(make_disconnection_error());
         }
         Ok(())
     }
+}
+
+pub(super) fn make_disconnection_error() -> CommandError {
+    CommandError::TryAgain("The connection closed before the command was executed".into())
 }
 
 /// Most clients pass TRYAGAIN to the application, so a slow planned change delays commands instead.

@@ -14,7 +14,7 @@ use tercet_resp::Protocol;
 
 use super::parking::PARK_TIMEOUT;
 use super::replies::WithheldOutput;
-use super::{Session, SessionState};
+use super::{BatchEnd, Session, SessionState};
 use crate::replication::read_time;
 
 /// Covers a delayed acknowledgement, or a round trip to a slow zone, of 40 ms.
@@ -24,8 +24,13 @@ const MAX_BARRIER_DURATION: Duration = Duration::from_secs(5);
 /// While no command is being refused, a long pipeline gets this time to end without a barrier.
 const PIPELINE_TIMEOUT: Duration = Duration::from_millis(750);
 
+/// A refused pipeline that is still arriving then loses its connection, so that the refusal ends.
+const MAX_REFUSED_PIPELINE_DURATION: Duration = Duration::from_secs(8);
+
 struct Barrier {
     start: Time,
+    /// The start, or the latest read that ended inside a request, as those of a long pipeline do.
+    last_cut_time: Time,
     /// The arrival of the latest request that has prolonged the barrier.
     last_arrival: Time,
     /// Replies are released then, even if the input has not been dispatched yet.
@@ -35,7 +40,7 @@ struct Barrier {
 impl Barrier {
     /// Callers that never wait for replies leave no gap, so the required one shrinks to zero.
     fn get_required_gap(&self, now: Time) -> Duration {
-        let remaining = PARK_TIMEOUT.saturating_sub(now.duration_since(self.start));
+        let remaining = PARK_TIMEOUT.saturating_sub(now.duration_since(self.last_cut_time));
         MAX_SEGMENT_GAP.min(remaining)
     }
 
@@ -63,8 +68,12 @@ pub(super) struct PipelineEnd {
 
 impl PipelineEnd {
     fn prolong_barrier(&mut self, arrival: Time, now: Time) -> &mut Barrier {
-        let barrier =
-            Barrier { start: now, last_arrival: arrival, release_time: now + PARK_TIMEOUT };
+        let barrier = Barrier {
+            start: now,
+            last_cut_time: now,
+            last_arrival: arrival,
+            release_time: now + PARK_TIMEOUT,
+        };
         let barrier = self.barrier.get_or_insert(barrier);
         barrier.last_arrival = arrival;
         barrier
@@ -118,9 +127,19 @@ impl Session {
             let is_requested = state.forwarding.is_redirect_due || self.client.has_move_reports();
             end.request_time = is_requested.then(|| end.request_time.unwrap_or(now));
             if state.take_outdated_refusal() {
-                end.prolong_barrier(arrival, now).withhold_again(now);
+                let barrier = end.prolong_barrier(arrival, now);
+                barrier.withhold_again(now);
+                if barrier.last_cut_time > barrier.start + MAX_REFUSED_PIPELINE_DURATION {
+                    self.client.request_close();
+                }
             } else if end.request_time.is_some_and(|time| now > time + PIPELINE_TIMEOUT) {
                 end.prolong_barrier(arrival, now);
+            }
+            if let Some(barrier) = &mut end.barrier
+                && self.batch_end == BatchEnd::InputExhausted
+                && !self.input.is_empty()
+            {
+                barrier.last_cut_time = barrier.last_cut_time.max(arrival);
             }
             if self.input.is_empty() && !self.replies.is_buffer_full() {
                 let has_ended = match &end.barrier {

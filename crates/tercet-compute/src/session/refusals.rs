@@ -68,10 +68,14 @@ impl Refusals {
         !self.errors.is_empty() || self.has_failed_write || self.expiring.is_some()
     }
 
+    pub fn blocks_messages(&self) -> bool {
+        self.has_failed_write || self.expiring.as_ref().is_some_and(|old| old.has_failed_write)
+    }
+
     /// Call before a message is published. An error renews the refusal.
     #[inline]
     pub fn check_message(&mut self) -> CommandResult {
-        self.has_failed_write |= self.expiring.as_ref().is_some_and(|old| old.has_failed_write);
+        self.has_failed_write = self.blocks_messages();
         if !self.has_failed_write {
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! Dispatches a request again if its slot leaves while it waits, so that it can be forwarded.
 
 use tercet_commands::{CommandError, MAX_INLINE_COST};
+use tercet_log::Slot;
 use tercet_resp::encode_request;
 use tokio::time::sleep;
 
@@ -45,26 +46,37 @@ impl SessionState {
         true
     }
 
-    /// [`Self::try_reroute`] for EXEC, which has taken `transaction` and applied nothing. One that
-    /// was stopped for a handoff is dispatched again for any client, to get MOVED.
+    /// Call if the current transaction or script was undone to let a handoff of `slot` proceed.
+    /// Returns whether it is dispatched again, to get MOVED or be forwarded.
+    pub(super) async fn try_reroute_after_handoff(&mut self, slot: Slot) -> bool {
+        if self.reroute != Reroute::Allowed {
+            return false;
+        }
+        while self.node.slots.is_change_pending(slot) {
+            sleep(RETRY_INTERVAL).await;
+        }
+        if self.check_connected().is_err() {
+            return false;
+        }
+        self.refusals.remove_error(slot);
+        self.reroute = Reroute::Requested;
+        true
+    }
+
+    /// Reroutes EXEC if possible. It has taken `transaction`, applied nothing, and got `error`.
     pub async fn reroute_transaction(
         &mut self,
         transaction: QueuedTransaction,
         error: &CommandError,
     ) {
-        if let (Reroute::Allowed, Some(scope @ SlotScope::One(slot))) =
-            (self.reroute, transaction.scope)
-            && *error == make_unserved_error(slot)
-            && !self.refusals.contains(scope)
-        {
-            while self.node.slots.is_change_pending(slot) {
-                sleep(RETRY_INTERVAL).await;
+        let is_rerouted = match transaction.scope {
+            // A wait for the slot that has timed out has recorded a refusal.
+            Some(scope @ SlotScope::One(slot)) if *error == make_unserved_error(slot) => {
+                !self.refusals.contains(scope) && self.try_reroute_after_handoff(slot).await
             }
-            if self.check_connected().is_ok() {
-                self.reroute = Reroute::Requested;
-            }
-        }
-        if self.reroute == Reroute::Requested || self.try_reroute(error) {
+            _ => self.try_reroute(error),
+        };
+        if is_rerouted {
             self.transaction = Some(transaction);
         }
     }

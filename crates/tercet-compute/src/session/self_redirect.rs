@@ -77,10 +77,7 @@ impl Session {
         }
         let error = state.try_make_self_redirect(slot, &input[..length], now)?;
         reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
-        if self.client.details.lock().get_library() == "ioredis" {
-            let deadline = now + REPLACEMENT_DURATION;
-            state.replacement = Some(Box::new(Replacement { deadline, redirected_watch: vec![] }));
-        }
+        state.expect_replacement();
         self.client.redirect_deadline.store(Time(0));
         (self.scanned_length, self.fetched_length) = (0, 0);
         if length == input.len() {
@@ -101,6 +98,22 @@ impl SessionState {
         let is_new =
             self.node.self_redirects.try_record(self.client.endpoints.remote.ip(), request, now);
         is_new.then(|| self.make_self_redirect(slot))
+    }
+
+    /// Call after a self-redirect. Returns whether the client may now replace the connection.
+    fn expect_replacement(&mut self) -> bool {
+        let is_ioredis = self.client.details.lock().get_library() == "ioredis";
+        let deadline = read_time() + REPLACEMENT_DURATION;
+        self.replacement =
+            is_ioredis.then(|| Box::new(Replacement { deadline, redirected_watch: Vec::new() }));
+        is_ioredis
+    }
+
+    /// For a request that was not forwarded before `slot` returned. After TRYAGAIN, ioredis would send
+    /// each command of the pipeline to a random node.
+    pub(super) fn find_return_redirect(&mut self, slot: Slot) -> Option<CommandError> {
+        (self.node.slots.is_served(slot) && self.expect_replacement())
+            .then(|| self.make_self_redirect(slot))
     }
 
     fn make_self_redirect(&self, slot: Slot) -> CommandError {

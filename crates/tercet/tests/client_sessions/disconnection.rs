@@ -168,3 +168,28 @@ fn half_closed_connection_completes_a_long_pipeline_of_short_waits() {
         replies == "+OK\r\n:2\r\n".repeat(PAIR_COUNT)
     });
 }
+
+#[test]
+fn half_closed_connection_gets_the_replies_of_its_forwarded_commands() {
+    use std::io::{Read, Write};
+    let cluster = Cluster::start();
+    let mut owner = Client::connect_to_owner(&cluster, "b");
+    owner.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
+    let mut stream =
+        std::net::TcpStream::connect(&cluster.node(cluster.find_owner("a")).address).unwrap();
+    let script = make_endless_script("b");
+    let requests = format!("CLIENT SETINFO LIB-NAME jedis\n{script}\nINCR b\nINCR c\n");
+    stream.write_all(requests.as_bytes()).unwrap();
+    owner.wait_for_reply("EXISTS b", "BUSY");
+    Client::connect_to_owner(&cluster, "c").wait_for_reply("GET c", "1");
+    // The owner's heartbeat shows that the commands have arrived.
+    std::thread::sleep(Duration::from_secs(1));
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    owner.call("SCRIPT KILL");
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).unwrap();
+    let codes = Vec::from_iter(replies.lines().map(|line| line.split(' ').next().unwrap()));
+    assert_eq!(codes, ["+OK", "-ERR", "-TRYAGAIN", ":1"]);
+    owner.assert_replies("EXISTS b", "0");
+}

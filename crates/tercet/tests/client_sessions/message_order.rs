@@ -66,3 +66,20 @@ fn write_with_an_unknown_outcome_is_neither_announced_nor_confirmed() {
         true
     });
 }
+
+#[test]
+fn forwarded_script_publishes_after_the_earlier_commands_for_other_owners() {
+    let cluster = Cluster::start();
+    let mut client = crate::forwarding::connect_as_jedis(&cluster);
+    let [mut first_owner, mut subscriber] =
+        ["b", "c"].map(|key| Client::connect_to_owner(&cluster, key));
+    subscriber.call("SUBSCRIBE c");
+    first_owner.assert_replies("CLIENT PAUSE 600000 WRITE", "+OK");
+    client.send(&format!("INCR b\nEVAL {SCRIPT} 1 c 1"));
+    first_owner.wait_for_blocked_clients(1);
+    std::thread::sleep(Duration::from_millis(300));
+    subscriber.assert_replies("PING", "['pong', '']");
+    first_owner.assert_replies("CLIENT UNPAUSE", "+OK");
+    client.assert_received("1 | null");
+    subscriber.assert_received("['message', 'c', '1']");
+}

@@ -230,3 +230,44 @@ fn transaction_that_cannot_be_undone_survives_a_handoff() {
     let error = reply.as_error().filter(|error| error.starts_with("UNKNOWNOUTCOME"));
     tercet_testkit::allow_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
 }
+
+#[test]
+fn refusal_lasts_while_a_long_pipeline_keeps_arriving() {
+    const SEGMENT_COUNT: usize = 60;
+    let cluster = start_single_node();
+    wait_until("the segments are sent in time", DEFAULT_TIMEOUT, || {
+        let mut script_client = start_busy_script(&cluster, "k");
+        let mut client = Client::connect_to_first(&cluster);
+        let (mut last_time, mut is_one_pipeline) = (Instant::now(), true);
+        client.send("INCR k\nSCRIPT KILL");
+        // As on a slow link, most segments end inside a request.
+        for segment in ["INCR", " k\n"].repeat(SEGMENT_COUNT / 2) {
+            sleep(Duration::from_millis(5));
+            let start = Instant::now();
+            client.0.send_raw(segment.as_bytes()).unwrap();
+            is_one_pipeline &=
+                std::mem::replace(&mut last_time, start).elapsed() < MAX_SEGMENT_GAP / 2;
+        }
+        client.assert_received("-BUSY... | +OK");
+        script_client.assert_received("-ERR...");
+        let is_refused = (0..SEGMENT_COUNT / 2).all(|_| client.receive().as_error().is_some());
+        assert!(is_refused || !is_one_pipeline);
+        is_one_pipeline
+    });
+}
+
+#[test]
+fn script_that_a_handoff_stops_is_forwarded_with_the_rest_of_its_pipeline() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis", "6.2.0");
+    let mut observer = Client::connect_to_owner(&cluster, "a");
+    let own_id = observer.call_for_text("CLUSTER MYID");
+    observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
+    // It is endless only on its first node.
+    let script =
+        "'redis.call(\"INCR\", KEYS[1]) while redis.call(\"CLUSTER\", \"MYID\") == ARGV[1] do end'";
+    client.send(&format!("EVAL {script} 1 a {own_id}\nINCR a"));
+    observer.wait_for_reply("EXISTS a", "BUSY");
+    drain_owner(&cluster, "a");
+    client.assert_received("null | 2");
+}

@@ -68,7 +68,7 @@ fn endless_script_does_not_prevent_a_handoff() {
     runner.send(ENDLESS_WRITER);
     other.wait_for_reply("INFO commandstats", "cmdstat_set");
     drain_owner(&cluster, "k");
-    runner.assert_received("-TRYAGAIN...");
+    runner.assert_received("-MOVED...");
     assert_eq!(cluster.connect().call_until_success(["EXISTS", "k"]).as_integer(), Some(0));
 }
 

@@ -135,11 +135,8 @@ fn overwriting_a_cold_key_is_not_reported_as_new() {
 
 #[test]
 fn large_key_beyond_the_budget_of_its_successor_counts_as_cold() {
-    let mut cluster = Cluster::builder().env("TERCET_MAX_MEMORY", "256MB").start();
-    cluster.connect().call_until_success(["SETRANGE", BOARD, "40000000", "x"]);
-    // A running successor lists the large keys of an idle slot only seldom.
-    cluster.stop_supervisor();
-    cluster.start_supervisor();
+    let cluster = Cluster::builder().env("TERCET_MAX_MEMORY", "64MB").start();
+    write_board(&mut cluster.connect(), 250_000);
     wait_until("a successor reports the key", TIMEOUT, || {
         cluster.find_nodes(Role::Compute).into_iter().any(|index| {
             read_metric(&cluster, index, "cold_large_keys") == 1
