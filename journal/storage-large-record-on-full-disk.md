@@ -7,6 +7,6 @@ Found by independent testing of storage (model-run). After a SET of 320 MiB with
 **Fix.** Unflushed bytes count as used. A record file is created only with room for two copies, and is otherwise dropped. Replicas announce a quarter of their spare space, and the owner undoes a larger write and replies `DISKFULL`.
 RENAME and RENAMENX are refused before they execute, because undoing them reloads the slot.
 
-**Tests.** `write_without_room_for_its_flush_is_refused`, `rename_is_refused_on_full_disks`.
+**Tests.** `write_without_room_for_its_flush_is_refused`, `rename_and_script_that_adds_data_are_refused_on_full_disks`.
 
 **Limit.** The announcement is up to 250 ms old, so of many concurrent large writes one may not fit. Its slot then waits for space.

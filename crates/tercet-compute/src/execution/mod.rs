@@ -399,7 +399,9 @@ impl Execution {
         // A record cannot be withdrawn, and one that no quorum stores would stall its slot.
         if let Some(locked) = &self.locked_slot
             && self.has_written()
-            && locked.log.lacks_disk_space(self.effects.len())
+            && locked
+                .log
+                .lacks_disk_space(self.effects.len(), self.flags.contains(CommandFlags::DENYOOM))
         {
             let error = CommandError::DiskFull { slot: locked.slot };
             self.roll_back();

@@ -117,11 +117,13 @@ impl SlotLog {
         self.gate.acquire_record_permit(length).await
     }
 
-    /// Whether the replicas' disks have no room for a record of `length` bytes.
+    /// Whether the replicas' disks have no room for a record of `length` bytes. A script can add
+    /// data although it was admitted for a removal.
     #[inline]
-    pub fn lacks_disk_space(&self, length: usize) -> bool {
-        length > MAX_UNCHECKED_RECORD_LENGTH
-            && self.appender.exceeds_record_limit(self.slot, length)
+    pub fn lacks_disk_space(&self, length: usize, adds_data: bool) -> bool {
+        (adds_data && self.status() == SlotStatus::DiskFull)
+            || (length > MAX_UNCHECKED_RECORD_LENGTH
+                && self.appender.exceeds_record_limit(self.slot, length))
     }
 
     /// Exact under the slot lock.

@@ -37,6 +37,9 @@ pub(super) struct SpaceState {
     pub level: DiskSpace,
     /// The last measurement, less what has been accepted since.
     spare_bytes: u64,
+    /// What was accepted for commits since the disk became exhausted. It may equal `spare_bytes`,
+    /// which leaves half of the space for compaction.
+    tail_bytes: u64,
     /// What the owners were last told.
     record_limit: Option<u64>,
     /// Where and when an exhausted replica next asks for snapshots.
@@ -46,8 +49,8 @@ pub(super) struct SpaceState {
 
 impl Default for SpaceState {
     fn default() -> Self {
-        let (level, record_limit, shrink_cursor, shrink_time) = Default::default();
-        Self { level, spare_bytes: u64::MAX, record_limit, shrink_cursor, shrink_time }
+        let (level, tail_bytes, record_limit, shrink_cursor, shrink_time) = Default::default();
+        Self { level, spare_bytes: u64::MAX, tail_bytes, record_limit, shrink_cursor, shrink_time }
     }
 }
 
@@ -69,14 +72,16 @@ impl SpaceState {
     pub fn admit_record(&mut self, record: &Record, stream: Option<&Stream>) -> bool {
         let length = record.as_bytes().len();
         let is_large = length > MAX_UNCHECKED_RECORD_LENGTH;
-        let is_admitted = (record.header().kind != RecordKind::Effects && !is_large)
-            || (self.spare_bytes > 0
-                && (self.level != DiskSpace::Exhausted
-                    || stream.is_some_and(|stream| stream.has_in_tail(record))));
-        if is_admitted {
-            self.spare_bytes = self.spare_bytes.saturating_sub(2 * length as u64);
+        if record.header().kind == RecordKind::Effects || is_large {
+            let is_needed = || stream.is_some_and(|stream| stream.has_in_tail(record));
+            let is_exhausted = self.level == DiskSpace::Exhausted;
+            if self.spare_bytes <= self.tail_bytes || (is_exhausted && !is_needed()) {
+                return false;
+            }
+            self.tail_bytes += if is_exhausted { length as u64 } else { 0 };
         }
-        is_admitted
+        self.spare_bytes = self.spare_bytes.saturating_sub(2 * length as u64);
+        true
     }
 
     /// `None` if the slot may not copy what its log lacks, however large that is.
@@ -98,6 +103,9 @@ impl SpaceState {
 impl Replica {
     pub fn handle_disk_space(&mut self, disk_space: DiskSpace) {
         let was_full = self.is_disk_full();
+        if disk_space != DiskSpace::Exhausted {
+            self.space.tail_bytes = 0;
+        }
         self.space.level = disk_space;
         if self.is_disk_full() != was_full {
             self.broadcast_message(&ReplicaMessage::DiskFull(!was_full));

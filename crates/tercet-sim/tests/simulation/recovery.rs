@@ -368,13 +368,14 @@ fn commit_with_witness(
     owner: HostId,
     gap_duration: Duration,
     down_duration: Duration,
+    fault: Fault,
 ) -> Lsn {
     cluster.inject_fault(B, Fault::PeerPartition, gap_duration);
     cluster.inject_fault(B, Fault::Kill, SECOND);
     let last_complete_lsn = get_last_lsn(cluster, A);
     (0..5).for_each(|_| _ = execute_write(cluster, owner));
     cluster.run_for(2 * SECOND);
-    cluster.inject_fault(C, Fault::PowerLoss, down_duration);
+    cluster.inject_fault(C, fault, down_duration);
     let lsn = execute_write(cluster, owner);
     assert!(cluster.run_until(SECOND, |cluster| cluster.get_commit_lsn(SLOT) == lsn));
     assert_eq!(get_last_lsn(cluster, B), last_complete_lsn);
@@ -384,7 +385,7 @@ fn commit_with_witness(
 #[test]
 fn lagging_replica_commits_writes_and_takeovers_as_a_witness() {
     run_script(|cluster, owner| {
-        let lsn = commit_with_witness(cluster, owner, 30 * SECOND, 30 * SECOND);
+        let lsn = commit_with_witness(cluster, owner, 30 * SECOND, 30 * SECOND, Fault::PowerLoss);
         assert_eq!(execute_write(cluster, owner), cluster.get_commit_lsn(SLOT));
         cluster.run_for(3 * SECOND);
         cluster.inject_fault(owner, Fault::Kill, FOREVER);
@@ -403,7 +404,8 @@ fn lagging_replica_commits_writes_and_takeovers_as_a_witness() {
 fn run_script_after_witness(script: impl Fn(&mut Simulation, HostId)) {
     for loses_sessions in [false, true] {
         run_script(|cluster, owner| {
-            let lsn = commit_with_witness(cluster, owner, 60 * SECOND, 5 * SECOND);
+            let lsn =
+                commit_with_witness(cluster, owner, 60 * SECOND, 5 * SECOND, Fault::PowerLoss);
             if loses_sessions {
                 cluster.inject_fault(owner, Fault::Kill, FOREVER);
                 cluster.inject_fault(B, Fault::Kill, SHORT);
@@ -444,12 +446,26 @@ fn witness_of_each_peer_in_turn_commits_a_takeover() {
 #[test]
 fn witnessed_record_survives_the_loss_of_the_partner_and_a_restart() {
     run_script(|cluster, owner| {
-        let lsn = commit_with_witness(cluster, owner, 8 * SECOND, 2 * SECOND);
+        let lsn = commit_with_witness(cluster, owner, 8 * SECOND, 2 * SECOND, Fault::PowerLoss);
         cluster.inject_fault(A, Fault::PowerLoss, FOREVER);
         cluster.inject_fault(owner, Fault::PowerLoss, FOREVER);
         cluster.trust_disk(B);
         cluster.trust_disk(C);
         cluster.inject_fault(B, Fault::PowerLoss, SECOND);
+        cluster.run_for(5 * SECOND);
+        assert!(get_last_lsn(cluster, C) < lsn);
+        cluster.wait_for_writes();
+        assert_eq!(get_epoch_start_lsn(cluster, C), lsn + 1);
+    });
+}
+
+#[test]
+fn witnessed_record_survives_the_loss_of_the_partner_and_a_restart_of_the_process() {
+    run_script(|cluster, owner| {
+        let lsn = commit_with_witness(cluster, owner, 8 * SECOND, 2 * SECOND, Fault::Kill);
+        cluster.inject_fault(A, Fault::PowerLoss, FOREVER);
+        cluster.inject_fault(owner, Fault::PowerLoss, FOREVER);
+        cluster.inject_fault(B, Fault::Kill, SECOND);
         cluster.run_for(5 * SECOND);
         assert!(get_last_lsn(cluster, C) < lsn);
         cluster.wait_for_writes();

@@ -115,13 +115,17 @@ fn another_node_in_each_full_zone_ends_diskfull() {
 }
 
 #[test]
-fn rename_is_refused_on_full_disks() {
+fn rename_and_script_that_adds_data_are_refused_on_full_disks() {
     let (cluster, _) = start_limited_cluster(200);
     let mut client = cluster.connect();
     wait_until("the disks are full", DEFAULT_TIMEOUT, || {
         is_disk_full_error(&client.call(["SET", "{0}", ""]))
     });
     let reply = client.call(["RENAME", "{0}:0", "{0}:new"]);
+    assert!(is_disk_full_error(&reply), "{reply:?}");
+    let script =
+        "#!lua flags=allow-oom\nredis.call('DEL', KEYS[1]) redis.call('SET', KEYS[1], 'new')";
+    let reply = client.connect_to_owner("{0}").unwrap().call(["EVAL", script, "1", "{0}:1"]);
     assert!(is_disk_full_error(&reply), "{reply:?}");
     verify_generation(&cluster, 0);
     assert_eq!(client.call_until_success(["DEL", "{0}:0"]).as_integer(), Some(1));

@@ -11,7 +11,7 @@ fn create_exhausted_replica() -> (Harness, Owner) {
 
 #[test]
 fn exhausted_disk_accepts_the_records_that_did_not_commit_without_it_while_they_fit() {
-    for (spare_bytes, expected_lsn) in [(1000, 4), (0, 2)] {
+    for (spare_bytes, expected_lsn) in [(1000, 4), (3 * Record::HEADER_LENGTH as u64, 3), (0, 2)] {
         let (mut harness, owner) = create_exhausted_replica();
         harness.replica.set_spare_bytes(spare_bytes);
         harness.attach(owner, 3);
