@@ -23,6 +23,8 @@ pub struct Backup {
     /// By increment, without their metadata. Never empty.
     pub manifests: Vec<Manifest>,
     pub metadata: MetadataHistory,
+    /// From this one on, increments are needed only if the times in the manifests are wrong.
+    pub first_optional_increment: Option<usize>,
     stored_bytes: u64,
     /// Why the manifest after `manifests` is unreadable, if there is one.
     pub damage: Option<anyhow::Error>,
@@ -192,16 +194,15 @@ impl Backup {
 
     /// Removes the increments that `time_ms` does not need. Returns whether it is restorable.
     fn limit_to(&mut self, time_ms: u64) -> bool {
-        let covers_time = |&increment: &usize| {
-            self.get_time_range(increment).is_some_and(|range| range.contains(&time_ms))
-        };
-        let Some(increment) = (1..self.manifests.len()).find(covers_time) else { return false };
+        let covering = self.iter_time_ranges().find(|(_, range)| range.contains(&time_ms));
+        let Some((increment, _)) = covering else { return false };
         // Format 1 has the times of the command's machine. If that was ahead, later increments
         // still have records before `time_ms`.
         let is_necessary =
             |pair: &&[Manifest]| pair[0].extension.is_none() && !pair[1].has_snapshots;
         let extra_count = self.manifests[increment..].windows(2).take_while(is_necessary).count();
         self.manifests.truncate(increment + 1 + extra_count);
+        self.first_optional_increment = Some(increment + 1);
         true
     }
 
@@ -219,20 +220,23 @@ impl Backup {
         self.manifests.last().expect("a backup has a manifest")
     }
 
-    /// The times that `increment`, which is not the first, makes restorable: those after every
+    /// Returns each increment with the times that it can restore, if any: those after every
     /// snapshot so far, up to its start.
-    fn get_time_range(&self, increment: usize) -> Option<RangeInclusive<u64>> {
-        let (previous, manifest) = (&self.manifests[increment - 1], &self.manifests[increment]);
-        let first_ms = if previous.has_snapshots { previous.end_ms } else { previous.start_ms };
-        (!manifest.has_snapshots).then_some(first_ms..=manifest.start_ms)
+    fn iter_time_ranges(&self) -> impl Iterator<Item = (usize, RangeInclusive<u64>)> + use<'_> {
+        let mut first_ms = 0;
+        self.manifests.iter().enumerate().filter_map(move |(increment, manifest)| {
+            if manifest.has_snapshots {
+                first_ms = manifest.end_ms.max(first_ms);
+            }
+            let range = first_ms..=manifest.start_ms;
+            (!manifest.has_snapshots && !range.is_empty()).then_some((increment, range))
+        })
     }
 
     pub fn get_restorable_times(&self) -> Vec<RangeInclusive<u64>> {
-        let ranges: Vec<_> = (1..self.manifests.len())
-            .filter_map(|increment| self.get_time_range(increment))
-            .collect();
-        let groups = ranges.chunk_by(|a, b| a.end() == b.start());
-        groups.map(|group| *group[0].start()..=*group[group.len() - 1].end()).collect()
+        let ranges = Vec::from_iter(self.iter_time_ranges().map(|(_, range)| range));
+        let groups = ranges.chunk_by(|a, b| a.start() == b.start());
+        groups.filter_map(|group| group.iter().max_by_key(|range| range.end()).cloned()).collect()
     }
 }
 
@@ -251,6 +255,8 @@ mod tests {
         let mut backup =
             Backup { manifests: (0..6).map(create_manifest).collect(), ..Backup::default() };
         assert_eq!(backup.get_restorable_times(), [3..=20, 33..=50]);
+        backup.manifests[4].start_ms = 21;
+        assert_eq!(backup.get_restorable_times(), [3..=20, 33..=50], "a clock was behind");
 
         assert!(!backup.limit_to(25) && backup.limit_to(5));
         assert_eq!(backup.manifests.len(), 3, "format 1 is read up to the next snapshot");

@@ -154,7 +154,7 @@ pub struct Extension {
 pub struct MetadataChange {
     /// When the command saw the change.
     pub time_ms: u64,
-    /// Less than `time_ms` if the command had no contact with the controllers since then.
+    /// The change was not made before this time.
     pub earliest_ms: u64,
     pub key: String,
     pub value: Option<Bytes>,

@@ -8,6 +8,8 @@ pub struct MetadataHistory {
     /// The number of `changes` that are the initial state.
     initial_count: Option<usize>,
     latest: Metadata,
+    /// The end of the last increment.
+    latest_ms: u64,
     /// Later changes may be missing. `None` if no controller was out of reach at the end.
     pub unconfirmed_since_ms: Option<u64>,
 }
@@ -22,8 +24,12 @@ impl MetadataHistory {
                     .filter(|&time_ms| time_ms < manifest.start_ms);
                 std::mem::take(&mut extension.metadata_changes)
             }
-            None => MetadataChange::list_differences(&self.latest, &sample, manifest.end_ms),
+            None => MetadataChange::list_differences(&self.latest, &sample, manifest.end_ms)
+                .into_iter()
+                .map(|change| MetadataChange { earliest_ms: self.latest_ms, ..change })
+                .collect(),
         };
+        self.latest_ms = manifest.end_ms;
         changes.iter().for_each(|change| change.apply_to(&mut self.latest));
         self.changes.extend(changes);
         self.initial_count.get_or_insert(self.changes.len());
@@ -38,10 +44,12 @@ impl MetadataHistory {
         metadata
     }
 
-    /// Returns the time since which the state at `time_ms` may lack changes.
-    pub fn find_unconfirmed_time(&self, time_ms: u64) -> Option<u64> {
+    /// Returns the time since which the value of `key` at `time_ms` may lack changes.
+    pub fn find_unconfirmed_time(&self, key: &str, time_ms: u64) -> Option<u64> {
         let mut later = self.changes[self.initial_count.unwrap_or(0)..].iter();
-        let delayed = later.find(|change| (change.earliest_ms..change.time_ms).contains(&time_ms));
+        let delayed = later.find(|change| {
+            change.key == key && (change.earliest_ms..change.time_ms).contains(&time_ms)
+        });
         let since_ms = delayed.map(|change| change.earliest_ms).or(self.unconfirmed_since_ms);
         since_ms.filter(|&since_ms| since_ms < time_ms)
     }
@@ -72,7 +80,8 @@ mod tests {
         assert_eq!(history.changes.len(), 3);
         let expected = [create_state("first"), create_state("second"), Metadata::new()];
         assert_eq!([29, 44, 45].map(|time_ms| history.get_state(time_ms)), expected);
-        let times = [34, 40, 46, 49].map(|time_ms| history.find_unconfirmed_time(time_ms));
-        assert_eq!(times, [None, Some(35), None, Some(48)]);
+        let times =
+            [25, 34, 40, 46, 49].map(|time_ms| history.find_unconfirmed_time("key", time_ms));
+        assert_eq!(times, [Some(20), None, Some(35), None, Some(48)]);
     }
 }

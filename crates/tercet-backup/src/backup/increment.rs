@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use tercet_loader::CONTROLLER_TIMEOUT;
 use tercet_log::SlotRange;
+use tercet_net::clock::read_wall_clock_ms;
 use tokio::time::timeout;
 
 use super::metadata::MetadataTracker;
@@ -18,7 +19,7 @@ use crate::format::{
     Checkpoint, FORMAT_2_CLUSTER_VERSION, Manifest, format_checkpoint_path, format_manifest_path,
 };
 use crate::location::Location;
-use crate::reader::{ItemSink, Source};
+use crate::reader::{ItemSink, MAX_DIFFERENCE_MS, Source, estimate_time_ms};
 
 /// Archiving goes on without the controllers, so most increments wait only this long for them.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -27,6 +28,8 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub struct IncrementSummary {
     pub start_ms: u64,
+    /// After this long, any reading of the cluster's time is past the manifest's `end_ms`.
+    pub clock_uncertainty: Duration,
     /// Of the whole backup.
     pub stored_bytes: u64,
     pub has_gap: bool,
@@ -108,6 +111,12 @@ impl BackupWriter {
         }
     }
 
+    /// Fails if the location no longer leads to this backup.
+    pub async fn check_presence(&self) -> Result<()> {
+        let path = format_manifest_path(&self.name, 0);
+        timeout(self.progress_timeout, self.destination.reservation.check_object(&path)).await?
+    }
+
     /// Lets the next command continue the backup. The last increment must have succeeded.
     pub async fn release(self) -> Result<()> {
         if !self.is_format_2() {
@@ -123,8 +132,8 @@ impl BackupWriter {
         timeout(self.progress_timeout, release).await?
     }
 
-    /// After an error or cancellation, the next call repeats the increment. One that may be the
-    /// last waits longer for the controllers.
+    /// After an error or cancellation, the next call repeats the increment. The command's
+    /// last one waits longer for the controllers.
     pub async fn write_increment(&mut self, is_last: bool) -> Result<IncrementSummary> {
         let notifier = self.destination.upload_notifier.clone();
         let progress_timeout = self.progress_timeout;
@@ -166,7 +175,8 @@ impl BackupWriter {
         let end_times = source.read_clock().await?;
 
         // Nothing below waits, so a cancellation cannot lose the changes.
-        let (metadata, mut extension) = self.metadata.take_changes(*end_times.start());
+        let (metadata, mut extension) =
+            self.metadata.take_changes(estimate_time_ms(&end_times, read_wall_clock_ms()));
         extension.tail_frames = tail_frames;
         if is_metadata_confirmed || extension.metadata_confirmed_ms > start_ms {
             extension.metadata_confirmed_ms = start_ms;
@@ -189,7 +199,15 @@ impl BackupWriter {
         let encoded = manifest.encode()?;
         let stored_bytes =
             self.checkpoint.stored_bytes + manifest.count_stored_bytes() + encoded.len() as u64;
-        let summary = IncrementSummary { start_ms, stored_bytes, has_gap, is_metadata_confirmed };
+        let clock_uncertainty =
+            Duration::from_millis(end_times.end() - end_times.start() + MAX_DIFFERENCE_MS);
+        let summary = IncrementSummary {
+            start_ms,
+            clock_uncertainty,
+            stored_bytes,
+            has_gap,
+            is_metadata_confirmed,
+        };
         self.pending_manifest = Some((encoded.into(), summary));
         let (lsns, epochs) = (round.positions, round.epochs);
         self.checkpoint =

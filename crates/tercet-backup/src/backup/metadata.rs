@@ -12,9 +12,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::format::{Extension, Metadata, MetadataChange};
 
-const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
-/// After this long without a confirmation, a change is not assumed to have arrived at once.
-const CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A change is known to lie between the last confirmation and its arrival.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);
 
 struct ObservedChange {
     time: Instant,
@@ -45,9 +44,7 @@ impl Recorder {
             })
             .map(|(key, entry)| (key.clone(), entry.value.clone()))
             .collect();
-        let time = Instant::now();
-        let has_contact = time - state.confirmed_time < CONTACT_TIMEOUT;
-        let earliest_time = Some(if has_contact { time } else { state.confirmed_time });
+        let (time, earliest_time) = (Instant::now(), Some(state.confirmed_time));
         let changes = MetadataChange::list_differences(&state.metadata, &metadata, 0).into_iter();
         state.changes.extend(changes.map(|change| ObservedChange { time, earliest_time, change }));
         state.metadata = metadata;

@@ -122,6 +122,10 @@ async fn create_backup(
         BackupWriter::create(source.clone(), location, progress.clone(), args.progress_timeout);
     let mut backup = create.await?;
     let summary = backup.write_increment(!args.continuous).await?;
+    if args.continuous {
+        // The previous backup's last increment must start after this one's first restorable time.
+        sleep(summary.clock_uncertainty).await;
+    }
     let size = ByteSize(summary.stored_bytes);
     writeln!(std::io::stdout(), "Created backup {} ({size}) in {}.", backup.name, location.name)?;
     Ok((backup, summary))
@@ -175,7 +179,7 @@ async fn archive_continuously(
             };
             let is_due = || start.elapsed() >= retry_delay.unwrap_or(args.snapshot_interval);
             tokio::select! {
-                result = archive_until(args, &mut backup, is_due) => result.map(drop)?,
+                result = archive_until(args, &mut backup, is_due, false) => result.map(drop)?,
                 () = delete_meanwhile => {}
             }
             // The old backup continues past the end of the new snapshot, which leaves no gap.
@@ -185,9 +189,14 @@ async fn archive_continuously(
                 is_created.set(true);
                 Ok(result)
             };
-            let archive_meanwhile = archive_until(args, &mut backup, || is_created.get());
-            match tokio::try_join!(create_next, archive_meanwhile)?.0 {
-                Ok((next, _)) => (backup, retry_delay) = (next, None),
+            let archive_meanwhile = archive_until(args, &mut backup, || is_created.get(), false);
+            let result = match tokio::try_join!(create_next, archive_meanwhile)?.0 {
+                // It may have been created while the old backup's volume was not mounted.
+                Ok((next, _)) => next.check_presence().await.map(|()| next),
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(next) => (backup, retry_delay) = (next, None),
                 Err(error) => {
                     let delay = retry_delay.unwrap_or(args.archive_interval).saturating_mul(2);
                     let delay = *retry_delay.insert(delay.min(args.snapshot_interval));
@@ -202,7 +211,7 @@ async fn archive_continuously(
         tokio::select! { result = archive => result, () = wait_for_signal() => Ok(()) };
     result?;
     let finish = async {
-        let last = archive_until(args, &mut backup, || true).await?;
+        let last = archive_until(args, &mut backup, || true, true).await?;
         if let Err(error) = backup.release().await {
             tracing::warn!("the next command cannot continue this backup: {error:#}");
         }
@@ -242,11 +251,12 @@ async fn archive_until(
     args: &BackupArgs,
     backup: &mut BackupWriter,
     is_done: impl Fn() -> bool,
+    is_exiting: bool,
 ) -> Result<IncrementSummary> {
     let mut first_failure_start = None;
     loop {
         let (is_last, start) = (is_done(), Instant::now());
-        match backup.write_increment(is_last).await {
+        match backup.write_increment(is_exiting).await {
             Ok(summary) if is_last => return Ok(summary),
             Ok(_) => first_failure_start = None,
             Err(error) => {

@@ -17,12 +17,11 @@ use super::Source;
 use super::probe::PROBE_TIMEOUT;
 
 /// Clocks of two zones that agree this well make the other answers unnecessary.
-const MAX_DIFFERENCE_MS: u64 = 100;
+pub const MAX_DIFFERENCE_MS: u64 = 100;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Source {
-    /// The cluster's time has reached the start of the range at the end of this call, and had not
-    /// passed its end at the beginning. Before cluster version 5 it is this machine's time.
+    /// Bounds the cluster's time at the return. Before cluster version 5 it is this machine's time.
     pub async fn read_clock(&self) -> Result<RangeInclusive<u64>> {
         let start = Instant::now();
         loop {
@@ -44,23 +43,28 @@ impl Source {
     }
 
     async fn read_median_clock(&self, topology: &Topology) -> Option<RangeInclusive<u64>> {
-        let read = async |&node| {
-            (node, timeout(PROBE_TIMEOUT, self.read_node_clock(topology, node)).await)
-        };
+        let start = Instant::now();
+        let read =
+            async |node| (node, timeout(PROBE_TIMEOUT, self.read_node_clock(topology, node)).await);
         let nodes = topology.storage_nodes.iter().filter(|(_, node)| !node.is_superseded);
-        let mut reads: FuturesUnordered<_> = nodes.map(|(id, _)| read(id)).collect();
-        let (mut times, mut zones) = (Vec::new(), BTreeSet::new());
+        let mut up_count = nodes.clone().filter(|(_, node)| !node.is_down).count();
+        let mut reads: FuturesUnordered<_> = nodes.map(|(&id, _)| read(id)).collect();
+        // Each is a range of the clock's value at `start`.
+        let (mut clocks, mut zones) = (Vec::new(), BTreeSet::new());
         while let Some((node, result)) = reads.next().await {
-            let Ok(Ok(time_ms)) = result else { continue };
-            zones.insert(&topology.storage_nodes[&node].zone);
-            times.push(time_ms);
-            times.sort_unstable();
-            let (min_ms, max_ms) = (times[0], times[times.len() - 1]);
-            if zones.len() >= QUORUM_SIZE && max_ms - min_ms <= MAX_DIFFERENCE_MS {
-                return Some(min_ms..=max_ms);
+            let node = &topology.storage_nodes[&node];
+            up_count -= usize::from(!node.is_down);
+            if let Ok(Ok(time_ms)) = result {
+                zones.insert(&node.zone);
+                clocks.push(time_ms.saturating_sub(start.elapsed().as_millis() as u64)..=time_ms);
+            }
+            if zones.len() >= QUORUM_SIZE && (up_count == 0 || do_agree(&clocks)) {
+                break;
             }
         }
-        (times.len() >= QUORUM_SIZE).then(|| times[(times.len() - 1) / 2]..=times[times.len() / 2])
+        let elapsed_ms = start.elapsed().as_millis() as u64;
+        let median = find_median(clocks, read_wall_clock_ms().saturating_sub(elapsed_ms))?;
+        Some(median.start() + elapsed_ms..=median.end() + elapsed_ms)
     }
 
     async fn read_node_clock(&self, topology: &Topology, node: NodeId) -> Result<u64> {
@@ -69,5 +73,41 @@ impl Source {
             Some(ReadItem::Clock { time_ms }) => Ok(time_ms),
             item => bail!("expected the time, but received {item:?}"),
         }
+    }
+}
+
+fn do_agree(clocks: &[RangeInclusive<u64>]) -> bool {
+    clocks.iter().all(|a| clocks.iter().all(|b| *a.start() <= b.end() + MAX_DIFFERENCE_MS))
+}
+
+/// Bounds the median of `clocks`. If that is between two that disagree, as while a zone is down and
+/// another has a wrong clock, `local_ms` decides.
+fn find_median(mut clocks: Vec<RangeInclusive<u64>>, local_ms: u64) -> Option<RangeInclusive<u64>> {
+    if clocks.len() < QUORUM_SIZE {
+        return None;
+    }
+    clocks.sort_unstable_by_key(|clock| *clock.start());
+    let middle = &clocks[(clocks.len() - 1) / 2..=clocks.len() / 2];
+    let range = *middle[0].start()..=middle.iter().map(|clock| *clock.end()).max()?;
+    let time_ms = estimate_time_ms(&range, local_ms);
+    Some(if do_agree(middle) { range } else { time_ms..=time_ms })
+}
+
+/// The value in `range` that is closest to this machine's time `local_ms`.
+pub fn estimate_time_ms(range: &RangeInclusive<u64>, local_ms: u64) -> u64 {
+    local_ms.clamp(*range.start(), *range.end())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_wrong_clock_is_outvoted() {
+        let (slow, correct, distant) = (100..=101, 9000..=9001, 8800..=9200);
+        assert_eq!(find_median(vec![correct.clone()], 9000), None);
+        assert_eq!(find_median(vec![slow.clone(), correct.clone()], 9000), Some(9000..=9000));
+        assert_eq!(find_median(vec![correct.clone(), distant], 5), Some(8800..=9200));
+        assert_eq!(find_median(vec![slow, correct.clone(), correct.clone()], 5), Some(correct));
     }
 }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+pub use clock::{MAX_DIFFERENCE_MS, estimate_time_ms};
 use copier::Copier;
 use probe::Probes;
 pub use source::Source;

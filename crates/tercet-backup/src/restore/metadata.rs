@@ -18,13 +18,6 @@ const USERS_AND_SETTINGS_KEYS: [&str; 2] = ["compute/settings", "compute/users"]
 /// the value to store. Only the compute nodes' crate knows their encodings.
 pub type ConvertValue = fn(&str, Option<&[u8]>) -> Result<Vec<u8>>;
 
-pub(super) fn describe_unconfirmed_time(time_ms: u64) -> String {
-    let time = format_time(time_ms);
-    format!(
-        "changes to libraries, users and settings since {time} may be missing: no controller answered"
-    )
-}
-
 pub(super) async fn restore_metadata(
     controller: &ControllerClient,
     backup: &Backup,
@@ -33,9 +26,6 @@ pub(super) async fn restore_metadata(
 ) -> Result<()> {
     let time_ms = args.time.unwrap_or(u64::MAX);
     let metadata = backup.metadata.get_state(time_ms);
-    if let Some(since_ms) = backup.metadata.find_unconfirmed_time(time_ms) {
-        tracing::warn!("{}", describe_unconfirmed_time(since_ms));
-    }
     let get_current = |key: &str| controller.get_topology().metadata.get(key).cloned();
     let store = async |key: &str, revision, value: Bytes| {
         let swap = controller.swap_metadata(key.to_owned(), revision, Some(value));
@@ -53,7 +43,14 @@ pub(super) async fn restore_metadata(
     let requested_keys = USERS_AND_SETTINGS_KEYS.into_iter().filter(|_| args.users_and_settings);
     for key in [FUNCTIONS_KEY].into_iter().chain(requested_keys) {
         let (value, current) = (metadata.get(key), get_current(key));
-        if value.is_none() && current.is_none() {
+        let unconfirmed_ms = backup.metadata.find_unconfirmed_time(key, time_ms);
+        if let Some(since) = unconfirmed_ms.map(format_time) {
+            tracing::warn!(
+                "changes to {key} since {since} may be missing: their times are unknown"
+            );
+        }
+        // The cluster's value is reset only if the backup is sure to have had none.
+        if value.is_none() && (current.is_none() || unconfirmed_ms.is_some()) {
             continue;
         }
         if key != FUNCTIONS_KEY || args.overwrite || current.is_none() {

@@ -13,7 +13,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use key_filter::KeyFilter;
-use metadata::{ConvertValue, describe_unconfirmed_time, restore_metadata};
+use metadata::{ConvertValue, restore_metadata};
 use rand::seq::SliceRandom;
 use replay::{plan_batches, replay_batch};
 use tercet_cluster::ClusterId;
@@ -121,7 +121,8 @@ pub fn run_list_backups(args: ListBackupsArgs) -> Result<()> {
                         )?;
                     }
                     if let Some(time_ms) = backup.metadata.unconfirmed_since_ms {
-                        writeln!(output, "  {}", describe_unconfirmed_time(time_ms))?;
+                        let time = format_time(time_ms);
+writeln!(output, "  changes to libraries, users and settings since {time} may be missing: no controller answered")?;
                     }
                     if let Some(error) = backup.damage {
                         writeln!(output, "  later writes are unreadable: {error:#}")?;

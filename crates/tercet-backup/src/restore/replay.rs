@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_log::{Lsn, Slot};
 
@@ -16,6 +17,8 @@ use crate::table::apply_effects;
 /// The items of a batch, unless a single group has more. This bounds the memory of a restore.
 const BATCH_BYTES: u64 = 128 << 20;
 const MAX_CONCURRENT_READS: usize = 16;
+/// Between the timestamps of two compute nodes.
+const MAX_WRITER_SKEW_MS: u64 = 2000;
 
 /// Partitions the slot groups. Larger batches need fewer, larger reads.
 pub fn plan_batches(backup: &Backup, job_count: u64) -> Vec<RangeInclusive<SlotGroup>> {
@@ -56,24 +59,41 @@ pub async fn replay_batch(
             let path = format_data_path(&backup.name, increment, frames[0].object_index);
             extents.push(async move {
                 let range = frames[0].offset..frames[frames.len() - 1].end_offset();
-                location.read_range(&path, range).await.map(|contents| (path, frames, contents))
+                (increment, frames, location.read_range(&path, range).await, path)
             });
         }
     }
 
-    let mut replay = Replay { time_ms, hasher, slots: BTreeMap::new(), snapshots: BTreeMap::new() };
+    let mut replay = Replay {
+        time_ms,
+        hasher,
+        slots: BTreeMap::new(),
+        snapshots: BTreeMap::new(),
+        max_timestamp_ms: 0,
+    };
     let mut reads = stream::iter(extents).buffered(MAX_CONCURRENT_READS);
-    while let Some((path, frames, mut contents)) = reads.try_next().await? {
-        for frame in frames {
-            frame
-                .decode(&contents.split_to(contents.len().min(frame.length as usize)))
-                .and_then(|items| {
-                    items
-                        .into_iter()
-                        .filter(|item| slots.contains(&item.slot()))
-                        .try_for_each(|item| replay.apply_item(item))
-                })
-                .with_context(|| format!("{}/{path} is damaged", location.name))?;
+    let mut last_needed_increment = None;
+    while let Some((increment, frames, contents, path)) = reads.next().await {
+        let is_optional = backup.first_optional_increment.is_some_and(|first| increment >= first);
+        if is_optional && last_needed_increment.is_some_and(|last| increment > last) {
+            break;
+        }
+        let result = contents.and_then(|contents| {
+            let result = replay.apply_frames(frames, contents, slots);
+            result.with_context(|| format!("{}/{path} is damaged", location.name))
+        });
+        match result {
+            Err(error) if is_optional => {
+                tracing::warn!(
+                    "writes are missing if the backup command's clock was ahead: {error:#}"
+                );
+                break;
+            }
+            result => result?,
+        }
+        // The next increment started after this record was written.
+        if replay.max_timestamp_ms > time_ms.saturating_add(MAX_WRITER_SKEW_MS) {
+            last_needed_increment.get_or_insert(increment + 1);
         }
     }
     let (actual_count, expected_count) = (
@@ -101,9 +121,26 @@ struct Replay {
     slots: BTreeMap<Slot, SlotState>,
     /// Snapshots that have not ended.
     snapshots: BTreeMap<Slot, SlotTable>,
+    /// Of the records with effects.
+    max_timestamp_ms: u64,
 }
 
 impl Replay {
+    fn apply_frames(
+        &mut self,
+        frames: &[Frame],
+        mut contents: Bytes,
+        slots: &BTreeSet<Slot>,
+    ) -> Result<()> {
+        for frame in frames {
+            let items =
+                frame.decode(&contents.split_to(contents.len().min(frame.length as usize)))?;
+            let mut items = items.into_iter().filter(|item| slots.contains(&item.slot()));
+            items.try_for_each(|item| self.apply_item(item))?;
+        }
+        Ok(())
+    }
+
     fn apply_item(&mut self, item: Item) -> Result<()> {
         let slot = item.slot();
         let describe_missing = || format!("slot {slot} has no snapshot");
@@ -128,7 +165,10 @@ impl Replay {
                 );
                 state.lsn = lsn;
                 // A claim's record has no effects, and can carry an uncorrected clock.
-                state.is_past_time |= !effects.is_empty() && timestamp_ms > self.time_ms;
+                if !effects.is_empty() {
+                    state.is_past_time |= timestamp_ms > self.time_ms;
+                    self.max_timestamp_ms = self.max_timestamp_ms.max(timestamp_ms);
+                }
                 if !state.is_past_time {
                     apply_effects(&mut state.table, &effects)?;
                 }
@@ -144,7 +184,7 @@ mod tests {
 
     use super::*;
 
-    fn encode_set(key: &str) -> bytes::Bytes {
+    fn encode_set(key: &str) -> Bytes {
         let mut effects = Vec::new();
         EffectEncoder::new(&mut effects, 1, key.as_bytes()).put_string(b"value", None);
         effects.into()
@@ -157,6 +197,7 @@ mod tests {
             hasher: KeyHasher::new(2),
             slots: BTreeMap::new(),
             snapshots: BTreeMap::new(),
+            max_timestamp_ms: 0,
         };
         let create_record = |lsn, timestamp_ms, key| Item::Record {
             slot: 1,

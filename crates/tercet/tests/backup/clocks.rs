@@ -1,8 +1,8 @@
-//! The clock of the machine that runs `tercet backup` has no effect.
+//! One wrong clock has no effect on backups.
 
 #![cfg(target_arch = "x86_64")]
 
-use tercet_testkit::{Cluster, ShiftedClock};
+use tercet_testkit::{Cluster, Role, ShiftedClock};
 
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
 use crate::support::*;
@@ -35,4 +35,23 @@ fn times_and_retention_follow_the_cluster_despite_a_wrong_clock() {
     assert_counters_equal(&mut client, "3");
     let too_early = [&restore[..], &["--time", &time_before_snapshot]].concat();
     assert_fails_with(cluster.build_command(&too_early), "no complete backup that covers");
+}
+
+#[test]
+fn slow_storage_clock_does_not_make_a_backup_older_while_a_zone_is_down() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    let [_, slow_node, down_node] = cluster.find_nodes(Role::Storage)[..] else { panic!() };
+    let location = cluster.directory().join("backups").display().to_string();
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), -DAY_MS);
+    clock.apply_to_node(cluster.node_mut(slow_node));
+    cluster.restart(slow_node);
+    call_all(&mut client, &["SET key old"]);
+    cluster.run_command(&["backup", &location]);
+    cluster.kill(down_node);
+    call_all(&mut client, &["SET key new"]);
+    cluster.run_command(&["backup", &location]);
+    cluster.restart(down_node);
+    cluster.run_command(&["restore", &location, "--overwrite"]);
+    assert_eq!(call_all(&mut client, &["GET key"])[0].as_str(), Some("new"));
 }

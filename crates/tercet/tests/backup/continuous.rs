@@ -32,10 +32,12 @@ impl Archiver {
     ) -> Self {
         let location = cluster.directory().join("backups").display().to_string();
         let arguments = ["backup", &location, "--continuous", "--archive-interval", "200ms"];
-        Self::spawn(cluster, &[&arguments[..], flags].concat(), environment)
+        let archiver = Self::spawn(cluster, &[&arguments[..], flags].concat(), environment);
+        archiver.wait_for_time_ranges(cluster, 1);
+        archiver
     }
 
-    /// Returns once a time is restorable. The second of `arguments` is the location.
+    /// Returns after the snapshot. The second of `arguments` is the location.
     pub fn spawn(
         cluster: &mut Cluster,
         arguments: &[&str],
@@ -46,15 +48,19 @@ impl Archiver {
         let processes = cluster.processes_mut();
         let pid = processes.spawn(&mut command, "backup");
         let archiver = Self { pid, location: arguments[1].to_owned() };
-        archiver.wait_for_time_ranges(cluster, 1);
+        archiver.wait_for_listing(cluster, "all writes before", 1);
         archiver
     }
 
     pub fn wait_for_time_ranges(&self, cluster: &Cluster, range_count: usize) {
-        wait_until("a restorable time range", DEFAULT_TIMEOUT, || {
+        self.wait_for_listing(cluster, "--time", range_count);
+    }
+
+    fn wait_for_listing(&self, cluster: &Cluster, text: &str, min_count: usize) {
+        wait_until(&format!("{min_count} lines with {text:?}"), DEFAULT_TIMEOUT, || {
             std::fs::exists(&self.location).unwrap()
-                && cluster.run_command(&["list-backups", &self.location]).matches("--time").count()
-                    >= range_count
+                && cluster.run_command(&["list-backups", &self.location]).matches(text).count()
+                    >= min_count
         });
     }
 

@@ -102,3 +102,23 @@ fn archiver_without_controllers_stores_the_keys_and_reports_the_rest() {
     cluster.run_command(&["restore", &archiver.location, "--overwrite"]);
     assert_counters_equal(&mut client, "2");
 }
+
+#[test]
+fn library_of_an_unknown_time_is_kept() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.send_signal(Signal::STOP);
+    load_library(&mut client, 1);
+    sleep(Duration::from_millis(300));
+    let time = capture_time();
+    sleep(Duration::from_millis(300));
+    archiver.send_signal(Signal::CONT);
+    archiver.stop(&mut cluster);
+
+    let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
+    let output = cluster.build_command(&restore).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && stderr.contains("may be missing"), "{stderr}");
+    assert_eq!(client.call(["FCALL", "version", "1", "key"]).as_integer(), Some(1));
+}

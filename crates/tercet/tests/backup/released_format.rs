@@ -101,6 +101,21 @@ fn format_2_backup_restores_at_each_time() {
     check_fixture(&get_fixture_directory("format-2"));
 }
 
+#[test]
+fn format_1_backup_restores_a_time_before_a_damaged_object() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let directory = cluster.directory().join("backups");
+    let mut copy = std::process::Command::new("cp");
+    copy.args(["-r", &get_fixture_directory("format-1-c671c9f")]).arg(&directory);
+    assert!(copy.status().unwrap().success());
+    fs::write(directory.join("20270109T053433.338Z/data/00000002-000005"), "").unwrap();
+    let location = directory.to_str().unwrap();
+    let listing = cluster.run_command(&["list-backups", location]);
+    let time = listing.split_once("--time ").unwrap().1.split_once(' ').unwrap().0;
+    cluster.run_command(&["restore", location, "--time", time]);
+    assert_eq!(cluster.connect().call(["GET", "deleted"]).as_str(), Some("value"));
+}
+
 fn check_fixture(directory: &str) {
     let reference = Cluster::builder().compute_nodes(1).start();
     let mut client = reference.connect();
