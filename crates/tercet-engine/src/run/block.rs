@@ -63,6 +63,14 @@ pub fn decode_block(block: &[u8], output: &mut Vec<u8>) -> bool {
     is_valid
 }
 
+/// Whether a sample of `contents` is all zeros. A short SETBIT or SETRANGE record can become
+/// megabytes of those, for which no disk space is set aside.
+fn has_padding(contents: &[u8]) -> bool {
+    const SAMPLE_COUNT: usize = 8;
+    let mut parts = contents.chunks(contents.len().div_ceil(SAMPLE_COUNT).max(1));
+    parts.any(|part| part.ends_with(&[0; 16]))
+}
+
 /// Compresses blocks, and backs off exponentially while they are incompressible.
 #[derive(Default)]
 pub struct Compressor {
@@ -74,7 +82,7 @@ pub struct Compressor {
 impl Compressor {
     /// Returns `contents` itself unless compression saves at least an eighth.
     pub fn compress<'a>(&'a mut self, contents: &'a [u8]) -> &'a [u8] {
-        if self.remaining_skip_count > 0 {
+        if self.remaining_skip_count > 0 && !has_padding(contents) {
             self.remaining_skip_count -= 1;
             return contents;
         }

@@ -312,3 +312,16 @@ fn deleted_keys_that_are_larger_than_the_others_are_reclaimed() {
         assert!(run_bytes < full_bytes / 5, "run_bytes {run_bytes}, full_bytes {full_bytes}");
     }
 }
+
+#[test]
+fn zeros_are_compressed_among_incompressible_values() {
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), create_config()).unwrap();
+    let generate_set = |index: u64| match index % 50 {
+        0 => encode_set(&index.to_string(), &vec![0; 1 << 20]),
+        _ => encode_set(&index.to_string(), &generate_bytes(index, 4000)),
+    };
+    node.commit(1, (0..500).map(generate_set)).unwrap();
+    node.flush();
+    let run_bytes = node.engine.get_statistics().run_bytes;
+    assert!(run_bytes < 500 * 4000 + (1 << 20), "run_bytes {run_bytes}");
+}

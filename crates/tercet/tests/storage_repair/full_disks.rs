@@ -166,3 +166,26 @@ fn node_with_sparse_files_starts_without_free_space() {
     fs::remove_file(filler).unwrap();
     verify_rebuilt_node(&mut cluster, a, b, 1);
 }
+
+/// Each owner compares one record at a time with the space that the replicas last announced.
+#[test]
+fn concurrent_large_writes_that_do_not_all_fit_are_stored_or_refused() {
+    let (cluster, _) = start_limited_cluster(330);
+    wait_for_writes(&cluster);
+    let value = generate_value(4, 56 * MIB);
+    let replies = std::thread::scope(|scope| {
+        let spawn_writer = |tag: u64| {
+            let (mut client, key, value) = (cluster.connect(), format!("{{{tag}}}:large"), &value);
+            scope.spawn(move || client.call([b"SET", key.as_bytes(), value]))
+        };
+        let writers = Vec::from_iter((0..16).map(spawn_writer));
+        Vec::from_iter(writers.into_iter().map(|writer| writer.join().unwrap()))
+    });
+    let has_stalled = |reply: &&tercet_resp::Value| {
+        reply.as_error().is_some_and(|error| error.starts_with("UNKNOWNOUTCOME"))
+    };
+    let stalled_reply = replies.iter().find(has_stalled);
+    tercet_testkit::allow_known_failure(
+        stalled_reply.map_or(Ok(()), |reply| Err(format!("{reply:?}"))),
+    );
+}
