@@ -7,4 +7,7 @@
 - **Fix.** The forwarding node tells each owner of the hangup. The owner discards what waits, answers that with TRYAGAIN, and
   sends the other replies. A tunnel that shows no sign of delivery within 150 ms is still reset. A half-close of the tunnel was
   rejected: a paused owner could not tell it from that reset.
+- **Regression.** With that change, a briefly paused node forwarded an abandoned write again, after 4 of 15 pauses. Presumably a timer
+  made it read the request before the reactor had the hangup, and the abort had hidden that. It now polls the socket before it forwards
+  (`briefly_paused_node_does_not_forward_the_write_of_a_closed_connection`).
 - **Tests.** `disconnection::half_closed_connection_gets_the_replies_of_its_forwarded_commands`.

@@ -3,12 +3,28 @@
 //! A half-closed connection still expects its replies, and looks like a closed one. So its requests
 //! execute, unless they have waited so long that the client may have sent them elsewhere.
 
+use std::os::fd::BorrowedFd;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tercet_log::Time;
 use tercet_resp::{Protocol, RequestParser};
 
 use super::parking::{PARK_TIMEOUT, make_disconnection_error};
-use super::{BatchEnd, Session};
+use super::{BatchEnd, Session, SessionState};
 use crate::replication::read_time;
+
+impl SessionState {
+    /// Notices a hangup whose event the reactor has not collected yet.
+    pub(super) fn poll_hangup(&self) {
+        let descriptor @ 0.. = self.client.endpoints.file_descriptor else { return };
+        // SAFETY: a connection keeps its socket open until `Session::close` has awaited the operation.
+        let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let mut entries = [PollFd::new(&socket, PollFlags::RDHUP)];
+        if poll(&mut entries, Some(&Timespec::default())) == Ok(1) {
+            self.client.mark_input_closed();
+        }
+    }
+}
 
 impl Session {
     /// The client will send nothing more, but the socket may still have input.

@@ -183,6 +183,7 @@ impl SessionState {
         let open = self.node.tunnels.open(&self.node.network, peer, self.forwarding.hop_count);
         let Ok(mut tunnel) = self.await_peer(id, peer, open).await else { return Ok(None) };
         // The request's age is unknown, since this process may have been paused before reading it.
+        self.poll_hangup();
         if self.check_connected().is_err() {
             return Ok(None);
         }

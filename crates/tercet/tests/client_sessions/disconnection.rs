@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until};
 
-use crate::forwarding::{connect_as, connect_as_jedis};
+use crate::forwarding::connect_as_jedis;
 use crate::support::{Client, start_single_node};
 use crate::uncommitted_writes::resume_storage;
 
@@ -46,17 +46,25 @@ fn forwarded_write_that_waits_on_the_owner_is_discarded() {
 #[test]
 fn briefly_paused_node_does_not_forward_the_write_of_a_closed_connection() {
     let cluster = Cluster::start();
-    let (index, mut client) = (cluster.find_owner("a"), connect_as(&cluster, "Lettuce", "6.3.2"));
-    let mut owner = Client::connect_to_owner(&cluster, "b");
-    let client_id = client.call("CLIENT ID").as_integer().unwrap();
-    client.assert_replies("SET b first", "+OK");
-    cluster.pause(index);
-    client.send("SET b abandoned");
-    drop(client);
-    owner.assert_replies("SET b current", "+OK");
-    cluster.resume(index);
-    wait_for_close(&mut Client::connect(&cluster.node(index).address), client_id);
-    owner.assert_replies("GET b", "'current'");
+    let (index, mut owner) = (cluster.find_owner("a"), Client::connect_to_owner(&cluster, "b"));
+    // After the longer pauses, a timer can make the node read the request before the hangup's event.
+    for pause_ms in [0, 70, 70, 70, 70, 70, 70, 70, 70] {
+        // A node that has lost slots in a pause forwards only for later connections.
+        let mut client = wait_for_value("a write is forwarded", DEFAULT_TIMEOUT, || {
+            let mut client =
+                Client::connect(&cluster.node(index).address).set_library("Lettuce", "6.3.2");
+            client.call("SET b first").is_ok().then_some(client)
+        });
+        let client_id = client.call("CLIENT ID").as_integer().unwrap();
+        cluster.pause(index);
+        std::thread::sleep(Duration::from_millis(pause_ms));
+        client.send("SET b abandoned");
+        drop(client);
+        owner.assert_replies("SET b current", "+OK");
+        cluster.resume(index);
+        wait_for_close(&mut Client::connect(&cluster.node(index).address), client_id);
+        owner.assert_replies("GET b", "'current'");
+    }
 }
 
 #[test]
