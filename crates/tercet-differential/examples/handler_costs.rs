@@ -16,6 +16,12 @@ const STEPS: &str = "\
 100000 GET string:$r
 100000 INCRBY counter $i
 100000 INCRBYFLOAT float 0.$r
+100000 APPEND text $r
+1000 GETRANGE text $r 1$r
+100000 SETRANGE text $r value
+200 APPEND left $r
+200 APPEND right $i
+10 LCS left right
 30 HSET small-hash field:$i $r
 100000 HGET small-hash field:20
 100000 HINCRBY small-hash field:20 1
@@ -25,6 +31,9 @@ const STEPS: &str = "\
 100000 HTTL hash FIELDS 1 $r
 20000 HRANDFIELD hash 10
 20000 HSCAN hash 0 COUNT 10
+10 HKEYS hash
+50000 HGETEX hash PERSIST FIELDS 1 $r
+50000 HDEL hash $r
 100000 RPUSH list $r
 20000 LRANGE list 50000 50099
 20000 LINDEX list $r
@@ -32,6 +41,10 @@ const STEPS: &str = "\
 10 SORT list LIMIT 0 10
 10 SORT list BY nosort LIMIT 0 10
 10 SORT list ALPHA
+100 LINSERT list BEFORE $r 7
+100 LREM list 1 $r
+20000 LTRIM list 1 -1
+1000 LPOP list 20
 100000 SADD set member:$i
 100 SADD small-set member:$r
 500 SADD integer-set $r
@@ -42,6 +55,8 @@ const STEPS: &str = "\
 10 SUNION set small-set
 10 SDIFF set small-set
 10 SUNIONSTORE result set small-set
+20000 SMOVE result moved member:$r
+20000 SPOP result
 100000 ZADD board $r.5 player:$i
 100 ZADD small-board $r player:$i
 100000 ZINCRBY board 7 player:$r
@@ -51,13 +66,25 @@ const STEPS: &str = "\
 20000 ZRANGEBYSCORE board $r +inf LIMIT 0 10
 10 ZUNIONSTORE result 2 board small-board
 2000 ZINTER 2 board small-board
+10 ZDIFF 2 board small-board
+10 ZINTERSTORE result 2 board board
+20000 ZRANDMEMBER board 5
+20000 ZPOPMIN result
+20000 ZREM result player:$r
+200 ZREMRANGEBYRANK result 0 99
+100000 ZADD words 0 $r
+20000 ZRANGEBYLEX words [$r + LIMIT 0 10
 100000 XADD stream 1$i-* name value count $r
 20000 XRANGE stream 1$r + COUNT 10
 20000 XREVRANGE stream + - COUNT 1
 1 XGROUP CREATE stream group 0
 10000 XREADGROUP GROUP group consumer COUNT 10 STREAMS stream >
 20000 XPENDING stream group - + 10
+5000 XAUTOCLAIM stream group other 0 1$r COUNT 10
+20000 XINFO STREAM stream
 100000 XACK stream group 1$i-0
+20000 XDEL stream 1$r-0
+20000 XTRIM stream MINID 1$i
 100000 SETBIT bitmap 1$r0 1
 100000 GETBIT bitmap 1$r
 100000 BITFIELD bitmap GET u8 $r GET i32 $i
@@ -124,7 +151,8 @@ fn main() {
     let server = ReferenceServer::start("valkey-server", &[]);
     let mut connection = server.connect();
     let mut best_times = vec![[Duration::MAX; 2]; STEPS.lines().count()];
-    for _ in 0..ROUND_COUNT {
+    for round in 1..=ROUND_COUNT {
+        eprintln!("round {round} of {ROUND_COUNT}");
         let mut table = SlotTable::new(KeyHasher::new(1));
         connection.call(["FLUSHALL", "SYNC"]);
         for (step, best) in STEPS.lines().zip(&mut best_times) {

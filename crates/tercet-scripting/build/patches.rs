@@ -58,6 +58,10 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
     ("ldo.c", "n = (*curr_func(L)->c.f)(L);",
         "$0 if (L->status != LUA_YIELD && (n < 0 || n > L->top - L->base)) luaG_runerror(L, \"invalid result count\");"),
 
+    // Deep recursion through C functions counts towards the script's memory.
+    ("ldo.c", "void luaD_call (lua_State *L, StkId func, int nResults) {",
+        "$0 if (L->nCcalls >= TERCET_FREE_CALL_DEPTH) tercet_hooks(L)->reserve_stack(L);"),
+
     // Serial numbers replace addresses, which `tostring` shows and the order of `pairs` reveals.
     ("lobject.h", "int sizearray;", "$0 unsigned int serial;"),
     ("lobject.h", "lu_byte nupvalues; GCObject *gclist;", "lu_byte nupvalues; unsigned int serial; GCObject *gclist;"),

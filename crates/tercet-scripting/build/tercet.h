@@ -13,9 +13,13 @@ typedef struct TercetHooks {
   unsigned int last_serial;
   unsigned char is_collector_changed;
   int (*should_abort)(struct lua_State *L);
+  void (*reserve_stack)(struct lua_State *L);
   void (*throw_error)(void);
   void (*catch_error)(void (*body)(struct lua_State *, void *), struct lua_State *L, void *data);
 } TercetHooks;
+
+/* This many nested C calls use at most about 150 KB of the stack. */
+#define TERCET_FREE_CALL_DEPTH 16
 
 #define tercet_hooks(L) ((TercetHooks *)G(L)->ud)
 #define tercet_next_serial(L) (++tercet_hooks(L)->last_serial)

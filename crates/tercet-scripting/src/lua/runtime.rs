@@ -13,7 +13,7 @@ use mlua_sys as ffi;
 
 use super::Lua;
 use crate::sandbox::ScriptState;
-use crate::{Abort, ScriptHost};
+use crate::{Abort, REQUIRED_STACK_BYTES, ScriptHost};
 
 /// The number of jumps and calls between two readings of the clock.
 const POLL_BUDGET: isize = 512;
@@ -46,6 +46,7 @@ struct Hooks {
     last_serial: Cell<c_uint>,
     is_collector_changed: Cell<bool>,
     should_abort: extern "C-unwind" fn(Lua) -> c_int,
+    reserve_stack: extern "C-unwind" fn(Lua),
     throw_error: extern "C-unwind" fn(),
     catch_error: unsafe extern "C-unwind" fn(ProtectedBody, Lua, *mut c_void),
 }
@@ -58,7 +59,9 @@ struct Runtime {
     limit_bytes: usize,
     /// The size of the last buffer outside the heap that the running script has checked.
     buffer_bytes: Cell<usize>,
-    /// What the host permits for the heap and that buffer together.
+    /// The whole stack, once the running script has recursed deeply.
+    stack_bytes: Cell<usize>,
+    /// What the host permits for the heap, that buffer and the stack together.
     reserved_bytes: Cell<usize>,
     host: Cell<Option<NonNull<dyn ScriptHost>>>,
     last_interrupt_time: Cell<Option<Instant>>,
@@ -92,12 +95,14 @@ impl State {
                 last_serial: Cell::new(0),
                 is_collector_changed: Cell::new(false),
                 should_abort,
+                reserve_stack,
                 throw_error,
                 catch_error,
             },
             used_bytes: Cell::new(0),
             limit_bytes,
             buffer_bytes: Cell::new(0),
+            stack_bytes: Cell::new(0),
             reserved_bytes: Cell::new(usize::MAX),
             host: Cell::new(None),
             last_interrupt_time: Cell::new(None),
@@ -177,6 +182,7 @@ impl State {
             fn drop(&mut self) {
                 self.0.host.set(None);
                 self.0.buffer_bytes.set(0);
+                self.0.stack_bytes.set(0);
                 self.0.reserved_bytes.set(usize::MAX);
             }
         }
@@ -311,7 +317,7 @@ impl Runtime {
     /// Returns false if the script is aborted instead of getting memory for a heap of `heap_bytes`.
     #[inline]
     fn reserve_memory(&self, heap_bytes: usize) -> bool {
-        let total_bytes = heap_bytes + self.buffer_bytes.get();
+        let total_bytes = heap_bytes + self.buffer_bytes.get() + self.stack_bytes.get();
         total_bytes <= self.reserved_bytes.get() || self.raise_reservation(total_bytes)
     }
 
@@ -373,6 +379,13 @@ extern "C-unwind" fn should_abort(lua: Lua) -> c_int {
         runtime.last_interrupt_time.set(Some(Instant::now()));
     }
     runtime.is_aborted.get().into()
+}
+
+/// An abort takes effect at the poll of the call that follows.
+extern "C-unwind" fn reserve_stack(lua: Lua) {
+    let runtime = lua.get_runtime();
+    runtime.stack_bytes.set(REQUIRED_STACK_BYTES);
+    runtime.reserve_memory(runtime.used_bytes.get());
 }
 
 extern "C-unwind" fn throw_error() {

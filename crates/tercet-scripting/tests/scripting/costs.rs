@@ -147,3 +147,15 @@ fn script_is_aborted_if_the_host_refuses_memory() {
         assert!(reply.is_ok() && host.reserved_bytes > 20_000_000, "{source}");
     }
 }
+
+#[test]
+fn deep_recursion_through_c_functions_reserves_the_stack() {
+    for (depth, is_permitted) in [(5, true), (50, false)] {
+        let source = format!(
+            "local function nest(depth)
+                if depth > 0 then string.gsub('a', 'a', function() nest(depth - 1) end) end
+            end nest({depth})"
+        );
+        assert_eq!(run_script(&source, 1 << 20).0.is_ok(), is_permitted, "depth {depth}");
+    }
+}
