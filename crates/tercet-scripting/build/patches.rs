@@ -43,7 +43,7 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
     ("lgc.c", "if ((curr->gch.marked ^ WHITEBITS) & deadmask) {",
         "if (((curr->gch.marked ^ WHITEBITS) & deadmask) ||
              (curr->gch.tt == LUA_TSTRING && curr->ts.tsv.pin_count && (deadmask & WHITEBITS))) {"),
-    // Resuming a coroutine allocates in it before it has an error handler, so a failure there
+    // A refused resume allocates its message in a coroutine that has no error handler, so a failure
     // ended the process. Errors unwind to the innermost handler, whichever thread it belongs to.
     ("lstate.h", "struct lua_State *mainthread;", "$0 struct lua_longjmp *innermost_handler;"),
     ("lstate.c", "g->mainthread = L;", "$0 g->innermost_handler = NULL;"),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tercet_resp::Value;
 use tercet_scripting::{Abort, REQUIRED_STACK_BYTES};
 
-use crate::Node;
+use crate::{MEMORY_LIMIT_BYTES, Node};
 
 #[test]
 fn exposes_only_allowlisted_globals() {
@@ -182,17 +182,25 @@ fn memory_limit_cannot_be_caught() {
     assert_eq!(node.host.command_count, 0);
 }
 
-/// The allocation that fails is that of a coroutine's stack, before the coroutine runs.
+/// At one of these depths, the allocation that fails is that of the message "C stack overflow", in
+/// a coroutine that has no error handler yet.
 #[test]
 fn survives_memory_limit_while_resuming_a_coroutine() {
-    let source = "collectgarbage('stop')
-        local values, threads = {}, {}
-        for index = 1, 7000 do values[index] = index end
-        for index = 1, 1000 do threads[index] = coroutine.create(function() coroutine.yield() end) end
-        coroutine.wrap(function()
-            for _, thread in ipairs(threads) do coroutine.resume(thread, unpack(values)) end
-        end)()";
-    Node::new().assert_error(source, "exceeded the memory limit");
+    let mut node = Node::new();
+    for depth in 190..200 {
+        let source = format!(
+            "collectgarbage('stop')
+            local function nest(depth)
+                local thread = coroutine.create(nest)
+                while depth == 0 and collectgarbage('count') * 1024 + 40 <= {MEMORY_LIMIT_BYTES} do
+                    local _ = function() end
+                end
+                coroutine.resume(thread, depth - 1)
+            end nest({depth})"
+        );
+        node.evaluate(&source, &[]);
+        assert_eq!(node.evaluate("return 1", &[]), Value::Integer(1));
+    }
 }
 
 #[test]
