@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, allow_known_failure, wait_until};
 
 use crate::large_keys::{fill_key, read_metric, restart_node};
 use crate::support::{Client, configure_single_node, drain_owner, start_single_node};
@@ -11,8 +11,11 @@ const MEGABYTE: u64 = 1_000_000;
 
 /// `used_memory_peak` can be that of the test process, from which a restarted node is forked.
 fn read_peak_bytes(client: &mut Client) -> u64 {
-    let path = format!("/proc/{}/status", client.read_info_counter("process_id"));
-    let status = std::fs::read_to_string(path).unwrap();
+    read_process_peak_bytes(client.read_info_counter("process_id"))
+}
+
+fn read_process_peak_bytes(pid: u64) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
     value.unwrap().trim().parse::<u64>().unwrap() << 10
 }
@@ -119,4 +122,25 @@ fn pages_of_small_entries_are_compacted() {
     wait_until("the free blocks are released", DEFAULT_TIMEOUT, || {
         client.read_info_counter("used_memory_rss") + 60 * MEGABYTE < read_peak_bytes(&mut client)
     });
+}
+
+#[test]
+fn takeover_after_a_large_record_needs_few_copies_of_it_in_storage() {
+    const STREAM_BYTES: u64 = 100 * MEGABYTE;
+    let cluster = Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "t");
+    fill_key(&mut client, "{t}old", 100_000, "'XADD', key, '*', 'f', value");
+    let read_peaks = || {
+        let nodes = cluster.find_nodes(Role::Storage).into_iter();
+        Vec::from_iter(nodes.map(|index| read_process_peak_bytes(cluster.node(index).pid.into())))
+    };
+    let old_peaks = read_peaks();
+    client.assert_replies("RENAME {t}old {t}new", "+OK");
+    cluster.kill(cluster.find_owner("t"));
+    let length = cluster.connect().call_until_success(["XLEN", "{t}new"]);
+    assert_eq!(length.as_integer(), Some(100_000));
+    let growths = read_peaks().into_iter().zip(old_peaks).map(|(new, old)| new - old);
+    let copy_count = growths.max().unwrap() / STREAM_BYTES;
+    let symptom = format!("a storage node grew by {copy_count} times the size of the stream");
+    allow_known_failure(if copy_count > 3 { Err(symptom) } else { Ok(()) });
 }

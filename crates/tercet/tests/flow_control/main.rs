@@ -1,5 +1,6 @@
 //! Overload, large records, slow copies and replica sets without a quorum, in a real cluster.
 
+mod cold_slots;
 mod slow_link;
 
 use std::thread;

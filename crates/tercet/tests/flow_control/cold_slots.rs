@@ -1,0 +1,59 @@
+//! Known issues of slots that a new owner must read from storage.
+
+use std::time::Instant;
+
+use tercet_testkit::{Cluster, Connection, Role, allow_known_failure, expect_known_failure};
+
+use crate::MAX_OUTAGE;
+use crate::slow_link::slow_down_links;
+
+/// A low load rate stands for a large data set.
+fn start_cluster() -> Cluster {
+    Cluster::builder().compute_nodes(1).threads(1).env("TERCET_MAX_LOAD_RATE", "1MB").start()
+}
+
+fn restart_owner(cluster: &mut Cluster) -> Connection {
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    let mut client = cluster.connect();
+    client.call_until_success(["GET", "{t}absent"]);
+    client.connect_to_owner("t").unwrap()
+}
+
+/// Panics for any other error.
+fn is_refusal(error: Option<&str>) -> bool {
+    error.inspect(|error| assert!(error.starts_with("TRYAGAIN"), "{error}")).is_some()
+}
+
+#[test]
+fn large_key_without_a_successor_is_served_within_the_outage_limit() {
+    let mut cluster = start_cluster();
+    let fill = "for n = 1, 30000 do redis.call('ZADD', KEYS[1], n, ('x'):rep(1000) .. n) end";
+    cluster.connect().call_until_success(["EVAL", fill, "1", "{t}board"]);
+    let mut connection = restart_owner(&mut cluster);
+    std::thread::sleep(MAX_OUTAGE);
+    let is_refused = is_refusal(connection.call(["ZCARD", "{t}board"]).as_error());
+    let symptom = format!("ZCARD got TRYAGAIN {MAX_OUTAGE:?} after the takeover");
+    expect_known_failure(if is_refused { Err(symptom) } else { Ok(()) });
+}
+
+#[test]
+fn cold_slot_on_slow_storage_is_served_within_the_outage_limit() {
+    let mut cluster = start_cluster();
+    let keys = Vec::from_iter((0..1000).map(|index| format!("{{t}}{index}")));
+    let mut client = cluster.connect();
+    keys.iter().for_each(|key| _ = client.call_until_success(["SETRANGE", key, "499999", "x"]));
+    slow_down_links(&mut cluster);
+    let mut connection = restart_owner(&mut cluster);
+    let deadline = Instant::now() + MAX_OUTAGE;
+    let is_refused = loop {
+        let is_late = Instant::now() > deadline;
+        keys.iter().for_each(|key| connection.send(["STRLEN", key]).unwrap());
+        let refusals = keys.iter().filter(|_| is_refusal(connection.receive().unwrap().as_error()));
+        let is_refused = refusals.count() > 0;
+        if is_late || !is_refused {
+            break is_refused;
+        }
+    };
+    let symptom = format!("reads got TRYAGAIN {MAX_OUTAGE:?} after the takeover");
+    allow_known_failure(if is_refused { Err(symptom) } else { Ok(()) });
+}
