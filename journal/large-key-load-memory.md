@@ -4,6 +4,6 @@ Found by independent testing of residency (model-run). A handoff's target reache
 
 **Cause.** Each key's member ranges were queued behind the first reads of all other keys, so every key passed the memory check before any was counted.
 
-**Fix.** Started keys finish first. Each reserves its estimate until it is installed, and a background load that does not fit is skipped. Demanded keys wait for a budget of a quarter of the limit. The target now peaks at 193 MB.
+**Fix.** Started keys finish first. Each reserves its estimate until it is installed, and a background load that does not fit is skipped. Demanded keys wait for a budget of a quarter of the limit, from which the largest is exempt so that it does not delay the others. The target now peaks at 193 MB.
 
 **Test.** `handoff_loads_only_the_large_keys_that_fit`, `demanded_keys_are_built_within_their_budget`

@@ -7,6 +7,7 @@
 
 use std::ops::RangeInclusive;
 
+use super::fingerprints::State;
 use super::{FetchTicket, Footprint, LoadedKey, MissingNames, Residency, SlotTable, has_passed};
 use crate::entry::Entry;
 use crate::hash_index::Position;
@@ -117,6 +118,22 @@ impl SlotTable {
             })
             .min()?;
         Some(MissingNames::LargeKey { key_hash, key: key.to_vec() })
+    }
+
+    /// Leaves the hashes whose loads were cancelled to expiry, which a partial entry would keep from
+    /// reading the deadlines of their other fields. No key may have an uncommitted write.
+    pub(super) fn forget_partial_hashes(&mut self) {
+        for ticket in Vec::from_iter(self.fetches.iter().map(|next| next.ticket.clone())) {
+            let (key_hash, key) = (ticket.key_hash(), ticket.key());
+            let is_partial_hash =
+                |entry: &Entry| entry.is_partial() && entry.value_type() == ValueType::Hash;
+            if let Some(position) =
+                self.find(key_hash, key).filter(|&at| is_partial_hash(&self.entries[at]))
+            {
+                self.revoke_ticket(key_hash, key);
+                self.forget_key(key_hash, position, State::Unverified);
+            }
+        }
     }
 
     pub(crate) fn mark_member_absent(&mut self, key_hash: u64, key: &[u8], member: &[u8]) {

@@ -46,7 +46,11 @@ impl SlotTable {
     pub fn roll_back_uncommitted(&mut self) -> bool {
         self.cancel_all_fetches();
         self.scans = Scans::default();
-        self.roll_back(RollbackScope::Uncommitted)
+        let is_reverted = self.roll_back(RollbackScope::Uncommitted);
+        if is_reverted {
+            self.forget_partial_hashes();
+        }
+        is_reverted
     }
 
     pub fn can_roll_back_unsealed(&self) -> bool {

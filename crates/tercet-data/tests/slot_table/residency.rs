@@ -253,3 +253,21 @@ fn members_are_removed_and_expire_while_a_large_key_loads() {
     let actual = read_key(&mut table.begin(10, &mut log), b"key");
     assert!(actual.as_ref() == read_table(&mut expected).get(&b"key"[..]));
 }
+
+#[test]
+fn hash_that_was_loading_when_its_slot_was_lost_is_left_to_expiry() {
+    let mut log = Vec::new();
+    let mut source = SlotTable::new(HASHER);
+    let expiry = ExpiryUpdate::At(5);
+    source.begin(1, &mut log).write_hash(b"key").unwrap().insert_with_expiry(b"a", b"", expiry);
+    let mut table = SlotTable::new_unloaded(HASHER);
+    table.enable_versions();
+    let ticket = table.begin_fetch(b"key").unwrap();
+    assert!(table.install_member(&ticket, b"absent", &load_key(&log, b"key")));
+    let scan = table.begin_scan(0..=u64::MAX);
+    for segment in SegmentBuilder::new(HASHER, 0..=u64::MAX).finish() {
+        assert!(table.install_segment(&scan, segment));
+    }
+    assert!(table.roll_back_uncommitted());
+    assert!(table.find_due_names(10_000).is_some());
+}

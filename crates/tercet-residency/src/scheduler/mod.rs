@@ -200,7 +200,7 @@ impl LoadScheduler {
 
     /// The estimated size of the demanded keys that are loading or queued.
     pub fn get_demanded_bytes(&self) -> u64 {
-        self.queue.sum_demanded_bytes(|_| true)
+        self.queue.iter_demanded_keys().map(|key| key.estimated_bytes).sum()
     }
 
     /// Whether a handoff of `slot` should go ahead. `is_overdue` waives the small keys.

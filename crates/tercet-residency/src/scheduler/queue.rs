@@ -80,20 +80,22 @@ impl LoadQueue {
         }
     }
 
-    /// The estimated size of the unfinished demanded keys that satisfy `predicate`.
-    pub fn sum_demanded_bytes(&self, predicate: impl Fn(&KeyLoad) -> bool) -> u64 {
-        let keys = self.demanded_keys.iter().filter_map(Weak::upgrade);
-        keys.filter(|key| predicate(key)).map(|key| key.estimated_bytes).sum()
+    /// The demanded keys whose loads have not finished.
+    pub fn iter_demanded_keys(&self) -> impl Iterator<Item = Arc<KeyLoad>> {
+        self.demanded_keys.iter().filter_map(Weak::upgrade)
     }
 
-    /// A demanded key waits for the others if they would exceed `budget_bytes` together.
+    /// The demanded keys that are built at once must fit in `budget_bytes`. The largest is exempt,
+    /// so that it can load at all, and does not delay the others.
     fn can_start(&self, load: &Load, budget_bytes: u64) -> bool {
         let Work::Key(key) = &load.work else { return true };
         if key.is_started.load(Relaxed) {
             return true;
         }
-        let started_bytes = self.sum_demanded_bytes(|other| other.is_started.load(Relaxed));
-        started_bytes == 0 || started_bytes + key.estimated_bytes <= budget_bytes
+        let started_keys = self.iter_demanded_keys().filter(|other| other.is_started.load(Relaxed));
+        let mut sizes = Vec::from_iter(started_keys.map(|other| other.estimated_bytes));
+        sizes.push(key.estimated_bytes);
+        sizes.iter().sum::<u64>() - sizes.iter().max().expect("a size was added") <= budget_bytes
     }
 
     pub fn handle_finished(&mut self, load: &Load) {
@@ -162,7 +164,7 @@ mod tests {
     #[test]
     fn demanded_keys_are_built_within_their_budget() {
         let mut queue = LoadQueue::new(6);
-        for size_bytes in [300, 40, 40, 40] {
+        for size_bytes in [300, 40, 40, 40, 300, 300] {
             let key = KeyLoad::new("key".into(), size_bytes, Arc::default());
             queue.push(Time(0), Load::new(Work::Key(key.clone()), Vec::new(), Priority::OwnedKey));
             queue.demand_key(&key);
@@ -172,6 +174,6 @@ mod tests {
             loads.iter().for_each(|load| queue.handle_finished(load));
             loads.len()
         };
-        assert_eq!([(); 4].map(run_loads), [1, 2, 1, 0]);
+        assert_eq!([(); 4].map(run_loads), [3, 2, 1, 0]);
     }
 }
