@@ -85,7 +85,8 @@ pub(crate) fn is_keyword(argument: &[u8], keyword: &str) -> bool {
 pub(crate) fn check_length(description: &str, argument: &[u8], max_bytes: usize) -> CommandResult {
     match argument.len() {
         length if length > max_bytes => {
-            Err(format!("{description} has {length} bytes, but the limit is {max_bytes}").into())
+            let message = format!("{description} has {length} bytes, but the limit is {max_bytes}");
+            Err(CommandError::Internal(message.into()))
         }
         _ => Ok(()),
     }

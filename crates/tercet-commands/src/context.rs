@@ -33,6 +33,8 @@ pub struct Context<'a, 't> {
     pub key_frequencies: Option<&'a dyn KeyFrequencies>,
     /// The undeclared keys that made the command return [`Outcome::NotResident`], if it found several.
     pub missed_keys: Vec<Vec<u8>>,
+    /// Set if the command failed with [`CommandError::Internal`].
+    pub internal_error: Option<CommandError>,
     pub(crate) block_request: Option<Box<BlockRequest>>,
 }
 
@@ -78,6 +80,7 @@ impl<'a, 't> Context<'a, 't> {
             dialect: Dialect::Redis,
             key_frequencies: None,
             missed_keys: Vec::new(),
+            internal_error: None,
             block_request: None,
         }
     }
@@ -147,6 +150,9 @@ impl CommandSpec {
         let result = self.check_key_lengths(arguments).and_then(|()| handler(context, arguments));
         if let Some(sink) = &mut context.events {
             sink.collect_events(context.transaction);
+        }
+        if let Err(error @ CommandError::Internal(_)) = &result {
+            context.internal_error = Some(error.clone());
         }
         match context.block_request.take() {
             Some(request) => Outcome::WouldBlock(request),

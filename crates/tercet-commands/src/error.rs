@@ -44,6 +44,9 @@ pub enum CommandError {
     NotFloat,
     #[error("ERR no such key")]
     NoSuchKey,
+    /// A limit or failure that Redis does not have. It undoes the enclosing transaction or script.
+    #[error("ERR {0}")]
+    Internal(Cow<'static, str>),
     /// Any other error with the code `ERR`.
     #[error("ERR {0}")]
     Generic(Cow<'static, str>),

@@ -1,6 +1,6 @@
 //! Redis's glob patterns, as used by KEYS, SCAN, PSUBSCRIBE and ACL rules.
 
-use crate::CommandResult;
+use crate::{CommandError, CommandResult};
 
 /// The most bytes after a pattern's literal prefix. Each byte of a text may be compared with all.
 const MAX_PATTERN_BYTES: usize = 1024;
@@ -9,7 +9,7 @@ const MAX_PATTERN_BYTES: usize = 1024;
 pub fn check_glob(pattern: &[u8]) -> CommandResult {
     if pattern.len() - get_literal_prefix(pattern).len() > MAX_PATTERN_BYTES {
         let message = format!("pattern exceeds {MAX_PATTERN_BYTES} bytes after its literal prefix");
-        return Err(message.into());
+        return Err(CommandError::Internal(message.into()));
     }
     Ok(())
 }

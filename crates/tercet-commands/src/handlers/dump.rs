@@ -53,11 +53,13 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
     };
     let value =
         decode_payload_within(arguments[3], MAX_EXPANDED_BYTES).map_err(|error| match error {
-            RdbError::TooLarge => "the payload expands to more than 1 GiB",
-            RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {
-                "DUMP payload version or checksum are wrong"
+            RdbError::TooLarge => {
+                CommandError::Internal("the payload expands to more than 1 GiB".into())
             }
-            _ => "Bad data format",
+            RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {
+                "DUMP payload version or checksum are wrong".into()
+            }
+            _ => "Bad data format".into(),
         })?;
     context.reply.write_ok();
     if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {

@@ -5,8 +5,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tercet_data::{HashView, MAX_PACKED_COUNT, MAX_STRING_BYTES, SetView, SortedSetView};
 use tercet_resp::ReplyWriter;
 
-use crate::CommandResult;
 use crate::arguments::{Options, parse_negatable_integer};
+use crate::{CommandError, CommandResult};
 
 /// A negative count repeats members, so without a limit a short request could exhaust memory.
 const MAX_REPEATED_COUNT: u64 = 1 << 24;
@@ -123,7 +123,7 @@ impl SampleRequest {
                 });
                 self.write_entries::<P>(reply, entries, MAX_STRING_BYTES)?;
             }
-            _ => return Err(RANGE_MESSAGE.into()),
+            _ => return Err(CommandError::Internal(RANGE_MESSAGE.into())),
         }
         Ok(())
     }
@@ -146,7 +146,7 @@ impl SampleRequest {
                 P::write_value(reply, value);
             }
             if reply.get_offset() - offset > max_reply_bytes {
-                return Err(RANGE_MESSAGE.into());
+                return Err(CommandError::Internal(RANGE_MESSAGE.into()));
             }
         }
         Ok(())

@@ -33,7 +33,8 @@ pub(super) fn copy_values<'a>(
         })?;
         total_bytes += value.as_ref().map_or(0, Vec::len) + COPY_OVERHEAD_BYTES;
         if total_bytes > max_bytes {
-            return Err(format!("the values of the patterns exceed {max_bytes} bytes").into());
+            let message = format!("the values of the patterns exceed {max_bytes} bytes");
+            return Err(CommandError::Internal(message.into()));
         }
         Ok(value)
     };

@@ -115,6 +115,9 @@ impl ServerContext<'_> {
             return None;
         }
         let block_request = result.unwrap_or_else(|error| {
+            if matches!(error, CommandError::Internal(_) | CommandError::UnknownOutcome(_)) {
+                self.abort_enclosing_execution();
+            }
             self.reply.buffer.truncate(offset);
             self.write_error(error);
             None

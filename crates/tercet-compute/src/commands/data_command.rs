@@ -53,7 +53,11 @@ impl ServerContext<'_> {
                 self.execution.execute_command(spec, arguments, &mut self.reply)
             };
             let block_request = match outcome {
-                Outcome::Succeeded | Outcome::Failed => None,
+                Outcome::Succeeded => None,
+                Outcome::Failed => match self.execution.internal_error.take() {
+                    Some(error) => return Err(*error),
+                    None => None,
+                },
                 Outcome::WouldBlock(request) => Some(request),
                 Outcome::NotResident => {
                     let result = Box::pin(self.execution.fetch_under_lock(spec, arguments)).await;

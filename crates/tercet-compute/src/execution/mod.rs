@@ -122,6 +122,8 @@ pub(crate) struct Execution {
     pub side_effects: SideEffects,
     /// The undeclared keys that the last command found not to be resident.
     missed_keys: Vec<Vec<u8>>,
+    /// The last command's error, if it was [`CommandError::Internal`].
+    pub internal_error: Option<Box<CommandError>>,
     /// Set if the execution has stopped, and can start over once these are fetched.
     pub keys_for_restart: Option<Box<(Slot, MissingKeys)>>,
     /// The total wait for fetches under the slot's lock.
@@ -167,6 +169,7 @@ impl Execution {
             invalidates_all_caches: false,
             side_effects: SideEffects::default(),
             missed_keys: Vec::new(),
+            internal_error: None,
             keys_for_restart: None,
             fetch_time: std::time::Duration::ZERO,
             fetched_memory: FetchedMemory::default(),
@@ -270,6 +273,7 @@ impl Execution {
             (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
         let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
         let dump_dialect = self.dump_dialect;
+        let mut internal_error = None;
         let outcome;
         (outcome, self.missed_keys) = self.access_table(|transaction, events, _| {
             transaction.allow_partial_keys(uses_partial_key);
@@ -297,12 +301,14 @@ impl Execution {
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);
             let mut missed_keys = context.missed_keys;
+            internal_error = context.internal_error.map(Box::new);
             if !spec.is_write() && !matches!(outcome, Outcome::ReplyTooLarge { .. }) {
                 lookup_counts = (transaction.hit_count(), transaction.miss_count());
             }
             missed_keys.extend(transaction.take_missed_key());
             (outcome, missed_keys)
         });
+        self.internal_error = internal_error;
         self.key_counts[0] += lookup_counts.0;
         self.key_counts[1] += lookup_counts.1;
         outcome

@@ -117,9 +117,9 @@ impl Execution {
         let client_state = (self.writer, self.is_no_touch, self.max_reply_bytes);
         let changes = (take(&mut self.effects), self.flags, take(&mut self.missed_keys));
         let results = (self.events.take(), take(&mut self.messages), take(&mut self.key_counts));
-        let is_rolled_back = self.is_rolled_back;
+        let failure = (self.is_rolled_back, self.internal_error.take());
         move |target| {
-            target.is_rolled_back = is_rolled_back;
+            (target.is_rolled_back, target.internal_error) = failure;
             (target.locked_slot, target.now_ms, target.uses_committed_view) = slot_state;
             (target.writer, target.is_no_touch, target.max_reply_bytes) = client_state;
             (target.effects, target.flags, target.missed_keys) = changes;

@@ -12,6 +12,10 @@ use crate::metadata::{Metadata, MetadataKey, UPDATE_TIMEOUT};
 
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_millis(200);
 
+fn make_internal_error(reason: impl ToString) -> CommandError {
+    CommandError::Internal(reason.to_string().into())
+}
+
 impl Node {
     /// Adopts the metadata of the latest topology, and closes the connections that it forbids.
     pub fn refresh_metadata(&self) -> anyhow::Result<()> {
@@ -41,10 +45,12 @@ impl Node {
         key: MetadataKey,
         mut update: impl AsyncFnMut(Arc<Metadata>) -> CommandResult<(Option<Vec<u8>>, R)>,
     ) -> CommandResult<R> {
-        let refresh = || self.refresh_metadata().map_err(|error| format!("{error:#}"));
+        let refresh =
+            || self.refresh_metadata().map_err(|error| make_internal_error(format!("{error:#}")));
         // Without this, an update could fail, or change nothing, because of stale metadata.
-        (timeout(UPDATE_TIMEOUT, self.controller.read_topology()).await)
-            .map_err(|_| "the controllers, which store this change, are unavailable")?;
+        (timeout(UPDATE_TIMEOUT, self.controller.read_topology()).await).map_err(|_| {
+            make_internal_error("the controllers, which store this change, are unavailable")
+        })?;
         loop {
             refresh()?;
             let metadata = self.metadata.get_current();
@@ -55,7 +61,7 @@ impl Node {
             let session_count = self.controller.count_sessions();
             let swap = self.controller.swap_metadata(name.to_owned(), revision, Some(value.into()));
             match timeout(UPDATE_TIMEOUT, swap).await {
-                Ok(Ok(())) => return Ok(refresh().map(|()| result)?),
+                Ok(Ok(())) => return refresh().map(|()| result),
                 Ok(Err(ControllerError::RevisionMismatch))
                     if self.controller.count_sessions() == session_count => {}
                 // Applying it a second time would undo the conflicting change.
@@ -65,10 +71,10 @@ impl Node {
                 }
                 Ok(Err(error @ ControllerError::MetadataTooLarge { size })) if can_fit => {
                     if !self.scripts.evict_stored_scripts(size - MAX_METADATA_BYTES).await {
-                        return Err(error.to_string().into());
+                        return Err(make_internal_error(error));
                     }
                 }
-                Ok(Err(error)) => return Err(error.to_string().into()),
+                Ok(Err(error)) => return Err(make_internal_error(error)),
                 Err(_) => {
                     let message = "The controllers did not confirm the change in time";
                     return Err(CommandError::UnknownOutcome(message.into()));

@@ -140,3 +140,30 @@ fn oversized_record_fails_only_its_own_command() {
         "+OK | +QUEUED | +QUEUED | -UNKNOWNOUTCOME The writes were undone, but 'acl|setuser'...",
     );
 }
+
+#[test]
+fn limit_of_a_command_undoes_its_script_or_transaction() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let text = "x".repeat(5000);
+    for command in [format!("SADD {{a}}{text} 1"), format!("KEYS *{text}")] {
+        let script = "redis.call(\"INCR\", KEYS[1]) redis.pcall(unpack(ARGV))";
+        client.assert_replies(&format!("EVAL '{script}' 1 a {command}\nGET a"), "-ERR... | null");
+        client.assert_replies(
+            &format!("MULTI\nINCR a\n{command}\nEXEC\nGET a"),
+            "+OK | +QUEUED | +QUEUED | -ERR... | null",
+        );
+    }
+}
+
+#[test]
+fn unavailable_controllers_undo_a_transaction_that_needs_them() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies("SET a 1", "+OK");
+    cluster.find_nodes(Role::Controller).into_iter().for_each(|index| cluster.pause(index));
+    client.assert_replies(
+        "MULTI\nINCR a\nCONFIG SET hz 20\nEXEC\nGET a",
+        "+OK | +QUEUED | +QUEUED | -UNKNOWNOUTCOME The writes were undone... | '1'",
+    );
+}

@@ -135,3 +135,12 @@ fn idle_timeout_spares_subscribers() {
     client.assert_closed();
     subscriber.assert_replies("PING", "['pong', '']");
 }
+
+#[test]
+fn monitor_omits_a_large_value() {
+    let cluster = start_single_node();
+    let [mut monitor, mut client] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    monitor.assert_replies("MONITOR", "+OK");
+    assert!(client.0.call(["SET", "k", &"x".repeat(2 << 20)]).is_ok());
+    assert!(monitor.receive().as_str().unwrap().ends_with(r#""k" "... (more arguments)""#));
+}
