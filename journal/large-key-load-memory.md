@@ -7,3 +7,5 @@ Found by independent testing of residency (model-run). A handoff's target reache
 **Fix.** Started keys finish first. Each reserves its estimate until it is installed, and a background load that does not fit is skipped. Demanded keys wait for a budget of a quarter of the limit, from which the largest is exempt so that it does not delay the others. The target now peaks at 193 MB.
 
 **Test.** `handoff_loads_only_the_large_keys_that_fit`, `demanded_keys_are_built_within_their_budget`
+
+**Open.** A key is resident whole or not at all, so one that exceeds the limit still takes its full size: after a command on one member, or when the name of a hash with field deadlines is read (`one_field_of_an_oversized_hash_is_read_within_the_limit`, expected to fail). Skipping that load needs partial entries that are counted, evicted and expired without it.

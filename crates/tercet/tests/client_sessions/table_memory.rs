@@ -56,14 +56,34 @@ fn keys_that_a_script_fetches_are_evicted_while_it_runs() {
     client.wait_for_reply("STRLEN {t}1", "500000");
 }
 
+/// Returns a node with 20 MB of memory, which has not loaded the 200 MB of `{t}h`.
+fn start_with_oversized_hash(max_load_rate: &str) -> (Cluster, Client) {
+    let mut cluster = start_single_node();
+    fill_key(&mut Client::connect_to_first(&cluster), "{t}h", 200_000, "'HSET', key, n, value");
+    let index = cluster.find_nodes(Role::Compute)[0];
+    cluster.node_mut(index).set_flag("--max-load-rate", max_load_rate);
+    let client = restart_node(&mut cluster, "--max-memory", "20MB");
+    (cluster, client)
+}
+
+#[test]
+fn one_field_of_an_oversized_hash_is_read_within_the_limit() {
+    let (cluster, mut client) = start_with_oversized_hash("2GB");
+    client.wait_for_reply("HSTRLEN {t}h 1", "1000");
+    let index = cluster.find_nodes(Role::Compute)[0];
+    let has_loaded = |_| {
+        std::thread::sleep(Duration::from_millis(100));
+        cluster.read_log(index).contains("loaded a large key")
+    };
+    (0..100).any(has_loaded);
+    let peak_bytes = read_peak_bytes(&mut client);
+    let symptom = format!("the peak resident size is {peak_bytes} bytes");
+    allow_known_failure(if peak_bytes > 200 * MEGABYTE { Err(symptom) } else { Ok(()) });
+}
+
 #[test]
 fn names_of_large_hashes_are_read_without_building_them() {
-    let mut cluster = start_single_node();
-    let mut client = Client::connect_to_first(&cluster);
-    fill_key(&mut client, "{t}h", 200_000, "'HSET', key, n, value");
-    let index = cluster.find_nodes(Role::Compute)[0];
-    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
-    let mut client = restart_node(&mut cluster, "--max-memory", "20MB");
+    let (_cluster, mut client) = start_with_oversized_hash("1MB");
     client.wait_for_reply("KEYS *", "{t}h");
     let peak_bytes = read_peak_bytes(&mut client);
     assert!(peak_bytes < 200 * MEGABYTE, "the peak resident size is {peak_bytes} bytes");
