@@ -114,6 +114,13 @@ impl Users {
         current.filter(|current| [0, user.creation_id].contains(&current.creation_id))
     }
 
+    /// The user that another node has authenticated, unless it was deleted since. A `creation_id`
+    /// of 0 matches by name.
+    pub fn find_remote_user(&self, name: &str, creation_id: u64) -> Option<&Arc<User>> {
+        let user = self.find(name.as_bytes());
+        user.filter(|user| creation_id == 0 || [0, creation_id].contains(&user.creation_id))
+    }
+
     pub fn get_default(&self) -> &Arc<User> {
         self.find(DEFAULT_USER_NAME.as_bytes()).expect("the default user cannot be removed")
     }

@@ -84,3 +84,15 @@ fn random_rule_sequences_survive_encoding() {
     }
     assert!(valid_count > 1000, "only {valid_count} sequences were valid");
 }
+
+#[test]
+fn remote_user_does_not_match_a_later_user_of_its_name() {
+    let mut users = Users::new(None);
+    users.apply_rules(b"service", &[]).unwrap();
+    let creation_id = users.find(b"service").unwrap().creation_id;
+    assert!(users.find_remote_user("service", creation_id).is_some());
+    users.remove_users(&[b"service"]).unwrap();
+    users.apply_rules(b"service", &[]).unwrap();
+    assert!(users.find_remote_user("service", creation_id).is_none());
+    assert!(users.find_remote_user("service", 0).is_some());
+}

@@ -11,7 +11,7 @@ pub(crate) struct User {
     pub name: String,
     /// Distinguishes this user from a deleted one with the same name. It is 0 for the default user,
     /// and for users that an older release has stored.
-    pub(super) creation_id: u64,
+    pub creation_id: u64,
     pub is_enabled: bool,
     pub accepts_any_password: bool,
     skips_payload_sanitization: bool,

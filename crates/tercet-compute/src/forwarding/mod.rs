@@ -46,6 +46,8 @@ pub(crate) struct Request {
     pub hop_count: u8,
     /// One pipeline, in RESP.
     pub commands: Bytes,
+    /// 0 if the user has none, or the sender is of an older release.
+    pub user_creation_id: u64,
 }
 
 pub(crate) struct Tunnel {

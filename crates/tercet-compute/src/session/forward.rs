@@ -368,7 +368,11 @@ impl Session {
     pub fn adopt_client(&mut self, request: &Request) {
         let state = self.state.as_mut().expect("no operation is running");
         // A deleted user has no permissions.
-        let user = state.metadata.users.find(request.user_name.as_bytes()).cloned();
+        let user = state
+            .metadata
+            .users
+            .find_remote_user(&request.user_name, request.user_creation_id)
+            .cloned();
         state.set_user(user.unwrap_or_else(|| User::new(&request.user_name).into()), true);
         state.set_protocol(if request.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 });
         state.forwarding.hop_count = request.hop_count;

@@ -190,6 +190,7 @@ impl SessionState {
         let request = Request {
             client_address: self.client.endpoints.remote,
             user_name: self.user.name.clone(),
+            user_creation_id: self.user.creation_id,
             is_resp3: self.protocol == Protocol::Resp3,
             hop_count: self.forwarding.hop_count + 1,
             commands: commands.into(),

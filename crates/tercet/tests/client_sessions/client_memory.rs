@@ -7,7 +7,7 @@ use std::time::Duration;
 use tercet_resp::encode_request;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
-use crate::support::{Client, configure_single_node};
+use crate::support::{Client, configure_single_node, read_peak_rss_bytes};
 
 const LIMIT_BYTES: usize = 64 << 20;
 const VALUE_BYTES: usize = 2 << 20;
@@ -27,15 +27,8 @@ impl Node {
         client
             .assert_replies(&format!("SETRANGE k {} x", VALUE_BYTES - 1), &VALUE_BYTES.to_string());
         let mut node = Self { cluster, client, initial_bytes: 0 };
-        node.initial_bytes = node.read_peak_rss_bytes();
+        node.initial_bytes = read_peak_rss_bytes(&node.cluster);
         node
-    }
-
-    fn read_peak_rss_bytes(&self) -> usize {
-        let pid = self.cluster.node(self.cluster.find_nodes(Role::Compute)[0]).pid;
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-        line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
     }
 
     /// Writes as much of `request` to each of many connections as they accept, and reads nothing.
@@ -63,7 +56,7 @@ impl Node {
             assert!(is_refused || reply.as_bytes().is_some_and(|value| value.len() == VALUE_BYTES));
             !is_refused
         });
-        let growth_bytes = self.read_peak_rss_bytes() - self.initial_bytes;
+        let growth_bytes = read_peak_rss_bytes(&self.cluster) - self.initial_bytes;
         println!("the peak RSS grew by {} MiB", growth_bytes >> 20);
         // The bound of docs/compute.md: the budget twice, the overcommit permit, and each connection's share.
         assert!(growth_bytes < 3 * LIMIT_BYTES + (CONNECTION_COUNT << 19));

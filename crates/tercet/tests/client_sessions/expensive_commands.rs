@@ -2,9 +2,9 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, expect_known_failure, wait_until};
 
-use crate::support::{Client, configure_single_node};
+use crate::support::{Client, configure_single_node, read_peak_rss_bytes};
 use crate::uncommitted_writes::resume_storage;
 
 /// The CPU time of the compute node's threads whose names start with `prefix`.
@@ -130,4 +130,20 @@ fn script_that_waits_for_a_fetch_is_not_busy() {
     resume_storage(&cluster);
     let reply = other.receive();
     assert!(!reply.as_error().is_some_and(|error| error.starts_with("BUSY")), "{reply:?}");
+}
+
+/// docs/limits.md gives the resident memory as 110% of `--max-memory`, plus 0.15 GB.
+#[test]
+fn intermediate_results_stay_within_the_memory_limit() {
+    const LIMIT_BYTES: usize = 64 << 20;
+    let cluster = configure_single_node().env("TERCET_MAX_MEMORY", LIMIT_BYTES).start();
+    let mut client = Client::connect_to_first(&cluster);
+    let request = Vec::from_iter(["RPUSH", "list"].into_iter().chain(["1"; 10_000]));
+    (0..600).for_each(|_| assert!(client.0.call(&request).as_integer().is_some()));
+    client.assert_replies("SORT_RO list LIMIT 0 1", "['1']");
+    let peak_bytes = read_peak_rss_bytes(&cluster);
+    let is_bounded = peak_bytes <= LIMIT_BYTES * 11 / 10 + 150_000_000;
+    expect_known_failure(
+        is_bounded.then_some(()).ok_or(format!("the peak was {peak_bytes} bytes")),
+    );
 }

@@ -19,6 +19,13 @@ pub fn drain_owner(cluster: &Cluster, key: &str) {
     cluster.run_command(&["drain", &cluster.node(cluster.find_owner(key)).address]);
 }
 
+pub fn read_peak_rss_bytes(cluster: &Cluster) -> usize {
+    let pid = cluster.node(cluster.find_nodes(Role::Compute)[0]).pid;
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+}
+
 pub struct Client(pub Connection);
 
 impl Client {
