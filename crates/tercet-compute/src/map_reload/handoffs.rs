@@ -24,7 +24,10 @@ use crate::node::Node;
 /// because of another push. So a node leaves this much time between its reports.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// For the same reason, one node introduces each new owner, and the others wait this long.
-const INTRODUCTION_DURATION: Duration = Duration::from_millis(1200);
+const INTRODUCTION_DURATION: Duration = Duration::from_millis(1000);
+/// The first node's handoff may take longer, so the others do not report at the same time either.
+const STAGGER_INTERVAL: Duration = Duration::from_millis(50);
+const STAGGER_COUNT: u32 = 10;
 
 pub(crate) async fn announce_handoffs(node: &'static Node) {
     let (mut topologies, own_id) = (node.controller.watch_topology(), node.ownership.node_id);
@@ -43,8 +46,9 @@ pub(crate) async fn announce_handoffs(node: &'static Node) {
                 if is_draining(&current, own_id) && !is_draining(&previous, own_id) {
                     report_time = report_time.max(Instant::now() + MIN_REPORT_INTERVAL);
                 }
-                if find_introducers(&previous, &moves).values().any(|&id| id != own_id) {
-                    report_time = Instant::now() + INTRODUCTION_DURATION;
+                if find_introducers(&previous, &current, &moves).any(|id| id != own_id) {
+                    let stagger = STAGGER_INTERVAL * (own_id.0 % STAGGER_COUNT);
+                    report_time = Instant::now() + INTRODUCTION_DURATION + stagger;
                 }
                 let own_moves = moves.into_iter().filter(|((source, _), _)| *source == own_id);
                 moved_ranges.extend(own_moves.flat_map(|(_, ranges)| ranges));
@@ -60,12 +64,28 @@ pub(crate) async fn announce_handoffs(node: &'static Node) {
     }
 }
 
-/// The first source for each destination of `moves` that has no slots in `previous`.
-fn find_introducers(previous: &Topology, moves: &Moves) -> BTreeMap<NodeId, NodeId> {
-    let owners = previous.slots.ranges().iter().filter_map(|range| range.1.advertised_owner);
-    let owner_ids = BTreeSet::from_iter(owners.map(|owner| owner.node));
-    let pairs = moves.keys().rev().map(|&(source, destination)| (destination, source));
-    pairs.filter(|(destination, _)| !owner_ids.contains(destination)).collect()
+/// The first source for each destination of `moves` that has no slots in `previous`. Handoffs in
+/// progress count too, so that nodes which have skipped different versions agree.
+fn find_introducers(
+    previous: &Topology,
+    current: &Topology,
+    moves: &Moves,
+) -> impl Iterator<Item = NodeId> {
+    let mut sources =
+        BTreeMap::from_iter(moves.keys().rev().map(|&(source, target)| (target, source)));
+    for owner in previous.slots.ranges().iter().filter_map(|range| range.1.advertised_owner) {
+        sources.remove(&owner.node);
+    }
+    for (_, placement) in current.slots.ranges() {
+        let target =
+            placement.handoff.map_or(placement.assigned_owner.node, |handoff| handoff.target);
+        if let Some(source) = placement.advertised_owner.filter(|owner| owner.node != target)
+            && let Some(first_source) = sources.get_mut(&target)
+        {
+            *first_source = source.node.min(*first_source);
+        }
+    }
+    sources.into_values()
 }
 
 fn is_draining(topology: &Topology, id: NodeId) -> bool {

@@ -21,7 +21,7 @@ use crate::replication::read_time;
 pub(super) const MAX_SEGMENT_GAP: Duration = Duration::from_millis(50);
 const BARRIER_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_BARRIER_DURATION: Duration = Duration::from_secs(5);
-/// While no command is being refused, a long pipeline gets this time to end without a barrier.
+/// A redirect or a push waits this long for a full gap.
 const PIPELINE_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// A refused pipeline that is still arriving then loses its connection, so that the refusal ends.
@@ -29,8 +29,9 @@ const MAX_REFUSED_PIPELINE_DURATION: Duration = Duration::from_secs(8);
 
 struct Barrier {
     start: Time,
-    /// The start, or the latest read that ended inside a request, as those of a long pipeline do.
-    last_cut_time: Time,
+    /// The required gap shrinks from this time on. A read that ends inside a request, as those of a
+    /// long pipeline do, postpones it.
+    shrink_start: Time,
     /// The arrival of the latest request that has prolonged the barrier.
     last_arrival: Time,
     /// Replies are released then, even if the input has not been dispatched yet.
@@ -40,7 +41,7 @@ struct Barrier {
 impl Barrier {
     /// Callers that never wait for replies leave no gap, so the required one shrinks to zero.
     fn get_required_gap(&self, now: Time) -> Duration {
-        let remaining = PARK_TIMEOUT.saturating_sub(now.duration_since(self.last_cut_time));
+        let remaining = PARK_TIMEOUT.saturating_sub(now.duration_since(self.shrink_start));
         MAX_SEGMENT_GAP.min(remaining)
     }
 
@@ -70,7 +71,7 @@ impl PipelineEnd {
     fn prolong_barrier(&mut self, arrival: Time, now: Time) -> &mut Barrier {
         let barrier = Barrier {
             start: now,
-            last_cut_time: now,
+            shrink_start: now,
             last_arrival: arrival,
             release_time: now + PARK_TIMEOUT,
         };
@@ -129,17 +130,19 @@ impl Session {
             if state.take_outdated_refusal() {
                 let barrier = end.prolong_barrier(arrival, now);
                 barrier.withhold_again(now);
-                if barrier.last_cut_time > barrier.start + MAX_REFUSED_PIPELINE_DURATION {
+                if barrier.shrink_start > barrier.start + MAX_REFUSED_PIPELINE_DURATION {
                     self.client.request_close();
                 }
-            } else if end.request_time.is_some_and(|time| now > time + PIPELINE_TIMEOUT) {
-                end.prolong_barrier(arrival, now);
+            } else if let Some(request_time) = end.request_time {
+                let barrier = end.prolong_barrier(arrival, now);
+                let full_gap_time = now.min(request_time + PIPELINE_TIMEOUT);
+                barrier.shrink_start = barrier.shrink_start.max(full_gap_time);
             }
             if let Some(barrier) = &mut end.barrier
                 && self.batch_end == BatchEnd::InputExhausted
                 && !self.input.is_empty()
             {
-                barrier.last_cut_time = barrier.last_cut_time.max(arrival);
+                barrier.shrink_start = barrier.shrink_start.max(arrival);
             }
             if self.input.is_empty() && !self.replies.is_buffer_full() {
                 let has_ended = match &end.barrier {
