@@ -83,3 +83,15 @@ fn forwarded_script_publishes_after_the_earlier_commands_for_other_owners() {
     client.assert_received("1 | null");
     subscriber.assert_received("['message', 'c', '1']");
 }
+
+#[test]
+fn redirected_write_is_not_announced() {
+    let cluster = Cluster::start();
+    let [mut subscriber, mut client] = [(); 2].map(|()| Client::connect_to_owner(&cluster, "a"));
+    subscriber.call("SUBSCRIBE c");
+    client.assert_replies("SET b 1\nPUBLISH c changed", "-MOVED...");
+    tercet_testkit::expect_known_failure(match client.receive().as_integer() {
+        Some(1) => Err("the message was delivered before the write's retry".into()),
+        _ => Ok(()),
+    });
+}

@@ -121,3 +121,18 @@ fn node_redis_is_sent_to_another_zone_by_a_node_without_leases_and_controllers()
         client.call("CLUSTER SLOTS").as_error().is_some()
     });
 }
+
+#[test]
+fn cache_is_invalidated_while_its_owner_is_paused() {
+    let cluster = Cluster::start();
+    let (mut reader, mut other) =
+        (Client::connect_to_owner(&cluster, KEY), Client::connect_to_owner(&cluster, "a"));
+    reader.call("HELLO 3");
+    reader.assert_replies("CLIENT TRACKING ON\nGET b", "+OK | null");
+    cluster.pause(cluster.find_owner(KEY));
+    other.wait_for_reply("CLUSTER NODES", "master,fail");
+    cluster.connect().call_until_success(["SET", KEY, "new"]);
+    reader.0.set_timeout(Duration::from_secs(1));
+    let outcome = reader.0.receive().map(drop).map_err(|error| format!("no invalidation: {error}"));
+    tercet_testkit::allow_known_failure(outcome);
+}
