@@ -75,8 +75,12 @@ impl Node {
 
     /// Whether any thread of the process is alive, and so may hold its sockets and file locks.
     pub fn is_running(&self) -> bool {
-        std::fs::read_to_string(format!("/proc/{}/status", self.pid))
-            .is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
+        std::fs::read_to_string(format!("/proc/{}/status", self.pid)).is_ok_and(|status| {
+            // A process that is being reaped has the state X, or no threads.
+            let is_last_thread =
+                ["Threads:\t0\n", "Threads:\t1\n"].iter().any(|line| status.contains(line));
+            !(is_last_thread && (status.contains("State:\tZ") || status.contains("State:\tX")))
+        })
     }
 }
 

@@ -17,7 +17,6 @@ use tercet_residency::FetchError;
 use tercet_resp::RequestParser;
 
 use super::Execution;
-use crate::commands::make_coded_error;
 use crate::commit_dependency::CommitDependency;
 use crate::node::Node;
 use crate::replication::SlotLog;
@@ -257,7 +256,9 @@ impl Execution {
                     }
                     let added_bytes = table.memory_bytes().saturating_sub(old_bytes);
                     if !FetchedMemory::is_permitted(added_bytes, &residency.memory) {
-                        return Err(make_coded_error("OOM the command's keys exceed --max-memory"));
+                        return Err(CommandError::Coded(
+                            "OOM the command's keys exceed --max-memory".into(),
+                        ));
                     }
                     let result = residency.fetch_small_keys_into(slot, table, keys).await;
                     result.or(Err(CommandError::NotResident))?;
@@ -295,6 +296,6 @@ impl Execution {
             return Ok(());
         }
         let message = "OOM the keys that the script or transaction has changed exceed --max-memory";
-        Err(make_coded_error(message))
+        Err(CommandError::Coded(message.into()))
     }
 }

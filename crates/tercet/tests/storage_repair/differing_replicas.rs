@@ -12,9 +12,13 @@ fn find_bytes(data: &[u8], pattern: &[u8]) -> Option<usize> {
     data.windows(pattern.len()).position(|window| window == pattern)
 }
 
+fn find_first_segment(cluster: &Cluster, node: NodeIndex) -> PathBuf {
+    list_files(&get_data_directory(cluster, node), "wal-0").into_iter().min().unwrap()
+}
+
 /// Replaces the first byte of `text` in the stopped node's WAL, and corrects both checksums.
 fn change_records(cluster: &Cluster, node: NodeIndex, text: &str, new_byte: u8) {
-    let path = list_files(&get_data_directory(cluster, node), "wal-0").into_iter().min().unwrap();
+    let path = find_first_segment(cluster, node);
     let mut data = fs::read(&path).unwrap();
     assert!(find_bytes(&data, text.as_bytes()).is_some(), "{path:?} lacks {text}");
     while let Some(offset) = find_bytes(&data, text.as_bytes()) {
@@ -56,7 +60,10 @@ fn start_changed_cluster(
     }
     let nodes = cluster.find_nodes(Role::Storage);
     for &node in &nodes {
-        wait_for_metric(&cluster, node, "appended_records_total", 16_384 + 4);
+        wait_until("the WAL has the last record", DEFAULT_TIMEOUT, || {
+            find_bytes(&fs::read(find_first_segment(&cluster, node)).unwrap(), b"1st-worker")
+                .is_some()
+        });
     }
     cluster.kill_nodes(&nodes);
     for (&node, &new_byte) in nodes.iter().zip(new_bytes) {
