@@ -2,7 +2,10 @@
 
 #![cfg(target_arch = "x86_64")]
 
-use tercet_testkit::{Cluster, Role, ShiftedClock};
+use std::thread::sleep;
+use std::time::Duration;
+
+use tercet_testkit::{Cluster, Role, ShiftedClock, allow_known_failure};
 
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
 use crate::support::*;
@@ -54,4 +57,35 @@ fn slow_storage_clock_does_not_make_a_backup_older_while_a_zone_is_down() {
     cluster.restart(down_node);
     cluster.run_command(&["restore", &location, "--overwrite"]);
     assert_eq!(call_all(&mut client, &["GET key"])[0].as_str(), Some("new"));
+}
+
+#[test]
+fn restore_omits_a_later_write_of_a_compute_node_with_a_slightly_slow_clock() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let node = cluster.find_nodes(Role::Compute)[0];
+    // A compute node corrects only offsets above 1 s.
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), -800);
+    clock.apply_to_node(cluster.node_mut(node));
+    cluster.restart(node);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "old"]);
+    let location = cluster.directory().join("backups").display().to_string();
+    // One increment holds both `time` and the write, so only the write's timestamp decides.
+    let flags = ["backup", &location, "--continuous", "--archive-interval", "1h"];
+    let archiver = Archiver::spawn(&mut cluster, &flags, &[]);
+    sleep(Duration::from_secs(1));
+    let time = capture_time();
+    sleep(Duration::from_millis(200));
+    client.call_until_success(["SET", "key", "new"]);
+    // The backup must cover `time` by the slow clock too.
+    sleep(Duration::from_secs(1));
+    archiver.stop(&mut cluster);
+
+    cluster.run_command(&["restore", &location, "--overwrite", "--time", &time]);
+    // A write that is delayed by 600 ms gets a timestamp after `time`.
+    allow_known_failure(match client.call_until_success(["GET", "key"]).as_str() {
+        Some("old") => Ok(()),
+        Some("new") => Err("a write from 200 ms after --time was restored".into()),
+        value => panic!("the restored value is {value:?}"),
+    });
 }

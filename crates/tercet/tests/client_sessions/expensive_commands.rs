@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, expect_known_failure, wait_until};
+use tercet_testkit::{
+    Cluster, DEFAULT_TIMEOUT, Role, allow_known_failure, expect_known_failure, wait_until,
+};
 
 use crate::support::{Client, configure_single_node, read_peak_rss_bytes};
 use crate::uncommitted_writes::resume_storage;
@@ -146,4 +148,26 @@ fn intermediate_results_stay_within_the_memory_limit() {
     expect_known_failure(
         is_bounded.then_some(()).ok_or(format!("the peak was {peak_bytes} bytes")),
     );
+}
+
+#[test]
+fn event_loop_matches_no_pattern_against_a_long_channel() {
+    let cluster = configure_single_node().threads(1).start();
+    let [mut publisher, mut subscriber] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let channel = "a".repeat(256 << 10);
+    let mut measure_publish = || {
+        let start_time = read_cpu_time(&cluster, "event-loop");
+        assert_eq!(publisher.0.call(["PUBLISH", &channel, "message"]).as_integer(), Some(0));
+        // The kernel accounts for a thread's CPU time when it sleeps.
+        std::thread::sleep(Duration::from_millis(50));
+        read_cpu_time(&cluster, "event-loop") - start_time
+    };
+    let baseline = measure_publish();
+    // Each offset of `channel` matches all of the pattern but its last literal.
+    let reply = subscriber.call(&format!("PSUBSCRIBE *{}b*", "a?".repeat(500)));
+    assert!(reply.as_error().is_none(), "{reply:?}");
+    let duration = measure_publish();
+    let is_blocked = duration > baseline + Duration::from_millis(50);
+    let symptom = format!("PUBLISH used the event loop for {duration:?} instead of {baseline:?}");
+    allow_known_failure(if is_blocked { Err(symptom) } else { Ok(()) });
 }

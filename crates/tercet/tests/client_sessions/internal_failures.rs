@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, expect_known_failure, wait_until};
 
 use crate::support::{Client, configure_single_node, start_single_node};
 
@@ -166,4 +166,24 @@ fn unavailable_controllers_undo_a_transaction_that_needs_them() {
         "MULTI\nINCR a\nCONFIG SET hz 20\nEXEC\nGET a",
         "+OK | +QUEUED | +QUEUED | -UNKNOWNOUTCOME The writes were undone... | '1'",
     );
+}
+
+#[test]
+fn unsupported_command_undoes_its_transaction() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    // Redis replies NOKEY for an absent key, without connecting to the target.
+    client.send(&format!(
+        "MULTI\nINCR a\nMIGRATE 127.0.0.1 {} {{a}}absent 0 1000\nEXEC",
+        cluster.port()
+    ));
+    client.assert_received("+OK | +QUEUED");
+    let [_, reply] = [(); 2].map(|()| client.0.receive().unwrap());
+    let is_partial = reply.as_array().is_some_and(|replies| replies[1].as_error().is_some())
+        && client.call("GET a").as_str() == Some("1");
+    expect_known_failure(if is_partial {
+        Err(format!("EXEC committed INCR: {reply:?}"))
+    } else {
+        Ok(())
+    });
 }

@@ -149,3 +149,29 @@ fn script_survives_a_crash_of_its_node_before_the_controllers_have_it() {
     let error = reply.as_error().filter(|error| error.starts_with("NOSCRIPT"));
     tercet_testkit::expect_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
 }
+
+#[test]
+fn script_loaded_into_a_full_store_is_known_to_the_next_owner() {
+    let cluster = Cluster::builder().compute_nodes(2).start();
+    let owner = cluster.find_owner("a");
+    let other = cluster.find_nodes(Role::Compute).into_iter().find(|&node| node != owner).unwrap();
+    let [mut client, mut successor] =
+        [owner, other].map(|node| Client::connect(&cluster.node(node).address));
+    let padding = " ".repeat(500_000);
+    let mut load_script =
+        |index| client.0.call(["SCRIPT", "LOAD", &format!("return {index}{padding}")]);
+    // The controllers store at most 6 MiB of scripts.
+    for index in 0..12 {
+        let request = format!("SCRIPT EXISTS {}", load_script(index).as_str().unwrap());
+        successor.wait_for_reply(&request, "[1]");
+    }
+    // Refusing the script would be correct too.
+    let outcome = load_script(12).as_str().map_or(Ok(()), |digest| {
+        cluster.kill(owner);
+        cluster.connect().call_until_success(["GET", "a"]);
+        let reply = successor.call(&format!("EVALSHA {digest} 1 a"));
+        let error = reply.as_error().filter(|error| error.starts_with("NOSCRIPT"));
+        error.map_or(Ok(()), |error| Err(error.into()))
+    });
+    tercet_testkit::expect_known_failure(outcome);
+}

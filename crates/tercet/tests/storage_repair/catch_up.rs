@@ -1,0 +1,69 @@
+//! A replica's catch-up neither delays writes nor falls behind them.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use tercet_testkit::{Cluster, NodeIndex, Role, allow_known_failure};
+
+use crate::{read_metric, wait_for_metric};
+
+const VALUE_BYTES: u64 = 1 << 20;
+const GAP_BYTES: u64 = 64 * VALUE_BYTES;
+
+fn write_large_value(cluster: &Cluster) {
+    cluster.connect().call_until_success(["SET", "key", &"x".repeat(VALUE_BYTES as usize)]);
+}
+
+/// Returns the storage nodes too. The first lacks `GAP_BYTES`, and copies 1 MB per second.
+fn start_with_lagging_replica() -> (Cluster, [NodeIndex; 3]) {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let nodes: [_; 3] = cluster.find_nodes(Role::Storage).try_into().unwrap();
+    cluster.kill(nodes[0]);
+    (0..GAP_BYTES / VALUE_BYTES).for_each(|_| write_large_value(&cluster));
+    cluster.node_mut(nodes[0]).set_flag("--catch-up-rate", "1MB");
+    cluster.restart(nodes[0]);
+    wait_for_metric(&cluster, nodes[0], "copied_bytes_total", 1);
+    (cluster, nodes)
+}
+
+fn read_copied_bytes(cluster: &Cluster, node: NodeIndex) -> u64 {
+    read_metric(cluster, node, "copied_bytes_total").unwrap()
+}
+
+#[test]
+fn gap_shrinks_although_the_write_rate_exceeds_the_catch_up_rate() {
+    let (cluster, [lagging, ..]) = start_with_lagging_replica();
+    let (start_time, start_bytes) = (Instant::now(), read_copied_bytes(&cluster, lagging));
+    let mut written_bytes = 0;
+    while start_time.elapsed() < Duration::from_secs(4) {
+        write_large_value(&cluster);
+        written_bytes += VALUE_BYTES;
+        sleep(Duration::from_millis(100));
+    }
+    // A replica with a gap takes no appends, so it must copy the new records too.
+    let copied_bytes = read_copied_bytes(&cluster, lagging) - start_bytes;
+    let is_lagging = read_metric(&cluster, lagging, "lagging_slots") > Some(0);
+    allow_known_failure(if is_lagging && copied_bytes < written_bytes {
+        Err(format!("the replica copied {copied_bytes} bytes while {written_bytes} were written"))
+    } else {
+        Ok(())
+    });
+}
+
+#[test]
+fn write_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails() {
+    let (mut cluster, [witness, peer, partner]) = start_with_lagging_replica();
+    cluster.kill(peer);
+    cluster.connect().call_until_success(["SET", "key", "witnessed"]);
+    let start_bytes = read_copied_bytes(&cluster, witness);
+    cluster.kill(partner);
+    cluster.restart(peer);
+    cluster.connect().call_until_success(["SET", "key", "new"]);
+    // Only a copy that commits wait for exceeds --catch-up-rate.
+    let copied_bytes = read_copied_bytes(&cluster, witness) - start_bytes;
+    allow_known_failure(if copied_bytes > GAP_BYTES / 2 {
+        Err(format!("the write waited for a copy of {copied_bytes} bytes"))
+    } else {
+        Ok(())
+    });
+}
