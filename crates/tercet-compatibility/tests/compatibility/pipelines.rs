@@ -5,6 +5,7 @@
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use fred::prelude::{ClientLike, ListInterface, ServerConfig};
@@ -92,26 +93,56 @@ fn pipelines_keep_their_order_across_handoffs_and_evacuation() {
     }
 }
 
-#[test]
-fn glide_batches_keep_their_order_across_a_crash() {
+/// Runs `command`, which increments `order`, across `inject_fault`, and returns its output.
+fn run_across_fault(mut command: Command, inject_fault: impl FnOnce(&Cluster)) -> String {
     let mut cluster = Cluster::start();
     let stop_file = cluster.directory().join("stop");
-    let mut command = build_script_command("python/crash_order.py");
     command.arg(&stop_file).arg(cluster.port().to_string());
-    let pid = cluster.processes_mut().spawn(&mut command, "glide");
+    let pid = cluster.processes_mut().spawn(&mut command, "client");
     let wait_for_batches = |cluster: &Cluster| {
         let mut client = cluster.connect();
         let mut read_count = || client.call_until_success(["INCRBY", "order", "0"]).as_integer();
         let min_count = read_count().map(|count| count + 2 * PIPELINE_LENGTH as i64);
-        wait_until("GLIDE makes progress", DEFAULT_TIMEOUT, || read_count() >= min_count);
+        wait_until("the client makes progress", DEFAULT_TIMEOUT, || read_count() >= min_count);
     };
     wait_for_batches(&cluster);
-    cluster.kill(cluster.find_owner("order"));
+    inject_fault(&cluster);
     wait_for_batches(&cluster);
     File::create(stop_file).unwrap();
-    let output = wait_for_success(cluster.processes_mut(), pid, "glide");
+    wait_for_success(cluster.processes_mut(), pid, "client")
+}
+
+fn kill_owner(cluster: &Cluster) {
+    cluster.kill(cluster.find_owner("order"));
+}
+
+#[test]
+fn glide_batches_keep_their_order_across_a_crash() {
+    let output = run_across_fault(build_script_command("python/crash_order.py"), kill_owner);
     let is_ordered = output.contains("reordered batches: 0\n");
     allow_known_failure(is_ordered.then_some(()).ok_or("GLIDE reordered a batch".into()));
+}
+
+fn has_faulty_batches(client_name: &str, inject_fault: impl FnOnce(&Cluster)) -> bool {
+    let mut command = build_script_command("nodejs/batch_faults.js");
+    command.arg(client_name);
+    !run_across_fault(command, inject_fault).contains("faulty batches: 0\n")
+}
+
+#[test]
+fn concurrent_ioredis_commands_keep_their_order_across_a_crash() {
+    let is_ordered = !has_faulty_batches("ioredis-concurrent", kill_owner);
+    allow_known_failure(is_ordered.then_some(()).ok_or("ioredis reordered commands".into()));
+}
+
+#[test]
+fn multi_slot_pipelines_of_ioredis_5_get_no_error_in_a_drain() {
+    let is_successful = !has_faulty_batches("ioredis5-multi-slot", |cluster| {
+        cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
+        // The former owner forwards such pipelines for up to 1 s.
+        std::thread::sleep(Duration::from_secs(2));
+    });
+    allow_known_failure(is_successful.then_some(()).ok_or("ioredis 5 returned MOVED".into()));
 }
 
 fn wait_for_handoff(cluster: &Cluster, old_owner: NodeIndex) {

@@ -1,0 +1,48 @@
+// Sends batches of INCR until STOP_FILE exists, and prints how many of them had a known fault.
+//
+// Usage: batch_faults.js NAME STOP_FILE PORT
+
+import { existsSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Cluster } from "ioredis";
+import { Cluster as Version5Cluster } from "ioredis5";
+
+const BATCH_LENGTH = 50;
+const [name, stopFile, port] = process.argv.slice(2);
+const addresses = [{ host: "127.0.0.1", port: Number(port) }];
+
+/** @type {Record<string, () => () => Promise<boolean>>} */
+const connectors = {
+  // The fault is that concurrent commands are applied out of order.
+  "ioredis-concurrent"() {
+    const client = new Cluster(addresses).on("error", () => {});
+    return async () => {
+      const requests = Array.from({ length: BATCH_LENGTH }, () => client.incr("order"));
+      const results = await Promise.allSettled(requests);
+      const values = results.flatMap((result) => ("value" in result ? [result.value] : []));
+      return values.some((value, index) => value < values[index - 1]);
+    };
+  },
+
+  // The fault is a MOVED error. The slots of these keys are adjacent, and so have one owner.
+  "ioredis5-multi-slot"() {
+    const client = new Version5Cluster(addresses).on("error", () => {});
+    return async () => {
+      const pipeline = client.pipeline().incr("order").incr("order41954");
+      const results = await pipeline.exec().catch(() => []);
+      const isMoved = (results ?? []).some(([error]) => error?.message.startsWith("MOVED"));
+      // Only a single command makes version 5 reload its slot map.
+      if (isMoved) await client.incr("order").catch(() => {});
+      return isMoved;
+    };
+  },
+};
+
+const sendBatch = connectors[name]();
+let faultCount = 0;
+while (!existsSync(stopFile)) {
+  if (await sendBatch()) faultCount++;
+  await sleep(5);
+}
+console.log(`faulty batches: ${faultCount}`);
+process.exit(0);
