@@ -14,6 +14,9 @@ use tercet_data::SlotTable;
 pub(crate) const HISTOGRAM_BUCKET_COUNT: usize = 29;
 /// Scripts can return arbitrary error codes.
 const MAX_ERROR_CODE_COUNT: usize = 128;
+/// Counted even after scripts have used up [`MAX_ERROR_CODE_COUNT`], because they show outages.
+const MONITORED_ERROR_CODES: [&str; 8] =
+    ["BUSY", "CLUSTERDOWN", "DISKFULL", "ERR", "MOVED", "OOM", "TRYAGAIN", "UNKNOWNOUTCOME"];
 const MAX_ERROR_CODE_LENGTH: usize = 32;
 const TOTAL_SHARD_COUNT: usize = 32;
 
@@ -189,7 +192,7 @@ impl ThreadStatistics {
         let mut counts = self.error_counts.lock();
         if let Some(count) = counts.get_mut(code) {
             *count += 1;
-        } else if counts.len() < MAX_ERROR_CODE_COUNT {
+        } else if counts.len() < MAX_ERROR_CODE_COUNT || MONITORED_ERROR_CODES.contains(&code) {
             counts.insert(code.to_owned(), 1);
         }
     }

@@ -184,7 +184,8 @@ impl SessionState {
         let Ok(mut tunnel) = self.await_peer(id, peer, open).await else { return Ok(None) };
         // The request's age is unknown, since this process may have been paused before reading it.
         self.poll_hangup();
-        if self.check_connected().is_err() {
+        // A client that has only half-closed gets a redirect for this and each later request.
+        if self.client.is_input_closed() {
             return Ok(None);
         }
         let request = Request {

@@ -189,10 +189,25 @@ fn resume_member_scan(seed: u64, cursor: u64, scan: impl FnOnce(u64) -> u64) -> 
     // Lua and JavaScript hold a cursor in a number, which has 53 bits.
     const SEED_BITS: u32 = f64::MANTISSA_DIGITS - HASH_BITS;
     const SEED_MASK: u64 = (1 << SEED_BITS) - 1;
-    let seed_bits = crate::hash_member(seed, &[]) & SEED_MASK;
+    // Inverted, so that a cursor of cluster version 4, which has other hash bits, restarts the scan too.
+    let seed_bits = !crate::hash_member(seed, &[]) & SEED_MASK;
     let hash = cursor >> SEED_BITS << (u64::BITS - HASH_BITS);
     match scan(if cursor & SEED_MASK == seed_bits { hash } else { 0 }) {
         0 => 0,
         next_hash => next_hash >> (u64::BITS - HASH_BITS) << SEED_BITS | seed_bits,
+    }
+}
+
+#[cfg(test)]
+mod cursor_tests {
+    #[test]
+    fn member_cursor_of_cluster_version_4_restarts_the_scan() {
+        for seed in 0..100 {
+            let old_cursor = 12_345 << 26 | crate::hash_member(seed, &[]) & ((1 << 26) - 1);
+            super::resume_member_scan(seed, old_cursor, |hash| {
+                assert_eq!(hash, 0);
+                0
+            });
+        }
     }
 }

@@ -144,3 +144,13 @@ fn monitor_omits_a_large_value() {
     assert!(client.0.call(["SET", "k", &"x".repeat(2 << 20)]).is_ok());
     assert!(monitor.receive().as_str().unwrap().ends_with(r#""k" "... (more arguments)""#));
 }
+
+#[test]
+fn error_codes_of_scripts_do_not_hide_those_of_an_outage() {
+    let cluster = crate::support::configure_single_node().threads(1).start();
+    let mut client = Client::connect_to_first(&cluster);
+    for code in (0..200).map(|index| format!("CODE{index}")).chain(["UNKNOWNOUTCOME".to_owned()]) {
+        client.call(&format!("EVAL 'return redis.error_reply(\"{code} text\")' 0"));
+    }
+    assert!(client.call_for_text("INFO errorstats").contains("errorstat_UNKNOWNOUTCOME:count=1"));
+}

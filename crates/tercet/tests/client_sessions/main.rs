@@ -8,6 +8,7 @@ mod disconnection;
 mod expensive_commands;
 mod forwarding;
 mod forwarding_history;
+mod half_close;
 mod internal_failures;
 mod introspection;
 mod key_statistics;

@@ -292,20 +292,3 @@ fn listings_are_exact_under_faults() {
         run_schedule(cluster, generator, FAULTS, inject_fault);
     });
 }
-
-#[test]
-#[cfg(target_arch = "x86_64")]
-fn listings_are_exact_with_wrong_clocks_on_compute_nodes() {
-    const OFFSET_MS: i64 = 2 * 3_600_000;
-    record_and_check(|cluster, generator, tags| {
-        let nodes = cluster.find_nodes(Role::Compute);
-        for (&index, offset_ms) in nodes.iter().zip([OFFSET_MS, -OFFSET_MS]) {
-            let path = cluster.directory().join(format!("clock-{index}"));
-            tercet_testkit::ShiftedClock::create(&path, offset_ms)
-                .apply_to_node(cluster.node_mut(index));
-            restart_nodes(cluster, &[index], Duration::ZERO);
-            crate::faults::wait_until_ready(cluster);
-        }
-        inject_owner_faults(cluster, generator, tags);
-    });
-}

@@ -143,14 +143,21 @@ fn write_without_room_for_its_flush_is_refused() {
 
 #[test]
 fn node_that_filled_up_and_fell_behind_recovers_after_deletes() {
+    check_recovery_of_lagging_node(|index| format!("filler:{index}"));
+}
+
+#[test]
+fn node_whose_slots_with_data_all_fell_behind_recovers_after_deletes() {
+    check_recovery_of_lagging_node(|index| format!("{{{}}}:filler:{index}", index % TAG_COUNT));
+}
+
+fn check_recovery_of_lagging_node(format_key: fn(u64) -> String) {
     let (mut cluster, [a, _, c]) =
         start_cluster(configure_cluster().env("TERCET_MEMTABLE_SIZE", "4MiB"));
     move_to_file_system(&mut cluster, c, 340, 0);
     wait_until_ready(&cluster, c);
     let (mut client, value) = (cluster.connect(), generate_value(3, MIB / 8));
-    // Every slot that has data then lags.
-    let keys =
-        Vec::from_iter((0..2400).map(|index| format!("{{{}}}:filler:{index}", index % TAG_COUNT)));
+    let keys = Vec::from_iter((0..2400).map(format_key));
     keys.iter().for_each(|key| _ = client.call_until_success([b"SET", key.as_bytes(), &value]));
     wait_for_metric(&cluster, c, "disk_full", 1);
     wait_for_metric(&cluster, c, "lagging_slots", 1);
