@@ -117,6 +117,7 @@ impl<'a> Host<'a> {
         self.session.check_permissions(spec, arguments, Origin::Script).map_err(|error| {
             format!("ACL failure in script: {}", error.to_string().trim_start_matches("NOPERM "))
         })?;
+        self.session.check_enclosed_message(spec)?;
         let slot = spec.get_slot(arguments).map_err(|_| OTHER_NODE)?;
         match (slot, self.execution.get_slot()) {
             (None, _) => return Ok(()),

@@ -37,6 +37,14 @@ pub(crate) struct QueuedTransaction {
     pub max_argument_count: usize,
 }
 
+impl QueuedTransaction {
+    /// The transaction's slot, if `error` says that it is not served.
+    pub fn find_unserved_slot(&self, error: &CommandError) -> Option<Slot> {
+        let SlotScope::One(slot) = self.scope? else { return None };
+        (*error == make_unserved_error(slot)).then_some(slot)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Watches {
     flag: WatchFlag,
@@ -228,6 +236,15 @@ impl ServerContext<'_> {
                 self.reply.buffer.truncate(offset);
                 self.reply.write_null_array();
             }
+            // One of its scripts was stopped for a handoff.
+            (_, Some(error))
+                if transaction.find_unserved_slot(&error).is_some()
+                    && self.execution.side_effects.irreversible_command.is_none() =>
+            {
+                _ = self.execution.finish();
+                self.session.reroute_transaction(transaction, &error).await;
+                return Err(*error);
+            }
             (_, Some(error)) => self.session.record_operation_error(&error),
             (Ok(true), None) => {}
             (Ok(false), None) => self.reply.write_null_array(),
@@ -276,6 +293,9 @@ impl ServerContext<'_> {
         }
         if transaction.access == Access::Insert {
             self.session.check_memory().map_err(|error| make_abort_error(&error))?;
+        }
+        for command in &transaction.commands {
+            self.session.check_enclosed_message(command.spec)?;
         }
         let Some(watches) = watches else {
             if let Some(slot) = slot {

@@ -342,6 +342,9 @@ pub(super) fn reject_request(
     if name.eq_ignore_ascii_case(b"post") || name.eq_ignore_ascii_case(b"host:") {
         return state.client.request_close();
     }
+    if spec.is_some_and(|spec| state.is_write_request(spec)) {
+        state.refusals.record_write_error(&error);
+    }
     let is_command = |command| {
         spec.is_some_and(|spec| matches!(spec.handler, Handler::Server(other) if other == command))
     };

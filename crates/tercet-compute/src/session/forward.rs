@@ -97,18 +97,6 @@ pub(super) enum Route {
     Tunnel,
 }
 
-/// Whether the command has one reply, and leaves nothing in the session that executes it.
-fn is_forwardable(spec: &CommandSpec) -> bool {
-    use ServerCommand::*;
-    match spec.handler {
-        Handler::Data(_) => !spec.flags.contains(CommandFlags::BLOCKING),
-        Handler::Stateless(_) => false,
-        Handler::Server(command) => {
-            matches!(command, Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo | Spublish)
-        }
-    }
-}
-
 /// The specification, slot and length of each leading request of `input` that has a slot.
 fn iter_requests(mut input: &[u8]) -> impl Iterator<Item = (&'static CommandSpec, Slot, usize)> {
     let mut parser = RequestParser::default();
@@ -130,6 +118,18 @@ pub(super) fn has_only_slots(input: &[u8], is_accepted: impl Fn(Slot) -> bool) -
 }
 
 impl SessionState {
+    /// Whether the command has one reply, and neither needs nor changes the session's state.
+    fn is_forwardable(&self, spec: &CommandSpec) -> bool {
+        use ServerCommand::*;
+        match spec.handler {
+            Handler::Data(_) => !spec.flags.contains(CommandFlags::BLOCKING),
+            Handler::Server(Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo | Spublish) => {
+                self.refusals.find_message_error().is_none()
+            }
+            _ => false,
+        }
+    }
+
     /// Returns `None` if no request may be forwarded now.
     pub(super) fn find_policy(&self) -> Option<Policy> {
         let policy = match self.forwarding.hop_count {
@@ -145,7 +145,7 @@ impl SessionState {
             && self.tracking.is_none()
             && self.reply_mode == ReplyMode::On
             && !self.is_no_touch
-            && !self.refusals.blocks_messages();
+            && !self.refusals.has_failed_write();
         (is_current && is_stateless).then_some(policy)
     }
 
@@ -182,7 +182,7 @@ impl SessionState {
             && !self.node.slots.is_served(slot)
             && !self.refusals.contains(SlotScope::One(slot))
             && (transaction.commands.iter())
-                .all(|command| command.slot == Some(slot) && is_forwardable(command.spec));
+                .all(|command| command.slot == Some(slot) && self.is_forwardable(command.spec));
         (is_forwardable && self.may_forward_transaction(slot)).then_some(slot)
     }
 
@@ -195,6 +195,7 @@ impl SessionState {
         arrival: ClockReading,
     ) -> Route {
         let is_exec = matches!(spec.handler, Handler::Server(ServerCommand::Exec));
+        self.end_refusal_for_forwarding(spec, slot);
         let slot = if is_exec { self.find_transaction_slot() } else { slot };
         let Some(slot) = slot.filter(|&slot| !self.node.slots.is_served(slot)) else {
             return Route::Local;
@@ -204,7 +205,7 @@ impl SessionState {
             .is_none_or(|policy| policy == Policy::Transactions && !is_exec)
         {
             Route::Local
-        } else if !is_exec && !is_forwardable(spec) {
+        } else if !is_exec && !self.is_forwardable(spec) {
             self.forwarding.record_redirect(slot);
             Route::Local
         } else if self.must_await_handoff(slot, arrival) {
@@ -213,6 +214,19 @@ impl SessionState {
             Route::Tunnel
         } else {
             Route::Local
+        }
+    }
+
+    /// After a refused write, a script is redirected, since its owner would publish its messages.
+    /// That is another refused write, so on a busy connection only a barrier resumes forwarding.
+    fn end_refusal_for_forwarding(&mut self, spec: &CommandSpec, slot: Option<Slot>) {
+        if self.refusals.find_message_error().is_some()
+            && !matches!(spec.handler, Handler::Data(_))
+            && let Some(SlotScope::One(slot)) = self.find_scope(spec, slot)
+            && !self.node.slots.is_served(slot)
+            && self.find_slot_policy(slot).is_some()
+        {
+            self.refusals.has_refused_message = true;
         }
     }
 
@@ -285,7 +299,7 @@ impl SessionState {
             let is_data_command = matches!(spec.handler, Handler::Data(_));
             match *owners.entry(slot).or_insert_with(find_owner) {
                 Some(owner)
-                    if is_forwardable(spec)
+                    if self.is_forwardable(spec)
                         && (is_data_command
                             || requests.iter().all(|request| request.0 == owner))
                         && !is_late_publish
@@ -309,21 +323,23 @@ impl SessionState {
                 break;
             }
             let script = has_source(spec).then(|| copy_source(request)).flatten();
-            pipeline.add_command(owner, slot, 1, script).extend_from_slice(encoded);
+            let is_write = self.is_write_request(spec);
+            pipeline.add_command(owner, slot, is_write, 1, script).extend_from_slice(encoded);
             offset += length;
         }
         Some(Decision::Forward(pipeline, offset))
     }
 
     fn take_transaction_pipeline(&mut self, request_length: usize) -> Decision {
-        let commands = self.take_transaction().expect("MULTI is open").commands;
+        let transaction = self.take_transaction().expect("MULTI is open");
+        let (commands, is_write) = (transaction.commands, transaction.access != Access::Read);
         let slot = commands[0].slot.expect("`find_route` has checked the commands");
         let topology = self.node.controller.get_topology();
         let Some(owner) = self.node.find_owner(&topology, slot) else {
             return Decision::Redirect(self.redirect_slot(slot));
         };
         let mut pipeline = ForwardedPipeline::new(topology);
-        let encoded = pipeline.add_command(owner, slot, commands.len() + 2, None);
+        let encoded = pipeline.add_command(owner, slot, is_write, commands.len() + 2, None);
         encode_request(encoded, &["MULTI"]);
         commands.iter().for_each(|command| encode_request(encoded, &command.get_arguments()));
         encode_request(encoded, &["EXEC"]);
@@ -343,6 +359,7 @@ impl Session {
         is_first: bool,
     ) -> usize {
         let mut state = self.state.take().expect("no operation is running");
+        let is_write = state.is_write_request(spec);
         match state.decide_forwarding(input, request_length, is_first) {
             Decision::Forward(pipeline, length) => {
                 state.forwarding.is_pipeline_forwarded = true;
@@ -356,6 +373,9 @@ impl Session {
                 length
             }
             Decision::Redirect(error) => {
+                if is_write {
+                    state.refusals.record_write_error(&error);
+                }
                 let writer = &mut self.replies.get_writer(state.protocol);
                 state.write_rejection(Some(spec), &error, writer);
                 self.state = Some(state);

@@ -19,9 +19,9 @@ use tercet_net::{Connection, Receiver};
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
-use super::SessionState;
 use super::operation::{Completion, Operation};
 use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL};
+use super::{SessionState, SlotScope};
 use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
 use crate::replication::read_clocks;
 
@@ -31,6 +31,7 @@ const MAX_HELD_BYTES: usize = 128 << 10;
 struct Command {
     owner: NodeId,
     slot: Slot,
+    is_write: bool,
     /// The client gets the last reply only. A transaction has several.
     reply_count: usize,
     /// The source of an EVAL.
@@ -61,10 +62,11 @@ impl ForwardedPipeline {
         &mut self,
         owner: NodeId,
         slot: Slot,
+        is_write: bool,
         reply_count: usize,
         script: Option<Vec<u8>>,
     ) -> &mut Vec<u8> {
-        self.commands.push(Command { owner, slot, reply_count, script });
+        self.commands.push(Command { owner, slot, is_write, reply_count, script });
         self.encoded_commands.entry(owner).or_default()
     }
 
@@ -118,6 +120,7 @@ impl ForwardedPipeline {
                     let error = state.redirect_slot(command.slot);
                     let writer = &mut ReplyWriter::new(&mut replies, state.protocol);
                     state.write_rejection(None, &error, writer);
+                    state.record_forwarded_reply(command);
                     continue;
                 };
                 let input = input.as_mut().map_err(|kind| *kind)?;
@@ -285,6 +288,13 @@ impl SessionState {
             self.redirect_slot(slot);
         } else if is_refusal(reply) {
             self.refuse_slot(slot, parse_refusal(slot, reply));
+        }
+        self.record_forwarded_reply(command);
+    }
+
+    fn record_forwarded_reply(&mut self, command: &Command) {
+        if command.is_write {
+            self.refusals.record_write_reply(SlotScope::One(command.slot));
         }
     }
 

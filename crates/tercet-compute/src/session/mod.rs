@@ -481,6 +481,8 @@ impl Session {
                 state.record_unknown_outcome();
             }
             for (slot, error) in std::mem::take(&mut self.replies.late_refusals) {
+                // The retry of a write that changed nothing may change something.
+                state.refusals.record_write_error(&error);
                 state.refuse_slot(slot, error);
             }
         }

@@ -44,6 +44,7 @@ pub(super) fn start(
 ) -> Operation {
     Box::pin(async move {
         let spec = command.spec;
+        let write_scope = state.operation_scope.filter(|_| state.is_write_request(spec));
         let mut reply = state.worker.take_buffer();
         let result = run_command(&mut state, &mut command, now, &mut reply).await;
         state.finish_tracked_reads();
@@ -58,6 +59,9 @@ pub(super) fn start(
             state.write_rejection(Some(spec), &error, writer);
             None
         });
+        if let Some(scope) = write_scope {
+            state.refusals.record_write_reply(scope);
+        }
         let is_push = spec.flags.contains(CommandFlags::PUBSUB | CommandFlags::NOSCRIPT)
             && !reply.starts_with(b"-");
         Completion { state, reply, dependency, is_push, rerouted_command: None }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tercet_commands::{CommandSpec, Handler, ServerCommand};
+use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
 
 use super::replies::ReplyQueue;
 use super::{Session, SessionState};
@@ -38,6 +38,19 @@ impl SessionState {
         }
     }
 
+    /// Call before a command of a transaction or script. A message that follows a refused write
+    /// refuses the whole, since the client would not repeat a dropped one.
+    #[inline]
+    pub fn check_enclosed_message(&mut self, spec: &CommandSpec) -> CommandResult {
+        use ServerCommand::{Publish, Spublish};
+        match spec.handler {
+            Handler::Server(Publish | Spublish) if !self.refusals.has_failed_write() => {
+                self.refusals.check_message()
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The handle for a message of the current transaction or script.
     pub fn get_publication(&mut self) -> Arc<Publication> {
         let create = || Arc::new(Publication::new(self.client.clone()));
@@ -46,7 +59,7 @@ impl SessionState {
 
     pub(super) fn record_unknown_outcome(&mut self) {
         self.has_unknown_outcome = true;
-        self.refusals.has_failed_write = true;
+        self.refusals.record_failed_write();
     }
 
     /// Call at the end of an operation, before its own reply joins `replies`.

@@ -45,9 +45,9 @@ pub(super) struct Refusals {
     pub has_timed_out: bool,
     /// The latest request was refused, and its client will send it to this node again.
     pub is_last_request_retried_here: bool,
-    /// A write got UNKNOWNOUTCOME, so later messages could announce a lost write.
-    pub has_failed_write: bool,
-    has_refused_message: bool,
+    /// The reply to later messages, which could announce a write that was refused or lost.
+    message_error: Option<Box<CommandError>>,
+    pub has_refused_message: bool,
     errors: Errors,
     /// The keys of `errors` that have refused a request since their causes were last checked.
     repeated_scopes: BTreeSet<SlotScope>,
@@ -56,7 +56,7 @@ pub(super) struct Refusals {
 
 struct ExpiringRefusals {
     errors: Errors,
-    has_failed_write: bool,
+    message_error: Option<Box<CommandError>>,
     /// The length of the connection's output that includes `errors`.
     output_end: u64,
     send_time: Option<Time>,
@@ -65,22 +65,48 @@ struct ExpiringRefusals {
 impl Refusals {
     #[inline]
     pub fn is_active(&self) -> bool {
-        !self.errors.is_empty() || self.has_failed_write || self.expiring.is_some()
+        !self.errors.is_empty() || self.message_error.is_some() || self.expiring.is_some()
     }
 
-    pub fn blocks_messages(&self) -> bool {
-        self.has_failed_write || self.expiring.as_ref().is_some_and(|old| old.has_failed_write)
+    #[inline]
+    pub fn find_message_error(&self) -> Option<&CommandError> {
+        self.message_error.as_deref().or_else(|| self.expiring.as_ref()?.message_error.as_deref())
+    }
+
+    /// Whether a write got UNKNOWNOUTCOME.
+    pub fn has_failed_write(&self) -> bool {
+        self.find_message_error().is_some_and(|error| !error.is_retryable())
+    }
+
+    pub fn record_failed_write(&mut self) {
+        let text = "The message was not published, because an earlier write has an unknown outcome";
+        self.message_error = Some(Box::new(text.into()));
+    }
+
+    /// Call if `error` is the reply to a write. Later messages get the same error, so that the
+    /// client repeats them after the write, and on the same node.
+    pub fn record_write_error(&mut self, error: &CommandError) {
+        if error.is_retryable() && !self.has_failed_write() {
+            self.message_error = Some(Box::new(error.clone()));
+        }
+    }
+
+    /// Call when a write in `scope` has its reply, and any refusal of it has been recorded.
+    #[inline]
+    pub fn record_write_reply(&mut self, scope: SlotScope) {
+        if self.is_active()
+            && let Some((_, error)) = self.find_error(scope)
+        {
+            self.record_write_error(&error.clone());
+        }
     }
 
     /// Call before a message is published. An error renews the refusal.
     #[inline]
     pub fn check_message(&mut self) -> CommandResult {
-        self.has_failed_write = self.blocks_messages();
-        if !self.has_failed_write {
-            return Ok(());
-        }
-        self.has_refused_message = true;
-        Err("The message was not published, because an earlier write has an unknown outcome".into())
+        let Some(error) = self.find_message_error().cloned() else { return Ok(()) };
+        (self.message_error, self.has_refused_message) = (Some(Box::new(error.clone())), true);
+        Err(error)
     }
 
     /// Call for a request that an error of this function refuses. That renews the refusal.
@@ -143,8 +169,8 @@ impl Refusals {
         let expiring = self.expiring.get_or_insert_with(|| {
             let errors = std::mem::take(&mut self.errors);
             let output_end = sent_bytes + unsent_bytes;
-            let has_failed_write = std::mem::take(&mut self.has_failed_write);
-            Box::new(ExpiringRefusals { errors, has_failed_write, output_end, send_time: None })
+            let message_error = self.message_error.take();
+            Box::new(ExpiringRefusals { errors, message_error, output_end, send_time: None })
         });
         if sent_bytes >= expiring.output_end
             && now > *expiring.send_time.get_or_insert(now) + MAX_PIPELINE_DURATION
@@ -204,6 +230,15 @@ impl SessionState {
             (Handler::Server(ServerCommand::Exec), Some(transaction)) => transaction.scope,
             _ => SlotScope::from_command(spec, slot),
         }
+    }
+
+    /// Whether a request, or for EXEC one of the queued commands, may change a key.
+    pub(super) fn is_write_request(&self, spec: &CommandSpec) -> bool {
+        let access = match (spec.handler, &self.transaction) {
+            (Handler::Server(ServerCommand::Exec), Some(transaction)) => transaction.access,
+            _ => Access::from_command(spec),
+        };
+        access != Access::Read
     }
 
     /// Call for each error that becomes the reply to the current operation.

@@ -8,7 +8,6 @@ use tokio::time::sleep;
 use super::parking::RETRY_INTERVAL;
 use super::{BatchEnd, Session, SessionState, SlotScope};
 use crate::commands::QueuedTransaction;
-use crate::execution::make_unserved_error;
 use crate::owned_command::OwnedCommand;
 use crate::slot_store::SlotStore;
 
@@ -37,7 +36,11 @@ impl SessionState {
     /// dispatched again.
     pub(super) fn try_reroute(&mut self, error: &CommandError) -> bool {
         let &CommandError::Moved { slot, .. } = error else { return false };
-        if self.reroute != Reroute::Allowed || self.find_policy().is_none() {
+        // A message can get the MOVED of an earlier write to another slot.
+        if self.reroute != Reroute::Allowed
+            || self.operation_scope != Some(SlotScope::One(slot))
+            || self.find_policy().is_none()
+        {
             return false;
         }
         self.refusals.remove_error(slot);
@@ -69,12 +72,13 @@ impl SessionState {
         transaction: QueuedTransaction,
         error: &CommandError,
     ) {
-        let is_rerouted = match transaction.scope {
+        let is_rerouted = match transaction.find_unserved_slot(error) {
             // A wait for the slot that has timed out has recorded a refusal.
-            Some(scope @ SlotScope::One(slot)) if *error == make_unserved_error(slot) => {
-                !self.refusals.contains(scope) && self.try_reroute_after_handoff(slot).await
+            Some(slot) => {
+                !self.refusals.contains(SlotScope::One(slot))
+                    && self.try_reroute_after_handoff(slot).await
             }
-            _ => self.try_reroute(error),
+            None => self.try_reroute(error),
         };
         if is_rerouted {
             self.transaction = Some(transaction);

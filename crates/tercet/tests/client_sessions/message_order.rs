@@ -89,9 +89,46 @@ fn redirected_write_is_not_announced() {
     let cluster = Cluster::start();
     let [mut subscriber, mut client] = [(); 2].map(|()| Client::connect_to_owner(&cluster, "a"));
     subscriber.call("SUBSCRIBE c");
-    client.assert_replies("SET b 1\nPUBLISH c changed", "-MOVED...");
-    tercet_testkit::expect_known_failure(match client.receive().as_integer() {
-        Some(1) => Err("the message was delivered before the write's retry".into()),
-        _ => Ok(()),
-    });
+    client.assert_replies("SET b 1\nPUBLISH c changed", "-MOVED 3300... | -MOVED 3300...");
+    client.assert_replies("PUBLISH c next", "1");
+    subscriber.assert_received("['message', 'c', 'next']");
+}
+
+#[test]
+fn each_kind_of_message_gets_the_refusal_of_each_kind_of_write() {
+    let writes = [
+        ("SET b 1", "-MOVED..."),
+        ("GET b\nSET b 1", "-MOVED... | -MOVED..."),
+        ("EVAL 'return 1' 1 b", "-MOVED..."),
+        ("MULTI\nSET b 1\nEXEC", "+OK | -MOVED... | -EXECABORT..."),
+    ];
+    let messages = [
+        ("SPUBLISH a 1".to_owned(), ""),
+        (format!("EVAL {SCRIPT} 1 a 1"), ""),
+        ("MULTI\nINCR a\nPUBLISH c 1\nEXEC".to_owned(), "+OK | +QUEUED | +QUEUED | "),
+        (format!("MULTI\nEVAL {SCRIPT} 1 a 1\nEXEC"), "+OK | +QUEUED | "),
+    ];
+    let cluster = Cluster::start();
+    let mut subscriber = Client::connect_to_owner(&cluster, "a");
+    subscriber.call("SUBSCRIBE c");
+    for (write, write_replies) in writes {
+        for (message, replies) in &messages {
+            let mut client = Client::connect_to_owner(&cluster, "a");
+            client.assert_replies(&format!("{write}\n{message}"), write_replies);
+            client.assert_received(&format!("{replies}-MOVED 3300..."));
+        }
+    }
+    let mut client = Client::connect_to_owner(&cluster, "a");
+    client.assert_replies("GET b\nPUBLISH c last\nEXISTS a", "-MOVED... | 1 | 0");
+    subscriber.assert_received("['message', 'c', 'last']");
+}
+
+#[test]
+fn forwarded_write_that_its_owner_refuses_is_not_announced() {
+    let cluster = Cluster::start();
+    let _script_client = crate::pipeline_end::start_busy_script(&cluster, "b");
+    crate::forwarding::connect_as_jedis(&cluster).assert_replies(
+        &format!("SET b 1\nPUBLISH c 1\nEVAL {SCRIPT} 1 c 2"),
+        "-BUSY... | -BUSY... | -MOVED...",
+    );
 }

@@ -12,7 +12,7 @@ use crate::support::{Client, drain_owner, start_single_node};
 const MAX_SEGMENT_GAP: Duration = Duration::from_millis(50);
 
 /// Starts an endless script on `key`, and waits until its slot answers BUSY.
-fn start_busy_script(cluster: &Cluster, key: &str) -> Client {
+pub fn start_busy_script(cluster: &Cluster, key: &str) -> Client {
     let [mut script_client, mut observer] =
         [(); 2].map(|()| Client::connect_to_owner(cluster, key));
     observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
@@ -256,18 +256,33 @@ fn refusal_lasts_while_a_long_pipeline_keeps_arriving() {
     });
 }
 
+/// Sends `commands`, in which SCRIPT increments `a`, and is endless only on the present owner.
+/// Returns once it runs.
+pub fn start_script_until_handoff(cluster: &Cluster, client: &mut Client, commands: &str) {
+    let mut observer = Client::connect_to_owner(cluster, "a");
+    let own_id = observer.call_for_text("CLUSTER MYID");
+    observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
+    let script =
+        "'redis.call(\"INCR\", KEYS[1]) while redis.call(\"CLUSTER\", \"MYID\") == ARGV[1] do end'";
+    client.send(&commands.replace("SCRIPT", &format!("EVAL {script} 1 a {own_id}")));
+    observer.wait_for_reply("EXISTS a", "BUSY");
+}
+
 #[test]
 fn script_that_a_handoff_stops_is_forwarded_with_the_rest_of_its_pipeline() {
     let cluster = Cluster::start();
     let mut client = connect_as(&cluster, "ioredis", "6.2.0");
-    let mut observer = Client::connect_to_owner(&cluster, "a");
-    let own_id = observer.call_for_text("CLUSTER MYID");
-    observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
-    // It is endless only on its first node.
-    let script =
-        "'redis.call(\"INCR\", KEYS[1]) while redis.call(\"CLUSTER\", \"MYID\") == ARGV[1] do end'";
-    client.send(&format!("EVAL {script} 1 a {own_id}\nINCR a"));
-    observer.wait_for_reply("EXISTS a", "BUSY");
+    start_script_until_handoff(&cluster, &mut client, "SCRIPT\nINCR a");
     drain_owner(&cluster, "a");
     client.assert_received("null | 2");
+}
+
+#[test]
+fn transaction_whose_script_a_handoff_stops_is_forwarded() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "SE.Redis", "2.8.58");
+    start_script_until_handoff(&cluster, &mut client, "MULTI\nINCR a\nSCRIPT\nEXEC");
+    drain_owner(&cluster, "a");
+    client.assert_received("+OK | +QUEUED | +QUEUED | [1, null]");
+    Client::connect_to_owner(&cluster, "a").assert_replies("GET a", "'2'");
 }
