@@ -75,6 +75,11 @@ impl Connection {
     }
 
     /// Returns the next reply or push message.
+    /// Half-closes the connection.
+    pub fn close_output(&self) -> io::Result<()> {
+        self.stream.shutdown(std::net::Shutdown::Write)
+    }
+
     pub fn receive(&mut self) -> io::Result<Value> {
         let parsed = Value::parse(self.receive_raw()?).map_err(io::Error::other)?;
         Ok(parsed.expect("the scanner returned an incomplete reply").0)

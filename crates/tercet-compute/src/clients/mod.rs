@@ -137,6 +137,8 @@ pub(crate) struct Client {
     are_messages_deferred: AtomicBool,
     is_publishing: AtomicBool,
     has_hung_up: AtomicBool,
+    /// The remaining requests get replies, but none may execute.
+    pub are_requests_abandoned: AtomicBool,
     is_close_requested: AtomicBool,
     is_killed: AtomicBool,
 }
@@ -344,6 +346,7 @@ impl Clients {
             are_messages_deferred: AtomicBool::new(false),
             is_publishing: AtomicBool::new(false),
             has_hung_up: AtomicBool::new(false),
+            are_requests_abandoned: AtomicBool::new(false),
             is_close_requested: AtomicBool::new(false),
             is_killed: AtomicBool::new(false),
         });

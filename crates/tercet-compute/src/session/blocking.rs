@@ -92,7 +92,9 @@ impl BlockedCommand {
                 let slot = waiter.command.slot.expect("a blocking command has keys");
                 let slots = &state.node.slots;
                 slots.update_observers(slot, |observers| observers.remove_waiter(waiter)).await;
-                state.check_connected()?;
+                if client.is_input_closed() {
+                    return Ok(Wakeup::Retry);
+                }
                 let mut reply = ReplyWriter::new(output, state.protocol);
                 if block_state == BlockState::UnblockedWithError {
                     reply.write_error("UNBLOCKED client unblocked via CLIENT UNBLOCK");

@@ -2,14 +2,18 @@
 //!
 //! A half-closed connection still expects its replies, and looks like a closed one. So its requests
 //! execute, unless they have waited so long that the client may have sent them elsewhere.
+//!
+//! ioredis half-closes its connection to a node that has lost all slots. It repeats each request
+//! that gets TRYAGAIN or no reply on a random node, so only MOVED keeps their order.
 
 use std::os::fd::BorrowedFd;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tercet_log::Time;
+use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
+use tercet_log::{Slot, Time};
 use tercet_resp::{Protocol, RequestParser};
 
-use super::parking::{PARK_TIMEOUT, make_disconnection_error};
+use super::parking::{PARK_TIMEOUT, abandon_requests, make_disconnection_error};
 use super::{BatchEnd, Session, SessionState};
 use crate::replication::read_time;
 
@@ -22,6 +26,22 @@ impl SessionState {
         let mut entries = [PollFd::new(&socket, PollFlags::RDHUP)];
         if poll(&mut entries, Some(&Timespec::default())) == Ok(1) {
             self.client.mark_input_closed();
+        }
+    }
+
+    /// Refuses an abandoned request, unless its dispatch will redirect it or change nothing.
+    #[cold]
+    pub(super) fn check_abandoned_request(
+        &self,
+        spec: &CommandSpec,
+        slot: Option<Slot>,
+    ) -> CommandResult {
+        match (spec.handler, &self.transaction) {
+            (Handler::Server(ServerCommand::Multi), _) => Ok(()),
+            (Handler::Server(ServerCommand::Exec), Some(transaction)) if transaction.has_error => {
+                Ok(())
+            }
+            _ => self.check_unserved(self.find_scope(spec, slot)),
         }
     }
 }
@@ -95,7 +115,7 @@ impl Session {
     #[cold]
     pub(super) fn discard_abandoned_requests(&self) {
         if self.batch_end == BatchEnd::HandoffPending || self.has_waited_long() {
-            self.client.request_close();
+            abandon_requests(self.worker.node, &self.client);
         }
     }
 }

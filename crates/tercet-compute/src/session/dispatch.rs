@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use quanta::Instant;
@@ -90,6 +91,9 @@ impl Batch {
         arguments: &[&[u8]],
     ) -> CommandResult<Dispatch> {
         use ServerCommand::*;
+        if matches!(spec.handler, Handler::Server(Info)) {
+            state.detect_fred(arguments);
+        }
         state.client.activity.last_command.set(spec.index as u64 + 1);
         let slot = self.validate_command(state, spec, arguments).map_err(|error| match error {
             CommandError::Moved { slot, .. } if replies.is_empty() => {
@@ -190,6 +194,9 @@ impl Batch {
             && !state.defers_refusal(spec, slot)
         {
             state.refusals.check_slot(slot)?;
+        }
+        if state.client.are_requests_abandoned.load(Relaxed) {
+            state.check_abandoned_request(spec, slot)?;
         }
         if let Err(error) = check_node_state(state, spec, slot) {
             let queued_scope = state.transaction.as_ref().and_then(|transaction| transaction.scope);

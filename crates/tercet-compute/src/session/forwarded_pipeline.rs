@@ -17,16 +17,19 @@ use tercet_commands::CommandError;
 use tercet_log::{NodeId, Slot};
 use tercet_net::{Connection, Receiver};
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
+use tercet_wire::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use super::operation::{Completion, Operation};
-use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL};
+use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL, expects_redirects, make_disconnection_error};
 use super::{SessionState, SlotScope};
 use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
 use crate::replication::read_clocks;
 
 /// Replies of this size are sent before more are received.
 const MAX_HELD_BYTES: usize = 128 << 10;
+/// An owner that does not support this version drops its replies when it is told of a hangup.
+const HANGUP_VERSION: ClusterVersion = ClusterVersion(5);
 
 struct Command {
     owner: NodeId,
@@ -48,7 +51,9 @@ pub(super) struct ForwardedPipeline {
 struct Input<'a> {
     receiver: &'a mut Receiver,
     buffer: BytesMut,
-    /// A message has shown that the owner got the commands.
+    /// Otherwise only a reset of the tunnel makes the owner discard waiting commands.
+    accepts_hangup: bool,
+    /// A message has shown that an owner that `accepts_hangup` got the commands.
     is_acknowledged: bool,
 }
 
@@ -97,8 +102,14 @@ impl ForwardedPipeline {
             let input = match tunnel {
                 Ok(None) => continue,
                 Ok(Some(Tunnel { connection: Connection { sender, receiver }, .. })) => {
-                    senders.push(sender);
-                    Ok(Input { receiver, buffer: BytesMut::new(), is_acknowledged: false })
+                    let accepts_hangup = sender.peer().max_version >= HANGUP_VERSION;
+                    senders.extend(accepts_hangup.then_some(sender));
+                    Ok(Input {
+                        receiver,
+                        buffer: BytesMut::new(),
+                        accepts_hangup,
+                        is_acknowledged: false,
+                    })
                 }
                 Err(error) => Err(error.kind()),
             };
@@ -127,6 +138,7 @@ impl ForwardedPipeline {
                 let receive = state.receive_replies(input, command, &mut replies);
                 let offset =
                     state.await_peer(command.owner, &peers[&command.owner], receive).await?;
+                state.redirect_discarded_command(command.slot, &mut replies, offset);
                 state.inspect_reply(command, &replies[offset..]);
             }
             Ok(())
@@ -246,7 +258,7 @@ impl SessionState {
     /// nothing.
     async fn receive_replies(
         &self,
-        Input { receiver, buffer: input, is_acknowledged }: &mut Input<'_>,
+        Input { receiver, buffer: input, accepts_hangup, is_acknowledged }: &mut Input<'_>,
         command: &Command,
         replies: &mut Vec<u8>,
     ) -> io::Result<usize> {
@@ -258,7 +270,7 @@ impl SessionState {
                     break length;
                 }
                 let receive = receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT);
-                let message = match std::mem::replace(is_acknowledged, true) {
+                let message = match std::mem::replace(is_acknowledged, *accepts_hangup) {
                     true => receive.await?,
                     false => self.await_delivery(receive).await?,
                 };
@@ -275,6 +287,18 @@ impl SessionState {
         }
         replies.extend_from_slice(&reply);
         Ok(replies.len() - reply.len())
+    }
+
+    /// Replaces the last reply, at `offset`, if the owner has discarded a command that needs MOVED.
+    fn redirect_discarded_command(&mut self, slot: Slot, replies: &mut Vec<u8>, offset: usize) {
+        if self.client.has_hung_up()
+            && is_refusal(&replies[offset..])
+            && parse_refusal(slot, &replies[offset..]) == make_disconnection_error()
+            && expects_redirects(self.node, &self.client)
+        {
+            replies.truncate(offset);
+            self.redirect_slot(slot).write_to(&mut ReplyWriter::new(replies, self.protocol));
+        }
     }
 
     /// Applies what the owner's session has recorded with `reply` to the rest of this one.

@@ -336,6 +336,7 @@ impl Session {
                 Dispatch::Operation(command) => {
                     batch.retained_slot = None;
                     let mut state = self.state.take().expect("no operation is running");
+                    self.pipeline_end.withhold_redirect(&state, self.arrival.monotonic);
                     (state.arrival, state.start_time) = (self.arrival, now.monotonic);
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     let is_read = command.spec.is_pure_read()

@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ use tercet_commands::{CommandError, CommandResult};
 use tercet_log::{Slot, Time};
 use tercet_residency::FetchError;
 
-use super::SessionState;
+use super::{SessionState, SlotScope};
+use crate::clients::Client;
 use crate::execution::{MissingKeys, make_unserved_error};
 use crate::map_reload::find_fallback_redirect;
 use crate::node::MemoryState;
@@ -157,7 +159,10 @@ impl SessionState {
 
     /// After a short, routine wait, a half-closed connection still expects its replies.
     pub fn check_connected_after_delay(&self) -> CommandResult {
-        if read_time() < self.start_time + PARK_TIMEOUT && !self.client.is_killed() {
+        if read_time() < self.start_time + PARK_TIMEOUT
+            && !self.client.is_killed()
+            && !self.client.are_requests_abandoned.load(Relaxed)
+        {
             return Ok(());
         }
         self.check_connected()
@@ -166,11 +171,35 @@ impl SessionState {
     /// A client that disconnects while its command waits may have sent it elsewhere, so neither
     /// that command nor any later one may execute.
     pub fn check_connected(&self) -> CommandResult {
-        if self.client.is_input_closed() {
-            self.client.request_close();
-            return Err(make_disconnection_error());
+        if !self.client.is_input_closed() {
+            return Ok(());
         }
-        Ok(())
+        abandon_requests(self.node, &self.client);
+        self.check_unserved(self.operation_scope.filter(|_| !self.client.is_close_requested()))
+    }
+
+    /// An abandoned request may only go on waiting for its redirect.
+    pub(super) fn check_unserved(&self, scope: Option<SlotScope>) -> CommandResult {
+        match scope {
+            Some(SlotScope::One(slot)) if !self.node.slots.is_served(slot) => Ok(()),
+            _ => Err(make_disconnection_error()),
+        }
+    }
+}
+
+/// Whether `client` may have [half-closed](super::disconnection) because the node's slots have left.
+pub(super) fn expects_redirects(node: &Node, client: &Client) -> bool {
+    let topology = node.controller.get_topology();
+    client.details.lock().get_library() == "ioredis"
+        && topology.compute_nodes.get(&node.ownership.node_id).is_some_and(|own| !own.is_active())
+}
+
+/// Keeps every request of `client` that has not started from executing.
+pub(super) fn abandon_requests(node: &Node, client: &Client) {
+    if expects_redirects(node, client) {
+        client.are_requests_abandoned.store(true, Relaxed);
+    } else {
+        client.request_close();
     }
 }
 

@@ -4,11 +4,13 @@
 //! after [`MAX_SEGMENT_GAP`] without input. A busy connection has no such gap, but its callers cannot
 //! continue while their replies are withheld. A *barrier* withholds them until the gap occurs.
 //!
-//! Three things wait for that end: the end of a refusal, the change from forwarding to redirecting,
-//! and a push that makes the client send the rest of its pipeline to another node.
+//! Four things wait for that end: the end of a refusal, the change from forwarding to redirecting,
+//! a push that makes the client send the rest of its pipeline to another node, and fred's first MOVED.
+//! On that, fred drops a node without slots, and repeats its unanswered commands before the others.
 
 use std::time::Duration;
 
+use tercet_commands::{Handler, ServerCommand};
 use tercet_log::Time;
 use tercet_resp::Protocol;
 
@@ -79,12 +81,29 @@ impl PipelineEnd {
         barrier.last_arrival = arrival;
         barrier
     }
+
+    /// Starts a barrier if `state` has a redirect to withhold. Call before an operation takes it.
+    #[inline]
+    pub fn withhold_redirect(&mut self, state: &SessionState, arrival: Time) {
+        if state.refusals.must_withhold_redirect && self.barrier.is_none() {
+            self.prolong_barrier(arrival, read_time());
+            self.is_awaited = true;
+        }
+    }
 }
 
 impl SessionState {
     #[inline]
     fn awaits_pipeline_end(&self) -> bool {
         self.refusals.is_active() || self.forwarding.is_pipeline_forwarded
+    }
+
+    /// Call for INFO. fred sends no name, but its handshake has CLIENT ID and then INFO SERVER.
+    #[cold]
+    pub(super) fn detect_fred(&mut self, arguments: &[&[u8]]) {
+        let previous = self.client.find_last_command().map(|spec| spec.handler);
+        self.is_fred |= matches!(previous, Some(Handler::Server(ServerCommand::ClientId)))
+            && matches!(arguments, [_, section] if section.eq_ignore_ascii_case(b"server"));
     }
 }
 
@@ -127,6 +146,7 @@ impl Session {
         if let Some(state) = &mut self.state {
             let is_requested = state.forwarding.is_redirect_due || self.client.has_move_reports();
             end.request_time = is_requested.then(|| end.request_time.unwrap_or(now));
+            end.withhold_redirect(state, arrival);
             if state.take_outdated_refusal() {
                 let barrier = end.prolong_barrier(arrival, now);
                 barrier.withhold_again(now);

@@ -48,6 +48,8 @@ pub(super) struct Refusals {
     /// The reply to later messages, which could announce a write that was refused or lost.
     message_error: Option<Box<CommandError>>,
     pub has_refused_message: bool,
+    /// A MOVED must be sent together with those for the rest of its pipeline.
+    pub must_withhold_redirect: bool,
     errors: Errors,
     /// The keys of `errors` that have refused a request since their causes were last checked.
     repeated_scopes: BTreeSet<SlotScope>,
@@ -192,6 +194,7 @@ impl SessionState {
         self.refusals.record_error(scope, error);
         if let CommandError::Moved { slot, .. } = *error {
             self.forwarding.record_redirect(slot);
+            self.refusals.must_withhold_redirect |= self.is_fred;
         }
     }
 
@@ -200,6 +203,7 @@ impl SessionState {
     pub(super) fn take_outdated_refusal(&mut self) -> bool {
         let scopes = std::mem::take(&mut self.refusals.repeated_scopes);
         std::mem::take(&mut self.refusals.has_refused_message)
+            || (self.refusals.must_withhold_redirect && !scopes.is_empty())
             || scopes.into_iter().any(|scope| match scope {
                 SlotScope::One(slot) => !self.is_error_current(slot, &self.refusals.errors[&scope]),
                 SlotScope::All => true,

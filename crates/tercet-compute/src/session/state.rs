@@ -80,6 +80,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub(super) repeated_redirects: RepeatedRedirects,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
+    /// The client library is presumably fred.
+    pub(super) is_fred: bool,
 }
 
 impl SessionState {
@@ -124,6 +126,7 @@ impl SessionState {
             replacement: None,
             repeated_redirects: RepeatedRedirects::default(),
             has_unknown_outcome: false,
+            is_fred: false,
         };
         state.reset_user();
         state

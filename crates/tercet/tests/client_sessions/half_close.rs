@@ -5,6 +5,10 @@ use std::net::{Shutdown, TcpStream};
 
 use tercet_testkit::Cluster;
 
+use crate::forwarding::connect_as;
+use crate::pipeline_end::start_script_until_handoff;
+use crate::support::{Client, drain_owner};
+
 #[test]
 fn every_request_behind_a_forwarded_batch_gets_a_reply() {
     let cluster = Cluster::start();
@@ -16,4 +20,33 @@ fn every_request_behind_a_forwarded_batch_gets_a_reply() {
     let mut replies = String::new();
     stream.read_to_string(&mut replies).unwrap();
     assert_eq!(replies.lines().count(), 9, "{replies}");
+}
+
+#[test]
+fn ioredis_gets_moved_for_the_requests_that_a_drained_node_discards() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis", "6.2.0");
+    drain_owner(&cluster, "a");
+    let mut owner = Client::connect_to_owner(&cluster, "b");
+    owner.assert_replies("CLIENT PAUSE 600000 WRITE", "+OK");
+    // The first two wait on the owner, and the others on the drained node.
+    client.send("INCR b\nINCR b\nMULTI\nINCR c\nEXEC\nINCR b");
+    owner.wait_for_blocked_clients(1);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    client.0.close_output().unwrap();
+    client.assert_received("-MOVED... | -MOVED... | +OK | -MOVED... | -EXECABORT... | -MOVED...");
+    client.assert_closed();
+    owner.assert_replies("CLIENT UNPAUSE\nEXISTS b", "+OK | 0");
+}
+
+#[test]
+fn ioredis_gets_moved_for_a_script_that_a_handoff_stops() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis", "6.2.0");
+    start_script_until_handoff(&cluster, &mut client, "SCRIPT\nINCR a");
+    client.0.close_output().unwrap();
+    drain_owner(&cluster, "a");
+    client.assert_received("-MOVED... | -MOVED...");
+    client.assert_closed();
+    Client::connect_to_owner(&cluster, "a").assert_replies("EXISTS a", "0");
 }

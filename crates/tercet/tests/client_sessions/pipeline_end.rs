@@ -286,3 +286,14 @@ fn transaction_whose_script_a_handoff_stops_is_forwarded() {
     client.assert_received("+OK | +QUEUED | +QUEUED | [1, null]");
     Client::connect_to_owner(&cluster, "a").assert_replies("GET a", "'2'");
 }
+
+#[test]
+fn fred_gets_the_redirects_of_a_pipeline_together() {
+    let cluster = Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "a");
+    client.call("CLIENT ID");
+    client.call("INFO server");
+    let start = Instant::now();
+    client.assert_replies("INCR b", "-MOVED...");
+    assert!(start.elapsed() >= MAX_SEGMENT_GAP, "the next segment could still have arrived");
+}
