@@ -1,0 +1,11 @@
+# fred reordered a pipeline in a drain
+
+- **Found by** the compatibility test `pipelines`.
+- **Cause.** fred writes each command separately, so their redirects came back separately. On the first, it reloads the map and drops the
+  node that has no slots. It repeats that connection's unanswered commands at once, before the redirected ones.
+- **Fix.** A barrier withholds the first MOVED until the pipeline ends, so all are sent in one write. fred sends no name, so it is
+  recognized by its handshake: `CLIENT ID`, then `INFO server`. A wrong match only delays a redirect.
+- **Cost.** A redirect delays fred's connection by 50 to 150 ms.
+- **Not fixed.** If the network divides that write, or callers keep sending for 150 ms, fred can still act on a part of it.
+  Forwarding would be worse, since fred repeats executed commands when it drops the node.
+- **Tests.** `pipeline_end::fred_gets_the_redirects_of_a_pipeline_together`, and `pipelines`, which no longer tolerates fred's reordering.
