@@ -490,11 +490,12 @@ impl Execution {
 
     fn notify_observers(&mut self, writer: Option<ClientId>, ready_keys: &mut VecDeque<Vec<u8>>) {
         let tracking = &self.worker.node.slots.tracking;
-        let locked = self.locked_slot.as_mut().expect("a slot is attached");
+        let locked = &mut **self.locked_slot.as_mut().expect("a slot is attached");
         if let Some(observers) = &mut locked.observers {
             for modification in decode_modified_keys(&self.effects) {
                 match modification {
                     Modification::Key(key) => {
+                        observers.record_change(key, &locked.table, self.now_ms);
                         observers.handle_modification(key, writer, tracking, ready_keys);
                     }
                     Modification::AllKeys => observers.handle_clear(ready_keys),

@@ -75,6 +75,7 @@ impl SessionState {
             let (timeout, interval) = match admission_error {
                 AdmissionError::Locked if holds_other_slot => (Some(PARK_TIMEOUT), RETRY_INTERVAL),
                 AdmissionError::Locked => {
+                    node.slots.record_waiting_command(slot);
                     let threshold = self.metadata.settings.busy_reply_threshold;
                     let result = node.running_scripts.check_busy(Some(slot), threshold);
                     result.map_err(|error| self.refuse_slot(slot, error))?;

@@ -20,7 +20,7 @@ use tercet_log::{SLOT_COUNT, Slot, Time};
 pub(crate) use self::admission::{Access, AdmissionError, LockedSlot};
 use self::empty::EmptySlots;
 pub(crate) use self::lock::TaskLock;
-pub(crate) use self::observers::{Observers, WatchFlag};
+pub(crate) use self::observers::{KeyChanges, Observers, WatchFlag};
 pub(crate) use self::prefetch::Prefetcher;
 pub(crate) use self::waiter::{Waiter, WaiterState};
 use crate::deallocator::Deallocator;
@@ -63,6 +63,8 @@ struct SlotCell {
     /// An ownership change waits for the lock, so a long script must abort.
     is_change_pending: AtomicBool,
     has_undo_records: AtomicBool,
+    /// A client's command has found the slot locked since this was last cleared.
+    has_waiting_command: AtomicBool,
     /// Written under `state`'s lock.
     statistics: SlotStatistics,
     state: TaskLock<SlotState>,
@@ -116,6 +118,15 @@ impl Slots {
     pub(crate) fn try_with_slot(&self, slot: Slot, action: impl FnOnce(&mut OwnedSlot)) {
         let mut state = self.get_cell(slot).state.try_lock().filter(|_| self.is_served(slot));
         state.as_mut().and_then(|state| state.owned.as_mut()).map(action);
+    }
+
+    pub(crate) fn record_waiting_command(&self, slot: Slot) {
+        self.get_cell(slot).has_waiting_command.store(true, Relaxed);
+    }
+
+    /// For the holder of the lock: whether a command has waited for it since the previous call.
+    pub(crate) fn take_waiting_command(&self, slot: Slot) -> bool {
+        self.get_cell(slot).has_waiting_command.swap(false, Relaxed)
     }
 
     pub(crate) fn get_statistics(&self, slot: Slot) -> &SlotStatistics {

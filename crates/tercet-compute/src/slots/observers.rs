@@ -1,11 +1,13 @@
 //! The clients that react to changes of a slot's keys.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tercet_data::SlotTable;
 
 use super::Waiter;
 use crate::clients::ClientId;
@@ -14,8 +16,22 @@ use crate::tracking::{TrackedKeys, Tracking};
 /// Set when any key that one connection watches has changed.
 pub(crate) type WatchFlag = Arc<AtomicBool>;
 
+/// Whether each key exists after its latest write.
+type ChangedKeys = HashMap<Vec<u8>, bool>;
+
+/// Collects a slot's writes until it is dropped.
+pub(crate) struct KeyChanges(Arc<Mutex<ChangedKeys>>);
+
+impl KeyChanges {
+    /// Call under the slot's lock. Returns `None` if the slot was cleared or lost.
+    pub fn into_keys(self) -> Option<ChangedKeys> {
+        (Arc::weak_count(&self.0) > 0).then(|| std::mem::take(&mut *self.0.lock()))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Observers {
+    key_changes: Vec<Weak<Mutex<ChangedKeys>>>,
     watches: HashMap<Vec<u8>, SmallVec<[WatchFlag; 2]>>,
     /// Each key's blocked commands, by the sequence number of their registration.
     waiters: HashMap<Vec<u8>, BTreeMap<u64, Arc<Waiter>>>,
@@ -26,7 +42,26 @@ pub(crate) struct Observers {
 
 impl Observers {
     pub fn is_empty(&self) -> bool {
-        self.watches.is_empty() && self.waiters.is_empty() && self.tracked_keys.is_empty()
+        self.watches.is_empty()
+            && self.waiters.is_empty()
+            && self.tracked_keys.is_empty()
+            && self.key_changes.is_empty()
+    }
+
+    pub fn track_changes(&mut self) -> KeyChanges {
+        let changes = Arc::default();
+        self.key_changes.retain(|changes| changes.strong_count() > 0);
+        self.key_changes.push(Arc::downgrade(&changes));
+        KeyChanges(changes)
+    }
+
+    /// `table` includes the write to `key`, which cannot be evicted before it commits.
+    pub fn record_change(&mut self, key: &[u8], table: &SlotTable, now_ms: u64) {
+        self.key_changes.retain(|changes| {
+            let Some(changes) = changes.upgrade() else { return false };
+            changes.lock().insert(key.to_vec(), table.has_live_name(key, now_ms));
+            true
+        });
     }
 
     /// Returns whether `flag` did not watch `key` already.
@@ -125,6 +160,7 @@ impl Observers {
 
     /// FLUSHALL itself fails watches and tells caching clients to drop everything.
     pub fn handle_clear(&mut self, ready_keys: &mut VecDeque<Vec<u8>>) {
+        self.key_changes.clear();
         ready_keys.extend(self.waiters.keys().cloned());
     }
 

@@ -98,6 +98,12 @@ impl SlotTable {
         self.get_entry(self.hasher.hash_key(key), key).map(Entry::value_type)
     }
 
+    /// Whether the table has the name of `key`, and its deadline has not passed.
+    pub fn has_live_name(&self, key: &[u8], now_ms: u64) -> bool {
+        let entry = self.get_entry(self.hasher.hash_key(key), key);
+        entry.is_some_and(|entry| !has_passed(entry.deadline_ms(), now_ms))
+    }
+
     /// The name, type and deadline of `key`, if the table has them.
     pub fn find_name(&self, key: &[u8]) -> Option<LoadedKey> {
         let entry = self.get_entry(self.hasher.hash_key(key), key)?;

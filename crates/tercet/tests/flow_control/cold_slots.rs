@@ -1,6 +1,6 @@
-//! Known issues of slots that a new owner must read from storage.
+//! Slots that a new owner must read from storage.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tercet_testkit::{Cluster, Connection, Role, allow_known_failure, expect_known_failure};
 
@@ -56,4 +56,26 @@ fn cold_slot_on_slow_storage_is_served_within_the_outage_limit() {
     };
     let symptom = format!("reads got TRYAGAIN {MAX_OUTAGE:?} after the takeover");
     allow_known_failure(if is_refused { Err(symptom) } else { Ok(()) });
+}
+
+#[test]
+fn keys_in_a_script_does_not_lock_a_cold_slot_beyond_the_outage_limit() {
+    let mut cluster = start_cluster();
+    let fill =
+        "for n = 1, 1000 do redis.call('SET', '{t}' .. ARGV[1] .. ':' .. n, ('x'):rep(1000)) end";
+    let mut client = cluster.connect();
+    (0..100).for_each(|index| {
+        _ = client.call_until_success(["EVAL", fill, "1", "t", &index.to_string()])
+    });
+    slow_down_links(&mut cluster);
+    let mut connection = restart_owner(&mut cluster);
+    let script = "redis.call('SET', '{t}listed', 1) return redis.call('KEYS', '{t}absent*')";
+    connection.send(["EVAL", script, "1", "t"]).unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    let (mut other, start) = (cluster.connect().connect_to_owner("t").unwrap(), Instant::now());
+    assert!(other.call(["SET", "{t}other", "1"]).is_ok());
+    assert!(start.elapsed() < MAX_OUTAGE, "SET waited for {:?}", start.elapsed());
+    let is_refused = is_refusal(connection.receive().unwrap().as_error());
+    let reply = cluster.connect().call_until_success(["EXISTS", "{t}listed"]);
+    assert_eq!(reply.as_integer(), Some(i64::from(!is_refused)));
 }

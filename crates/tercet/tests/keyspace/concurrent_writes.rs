@@ -46,12 +46,47 @@ fn keys_never_sees_half_of_a_rename() {
         run_during_writes(&cluster, rename_token, || {
             for _ in 0..call_count {
                 let reply = connection.call(["KEYS", "{t}token*"]);
-                if !reply.as_error().is_some_and(|error| error.starts_with("TRYAGAIN")) {
-                    assert_eq!(collect_keys(&reply).len(), 1, "{reply:?}");
-                }
+                assert_eq!(collect_keys(&reply).len(), 1, "{reply:?}");
             }
         });
     }
+}
+
+fn format_long_key(index: usize) -> String {
+    format!("{{t}}{index:_<200}")
+}
+
+/// The names of one slot have four times the size of the node's memory.
+fn start_with_evicted_names() -> (Cluster, Connection) {
+    let (cluster, mut connection) = start_node("1mb");
+    let commands = (0..20_000).map(|index| format!("SET {} 1", format_long_key(index)));
+    run_commands(&mut connection, commands);
+    (cluster, connection)
+}
+
+#[test]
+fn keys_lists_one_state_of_a_changing_slot_whose_names_exceed_the_memory() {
+    let (cluster, mut connection) = start_with_evicted_names();
+    let mut index = 0;
+    let rename_keys = |connection: &mut Connection| {
+        let format_command =
+            |old| format!("RENAME {} {}", format_long_key(old), format_long_key(old + 20_000));
+        run_commands(connection, (index..index + 20).map(format_command));
+        index += 20;
+    };
+    run_during_writes(&cluster, rename_keys, || {
+        for _ in 0..5 {
+            let reply = connection.call(["KEYS", "*"]);
+            let parse_index = |key: String| key[3..].trim_end_matches('_').parse().unwrap();
+            let mut indexes: Vec<usize> =
+                collect_keys(&reply).into_iter().map(parse_index).collect();
+            indexes.sort_unstable();
+            assert!(indexes.iter().copied().eq(indexes[0]..indexes[0] + 20_000));
+            assert_eq!(reply.as_array().unwrap().len(), 20_000);
+            let reply = connection.call(["CLUSTER", "GETKEYSINSLOT", "15891", "15000"]);
+            assert_eq!(collect_keys(&reply).len(), 15_000);
+        }
+    });
 }
 
 #[test]

@@ -1,14 +1,30 @@
 //! The keys of a KEYS or SCAN reply, which are collected within `--max-client-memory`.
 
+use std::collections::BTreeMap;
+
 use tercet_commands::CommandResult;
-use tercet_resp::{Protocol, ReplyWriter};
+use tercet_log::Slot;
+use tercet_resp::{Protocol, ReplyWriter, hash_slot, parse_integer};
 
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::commands::ServerContext;
+use crate::worker::TimeSlice;
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// The most that the encoding adds to a key.
 const FRAMING_BYTES: usize = 16;
+/// The memory of an entry of `KeyArray::changes`, without its key.
+const CHANGE_OVERHEAD_BYTES: usize = 64;
+
+fn decode_keys(mut chunk: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let header_length = chunk.iter().position(|&byte| byte == b'\r')?;
+        let length = parse_integer(&chunk[1..header_length]).expect("`push` wrote it") as usize;
+        let (key, rest) = chunk[header_length + 2..].split_at(length);
+        chunk = &rest[2..];
+        Some(key)
+    })
+}
 
 /// Keys that are encoded as bulk strings, and added in batches.
 #[derive(Default)]
@@ -23,6 +39,9 @@ pub(super) struct KeyArray {
     /// The size of the current batch's keys that did not fit.
     discarded_bytes: usize,
     reserved_bytes: usize,
+    /// Whether each key exists that was written after its batch.
+    changes: BTreeMap<Vec<u8>, bool>,
+    change_bytes: usize,
 }
 
 /// The end of a [`KeyArray`] between two batches.
@@ -42,8 +61,11 @@ impl KeyArray {
         }
     }
 
-    /// Removes the batches after `position`.
-    pub fn truncate(&mut self, position: Position) {
+    /// Removes the batches and changes of `slot`, which is the last one and starts at `position`.
+    pub fn remove_slot(&mut self, slot: Slot, position: Position) {
+        for (key, _) in self.changes.extract_if(.., |key, _| hash_slot(key) == slot) {
+            self.change_bytes -= key.len() + CHANGE_OVERHEAD_BYTES;
+        }
         for chunk in self.full_chunks.drain(position.full_chunk_count..).rev() {
             self.full_chunk_bytes -= chunk.len();
             self.last_chunk = chunk;
@@ -54,7 +76,45 @@ impl KeyArray {
     }
 
     fn get_size_bytes(&self) -> usize {
-        self.full_chunk_bytes + self.last_chunk.len()
+        self.full_chunk_bytes + self.last_chunk.len() + self.change_bytes
+    }
+
+    pub fn count_changes(&self) -> usize {
+        self.changes.len()
+    }
+
+    /// Takes effect in [`Self::apply_changes`]. The next batch reserves its memory.
+    pub fn record_change(&mut self, key: Vec<u8>, exists: bool) {
+        let bytes = key.len() + CHANGE_OVERHEAD_BYTES;
+        if self.changes.insert(key, exists).is_none() {
+            self.change_bytes += bytes;
+        }
+    }
+
+    /// Call after the last batch. Keeps at most `limit` keys.
+    pub async fn apply_changes(&mut self, limit: usize) {
+        if self.changes.is_empty() {
+            return;
+        }
+        // The result replaces its input piece by piece, so it needs no reservation of its own.
+        let result = Self { reserved_bytes: usize::MAX, ..Self::default() };
+        let Self { full_chunks, last_chunk, changes, .. } = std::mem::replace(self, result);
+        let mut time_slice = TimeSlice::start();
+        let mut add_key = async |key: &[u8], exists: bool| {
+            if exists && self.length < limit {
+                self.push(key);
+                self.finish_batch().expect("`reserved_bytes` is unlimited");
+            }
+            time_slice.yield_if_exhausted().await;
+        };
+        for chunk in full_chunks.into_iter().chain([last_chunk]) {
+            for key in decode_keys(&chunk) {
+                add_key(key, !changes.contains_key(key)).await;
+            }
+        }
+        for (key, exists) in changes {
+            add_key(&key, exists).await;
+        }
     }
 
     pub fn push(&mut self, key: &[u8]) {
@@ -73,7 +133,9 @@ impl KeyArray {
     /// If the batch did not fit, removes it and returns the size to reserve before it is repeated.
     #[inline]
     pub fn finish_batch(&mut self) -> Result<(), usize> {
-        if self.discarded_bytes > 0 {
+        if self.discarded_bytes > 0
+            || self.get_size_bytes() > self.reserved_bytes.max(UNCHARGED_BYTES)
+        {
             let bytes = self.get_size_bytes() + std::mem::take(&mut self.discarded_bytes);
             self.reserved_bytes = bytes + bytes / 2;
             self.length = self.batch_start.0;

@@ -11,11 +11,13 @@ use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
 use crate::commands::ServerContext;
+use crate::commands::script_host::HANDOFF_TIME_LIMIT;
 use crate::commit_dependency::{CommitDependency, Confirmation};
-use crate::execution::Execution;
+use crate::execution::{Execution, make_unserved_error};
 use crate::node::Node;
 use crate::replication::{ClockReading, read_clocks};
 use crate::residency::{NameRead, Retention};
+use crate::slot_store::SlotStore;
 use crate::slots::{Access, LockedSlot};
 use crate::worker::TimeSlice;
 
@@ -29,6 +31,8 @@ const PREFETCH_DISTANCE: Slot = 12;
 /// reads keep its lock, for at most [`MAX_LOCKED_READ_TIME`].
 const MAX_UNLOCKED_PASSES: usize = 3;
 const MAX_LOCKED_READ_TIME: Duration = Duration::from_millis(50);
+/// How long one command of a transaction or script may read names while others wait for its slot.
+const MAX_ENCLOSED_READ_TIME: Duration = Duration::from_secs(2);
 
 /// What follows one step on a slot.
 pub(super) enum Visit {
@@ -37,13 +41,10 @@ pub(super) enum Visit {
     RepeatLocked,
     /// Repeats the slot once these names, which are in hash order, are read.
     ReadNames(Vec<MissingNames>, Retention),
-    /// Repeats the slot once these names are read, without unlocking it.
-    ReadNamesLocked(MissingNames),
     /// Repeats the slot once this many bytes are reserved for the reply.
     ReserveMemory(usize),
     NextSlot,
     Stop,
-    Fail(CommandError),
 }
 
 /// What the steps of one command share.
@@ -55,6 +56,8 @@ pub(super) struct Traversal {
     now: ClockReading,
     /// The work since the clock was last read, in keys.
     untimed_cost: usize,
+    /// The total wait for names.
+    read_time: Duration,
 }
 
 impl Traversal {
@@ -176,6 +179,7 @@ impl ServerContext<'_> {
             time_slice: TimeSlice::start(),
             now,
             untimed_cost: 0,
+            read_time: Duration::ZERO,
         }
     }
 
@@ -299,9 +303,6 @@ impl ServerContext<'_> {
                 Visit::ReadNames(missing, retention) => {
                     (&missing[..], *retention, passes.record_read(&missing[0]))
                 }
-                Visit::ReadNamesLocked(missing) => {
-                    (std::slice::from_ref(missing), Retention::Names, true)
-                }
                 _ => (&[][..], Retention::Names, matches!(visit, Visit::RepeatLocked)),
             };
             let locked = execution.get_locked_slot();
@@ -318,9 +319,11 @@ impl ServerContext<'_> {
                 retained_lock = locked.filter(|_| keeps_lock);
             }
             if !reads.is_empty() {
-                let residency = &self.node.ownership.residency;
+                self.check_enclosing_slot(traversal.read_time)?;
+                let (residency, start) = (&self.node.ownership.residency, Instant::now());
                 let reads = reads.iter_mut().map(|read| residency.read_names(read, retention));
                 try_join_all(reads).await.map_err(|error| make_read_error(slot, &error))?;
+                traversal.read_time += start.elapsed();
                 self.session.check_connected_after_delay()?;
                 traversal.now = read_clocks();
             } else if traversal.charge_step(key_count) {
@@ -328,17 +331,34 @@ impl ServerContext<'_> {
                 traversal.now = read_clocks();
             }
             match visit {
-                Visit::RepeatSlot | Visit::RepeatLocked => {}
-                Visit::ReadNames(..) | Visit::ReadNamesLocked(_) => {}
+                Visit::RepeatSlot | Visit::RepeatLocked | Visit::ReadNames(..) => {}
                 Visit::ReserveMemory(bytes) => {
                     Box::pin(self.reserve_key_array(bytes)).await?;
                     traversal.now = read_clocks();
                 }
                 Visit::NextSlot => return Ok(ControlFlow::Continue(())),
                 Visit::Stop => return Ok(ControlFlow::Break(())),
-                Visit::Fail(error) => return Err(error),
             }
         }
+    }
+
+    /// A transaction or script cannot unlock its slot for a read, so it fails if the reads delay
+    /// a handoff or other commands for too long.
+    fn check_enclosing_slot(&self, read_time: Duration) -> CommandResult {
+        let Some(slot) = self.execution.get_slot() else { return Ok(()) };
+        let slots = &self.node.slots;
+        self.execution.prepare_suspension();
+        if read_time > HANDOFF_TIME_LIMIT && slots.is_change_pending(slot) {
+            return Err(make_unserved_error(slot));
+        }
+        if slots.take_waiting_command(slot) && read_time > MAX_ENCLOSED_READ_TIME {
+            let message = format!(
+                "Reading key names has locked slot {slot} for {MAX_ENCLOSED_READ_TIME:?}; \
+                 list keys outside the transaction or script"
+            );
+            return Err(CommandError::TryAgain(message.into()));
+        }
+        Ok(())
     }
 
     /// Whether the enclosing transaction or script will clear `slot`, and so sees it empty.
