@@ -41,7 +41,12 @@ pub(crate) fn refuse_command(
     _: &mut ReplyWriter,
     _: &[&[u8]],
 ) -> CommandResult {
-    Err(format!("{} is not supported. {}", spec.get_display_name(), spec.difference).into())
+    let message = format!("{} is not supported. {}", spec.get_display_name(), spec.difference);
+    Err(match spec.name {
+        // These fail in a Redis cluster too, where they undo nothing.
+        "move" | "swapdb" | "replicaof" | "slaveof" | "failover" => message.into(),
+        _ => CommandError::Internal(message.into()),
+    })
 }
 
 pub(crate) fn execute_help(

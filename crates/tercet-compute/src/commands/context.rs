@@ -105,6 +105,9 @@ impl ServerContext<'_> {
                 self.execution.flush_statistics();
                 self.execute_server_command(command, spec, arguments).await.map(|()| None)
             }
+            Handler::Stateless(handler) if spec.is_refused => {
+                handler(spec, &mut self.reply, arguments).map(|()| None)
+            }
             _ if self.execution.get_slot().is_some() => {
                 let result = self.execute_data_command(spec, arguments).await;
                 result.inspect_err(|_| self.abort_enclosing_execution())

@@ -34,7 +34,8 @@ impl ServerContext<'_> {
     /// DEBUG SLEEP delays only its own connection. Clients' tests of timeouts use it.
     pub(super) async fn execute_debug(&mut self, operands: &[&[u8]]) -> CommandResult {
         let ("sleep", [_, seconds]) = (&*parse_keyword(operands[0]), operands) else {
-            return Err("DEBUG supports only SLEEP. Use INFO, OBJECT or `tercet status`.".into());
+            let message = "DEBUG supports only SLEEP. Use INFO, OBJECT or `tercet status`.";
+            return Err(CommandError::Internal(message.into()));
         };
         let duration = (quote_argument(seconds).parse().ok())
             .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())

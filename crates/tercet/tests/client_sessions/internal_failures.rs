@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, expect_known_failure, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
 
 use crate::support::{Client, configure_single_node, start_single_node};
 
@@ -177,13 +177,20 @@ fn unsupported_command_undoes_its_transaction() {
         "MULTI\nINCR a\nMIGRATE 127.0.0.1 {} {{a}}absent 0 1000\nEXEC",
         cluster.port()
     ));
-    client.assert_received("+OK | +QUEUED");
-    let [_, reply] = [(); 2].map(|()| client.0.receive().unwrap());
-    let is_partial = reply.as_array().is_some_and(|replies| replies[1].as_error().is_some())
-        && client.call("GET a").as_str() == Some("1");
-    expect_known_failure(if is_partial {
-        Err(format!("EXEC committed INCR: {reply:?}"))
-    } else {
-        Ok(())
-    });
+    client.assert_received("+OK | +QUEUED | +QUEUED | -ERR MIGRATE is not supported...");
+    for command in ["BGSAVE", "MEMORY PURGE", "DEBUG OBJECT a"] {
+        client.assert_replies(
+            &format!("MULTI\nINCR a\n{command}\nEXEC"),
+            "+OK | +QUEUED | +QUEUED | -ERR...",
+        );
+    }
+    client.assert_replies(
+        "EVAL 'redis.call(\"INCR\", \"a\") redis.pcall(\"MEMORY\", \"PURGE\")' 1 a\nGET a",
+        "-ERR MEMORY PURGE is not supported... | null",
+    );
+    // MOVE fails alone in a Redis cluster too.
+    client.assert_replies(
+        "MULTI\nINCR a\nMOVE a 1\nEXEC",
+        "+OK | +QUEUED | +QUEUED | [1, -ERR MOVE...",
+    );
 }
