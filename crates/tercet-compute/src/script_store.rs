@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tercet_cluster::{ControllerError, MetadataEntry, Topology};
 use tercet_commands::{CommandError, CommandResult};
 use tercet_controller_client::ControllerClient;
-use tercet_scripting::{Digest, Retention, ScriptCache};
+use tercet_scripting::{Digest, Retention, ScriptCache, compute_digest};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -25,7 +25,9 @@ const CAPACITIES: [(usize, usize); 2] = [(500, 1 << 20), (2000, 6 << 20)];
 /// Younger scripts are not replaced, which bounds the controllers' load from generated scripts.
 const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(600);
 /// SCRIPT LOAD stops waiting once scripts have been queued for this long without interruption.
-const MAX_STORE_WAIT: Duration = Duration::from_millis(500);
+pub(crate) const MAX_STORE_WAIT: Duration = Duration::from_millis(500);
+/// The same for EVAL and EXEC. It is below the shortest default timeout of a client (250 ms).
+pub(crate) const MAX_EVAL_STORE_WAIT: Duration = Duration::from_millis(200);
 
 pub(crate) struct ScriptStore {
     pub cache: ScriptCache,
@@ -143,12 +145,23 @@ impl ScriptStore {
         }
     }
 
+    /// Whether `source`, which is in the cache, may be on its way to the controllers.
+    #[inline]
+    pub fn is_store_pending(&self, source: &[u8]) -> bool {
+        self.cache.has_changes()
+            && !self
+                .controller
+                .get_topology()
+                .metadata
+                .contains_key(&format_key(&compute_digest(source)))
+    }
+
     /// Waits until the queued scripts are stored, unless the controllers are slow or unavailable.
-    pub async fn wait_for_stored_scripts(&self) {
+    pub async fn wait_for_stored_scripts(&self, max_queue_age: Duration) {
         let mut receiver = self.queue_start.subscribe();
         let Some(start) = *receiver.borrow() else { return };
         let completion = receiver.wait_for(|current| *current != Some(start));
-        _ = timeout_at(start + MAX_STORE_WAIT, completion).await;
+        _ = timeout_at(start + max_queue_age, completion).await;
     }
 
     /// Copies the changes of the cache to the controllers, for as long as the node runs.

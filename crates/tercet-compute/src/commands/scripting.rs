@@ -25,6 +25,7 @@ use super::{Origin, ServerContext, make_abort_error, make_coded_error};
 use crate::metadata::{Metadata, MetadataKey};
 use crate::owned_command::OwnedCommand;
 use crate::script_memory::ScriptCharge;
+use crate::script_store::MAX_STORE_WAIT;
 use crate::worker::{ScriptRunner, Worker};
 
 const MAX_SUSPENDED_SCRIPTS: usize = 1024;
@@ -182,6 +183,8 @@ impl ServerContext<'_> {
         }
         self.node.scripts.queue_script_changes();
         let script = result.map_err(make_coded_error)?;
+        self.execution.side_effects.has_new_script |=
+            invocation == Invocation::Eval && self.node.scripts.is_store_pending(arguments[1]);
         let exempt_flags =
             ScriptFlags::NO_SHEBANG | ScriptFlags::NO_WRITES | ScriptFlags::ALLOW_OOM;
         // A transaction that has written is never stopped halfway for lack of memory.
@@ -267,7 +270,9 @@ impl ServerContext<'_> {
         self.node.scripts.queue_script_changes();
         // A transaction would hold its slot's lock while it waits.
         if self.origin == Origin::Client {
-            self.node.scripts.wait_for_stored_scripts().await;
+            self.node.scripts.wait_for_stored_scripts(MAX_STORE_WAIT).await;
+        } else {
+            self.execution.side_effects.has_new_script |= command == ServerCommand::ScriptLoad;
         }
         Ok(())
     }

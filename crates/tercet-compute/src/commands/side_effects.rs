@@ -10,6 +10,7 @@ use tercet_log::Slot;
 use super::{Origin, ServerContext};
 use crate::commit_dependency::CommitDependency;
 use crate::execution::SideEffects;
+use crate::script_store::MAX_EVAL_STORE_WAIT;
 
 fn is_irreversible(command: ServerCommand) -> bool {
     use ServerCommand::*;
@@ -51,7 +52,7 @@ impl ServerContext<'_> {
         slot: Option<Slot>,
         mut result: CommandResult<Option<CommitDependency>>,
     ) -> CommandResult<Option<CommitDependency>> {
-        let SideEffects { has_pending_flush, irreversible_command } =
+        let SideEffects { has_pending_flush, irreversible_command, has_new_script } =
             std::mem::take(&mut self.execution.side_effects);
         if self.execution.is_rolled_back() {
             let Some(spec) = irreversible_command else { return result };
@@ -65,6 +66,9 @@ impl ServerContext<'_> {
         }
         if let Ok(Some(dependency)) = &mut result {
             dependency.is_write |= irreversible_command.is_some();
+        }
+        if has_new_script {
+            self.node.scripts.wait_for_stored_scripts(MAX_EVAL_STORE_WAIT).await;
         }
         if !has_pending_flush {
             return result;
