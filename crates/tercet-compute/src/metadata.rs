@@ -27,6 +27,13 @@ pub(crate) enum MetadataKey {
 
 const KEY_NAMES: [&str; 3] = ["compute/settings", "compute/users", "compute/functions"];
 
+/// Indexed by [`MetadataKey`].
+pub(crate) type MetadataEntries = [Option<MetadataEntry>; 3];
+
+pub(crate) fn collect_entries(topology: &Topology) -> MetadataEntries {
+    KEY_NAMES.map(|name| topology.metadata.get(name).map(|entry| MetadataEntry::clone(entry)))
+}
+
 impl MetadataKey {
     pub fn get_name(self) -> &'static str {
         KEY_NAMES[self as usize]
@@ -66,15 +73,9 @@ impl Metadata {
         self.revisions[key as usize]
     }
 
-    /// Returns the next generation, if `topology` differs.
-    fn apply_topology(
-        &self,
-        topology: &Topology,
-        early_functions: Option<&MetadataEntry>,
-    ) -> anyhow::Result<Option<Self>> {
-        let mut entries = KEY_NAMES.map(|name| topology.metadata.get(name).map(Arc::as_ref));
-        let functions = &mut entries[MetadataKey::Functions as usize];
-        *functions = early_functions.or(*functions);
+    /// Returns the next generation, if `entries` differ.
+    fn apply_entries(&self, entries: &MetadataEntries) -> anyhow::Result<Option<Self>> {
+        let entries = entries.each_ref().map(Option::as_ref);
         let revisions = entries.map(|entry| entry.map(|entry| entry.revision));
         if revisions == self.revisions {
             return Ok(None);
@@ -100,9 +101,9 @@ impl Metadata {
 pub(crate) struct MetadataCache {
     generation: crossbeam_utils::CachePadded<AtomicU64>,
     current: RwLock<Arc<Metadata>>,
-    /// The functions of a topology version that this node has yet to receive. The lock also orders
+    /// The entries of a topology version that this node has yet to receive. The lock also orders
     /// refreshes, so that an older topology never replaces a newer one.
-    early_functions: Mutex<Option<(u64, MetadataEntry)>>,
+    early_entries: Mutex<Option<(u64, MetadataEntries)>>,
 }
 
 impl MetadataCache {
@@ -114,11 +115,11 @@ impl MetadataCache {
             libraries: Arc::default(),
             revisions: [None; 3],
         };
-        let metadata = initial.apply_topology(topology, None)?.unwrap_or(initial);
+        let metadata = initial.apply_entries(&collect_entries(topology))?.unwrap_or(initial);
         Ok(Self {
             generation: AtomicU64::new(metadata.generation).into(),
             current: RwLock::new(Arc::new(metadata)),
-            early_functions: Mutex::default(),
+            early_entries: Mutex::default(),
         })
     }
 
@@ -131,11 +132,11 @@ impl MetadataCache {
         self.current.read().clone()
     }
 
-    /// Makes refreshes use `entry` until the topology reaches `topology_version`.
-    pub fn set_early_functions(&self, topology_version: u64, entry: MetadataEntry) {
-        let mut early_functions = self.early_functions.lock();
-        if early_functions.as_ref().is_none_or(|(version, _)| *version < topology_version) {
-            *early_functions = Some((topology_version, entry));
+    /// Makes refreshes use `entries` until the topology reaches `topology_version`.
+    pub fn set_early_entries(&self, topology_version: u64, entries: MetadataEntries) {
+        let mut early_entries = self.early_entries.lock();
+        if early_entries.as_ref().is_none_or(|(version, _)| *version < topology_version) {
+            *early_entries = Some((topology_version, entries));
         }
     }
 
@@ -146,11 +147,13 @@ impl MetadataCache {
         controller: &ControllerClient,
         apply_change: impl FnOnce(&Metadata, &Metadata),
     ) -> anyhow::Result<()> {
-        let mut early_functions = self.early_functions.lock();
+        let mut early_entries = self.early_entries.lock();
         let (previous, topology) = (self.get_current(), controller.get_topology());
-        early_functions.take_if(|(version, _)| *version <= topology.version);
-        let entry = early_functions.as_ref().map(|(_, entry)| entry);
-        if let Some(next) = previous.apply_topology(&topology, entry)?.map(Arc::new) {
+        early_entries.take_if(|(version, _)| *version <= topology.version);
+        let entries = early_entries
+            .clone()
+            .map_or_else(|| collect_entries(&topology), |(_, entries)| entries);
+        if let Some(next) = previous.apply_entries(&entries)?.map(Arc::new) {
             *self.current.write() = next.clone();
             self.generation.store(next.generation, Release);
             apply_change(&previous, &next);

@@ -20,7 +20,8 @@ impl ServerContext<'_> {
             let result = update(&mut users)?;
             Ok((Some(users.encode()).filter(|encoded| *encoded != metadata.users.encode()), result))
         };
-        self.update_metadata(MetadataKey::Users, update).await
+        let result = self.update_metadata(MetadataKey::Users, update).await?;
+        Box::pin(self.node.wait_for_peer_functions()).await.map(|()| result)
     }
 
     pub(super) async fn execute_acl_setuser(

@@ -1,13 +1,14 @@
-//! Waits until the other compute nodes have adopted a change of the function libraries.
+//! Waits until the other compute nodes have adopted a change of the function libraries or users.
 //!
 //! The caller sends a topology version, and the peer answers whether it has reached that. If it has
-//! not, as when it is cut off from the controllers, the caller sends the libraries themselves.
+//! not, as when it is cut off from the controllers, the caller sends the metadata itself.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use tercet_cluster::{MetadataEntry, Topology};
+use tercet_cluster::Topology;
 use tercet_commands::{CommandError, CommandResult};
 use tercet_log::NodeId;
 use tercet_net::{Connection, Service};
@@ -15,15 +16,15 @@ use tercet_wire::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use super::Node;
-use crate::metadata::{MetadataKey, UPDATE_TIMEOUT};
+use crate::metadata::{MetadataEntries, UPDATE_TIMEOUT, collect_entries};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a peer waits for the controllers to supply the change.
 const TOPOLOGY_TIMEOUT: Duration = Duration::from_millis(200);
 
 impl Node {
-    /// Returns once each other node has this node's libraries, or is down. A node that is down gets
-    /// slots only through a later topology, which has them.
+    /// Returns once each other node has this node's libraries and users, or is down and has lost its
+    /// slots. It then gets slots only through a later topology, which has them.
     pub async fn wait_for_peer_functions(&self) -> CommandResult {
         if self.network.get_cluster_version() < ClusterVersion(5) {
             return Ok(());
@@ -53,19 +54,18 @@ impl Node {
 
     async fn wait_until_down(&self, id: NodeId) {
         let mut topologies = self.controller.watch_topology();
-        _ = topologies
-            .wait_for(|topology| topology.compute_nodes.get(&id).is_none_or(|node| node.is_down))
-            .await;
+        let is_deposed = |topology: &Arc<Topology>| {
+            topology.compute_nodes.get(&id).is_none_or(|node| node.is_down)
+                && topology.get_advertised_ranges().iter().all(|&(_, owner)| owner != id)
+        };
+        _ = topologies.wait_for(is_deposed).await;
     }
 
     async fn send_functions(&self, address: &str, topology: &Topology) -> io::Result<()> {
-        let Some(entry) = topology.metadata.get(MetadataKey::Functions.get_name()) else {
-            return Ok(());
-        };
         let mut connection = self.network.connect(address, Service::FunctionBarrier).await?;
         connection.send(&topology.version).await?;
         if !connection.receive::<bool>().await? {
-            connection.send::<MetadataEntry>(entry).await?;
+            connection.send::<MetadataEntries>(&collect_entries(topology)).await?;
         }
         connection.receive().await
     }
@@ -78,7 +78,7 @@ impl Node {
             let has_version = timeout(TOPOLOGY_TIMEOUT, wait).await.is_ok();
             connection.send(&has_version).await.ok()?;
             if !has_version {
-                self.metadata.set_early_functions(version, connection.receive().await.ok()?);
+                self.metadata.set_early_entries(version, connection.receive().await.ok()?);
             }
             self.refresh_metadata().ok()?;
             connection.send(&()).await.ok()

@@ -2,6 +2,7 @@
 
 mod function_barrier;
 mod metadata_updates;
+mod resumption;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use crossbeam_utils::atomic::AtomicCell;
 use tercet_cluster::Topology;
 use tercet_commands::CommandError;
 use tercet_controller_client::ControllerClient;
@@ -58,6 +60,8 @@ pub(crate) struct Node {
     pub slot_history: SlotHistory,
     pub key_counts: KeyCounts,
     pub metadata: MetadataCache,
+    /// A later request may follow a pause in which `metadata` has missed a change.
+    metadata_deadline: CachePadded<AtomicCell<Time>>,
     pub statistics: Statistics,
     /// Executes the requests that have very many arguments.
     pub bulk_loop: tokio::runtime::Handle,
@@ -117,6 +121,7 @@ impl Node {
             ownership,
             slots,
             metadata,
+            metadata_deadline: Default::default(),
             pause: Default::default(),
             monitors: Default::default(),
             memory_exhaustion_ns: Default::default(),

@@ -235,7 +235,10 @@ impl Batch {
         self.retained_slot = None;
         let admission =
             slot.map(|slot| node.slots.try_admit(slot, Access::Read, self.arrival, waker));
-        if matches!(admission, Some(Err(_))) || !self.can_execute_inline(state, true) {
+        if matches!(admission, Some(Err(_)))
+            || node.may_have_stale_metadata(self.arrival.monotonic)
+            || !self.can_execute_inline(state, true)
+        {
             return false;
         }
         let scope = if slot.is_some() { PublishScope::Shard } else { PublishScope::Cluster };

@@ -24,6 +24,62 @@ fn replaced_function_is_in_effect_on_every_node_once_it_is_acknowledged() {
     clients[1].assert_replies("FCALL f 0", "-ERR Function not found");
 }
 
+#[test]
+fn revoked_permission_is_in_effect_on_every_node_once_it_is_acknowledged() {
+    let cluster = Cluster::start();
+    let mut clients = Client::connect_to_all(&cluster);
+    clients[0].assert_replies("ACL SETUSER alice on nopass", "+OK");
+    clients[1..].iter_mut().for_each(|client| client.wait_for_reply("AUTH alice x", "+OK"));
+    for (rule, expected) in [("+ping", "+PONG"), ("-ping", "-NOPERM...")].repeat(100) {
+        clients[0].assert_replies(&format!("ACL SETUSER alice {rule}"), "+OK");
+        clients[1..].iter_mut().for_each(|client| client.send("PING"));
+        clients[1..].iter_mut().for_each(|client| client.assert_received(expected));
+    }
+    clients[0].assert_replies("ACL SETUSER alice +acl", "+OK");
+    clients[1].assert_replies("ACL DELUSER alice", "1");
+    clients[1..].iter_mut().for_each(Client::assert_closed);
+}
+
+/// Sends each of `requests` to a paused node once another has acknowledged `change`.
+fn call_after_pause(setup: &str, change: &str, requests: &[&str]) -> Vec<Value> {
+    let cluster = Cluster::start();
+    let paused_node = cluster.find_nodes(Role::Compute)[2];
+    let mut administrator = Client::connect_to_first(&cluster);
+    let mut execute_command = |command: &str| {
+        assert_eq!(administrator.0.call(Vec::from_iter(command.split('|'))).as_error(), None);
+    };
+    execute_command(setup);
+    execute_command("ACL|SETUSER|alice|on|nopass|allchannels|+@all");
+    let connect = |request| {
+        let mut client = Client::connect(&cluster.node(paused_node).address);
+        client.wait_for_reply("AUTH alice x", "+OK");
+        (client, request)
+    };
+    let mut clients = Vec::from_iter(requests.repeat(8).into_iter().map(connect));
+    cluster.pause(paused_node);
+    sleep(Duration::from_secs(3));
+    execute_command(change);
+    clients.iter_mut().for_each(|(client, request)| client.send(request));
+    cluster.resume(paused_node);
+    clients.iter_mut().filter_map(|(client, _)| client.0.receive().ok()).collect()
+}
+
+#[test]
+fn resumed_node_runs_no_replaced_function() {
+    let [old, new] = [1, 2].map(|version| {
+        format!("FUNCTION|LOAD|REPLACE|#!lua name=shop\nredis.register_function('f', function() return {version} end)")
+    });
+    let replies = call_after_pause(&old, &new, &["FCALL f 0"]);
+    assert!(replies.iter().all(|reply| *reply == Value::Integer(2)), "{replies:?}");
+}
+
+#[test]
+fn resumed_node_serves_no_revoked_user() {
+    let requests = ["PUBLISH channel message", "AUTH alice x", "ACL SETUSER bob on"];
+    let replies = call_after_pause("PING", "ACL|SETUSER|alice|off|-@all", &requests);
+    assert!(replies.iter().all(|reply| reply.as_error().is_some()), "{replies:?}");
+}
+
 /// The leader replicates a change and is paused before it can answer. On a slow machine the change
 /// may fail instead, which the test accepts.
 #[test]
