@@ -15,6 +15,7 @@ fn golden_compute() {
         .add_message::<bytes::Bytes>("forwarded replies")
         .add_message::<FeedRequest>("slots of a feed")
         .add_message::<ShardMessage>("shard message")
+        .add_message::<crate::keyspace_calls::KeyspaceCall>("keyspace call")
         .add_stored::<StoredUsers>("users")
         .add_stored::<std::collections::BTreeMap<String, String>>("settings")
         .add_stored::<Vec<(tercet_log::SlotRange, u32)>>("slot history")

@@ -29,6 +29,7 @@ mod golden_tests;
 mod key_counts;
 mod key_rankings;
 mod key_statistics;
+mod keyspace_calls;
 mod maintenance;
 mod map_reload;
 mod metadata;

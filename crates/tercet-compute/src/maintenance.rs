@@ -76,6 +76,7 @@ async fn follow_topology(node: &'static Node) {
     loop {
         let topology = topologies.borrow_and_update().clone();
         node.slot_history.record_topology(&topology, node.ownership.node_id);
+        node.keyspace_calls.record_topology(&topology, node.ownership.node_id, read_time());
         node.bus.update_peers(&topology);
         if let Err(error) = node.refresh_metadata() {
             tracing::error!(%error, "keeping the previous settings, users and functions");

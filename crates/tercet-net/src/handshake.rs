@@ -37,8 +37,10 @@ pub enum Service {
     Forward,
     /// Shard messages for subscribers that have stayed on another compute node.
     ShardFeed,
-    /// Makes a compute node adopt the function libraries of a topology version.
+    /// Makes a compute node adopt the function libraries and users of a topology version.
     FunctionBarrier,
+    /// Compares a KEYS, DBSIZE or FLUSHALL with those that another compute node has answered.
+    KeyspaceCheck,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

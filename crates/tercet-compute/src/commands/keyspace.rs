@@ -15,6 +15,7 @@ use self::key_array::KeyArray;
 use self::traversal::{OwnedSlots, Visit};
 use super::{Origin, ServerContext, parse_integer, parse_keyword};
 use crate::execution::Execution;
+use crate::keyspace_calls::KeyspaceCommand;
 use crate::residency::Retention;
 use crate::slots::Access;
 
@@ -45,7 +46,10 @@ impl ServerContext<'_> {
 
     pub(super) async fn execute_keys(&mut self, pattern: &[u8]) -> CommandResult {
         check_glob(pattern)?;
-        self.write_keys(find_pattern_slots(pattern), pattern, usize::MAX).await
+        let slots = find_pattern_slots(pattern);
+        let command =
+            if slots == SlotRange::ALL { KeyspaceCommand::Keys } else { KeyspaceCommand::SlotKeys };
+        self.write_keys(Some(command), slots, pattern, usize::MAX).await
     }
 
     pub(super) async fn execute_getkeysinslot(
@@ -55,7 +59,7 @@ impl ServerContext<'_> {
     ) -> CommandResult {
         let operands = parse_slot(slot)?.zip(usize::try_from(parse_integer(count)?).ok());
         let (slot, count) = operands.ok_or("Invalid slot or number of keys")?;
-        self.write_keys(SlotRange::new(slot, slot), b"*", count).await
+        self.write_keys(None, SlotRange::new(slot, slot), b"*", count).await
     }
 
     pub(super) async fn execute_randomkey(&mut self) -> CommandResult {
@@ -85,21 +89,26 @@ impl ServerContext<'_> {
             _ => return Err(CommandError::Syntax),
         }
         match self.origin {
-            Origin::Client => self.flush_slots(None).await?,
+            Origin::Client => self.flush_slots(Some(KeyspaceCommand::Flush), None).await?,
             Origin::Transaction | Origin::Script => self.defer_flush(),
         }
         self.reply.write_ok();
         Ok(())
     }
 
-    pub(super) async fn flush_slots(&mut self, excluded_slot: Option<Slot>) -> CommandResult {
+    pub(super) async fn flush_slots(
+        &mut self,
+        command: Option<KeyspaceCommand>,
+        excluded_slot: Option<Slot>,
+    ) -> CommandResult {
         let step = |_, execution: &mut Execution| {
             execution.clear_slot();
             Visit::NextSlot
         };
         let needs_visit = |slot| Some(slot) != excluded_slot;
         let result =
-            Box::pin(self.visit_slots(SlotRange::ALL, Access::Modify, needs_visit, step)).await;
+            Box::pin(self.visit_slots(command, SlotRange::ALL, Access::Modify, needs_visit, step))
+                .await;
         self.execution.invalidates_all_caches = true;
         result
     }

@@ -10,6 +10,7 @@ use tercet_log::Slot;
 use super::{Origin, ServerContext};
 use crate::commit_dependency::CommitDependency;
 use crate::execution::SideEffects;
+use crate::keyspace_calls::KeyspaceCommand;
 use crate::script_store::MAX_EVAL_STORE_WAIT;
 
 fn is_irreversible(command: ServerCommand) -> bool {
@@ -78,6 +79,9 @@ impl ServerContext<'_> {
         {
             return Err(dependency.describe_failure(self.node, error));
         }
-        self.flush_slots(slot).await.map(|()| None)
+        // Once its own slot is cleared, the flush must not be refused.
+        self.flush_slots(slot.is_none().then_some(KeyspaceCommand::Flush), slot)
+            .await
+            .map(|()| None)
     }
 }

@@ -1,6 +1,7 @@
 //! The state that all connections of a compute node share.
 
 mod function_barrier;
+mod keyspace_check;
 mod metadata_updates;
 mod resumption;
 
@@ -25,6 +26,7 @@ use crate::config::split_address;
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
 use crate::forwarding::{Continuity, Tunnels};
 use crate::key_counts::KeyCounts;
+use crate::keyspace_calls::KeyspaceCalls;
 use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
 use crate::pubsub::{Bus, Outbox};
@@ -59,6 +61,7 @@ pub(crate) struct Node {
     pub slots: Arc<Slots>,
     pub slot_history: SlotHistory,
     pub key_counts: KeyCounts,
+    pub keyspace_calls: KeyspaceCalls,
     pub metadata: MetadataCache,
     /// A later request may follow a pause in which `metadata` has missed a change.
     metadata_deadline: CachePadded<AtomicCell<Time>>,
@@ -109,6 +112,7 @@ impl Node {
             ),
             client_memory: ClientMemory::new(&config, ownership.max_memory_bytes()),
             key_counts: KeyCounts::default(),
+            keyspace_calls: KeyspaceCalls::default(),
             scripts: ScriptStore::new(controller.clone()),
             bus: Bus::new(
                 network.clone(),

@@ -32,6 +32,7 @@ pub(crate) async fn accept_peers(
             Service::Bus => _ = tokio::spawn(node.bus.run_receiver(connection)),
             Service::ShardFeed => _ = tokio::spawn(node.bus.feeds.run_sender(connection)),
             Service::FunctionBarrier => _ = tokio::spawn(node.serve_function_barrier(connection)),
+            Service::KeyspaceCheck => _ = tokio::spawn(node.serve_keyspace_check(connection)),
             Service::Forward => {
                 event_loop.spawn(async move {
                     spawn_local(serve_tunnel(Worker::get_current(node, index), connection));

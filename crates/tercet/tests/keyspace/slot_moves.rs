@@ -1,5 +1,7 @@
 //! A client scans the nodes that had slots when it started.
 
+use std::time::{Duration, Instant};
+
 use tercet_testkit::{
     Cluster, Connection, DEFAULT_TIMEOUT, Role, expect_known_failure, wait_for_value, wait_until,
 };
@@ -44,7 +46,38 @@ fn assert_complete(actual: &Keys, expected: &Keys) {
     assert_eq!(actual.len(), expected.len());
 }
 
-/// Each reply is right for its node at its time, and nothing ties the client's calls together.
+#[test]
+fn call_is_refused_if_a_slot_has_moved_since_another_node_answered_it() {
+    // The drained node would omit its slots if it is called last, and repeat them if it is first.
+    for drained_index in [1, 0] {
+        let cluster = Cluster::builder().compute_nodes(2).start();
+        let addresses = cluster.get_addresses(Role::Compute);
+        let [mut first, mut last] =
+            [0, 1].map(|index| Connection::open(&addresses[index]).unwrap());
+        let last_node = cluster.find_nodes(Role::Compute)[1];
+        let key = ["a", "b"].into_iter().find(|key| cluster.find_owner(key) == last_node).unwrap();
+        let commands: [&[&str]; 4] = [&["KEYS", "*"], &["DBSIZE"], &["KEYS", key], &["FLUSHALL"]];
+        let start = Instant::now();
+        commands.iter().for_each(|command| assert_eq!(first.call(command).as_error(), None));
+        cluster.run_command(&["drain", &addresses[drained_index]]);
+        wait_until("the last node has the new map", DEFAULT_TIMEOUT, || {
+            last.read_slot_map()
+                .unwrap()
+                .iter()
+                .all(|owner| owner.address != addresses[drained_index])
+        });
+        let refusals = commands.map(|command| last.call(command).as_error().is_some());
+        if start.elapsed() < Duration::from_secs(5) {
+            assert_eq!(refusals, [true, true, drained_index == 1, drained_index == 1]);
+        }
+        wait_until("the commands succeed on both nodes", DEFAULT_TIMEOUT, || {
+            let replies = commands.map(|command| [first.call(command), last.call(command)]);
+            replies.iter().flatten().all(|reply| reply.as_error().is_none())
+        });
+    }
+}
+
+/// The client repeats only the refused call, until it is too late to relate it to the others.
 #[test]
 fn keys_on_each_node_covers_a_slot_that_moves_between_the_calls() {
     let (cluster, expected) = start_with_keys();

@@ -11,6 +11,7 @@ use crate::commands::{Origin, ServerContext};
 use crate::execution::Execution;
 use crate::expiry::EXPIRY_BATCH_SIZE;
 use crate::key_counts::SlotCount;
+use crate::keyspace_calls::KeyspaceCommand;
 use crate::residency::Retention;
 use crate::slots::Access;
 
@@ -74,7 +75,9 @@ impl ServerContext<'_> {
             }
             Err(visit) => visit,
         };
-        let result = Box::pin(self.visit_slots(slots, Access::Read, needs_visit, step)).await;
+        let command = (slots == SlotRange::ALL).then_some(KeyspaceCommand::DbSize);
+        let result =
+            Box::pin(self.visit_slots(command, slots, Access::Read, needs_visit, step)).await;
         if uses_cache {
             *node.key_counts.0.lock() = counts.into_inner();
         }

@@ -10,6 +10,7 @@ use super::key_array::{KeyArray, Position};
 use super::traversal::{SCAN_BATCH_SIZE, Visit};
 use crate::commands::ServerContext;
 use crate::execution::Execution;
+use crate::keyspace_calls::KeyspaceCommand;
 use crate::residency::Retention;
 use crate::slots::{Access, KeyChanges};
 
@@ -78,6 +79,7 @@ impl Listing<'_> {
 impl ServerContext<'_> {
     pub(super) async fn write_keys(
         &mut self,
+        command: Option<KeyspaceCommand>,
         slots: SlotRange,
         pattern: &[u8],
         limit: usize,
@@ -85,7 +87,7 @@ impl ServerContext<'_> {
         let (keys, pass) = Default::default();
         let mut listing = Listing { pattern, limit, keys, pass };
         let step = |slot, execution: &mut Execution| listing.list_batch(slot, execution);
-        Box::pin(self.visit_slots(slots, Access::Read, |_| true, step)).await?;
+        Box::pin(self.visit_slots(command, slots, Access::Read, |_| true, step)).await?;
         listing.keys.apply_changes(limit).await;
         self.write_key_array(listing.keys).await;
         Ok(())

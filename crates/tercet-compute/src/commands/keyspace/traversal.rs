@@ -14,8 +14,9 @@ use crate::commands::ServerContext;
 use crate::commands::script_host::HANDOFF_TIME_LIMIT;
 use crate::commit_dependency::{CommitDependency, Confirmation};
 use crate::execution::{Execution, make_unserved_error};
+use crate::keyspace_calls::{KeyspaceCall, KeyspaceCommand, contains_slot};
 use crate::node::Node;
-use crate::replication::{ClockReading, read_clocks};
+use crate::replication::{ClockReading, read_clocks, read_time};
 use crate::residency::{NameRead, Retention};
 use crate::slot_store::SlotStore;
 use crate::slots::{Access, LockedSlot};
@@ -140,8 +141,7 @@ impl OwnedSlots {
     }
 
     pub fn contains(&self, slot: Slot) -> bool {
-        let index = self.ranges.partition_point(|range| range.last < slot);
-        self.ranges.get(index).is_some_and(|range| range.contains(slot))
+        contains_slot(&self.ranges, slot)
     }
 }
 
@@ -212,23 +212,54 @@ impl ServerContext<'_> {
     /// skips the empty ones.
     ///
     /// Fails if the node gains or loses one of `slots` meanwhile. So commands that run on several
-    /// nodes at once, and succeed, have covered each slot exactly once.
+    /// nodes at once, and succeed, have covered each slot exactly once. With `command`, it also
+    /// fails if a slot has moved since another node's [recent call](crate::keyspace_calls).
     pub(super) async fn visit_slots(
         &mut self,
+        command: Option<KeyspaceCommand>,
         slots: SlotRange,
         access: Access,
         mut needs_visit: impl FnMut(Slot) -> bool,
         mut step: impl FnMut(Slot, &mut Execution) -> Visit,
     ) -> CommandResult {
-        let (node, mut traversal) = (self.node, self.begin_traversal());
+        let (node, topology) = (self.node, self.node.controller.get_topology());
         let owned = OwnedSlots::collect(node, slots);
+        // A transaction or script with a slot is sent to one node, and must not wait for others.
+        let call =
+            command.filter(|_| self.execution.get_slot().is_none()).map(|command| KeyspaceCall {
+                command,
+                node: node.ownership.node_id,
+                selected_slots: slots,
+                covered_slots: owned.ranges.clone(),
+            });
+        let mut result = Ok(());
+        if let Some(call) = &call
+            && node.keyspace_calls.may_conflict(call, read_time())
+        {
+            result = Box::pin(self.check_peer_calls(call)).await;
+        }
+        let mut traversal = self.begin_traversal();
         let selected_slots = owned.ranges.iter().flat_map(|range| range.iter());
         let selected_slots = prefetch_slots(node, selected_slots.filter(|&slot| needs_visit(slot)));
-        let mut result = self.visit_each(selected_slots, access, &mut step, &mut traversal).await;
+        if result.is_ok() {
+            result = self.visit_each(selected_slots, access, &mut step, &mut traversal).await;
+        }
         if result.is_ok() && OwnedSlots::collect(node, slots) != owned {
             result = Err(make_move_error());
         }
+        if let (Some(call), Ok(())) = (call, &result) {
+            node.keyspace_calls.record_call(call, &topology, read_time());
+        }
         self.finish_traversal(traversal, access, result).await
+    }
+
+    async fn check_peer_calls(&self, call: &KeyspaceCall) -> CommandResult {
+        if self.node.has_conflicting_peer(call).await {
+            let message =
+                "A slot moved after another node answered this command; send it to all nodes again";
+            return Err(CommandError::TryAgain(message.into()));
+        }
+        self.session.check_connected_after_delay()
     }
 
     pub(super) async fn visit_each(

@@ -1,0 +1,47 @@
+//! Asks the other compute nodes whether a call [conflicts](crate::keyspace_calls) with one of theirs.
+
+use std::io;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tercet_net::{Connection, Service};
+use tercet_wire::ClusterVersion;
+use tokio::time::timeout;
+
+use super::Node;
+use crate::keyspace_calls::KeyspaceCall;
+use crate::replication::read_time;
+
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// A peer that is up but silent counts as a conflict. The calls of one that has exited are unknown.
+    pub async fn has_conflicting_peer(&self, call: &KeyspaceCall) -> bool {
+        if self.network.get_cluster_version() < ClusterVersion(5) {
+            return false;
+        }
+        let topology = self.controller.get_topology();
+        let peers =
+            topology.compute_nodes.iter().filter(|(id, peer)| **id != call.node && !peer.is_down);
+        let checks = peers.map(async |(_, peer)| {
+            let result =
+                timeout(CHECK_TIMEOUT, self.send_keyspace_check(&peer.bus_address, call)).await;
+            result.map_or(true, |answer| answer.unwrap_or(false))
+        });
+        join_all(checks).await.contains(&true)
+    }
+
+    async fn send_keyspace_check(&self, address: &str, call: &KeyspaceCall) -> io::Result<bool> {
+        let mut connection = self.network.connect(address, Service::KeyspaceCheck).await?;
+        connection.send(call).await?;
+        connection.receive().await
+    }
+
+    pub async fn serve_keyspace_check(&self, mut connection: Connection) {
+        let answer = async {
+            let call = connection.receive().await?;
+            connection.send(&self.keyspace_calls.has_conflict(&call, read_time())).await
+        };
+        _ = timeout(CHECK_TIMEOUT, answer).await;
+    }
+}
