@@ -41,7 +41,12 @@ fn revoked_permission_is_in_effect_on_every_node_once_it_is_acknowledged() {
 }
 
 /// Sends each of `requests` to a paused node once another has acknowledged `change`.
-fn call_after_pause(setup: &str, change: &str, requests: &[&str]) -> Vec<Value> {
+fn call_after_pause(
+    setup: &str,
+    change: &str,
+    requests: &[&str],
+    kills_controllers: bool,
+) -> Vec<Value> {
     let cluster = Cluster::start();
     let paused_node = cluster.find_nodes(Role::Compute)[2];
     let mut administrator = Client::connect_to_first(&cluster);
@@ -59,24 +64,41 @@ fn call_after_pause(setup: &str, change: &str, requests: &[&str]) -> Vec<Value> 
     cluster.pause(paused_node);
     sleep(Duration::from_secs(3));
     execute_command(change);
+    if kills_controllers {
+        cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    }
     clients.iter_mut().for_each(|(client, request)| client.send(request));
     cluster.resume(paused_node);
     clients.iter_mut().filter_map(|(client, _)| client.0.receive().ok()).collect()
 }
 
-#[test]
-fn resumed_node_runs_no_replaced_function() {
+fn call_replaced_function_after_pause(kills_controllers: bool) -> Vec<Value> {
     let [old, new] = [1, 2].map(|version| {
         format!("FUNCTION|LOAD|REPLACE|#!lua name=shop\nredis.register_function('f', function() return {version} end)")
     });
-    let replies = call_after_pause(&old, &new, &["FCALL f 0"]);
+    call_after_pause(&old, &new, &["FCALL f 0"], kills_controllers)
+}
+
+#[test]
+fn resumed_node_without_controllers_runs_no_replaced_function() {
+    let is_stale = call_replaced_function_after_pause(true).contains(&Value::Integer(1));
+    tercet_testkit::allow_known_failure(if is_stale {
+        Err("FCALL ran the old library".into())
+    } else {
+        Ok(())
+    });
+}
+
+#[test]
+fn resumed_node_runs_no_replaced_function() {
+    let replies = call_replaced_function_after_pause(false);
     assert!(replies.iter().all(|reply| *reply == Value::Integer(2)), "{replies:?}");
 }
 
 #[test]
 fn resumed_node_serves_no_revoked_user() {
     let requests = ["PUBLISH channel message", "AUTH alice x", "ACL SETUSER bob on"];
-    let replies = call_after_pause("PING", "ACL|SETUSER|alice|off|-@all", &requests);
+    let replies = call_after_pause("PING", "ACL|SETUSER|alice|off|-@all", &requests, false);
     assert!(replies.iter().all(|reply| reply.as_error().is_some()), "{replies:?}");
 }
 

@@ -79,3 +79,24 @@ fn keys_in_a_script_does_not_lock_a_cold_slot_beyond_the_outage_limit() {
     let reply = cluster.connect().call_until_success(["EXISTS", "{t}listed"]);
     assert_eq!(reply.as_integer(), Some(i64::from(!is_refused)));
 }
+
+#[test]
+fn keys_lists_a_changing_slot_whose_names_take_seconds_to_read() {
+    let mut cluster = start_cluster();
+    let fill =
+        "for n = 1, 500 do redis.call('SET', '{t}' .. ARGV[1] .. ('x'):rep(1000) .. n, 1) end";
+    let mut client = cluster.connect();
+    client.call_until_success(["CONFIG", "SET", "maxmemory", "2mb"]);
+    for index in 0..32 {
+        client.call_until_success(["EVAL", fill, "1", "t", &index.to_string()]);
+    }
+    slow_down_links(&mut cluster);
+    let mut connection = client.connect_to_owner("t").unwrap();
+    connection.set_timeout(Duration::from_secs(60));
+    let listing = std::thread::spawn(move || connection.call(["KEYS", "{t}*x1"]));
+    while !listing.is_finished() {
+        client.call_until_success(["INCR", "{t}count"]);
+    }
+    let reply = listing.join().unwrap();
+    assert_eq!(reply.as_array().map(<[_]>::len), Some(32), "{reply:?}");
+}

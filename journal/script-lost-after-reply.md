@@ -1,0 +1,14 @@
+# A script was lost if its node crashed directly after EVAL
+
+- **Found by:** the project's own records, and reproduced by independent testing (model-run).
+- **Symptom:** EVALSHA got NOSCRIPT on the next owner, for 10 of 10 scripts.
+- **Cause:** the reply did not wait for the controllers' copy.
+- **Fix:** EVAL or EXEC with a new script waits for it after unlocking the slot, until the node's queue of scripts is 200 ms old. So an
+  outage of the controllers delays commands once.
+- **Test:** `evaluated_script_survives_a_crash_directly_after_its_reply`.
+- **Cost:** the first EVAL of a script takes a Raft commit, for at most 500 scripts in ten minutes.
+- **Still open:** a crash while the controllers are slow or down, and a full store. These options were considered and not built:
+  - Refusing the script. EVAL must work without controllers, and redis-py recovers from NOSCRIPT by SCRIPT LOAD, so a recoverable
+    error would become an outage.
+  - Sending it to the other nodes. Their caches are finite and volatile too, and clients that load on every node make the traffic quadratic.
+  - Logging it in the slot. The next call may be for another slot, and every reader of the log would need a new record kind.
