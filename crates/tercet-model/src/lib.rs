@@ -50,6 +50,18 @@ pub enum Guard {
     RestorePromise,
     /// An owner forgets a replica's acknowledgements when it attaches it again.
     ResetAcknowledgements,
+    /// A mark in memory exempts a restarted replica only if its log has all that the mark covers.
+    CompareMark,
+    /// The mark also covers the witness log.
+    MarkWitnessLog,
+    /// An unverified replica stores no mark.
+    MarkOnlyVerifiedDisk,
+    /// A process cannot use the mark of one that still runs.
+    LockMark,
+    /// A claimant ignores the processes that precede the boot in its topology.
+    PublishBootCount,
+    /// An owner learns a process's boot count before it attaches, and then ignores earlier ones.
+    GreetWithBootCount,
     /// A witness's acknowledgement counts only with that of its partner.
     PairWitnessWithPartner,
     /// A witness's promise counts only with those of its partners.
@@ -91,6 +103,12 @@ pub struct Parameters {
     pub has_replica_change: bool,
     /// One replica may restart once. In the log model its disk is also rolled back.
     pub has_restart: bool,
+    /// In the log model, that replica may restart again.
+    pub has_second_restart: bool,
+    /// In the log model, it starts from a copy of its disk while its previous process still runs.
+    pub has_superseded_process: bool,
+    /// Each claimant may defer one promise, and count it at any later step, even after a newer one.
+    pub has_deferred_promise: bool,
     /// Acknowledgements by replicas that lack earlier records.
     pub witness_count: u8,
     pub removed_guard: Option<Guard>,

@@ -1,6 +1,6 @@
 //! Fencing, tail recovery, disk rollback, replica change and witnesses.
 
-use std::fmt;
+use std::{fmt, mem};
 
 use stateright::{Model, Property};
 
@@ -54,6 +54,8 @@ struct Replica {
     /// The last epoch whose history the replica received.
     attached_epoch: Option<Epoch>,
     is_unverified: bool,
+    /// Unverified, and known to have lost data. Its promises name no partners.
+    is_stale: bool,
     /// The log length at which an unverified, attached replica has caught up.
     verification_length: u8,
     /// The log that the replica has acknowledged as a witness, until its own log covers it.
@@ -87,12 +89,21 @@ struct Promise {
     partners: u8,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    Counted,
+    Lost,
+    Deferred,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Owner {
     Fencing {
         best_log: Log,
         best_position: (Option<Epoch>, u8),
         promises: [Option<Promise>; REPLICA_COUNT],
+        /// The state in which a replica made a promise that is not counted yet.
+        deferred_promise: Option<(ReplicaIndex, Replica)>,
     },
     Writing(Writer),
 }
@@ -103,6 +114,7 @@ impl Default for Owner {
             best_log: Log::default(),
             best_position: (None, 0),
             promises: [None; REPLICA_COUNT],
+            deferred_promise: None,
         }
     }
 }
@@ -121,6 +133,16 @@ struct Writer {
     released_lengths: [u8; REPLICA_COUNT],
 }
 
+/// The process of the restarted replica that still runs on the original disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct SupersededProcess {
+    replica: Replica,
+    /// By epoch, whether the owner's connection leads to this process.
+    is_connected: [bool; MAX_EPOCH_COUNT],
+    /// By epoch, whether the owner knows of the later boot.
+    is_ignored: [bool; MAX_EPOCH_COUNT],
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     controller: Controller,
@@ -128,10 +150,21 @@ pub struct State {
     replicas: [Replica; REPLICA_COUNT],
     write_count: u8,
     witness_count: u8,
-    has_restarted: bool,
+    restarted_replica: ReplicaIndex,
+    restart_count: u8,
+    superseded_process: Option<SupersededProcess>,
 }
 
 impl State {
+    /// Swaps the restarted replica's two processes, if the owner of `epoch` uses the superseded one.
+    fn swap_processes(&mut self, epoch: Option<Epoch>) {
+        if let Some(process) = &mut self.superseded_process
+            && epoch.is_some_and(|epoch| process.is_connected[epoch as usize])
+        {
+            mem::swap(&mut process.replica, &mut self.replicas[self.restarted_replica as usize]);
+        }
+    }
+
     fn get_writer(&self, epoch: Epoch) -> Option<&Writer> {
         match &self.owners[epoch as usize] {
             Owner::Writing(writer) => Some(writer),
@@ -160,8 +193,9 @@ pub enum Action {
     Fence {
         epoch: Epoch,
         replica: ReplicaIndex,
-        is_reply_lost: bool,
+        delivery: Delivery,
     },
+    CountDeferredPromise(Epoch),
     AdoptLog(Epoch),
     WriteRecord(Epoch),
     Attach(Epoch, ReplicaIndex),
@@ -176,11 +210,40 @@ pub enum Action {
     ReleaseWitness(Epoch, ReplicaIndex),
     /// Without an owner, the replica appends the next record of its obligation.
     FillHole(ReplicaIndex),
-    RollBack {
-        replica: ReplicaIndex,
-        length: u8,
-        keeps_obligation: bool,
-    },
+    Restart(Restart),
+    /// The owner connects to the restarted replica's other process.
+    SwitchProcess(Epoch),
+}
+
+impl Action {
+    /// The epoch of the owner that sends this request to a replica.
+    fn get_sender(self) -> Option<Epoch> {
+        match self {
+            Self::Fence { epoch, .. }
+            | Self::Witness { epoch, .. }
+            | Self::Attach(epoch, _)
+            | Self::AppendRecord(epoch, _)
+            | Self::ReleaseWitness(epoch, _) => Some(epoch),
+            _ => None,
+        }
+    }
+}
+
+/// The disk is rolled back to `length` records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Restart {
+    replica: ReplicaIndex,
+    length: u8,
+    keeps_obligation: bool,
+    evidence: Evidence,
+}
+
+/// What a restarted replica learns from outside its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Evidence {
+    None,
+    MatchingMark,
+    DataLoss,
 }
 
 pub struct LogModel(pub Parameters);
@@ -221,7 +284,7 @@ impl LogModel {
         if lacks_start || replica.log.length < replica.verification_length {
             return Some(());
         }
-        (replica.is_unverified, replica.verification_length) = (false, 0);
+        (replica.is_unverified, replica.is_stale, replica.verification_length) = Default::default();
         writer.acknowledged_lengths[index as usize] = replica.log.length.min(writer.log.length);
         self.advance_commit(writer, state.controller.get_voters(&self.0, epoch));
         Some(())
@@ -266,8 +329,8 @@ impl LogModel {
         let Owner::Writing(writer) = &mut state.owners[epoch as usize] else { return None };
         let replica = &mut state.replicas[index as usize];
         self.accept_epoch(replica, epoch)?;
-        (replica.attached_epoch == Some(epoch) && replica.log.length < writer.log.length)
-            .then_some(())?;
+        let is_lagging = replica.log.length < writer.log.length;
+        (replica.attached_epoch == Some(epoch) && is_lagging && !replica.is_stale).then_some(())?;
         let hole_end = match self.0.has_guard(Guard::WitnessAdoptedTail) {
             true => committed_length,
             false => committed_length.max(writer.start_length - 1),
@@ -281,6 +344,73 @@ impl LogModel {
         replica.partners |= 1 << partner;
         writer.witnessed_lengths[index as usize] = (partner, writer.log.length);
         self.advance_commit(writer, state.controller.get_voters(&self.0, epoch));
+        Some(())
+    }
+
+    fn count_promise(&self, owner: &mut Owner, index: ReplicaIndex, replica: &Replica) {
+        let Owner::Fencing { best_log, best_position, promises, .. } = owner else { return };
+        let partners = if replica.is_stale { 0 } else { replica.partners };
+        promises[index as usize] = Some(Promise { is_unverified: replica.is_unverified, partners });
+        if self.get_position(replica) > *best_position {
+            (*best_log, *best_position) = (replica.log, self.get_position(replica));
+        }
+    }
+
+    fn get_max_restart_count(&self) -> u8 {
+        u8::from(self.0.has_restart) + u8::from(self.0.has_second_restart)
+    }
+
+    fn restart_replica(&self, state: &mut State, restart: Restart) -> Option<()> {
+        let Restart { replica: index, length, keeps_obligation, evidence } = restart;
+        let (old, last_epoch) = (state.replicas[index as usize], state.controller.last_epoch);
+        let is_copy = self.0.has_superseded_process && state.restart_count == 0;
+        let mismatches = [
+            (Guard::CompareMark, length < old.log.length),
+            (Guard::MarkWitnessLog, !keeps_obligation),
+            (Guard::MarkOnlyVerifiedDisk, old.is_unverified),
+            (Guard::LockMark, is_copy),
+        ];
+        let has_mark = evidence == Evidence::MatchingMark;
+        if has_mark && mismatches.iter().any(|&(guard, differs)| differs && self.0.has_guard(guard))
+        {
+            return None;
+        }
+        let replica = &mut state.replicas[index as usize];
+        *replica = Replica {
+            log: old.log,
+            attached_epoch: None,
+            verification_length: 0,
+            promised_epoch: if self.0.has_guard(Guard::RestorePromise) { last_epoch } else { 0 },
+            is_unverified: !has_mark && self.0.has_guard(Guard::VerifyRestartedReplica),
+            is_stale: evidence == Evidence::DataLoss,
+            ..if keeps_obligation { old } else { Replica::default() }
+        };
+        replica.log.truncate(length);
+        if is_copy {
+            let is_ignored = std::array::from_fn(|epoch| {
+                epoch > last_epoch.into() && self.0.has_guard(Guard::PublishBootCount)
+            });
+            let is_connected = is_ignored.map(|is_ignored| !is_ignored);
+            state.superseded_process =
+                Some(SupersededProcess { replica: old, is_connected, is_ignored });
+        }
+        (state.restarted_replica, state.restart_count) = (index, state.restart_count + 1);
+        Some(())
+    }
+
+    fn switch_process(&self, state: &mut State, epoch: Epoch) -> Option<()> {
+        let (process, index) =
+            (state.superseded_process.as_mut()?, state.restarted_replica as usize);
+        (!process.is_ignored[epoch as usize]).then_some(())?;
+        process.is_connected[epoch as usize] ^= true;
+        process.is_ignored[epoch as usize] = self.0.has_guard(Guard::GreetWithBootCount);
+        for replica in [&mut process.replica, &mut state.replicas[index]] {
+            replica.attached_epoch.take_if(|attached_epoch| *attached_epoch == epoch);
+        }
+        if let Owner::Writing(writer) = &mut state.owners[epoch as usize] {
+            (writer.acknowledged_lengths[index], writer.witnessed_lengths[index]) =
+                Default::default();
+        }
         Some(())
     }
 
@@ -314,6 +444,7 @@ impl Model for LogModel {
         actions.extend(controller_actions.into_iter().map(Action::Controller));
         for epoch in 0..=state.controller.last_epoch {
             actions.extend([Action::AdoptLog(epoch), Action::WriteRecord(epoch)]);
+            actions.extend([Action::CountDeferredPromise(epoch), Action::SwitchProcess(epoch)]);
             let voters = state.controller.get_voters(&self.0, epoch);
             let allows_witnesses = state.witness_count < self.0.witness_count
                 && (voters.len() > QUORUM_SIZE
@@ -327,26 +458,31 @@ impl Model for LogModel {
                     partner,
                 }));
                 actions.push(Action::ReleaseWitness(epoch, replica));
-                actions.extend(match state.get_writer(epoch) {
-                    None => [false, true].map(|is_reply_lost| Action::Fence {
-                        epoch,
-                        replica,
-                        is_reply_lost,
-                    }),
-                    Some(_) => {
-                        [Action::Attach(epoch, replica), Action::AppendRecord(epoch, replica)]
-                    }
-                });
+                match state.get_writer(epoch) {
+                    None => actions.extend(
+                        [Delivery::Counted, Delivery::Lost, Delivery::Deferred]
+                            .map(|delivery| Action::Fence { epoch, replica, delivery }),
+                    ),
+                    Some(_) => actions.extend([
+                        Action::Attach(epoch, replica),
+                        Action::AppendRecord(epoch, replica),
+                    ]),
+                }
             }
         }
         actions.extend(state.controller.get_members().iter().copied().map(Action::FillHole));
-        if self.0.has_restart && !state.has_restarted {
-            for &replica in state.controller.get_members() {
-                for length in 0..=state.replicas[replica as usize].log.length {
-                    actions.extend([false, true].map(|keeps_obligation| Action::RollBack {
-                        replica,
-                        length,
-                        keeps_obligation,
+        let can_restart = |&&replica: &&ReplicaIndex| {
+            state.restart_count < self.get_max_restart_count()
+                && (state.restart_count == 0 || replica == state.restarted_replica)
+        };
+        for &replica in state.controller.get_members().iter().filter(can_restart) {
+            let Replica { log, partners, .. } = state.replicas[replica as usize];
+            // Without an obligation, a stale replica can do only what an unverified one can.
+            let data_loss = (partners != 0).then_some(Evidence::DataLoss);
+            for evidence in [Evidence::None, Evidence::MatchingMark].into_iter().chain(data_loss) {
+                for length in 0..=log.length {
+                    actions.extend([false, true].map(|keeps_obligation| {
+                        Action::Restart(Restart { replica, length, keeps_obligation, evidence })
                     }));
                 }
             }
@@ -355,23 +491,28 @@ impl Model for LogModel {
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = *state;
+        next.swap_processes(action.get_sender());
         match action {
             Action::Controller(action) => next.controller.apply_action(action),
-            Action::Fence { epoch, replica: index, is_reply_lost } => {
+            Action::Fence { epoch, replica: index, delivery } => {
                 let replica = &mut next.replicas[index as usize];
                 self.accept_epoch(replica, epoch)?;
-                if let Owner::Fencing { best_log, best_position, promises } =
-                    &mut next.owners[epoch as usize]
-                    && !is_reply_lost
-                {
-                    promises[index as usize] = Some(Promise {
-                        is_unverified: replica.is_unverified,
-                        partners: replica.partners,
-                    });
-                    if self.get_position(replica) > *best_position {
-                        (*best_log, *best_position) = (replica.log, self.get_position(replica));
+                match (delivery, &mut next.owners[epoch as usize]) {
+                    (Delivery::Counted, owner) => self.count_promise(owner, index, replica),
+                    (Delivery::Deferred, Owner::Fencing { deferred_promise, .. })
+                        if self.0.has_deferred_promise =>
+                    {
+                        deferred_promise.get_or_insert((index, *replica));
                     }
+                    (Delivery::Deferred, _) => return None,
+                    (Delivery::Lost, _) => {}
                 }
+            }
+            Action::CountDeferredPromise(epoch) => {
+                let owner = &mut next.owners[epoch as usize];
+                let Owner::Fencing { deferred_promise, .. } = owner else { return None };
+                let (index, replica) = deferred_promise.take()?;
+                self.count_promise(owner, index, &replica);
             }
             Action::AdoptLog(epoch) => {
                 let owner = &mut next.owners[epoch as usize];
@@ -442,24 +583,10 @@ impl Model for LogModel {
                 replica.attached_epoch = None;
                 replica.settle_obligation();
             }
-            Action::RollBack { replica, length, keeps_obligation } => {
-                let replica = &mut next.replicas[replica as usize];
-                replica.log.truncate(length);
-                let kept = if keeps_obligation { *replica } else { Replica::default() };
-                *replica = Replica {
-                    log: replica.log,
-                    attached_epoch: None,
-                    verification_length: 0,
-                    promised_epoch: 0,
-                    ..kept
-                };
-                replica.is_unverified = self.0.has_guard(Guard::VerifyRestartedReplica);
-                if self.0.has_guard(Guard::RestorePromise) {
-                    replica.promised_epoch = state.controller.last_epoch;
-                }
-                next.has_restarted = true;
-            }
+            Action::Restart(restart) => self.restart_replica(&mut next, restart)?,
+            Action::SwitchProcess(epoch) => self.switch_process(&mut next, epoch)?,
         }
+        next.swap_processes(action.get_sender());
         (next != *state).then_some(next)
     }
 
@@ -492,7 +619,7 @@ impl Model for LogModel {
                         state.replicas[member as usize].has_record(index, epoch)
                     };
                     members.iter().filter(has_record).count()
-                        >= QUORUM_SIZE - usize::from(state.has_restarted)
+                        >= QUORUM_SIZE - usize::from(state.restart_count > 0)
                 })
             }),
             Property::sometimes(
@@ -500,7 +627,7 @@ impl Model for LogModel {
                 |model: &Self, state: &State| {
                     state.is_serving(model.0.epoch_count - 1)
                         && state.write_count == model.0.write_count
-                        && state.has_restarted == model.0.has_restart
+                        && state.restart_count == model.get_max_restart_count()
                         && state.controller.is_change_complete == model.0.has_replica_change
                 },
             ),

@@ -11,9 +11,12 @@ use crate::{Guard, LeaseModel, LogModel, Parameters};
 enum Fault {
     ReplicaChange,
     Restart,
+    SecondRestart,
+    SupersededProcess,
+    DeferredPromise,
     Lag,
 }
-use Fault::{Lag, ReplicaChange, Restart};
+use Fault::{DeferredPromise, Lag, ReplicaChange, Restart, SecondRestart, SupersededProcess};
 
 fn build_parameters(epoch_count: u8, write_count: u8, faults: &[Fault]) -> Parameters {
     Parameters {
@@ -21,6 +24,9 @@ fn build_parameters(epoch_count: u8, write_count: u8, faults: &[Fault]) -> Param
         write_count,
         has_replica_change: faults.contains(&ReplicaChange),
         has_restart: faults.contains(&Restart),
+        has_second_restart: faults.contains(&SecondRestart),
+        has_superseded_process: faults.contains(&SupersededProcess),
+        has_deferred_promise: faults.contains(&DeferredPromise),
         witness_count: faults.iter().filter(|&&fault| fault == Lag).count() as u8,
         removed_guard: None,
     }
@@ -76,6 +82,23 @@ fn witnesses_are_safe() {
 }
 
 #[test]
+fn restarts_are_safe() {
+    check_log(build_parameters(2, 1, &[Restart, SecondRestart]));
+    check_log(build_parameters(2, 1, &[Restart, SupersededProcess]));
+    check_log(build_parameters(2, 0, &[Restart, DeferredPromise]));
+}
+
+#[test]
+#[ignore = "takes minutes and several GB of memory"]
+fn larger_restart_models_are_safe() {
+    check_log(build_parameters(2, 0, &[Lag, Restart, SecondRestart]));
+    check_log(build_parameters(2, 0, &[Lag, Restart, SupersededProcess]));
+    check_log(build_parameters(2, 0, &[Lag, Restart, DeferredPromise]));
+    check_log(build_parameters(2, 1, &[ReplicaChange, Restart, SupersededProcess]));
+    check_log(build_parameters(3, 0, &[Restart, SupersededProcess]));
+}
+
+#[test]
 fn leases_are_safe() {
     check_leases(build_parameters(3, 0, &[ReplicaChange, Restart]), 1);
     check_leases(build_parameters(2, 0, &[ReplicaChange, Restart]), 3);
@@ -106,6 +129,12 @@ fn log_needs_each_guard() {
         (Guard::VerifyRestartedReplica, build_parameters(2, 0, &[Restart])),
         (Guard::RestorePromise, build_parameters(2, 0, &[Restart])),
         (Guard::ResetAcknowledgements, build_parameters(2, 1, &[Restart])),
+        (Guard::CompareMark, build_parameters(2, 0, &[Restart])),
+        (Guard::MarkWitnessLog, build_parameters(2, 0, &[Lag, Restart])),
+        (Guard::MarkOnlyVerifiedDisk, build_parameters(2, 0, &[Restart, SecondRestart])),
+        (Guard::LockMark, build_parameters(2, 0, &[Restart, SupersededProcess])),
+        (Guard::PublishBootCount, build_parameters(2, 0, &[Restart, SupersededProcess])),
+        (Guard::GreetWithBootCount, build_parameters(2, 1, &[Restart, SupersededProcess])),
         (Guard::PairWitnessWithPartner, build_parameters(2, 0, &[Lag])),
         (Guard::RequirePartnerPromise, build_parameters(2, 0, &[Lag])),
         (Guard::RequireVerifiedPartner, build_parameters(2, 0, &[Lag, Restart])),
