@@ -10,6 +10,7 @@ use std::time::Duration;
 
 pub use self::storage_clocks::{ClockOffset, StorageClocks};
 use crate::message::{LeaseGrant, LeaseRequest};
+use crate::replica::ProtocolError;
 use crate::writer::Claim;
 use crate::{
     Epoch, LEASE_DRIFT_MARGIN, LEASE_DURATION, NodeId, REPLICA_COUNT, SlotRange, Time,
@@ -73,6 +74,7 @@ struct Lease {
 struct Grantor {
     pending_renewals: VecDeque<(u64, ClockReading)>,
     last_grant_id: u64,
+    max_boot_count: u64,
 }
 
 /// The result of a grant. The driver must stop serving `fenced_slots` before it publishes
@@ -142,6 +144,19 @@ impl LeaseHolder {
             slots,
             last_grant_id: grantor.last_grant_id,
         }
+    }
+
+    /// Fails if a later boot of `node` is known. The driver must then ignore that process,
+    /// whose grants say nothing about the later one's promises. A `boot_count` of 0 is unknown.
+    pub fn record_boot_count(
+        &mut self,
+        node: NodeId,
+        boot_count: u64,
+    ) -> Result<(), ProtocolError> {
+        let grantor = self.grantors.entry(node).or_default();
+        grantor.max_boot_count = grantor.max_boot_count.max(boot_count);
+        let is_current = [0, grantor.max_boot_count].contains(&boot_count);
+        is_current.then_some(()).ok_or(ProtocolError::Superseded)
     }
 
     pub fn handle_grant(&mut self, node: NodeId, grant: &LeaseGrant) -> GrantOutcome {
@@ -234,12 +249,19 @@ mod tests {
     fn request_grant(holder: &mut LeaseHolder, node: NodeId, milliseconds: u64) -> LeaseGrant {
         let request = holder.build_renewal(node, make_reading(milliseconds));
         let LeaseRequest::Renew { request_id, slots, .. } = request else { panic!() };
-        LeaseGrant { request_id, slots, fenced_slots: Vec::new(), wall_clock_ms: 0 }
+        LeaseGrant { request_id, slots, fenced_slots: Vec::new(), wall_clock_ms: 0, boot_count: 1 }
     }
 
     fn renew_lease(holder: &mut LeaseHolder, node: NodeId, milliseconds: u64) -> GrantOutcome {
         let grant = request_grant(holder, node, milliseconds);
         holder.handle_grant(node, &grant)
+    }
+
+    #[test]
+    fn earlier_boot_of_a_grantor_is_refused() {
+        let mut holder = LeaseHolder::default();
+        let actual = [1, 2, 1, 0, 2].map(|count| holder.record_boot_count(NODES[0], count).is_ok());
+        assert_eq!(actual, [true, true, false, true, true]);
     }
 
     #[test]

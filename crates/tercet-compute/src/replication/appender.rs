@@ -253,14 +253,20 @@ impl Appender {
         self: &Arc<Self>,
         connection: Connection,
         hello: Hello,
+        check_boot_count: impl FnOnce(u64) -> io::Result<()>,
     ) -> io::Result<()> {
         let Connection { mut sender, mut receiver } = connection;
         let node = hello.storage_node;
         sender.send(&WriterMessage::Hello(hello)).await?;
         // A replica with a stalled disk accepts connections too. Records sent to it would only
         // delay its catch-up, so the streams start after its greeting.
-        let is_disk_full =
-            receiver.receive::<ReplicaMessage>().await? == ReplicaMessage::DiskFull(true);
+        let mut greeting = receiver.receive().await?;
+        if let ReplicaMessage::BootCount(boot_count) = greeting {
+            check_boot_count(boot_count)?;
+            self.set_min_boot_counts(&[(node, boot_count)]);
+            greeting = receiver.receive().await?;
+        }
+        let is_disk_full = greeting == ReplicaMessage::DiskFull(true);
         let sender = Arc::new(Mutex::new(Some(sender)));
         // A task of its own, so that an acknowledgement does not make it take the locks.
         let (mut send_task, (waker_sender, task)) = (JoinSet::new(), oneshot::channel());

@@ -299,15 +299,21 @@ impl Leases {
         grants: &Notify,
     ) -> io::Result<()> {
         loop {
-            self.handle_grant(node, &receiver.receive().await?);
+            self.handle_grant(node, &receiver.receive().await?)?;
             grants.notify_waiters();
         }
     }
 
-    fn handle_grant(&self, node: NodeId, grant: &LeaseGrant) {
+    /// Fails if a later process of `node` is known.
+    pub fn record_boot_count(&self, node: NodeId, boot_count: u64) -> io::Result<()> {
+        self.state.lock().holder.record_boot_count(node, boot_count).map_err(io::Error::other)
+    }
+
+    fn handle_grant(&self, node: NodeId, grant: &LeaseGrant) -> io::Result<()> {
         self.grant_count.fetch_add(1, Relaxed);
         let now = read_clocks();
         let state = &mut *self.state.lock();
+        state.holder.record_boot_count(node, grant.boot_count).map_err(io::Error::other)?;
         let outcome = state.holder.handle_grant(node, grant);
         self.appender.fence(&outcome.fenced_slots);
         if let Some(ClockReading { monotonic: send_time, .. }) = outcome.send_time {
@@ -328,6 +334,7 @@ impl Leases {
                 self.wake_lease_waiters(lease);
             }
         }
+        Ok(())
     }
 
     fn wake_lease_waiters(&self, lease: &SharedLease) {

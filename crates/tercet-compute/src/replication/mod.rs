@@ -128,7 +128,12 @@ impl Replicator {
     /// Keeps links open to exactly these storage nodes.
     pub fn set_storage_nodes(&self, nodes: &BTreeSet<NodeId>, topology: &Topology) {
         let get_boot_count = |&node| (node, topology.get_min_boot_count(node));
-        self.shared.appender.set_min_boot_counts(&Vec::from_iter(nodes.iter().map(get_boot_count)));
+        let boot_counts = Vec::from_iter(nodes.iter().map(get_boot_count));
+        self.shared.appender.set_min_boot_counts(&boot_counts);
+        for (node, boot_count) in boot_counts {
+            // A connection can name a boot before the topology does.
+            _ = self.shared.leases.record_boot_count(node, boot_count);
+        }
         let get_address = |&node| (node, topology.storage_nodes[&node].address.clone());
         let addresses = BTreeMap::from_iter(nodes.iter().map(get_address));
         let mut link_addresses = self.link_addresses.lock();
@@ -262,8 +267,11 @@ impl Shared {
                     storage_node,
                     witnessed_mark: self.appender.witnessed_mark(storage_node),
                 };
+                let check_boot_count = |count| self.leases.record_boot_count(storage_node, count);
                 let result = match service {
-                    Service::Append => self.appender.run_connection(connection, hello).await,
+                    Service::Append => {
+                        self.appender.run_connection(connection, hello, check_boot_count).await
+                    }
                     _ => self.leases.run_connection(connection, hello).await,
                 };
                 if let Err(error) = result {

@@ -36,4 +36,6 @@ pub struct LeaseGrant {
     pub fenced_slots: Vec<(SlotRange, Epoch)>,
     /// Lets the owner notice that its wall clock is wrong before it expires keys.
     pub wall_clock_ms: u64,
+    /// Of the grantor's disk, or 0 from an earlier release.
+    pub boot_count: u64,
 }

@@ -177,6 +177,9 @@ pub enum ReplicaMessage {
     /// The length of the largest record that the disk has room for. The owner refuses a write that
     /// exceeds a quorum's. A new connection starts with `None`. Since cluster version 5.
     RecordLimit(Option<u64>),
+    /// Precedes the greeting. An attachment lets this process vote, so the owner must first stop
+    /// counting the disk's earlier processes. Since cluster version 5.
+    BootCount(u64),
 }
 
 /// A replica's durable log at the time of a fence.

@@ -85,6 +85,7 @@ impl Replica {
             slots: Vec::new(),
             fenced_slots: Vec::new(),
             wall_clock_ms,
+            boot_count: self.mark.boot_count,
         };
         match request {
             LeaseRequest::Hello(_) => return Err(ProtocolError::UnexpectedMessage),

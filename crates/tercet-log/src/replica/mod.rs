@@ -235,7 +235,12 @@ impl Replica {
             let connection = connection.expect("closing a connection detaches its slots");
             // The log now holds every record that was committed with an acknowledgement of an
             // earlier boot, so it no longer matters whether the disk was rolled back (I9).
-            state.trust = Trust::Verified;
+            if mem::replace(&mut state.trust, Trust::Verified) != Trust::Verified
+                && !self.has_matching_mark
+            {
+                // An earlier process on another machine may have granted one until the attachment.
+                state.leases.assume_outstanding_lease(stream.attach_time);
+            }
             if connection.acknowledgements.is_empty() {
                 connection.acknowledgements.reserve(slot_count.min(MAX_RESERVED_ACKNOWLEDGEMENTS));
             }

@@ -276,6 +276,7 @@ impl Writer {
                 }
             }
             ReplicaMessage::Relayed(notice) => self.events.push_back(Event::Notice(notice)),
+            ReplicaMessage::BootCount(boot_count) => self.set_min_boot_count(node, boot_count),
             ReplicaMessage::RecordLimit(limit) => link.record_limit = limit,
             ReplicaMessage::DiskFull(is_disk_full) if is_disk_full == link.is_disk_full => {}
             ReplicaMessage::DiskFull(is_disk_full) => {

@@ -40,12 +40,14 @@ impl Writer {
     }
 
     /// Ignores the processes of `node` that have a lower boot count. The driver passes the value of
-    /// each topology before the claims that the topology causes.
+    /// each topology before the claims that the topology causes, and that of each connection before
+    /// its greeting.
     ///
     /// That suffices for a claim: a later boot restores the claim's promise from the controller, so it
     /// acknowledges nothing of an earlier epoch.
     pub fn set_min_boot_count(&mut self, node: NodeId, boot_count: u64) {
-        self.links.get_mut(node).min_boot_count = boot_count;
+        let link = self.links.get_mut(node);
+        link.min_boot_count = link.min_boot_count.max(boot_count);
         self.disconnect_superseded_process(node);
     }
 

@@ -18,6 +18,7 @@ pub struct VolatileMark {
 
 /// Memory that survives a process, but not a reboot.
 pub trait MarkStore: Debug + Send + Sync {
+    /// `None` while the process that saved the mark still runs.
     fn load_mark(&self, disk_uuid: u128) -> Option<VolatileMark>;
     /// After a failure, [`Self::load_mark`] must not return an earlier mark of the same boot.
     fn save_mark(&self, disk_uuid: u128, mark: VolatileMark);

@@ -4,11 +4,29 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use tercet_log::DiskMark;
 use tercet_net::data_directory::open_volatile_file;
 
 use crate::node::{MarkStore, VolatileMark};
+
+/// A process that is exiting can release its data directory before this file.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A process that holds the lock can still acknowledge records, so its mark says nothing about a
+/// copy of its disk.
+fn open_locked_file(disk_uuid: u128) -> io::Result<File> {
+    let file = open_volatile_file(&format!("tercet-storage-{disk_uuid:032x}"))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    while let Err(error) = file.try_lock() {
+        if Instant::now() >= deadline {
+            return Err(io::Error::other(format!("another process may have this disk: {error}")));
+        }
+        std::thread::sleep(LOCK_TIMEOUT / 100);
+    }
+    Ok(file)
+}
 
 /// Serves one disk.
 #[derive(Debug, Default)]
@@ -19,8 +37,7 @@ impl MarkFile {
         let log_error = |error: &io::Error| {
             tracing::warn!(%error, "cannot use /dev/shm; each restart counts as a reboot");
         };
-        let open_file = || open_volatile_file(&format!("tercet-storage-{disk_uuid:032x}"));
-        self.0.get_or_init(|| open_file().inspect_err(log_error).ok()).as_ref()
+        self.0.get_or_init(|| open_locked_file(disk_uuid).inspect_err(log_error).ok()).as_ref()
     }
 }
 

@@ -57,6 +57,32 @@ fn other_users_cannot_read_data_files() {
     list_files(&directory, "").iter().for_each(|path| assert!(is_private(path), "{path:?}"));
 }
 
+/// Runs a copy of the directory of the paused `node` under its index, and returns the original.
+fn start_copy(
+    cluster: &mut Cluster,
+    node: NodeIndex,
+    advertised_address: Option<String>,
+    ended_node: NodeIndex,
+) -> tercet_testkit::Node {
+    let copy_directory = cluster.directory().join("copy");
+    fs::create_dir(&copy_directory).unwrap();
+    for path in list_files(&get_data_directory(cluster, node), "") {
+        fs::copy(&path, copy_directory.join(path.file_name().unwrap())).unwrap();
+    }
+    let mut copy = cluster.node(node).clone();
+    advertised_address.inspect(|address| copy.set_flag("--advertise", address));
+    copy.set_flag("--data-dir", copy_directory.display());
+    for flag in ["--listen", "--metrics-listen"] {
+        copy.set_flag(flag, format!("127.0.0.1:{}", cluster.allocate_port()));
+    }
+    // The ID of an ended process, so that the restart leaves the original alone.
+    copy.pid = cluster.node(ended_node).pid;
+    let original = std::mem::replace(cluster.node_mut(node), copy);
+    cluster.restart(node);
+    wait_for_metric(cluster, node, "member_slots", 16_384);
+    original
+}
+
 #[test]
 fn resumed_process_exits_after_its_copy_has_run_at_its_address() {
     let (mut cluster, [a, ..]) = start_cluster(configure_cluster());
@@ -64,27 +90,46 @@ fn resumed_process_exits_after_its_copy_has_run_at_its_address() {
     let compute_nodes = cluster.find_nodes(Role::Compute);
     cluster.kill_nodes(&compute_nodes);
     cluster.pause(a);
-    let copy_directory = cluster.directory().join("copy");
-    fs::create_dir(&copy_directory).unwrap();
-    for path in list_files(&get_data_directory(&cluster, a), "") {
-        fs::copy(&path, copy_directory.join(path.file_name().unwrap())).unwrap();
-    }
-    let mut copy = cluster.node(a).clone();
-    copy.set_flag("--advertise", copy.address.clone());
-    copy.set_flag("--data-dir", copy_directory.display());
-    for flag in ["--listen", "--metrics-listen"] {
-        copy.set_flag(flag, format!("127.0.0.1:{}", cluster.allocate_port()));
-    }
-    // The ID of an ended process, so that the restart leaves the original alone.
-    copy.pid = cluster.node(compute_nodes[0]).pid;
-    let original = std::mem::replace(cluster.node_mut(a), copy);
-    cluster.restart(a);
-    wait_for_metric(&cluster, a, "member_slots", 16_384);
+    let address = cluster.node(a).address.clone();
+    let original = start_copy(&mut cluster, a, Some(address), compute_nodes[0]);
     cluster.kill(a);
 
     *cluster.node_mut(a) = original;
     cluster.resume(a);
     cluster.wait_for_exit(a);
+}
+
+/// The owner, the original process of `a`, and `c` never run together with the other processes.
+#[test]
+fn write_acknowledged_by_a_superseded_process_survives() {
+    let mut cluster = configure_cluster().compute_nodes(1).start();
+    let [a, b, c] = cluster.find_nodes(Role::Storage).try_into().unwrap();
+    let (owner, controllers) = (cluster.find_owner("key"), cluster.find_nodes(Role::Controller));
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "old"]);
+    [a, b, c].into_iter().for_each(|node| wait_until_ready(&cluster, node));
+    cluster.kill_nodes(&controllers);
+    [owner, a, c].into_iter().for_each(|node| cluster.pause(node));
+    let claimant = cluster.add_node(Role::Compute, "b");
+    cluster.kill(claimant);
+
+    controllers.iter().for_each(|&node| cluster.restart(node));
+    let original = start_copy(&mut cluster, a, None, claimant);
+    let fence_count = read_metric(&cluster, b, "fences_total").unwrap();
+    cluster.restart(claimant);
+    wait_for_metric(&cluster, b, "fences_total", fence_count + 16_384);
+    // The time in which the claim would complete if the copy voted.
+    std::thread::sleep(Duration::from_secs(1));
+
+    cluster.kill_nodes(&[&controllers[..], &[claimant, a, b]].concat());
+    let copy = std::mem::replace(cluster.node_mut(a), original);
+    [owner, a, c].into_iter().for_each(|node| cluster.resume(node));
+    client.call_until_success(["SET", "key", "new"]);
+
+    cluster.kill_nodes(&[owner, a]);
+    *cluster.node_mut(a) = copy;
+    controllers.into_iter().chain([claimant, a, b]).for_each(|node| cluster.restart(node));
+    assert_eq!(cluster.connect().call_until_success(["GET", "key"]), "new".into());
 }
 
 /// The loop devices of the power-loss scenarios have no volatile cache, so they cannot show this.

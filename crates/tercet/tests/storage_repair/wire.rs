@@ -91,7 +91,9 @@ impl WireClient {
             loop {
                 match connection.receive().await.unwrap() {
                     ReplicaMessage::Rejected(rejections) => return rejections[0].reason,
-                    ReplicaMessage::DiskFull(_) => {}
+                    ReplicaMessage::BootCount(_)
+                    | ReplicaMessage::DiskFull(_)
+                    | ReplicaMessage::RecordLimit(_) => {}
                     message => panic!("a late record got the reply {message:?}"),
                 }
             }
