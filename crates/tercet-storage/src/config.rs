@@ -47,7 +47,7 @@ pub struct StorageConfig {
     #[arg(long, value_name = "SIZE", default_value = "128KiB", value_parser = parse_positive_size)]
     pub scan_read_size: ByteSize,
 
-    /// Bytes per second for copying from peers; ignored while commits depend on the copy
+    /// Bytes per second for copying from peers, besides what new writes add; ignored while commits depend on the copy
     #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_positive_size)]
     pub catch_up_rate: ByteSize,
 

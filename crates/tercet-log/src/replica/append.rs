@@ -384,13 +384,14 @@ impl Replica {
                     let attach_time = stream.attach_time;
                     self.request_own_snapshot(header.slot, attach_time);
                 }
+                self.catch_up.record_gap_growth(length);
                 return Ok(false);
             }
             stream.held_records.push_record(&record);
             self.held_bytes += length;
             // Detaching the slot instead would void the rest of a copy in progress.
             if !is_receiving_snapshot && self.held_bytes > self.limits.max_held_bytes / 16 {
-                self.held_bytes -= stream.discard_committed_records();
+                self.held_bytes -= self.catch_up.extend_gap(stream);
             }
             state.witness_record(&record, &mut self.queue);
             // Slots that wait for their turn must leave memory for those being transferred, whose
@@ -413,7 +414,7 @@ impl Replica {
             stream.commit_lsn = stream.commit_lsn.max(commit.lsn);
             // The slot may get no further record that would discard these.
             if self.held_bytes > self.limits.max_held_bytes / 16 && !state.is_receiving_snapshot {
-                self.held_bytes -= stream.discard_committed_records();
+                self.held_bytes -= self.catch_up.extend_gap(stream);
             }
             state.advance_commit(commit.lsn, &mut self.queue);
         }

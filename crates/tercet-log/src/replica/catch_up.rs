@@ -9,7 +9,7 @@ use std::time::Duration;
 use tercet_prefetch::Lookahead;
 
 use super::copy_choice::{CopyKind, choose_copy_kind, list_sources};
-use super::slot::SlotReplica;
+use super::slot::{SlotReplica, Stream};
 use super::{DiskWrite, Replica};
 use crate::message::{
     ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadTarget, RejectionReason,
@@ -63,6 +63,8 @@ pub(super) struct CatchUp {
     next_urgency_check: Time,
     /// The last record of each pending slot that was uncommitted at the previous check.
     uncommitted_records: Vec<(Slot, Lsn)>,
+    /// What may be copied beyond the driver's rate limit, because writes have extended the gaps.
+    credit_bytes: usize,
 }
 
 impl CatchUp {
@@ -76,6 +78,18 @@ impl CatchUp {
     pub fn schedule_adopted_records(&mut self, slot: Slot) {
         self.adopting_slots.insert(slot);
         self.lower_deadline(Time(0));
+    }
+
+    /// Discards the stream's committed records, and returns their size.
+    pub fn extend_gap(&mut self, stream: &mut Stream) -> usize {
+        let byte_count = stream.discard_committed_records();
+        self.record_gap_growth(byte_count);
+        byte_count
+    }
+
+    /// A gap also grows unseen while its slot is detached, so the credit is twice `byte_count`.
+    pub fn record_gap_growth(&mut self, byte_count: usize) {
+        self.credit_bytes += 2 * byte_count;
     }
 
     pub fn has_copy(&self, kind: CopyKind) -> bool {
@@ -131,6 +145,9 @@ impl Replica {
             }
             true
         });
+        if pending_slots.is_empty() {
+            self.catch_up.credit_bytes = 0;
+        }
         self.catch_up.pending_slots = pending_slots;
         self.catch_up.adopting_slots.retain(|&slot| {
             let session = self.slots.get(slot).and_then(SlotReplica::get_witness_session);
@@ -178,6 +195,14 @@ impl Replica {
             false => ReadClass::Planned,
         };
         ReadRequest { request_id, storage_node, class, operation }
+    }
+
+    /// Returns how many of `byte_count` copied bytes are exempt from the driver's rate limit, so that
+    /// gaps shrink at any write rate.
+    pub fn take_copy_credit(&mut self, byte_count: usize) -> usize {
+        let exempt_bytes = byte_count.min(self.catch_up.credit_bytes);
+        self.catch_up.credit_bytes -= exempt_bytes;
+        exempt_bytes
     }
 
     /// False once the replica has cancelled the request; the driver may then stop reading.

@@ -133,7 +133,14 @@ impl CopyPacer<'_> {
                 server.append.wait_for_batch().await;
             }
         }
-        let flow = if self.is_urgent() { Flow::Read(ReadClass::Demand) } else { Flow::CatchUp };
-        server.disk.pace_transfer_while(flow, byte_count, || !self.is_urgent());
+        let exempt_bytes = server.node.lock_replica().take_copy_credit(byte_count);
+        let parts = [
+            (Flow::Read(ReadClass::Planned), exempt_bytes),
+            (Flow::CatchUp, byte_count - exempt_bytes),
+        ];
+        for (flow, byte_count) in parts.into_iter().filter(|part| part.1 > 0) {
+            let flow = if self.is_urgent() { Flow::Read(ReadClass::Demand) } else { flow };
+            server.disk.pace_transfer_while(flow, byte_count, || !self.is_urgent());
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! A replica's catch-up neither delays writes nor falls behind them.
 
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tercet_testkit::{Cluster, NodeIndex, Role, allow_known_failure};
 
@@ -33,21 +33,14 @@ fn read_copied_bytes(cluster: &Cluster, node: NodeIndex) -> u64 {
 #[test]
 fn gap_shrinks_although_the_write_rate_exceeds_the_catch_up_rate() {
     let (cluster, [lagging, ..]) = start_with_lagging_replica();
-    let (start_time, start_bytes) = (Instant::now(), read_copied_bytes(&cluster, lagging));
     let mut written_bytes = 0;
-    while start_time.elapsed() < Duration::from_secs(4) {
+    // A replica with a gap takes no appends, so it must copy the new records too.
+    while read_metric(&cluster, lagging, "unverified_slots") != Some(0) {
+        assert!(written_bytes < 5 * GAP_BYTES, "the replica lags after {written_bytes} more bytes");
         write_large_value(&cluster);
         written_bytes += VALUE_BYTES;
         sleep(Duration::from_millis(100));
     }
-    // A replica with a gap takes no appends, so it must copy the new records too.
-    let copied_bytes = read_copied_bytes(&cluster, lagging) - start_bytes;
-    let is_lagging = read_metric(&cluster, lagging, "lagging_slots") > Some(0);
-    allow_known_failure(if is_lagging && copied_bytes < written_bytes {
-        Err(format!("the replica copied {copied_bytes} bytes while {written_bytes} were written"))
-    } else {
-        Ok(())
-    });
 }
 
 #[test]
