@@ -108,12 +108,14 @@ fn write_acknowledged_by_a_superseded_process_survives() {
     let mut client = cluster.connect();
     client.call_until_success(["SET", "key", "old"]);
     [a, b, c].into_iter().for_each(|node| wait_until_ready(&cluster, node));
-    cluster.kill_nodes(&controllers);
+    let other_nodes = [&controllers[..], &[b]].concat();
+    cluster.kill_nodes(&other_nodes);
     [owner, a, c].into_iter().for_each(|node| cluster.pause(node));
     let claimant = cluster.add_node(Role::Compute, "b");
     cluster.kill(claimant);
 
-    controllers.iter().for_each(|&node| cluster.restart(node));
+    other_nodes.iter().for_each(|&node| cluster.restart(node));
+    wait_for_metric(&cluster, b, "member_slots", 16_384);
     let original = start_copy(&mut cluster, a, None, claimant);
     let fence_count = read_metric(&cluster, b, "fences_total").unwrap();
     cluster.restart(claimant);
@@ -121,14 +123,14 @@ fn write_acknowledged_by_a_superseded_process_survives() {
     // The time in which the claim would complete if the copy voted.
     std::thread::sleep(Duration::from_secs(1));
 
-    cluster.kill_nodes(&[&controllers[..], &[claimant, a, b]].concat());
+    cluster.kill_nodes(&[&other_nodes[..], &[claimant, a]].concat());
     let copy = std::mem::replace(cluster.node_mut(a), original);
     [owner, a, c].into_iter().for_each(|node| cluster.resume(node));
     client.call_until_success(["SET", "key", "new"]);
 
     cluster.kill_nodes(&[owner, a]);
     *cluster.node_mut(a) = copy;
-    controllers.into_iter().chain([claimant, a, b]).for_each(|node| cluster.restart(node));
+    other_nodes.into_iter().chain([claimant, a]).for_each(|node| cluster.restart(node));
     assert_eq!(cluster.connect().call_until_success(["GET", "key"]), "new".into());
 }
 
