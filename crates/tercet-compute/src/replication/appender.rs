@@ -224,8 +224,8 @@ impl Appender {
         });
     }
 
-    pub fn exceeds_record_limit(&self, slot: Slot, length: usize) -> bool {
-        self.state.lock().writer.exceeds_record_limit(slot, length)
+    pub fn reserve_disk_space(&self, position: SlotProgress, length: usize) -> bool {
+        self.state.lock().writer.reserve_disk_space(position, length)
     }
 
     pub fn witnessed_mark(&self, node: NodeId) -> DiskMark {

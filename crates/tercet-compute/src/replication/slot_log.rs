@@ -10,7 +10,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_log::lease_holder::ClockReading;
-use tercet_log::message::MAX_UNCHECKED_RECORD_LENGTH;
+use tercet_log::message::{MAX_UNCHECKED_RECORD_LENGTH, SlotProgress};
 use tercet_log::writer::{MAX_SLOT_CHARGE_BYTES, SlotStatus};
 use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot, Time};
 use tercet_prefetch::PrefetchQueue;
@@ -118,12 +118,17 @@ impl SlotLog {
     }
 
     /// Whether the replicas' disks have no room for a record of `length` bytes. A script can add
-    /// data although it was admitted for a removal.
+    /// data although it was admitted for a removal. Otherwise the caller must append that record next.
     #[inline]
     pub fn lacks_disk_space(&self, length: usize, adds_data: bool) -> bool {
         (adds_data && self.status() == SlotStatus::DiskFull)
-            || (length > MAX_UNCHECKED_RECORD_LENGTH
-                && self.appender.exceeds_record_limit(self.slot, length))
+            || (length > MAX_UNCHECKED_RECORD_LENGTH && !self.reserve_disk_space(length))
+    }
+
+    fn reserve_disk_space(&self, length: usize) -> bool {
+        let position =
+            SlotProgress { slot: self.slot, epoch: self.epoch, lsn: self.last_lsn() + 1 };
+        self.appender.reserve_disk_space(position, length)
     }
 
     /// Exact under the slot lock.

@@ -174,8 +174,8 @@ pub enum ReplicaMessage {
     Throttled,
     /// The replica's promises for these slots still count only together with its partners'.
     Obligated(Vec<(Slot, Epoch)>),
-    /// The length of the largest record that the disk has room for. The owner refuses a write that
-    /// exceeds a quorum's. A new connection starts with `None`. Since cluster version 5.
+    /// The room that the disk has for this owner's uncommitted large records. It refuses a write that
+    /// would exceed a quorum's. A connection starts with `None`. Since cluster version 5.
     RecordLimit(Option<u64>),
     /// Precedes the greeting. An attachment lets this process vote, so the owner must first stop
     /// counting the disk's earlier processes. Since cluster version 5.

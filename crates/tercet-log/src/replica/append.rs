@@ -141,10 +141,12 @@ impl Replica {
         connection: ConnectionId,
         record: Record,
     ) -> Result<(), ProtocolError> {
-        match self.connections.contains_key(&connection) {
-            true => self.handle_record(connection, record),
-            false => Ok(()),
+        if self.connections.contains_key(&connection) {
+            self.handle_record(connection, record)?;
+            // The owner stops counting the record against its limit once it is acknowledged.
+            self.announce_record_limit();
         }
+        Ok(())
     }
 
     /// Drops a large record for which the disk has no room. Its owner sends it again.

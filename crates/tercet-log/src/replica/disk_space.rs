@@ -14,8 +14,10 @@ use super::{ConnectionId, Replica};
 use crate::message::{MAX_UNCHECKED_RECORD_LENGTH, ReplicaMessage};
 use crate::{Record, RecordKind, Slot, Time};
 
-/// A record is stored twice until its flush, and others can be on their way.
-const SPARE_BYTES_PER_RECORD_BYTE: u64 = 4;
+/// A record is stored twice until its flush.
+const SPARE_BYTES_PER_RECORD_BYTE: u64 = 2;
+/// Flow control keeps an owner's uncommitted records below this, so a higher limit is not announced.
+const MAX_RECORD_LIMIT: u64 = 16 * Record::MAX_PAYLOAD_LENGTH as u64;
 /// An exhausted replica copies for a claim that has not committed for this long.
 const CLAIM_DELAY: Duration = Duration::from_millis(250);
 /// The pause after snapshots of which many were not smaller.
@@ -42,6 +44,7 @@ pub(super) struct SpaceState {
     tail_bytes: u64,
     /// What the owners were last told.
     record_limit: Option<u64>,
+    announces_record_limit: bool,
     /// Where and when an exhausted replica next asks for snapshots.
     shrink_cursor: Slot,
     shrink_time: Time,
@@ -50,7 +53,15 @@ pub(super) struct SpaceState {
 impl Default for SpaceState {
     fn default() -> Self {
         let (level, tail_bytes, record_limit, shrink_cursor, shrink_time) = Default::default();
-        Self { level, spare_bytes: u64::MAX, tail_bytes, record_limit, shrink_cursor, shrink_time }
+        Self {
+            level,
+            spare_bytes: u64::MAX,
+            tail_bytes,
+            record_limit,
+            announces_record_limit: false,
+            shrink_cursor,
+            shrink_time,
+        }
     }
 }
 
@@ -119,12 +130,21 @@ impl Replica {
     /// `byte_count` is what the disk can still take for records other than small removals.
     pub fn set_spare_bytes(&mut self, byte_count: u64) {
         self.space.spare_bytes = byte_count;
+        self.announce_record_limit();
     }
 
-    /// Tells the owners how large a record fits now. Needs cluster version 5.
-    pub fn announce_record_limit(&mut self) {
-        let limit = self.space.spare_bytes / SPARE_BYTES_PER_RECORD_BYTE;
-        let limit = (limit < Record::MAX_PAYLOAD_LENGTH as u64).then_some(limit);
+    /// Needs cluster version 5.
+    pub fn enable_record_limit(&mut self) {
+        self.space.announces_record_limit = true;
+    }
+
+    /// Tells the owners their equal shares of the spare space. One more share is left for small
+    /// records, and for an owner that has yet to connect.
+    pub(super) fn announce_record_limit(&mut self) {
+        let share_count = self.connections.len().max(1) as u64 + 1;
+        let limit = self.space.spare_bytes / SPARE_BYTES_PER_RECORD_BYTE / share_count;
+        let limit =
+            (self.space.announces_record_limit && limit < MAX_RECORD_LIMIT).then_some(limit);
         if std::mem::replace(&mut self.space.record_limit, limit) != limit {
             self.broadcast_message(&ReplicaMessage::RecordLimit(limit));
         }

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use tercet_prefetch::Lookahead;
 
-use self::links::{Links, Recipients};
+use self::links::{Link, Links, Recipients};
 use self::outbox::Entry;
 pub use self::outbox::FRAGMENT_LENGTH;
 use self::progress::IsolatedSlot;
@@ -120,6 +120,8 @@ pub struct Writer {
     lease_barriers: BTreeSet<(Time, Slot, Epoch)>,
     retries: BTreeSet<(Time, NodeId, Slot)>,
     uncommitted_bytes: usize,
+    /// The position and length of each large record that may be uncommitted.
+    space_reservations: Vec<(SlotProgress, usize)>,
     next_tick: Time,
     commit_latency: Option<Duration>,
     protocol_error_count: u64,
@@ -346,15 +348,26 @@ impl Writer {
         Some(self.slots.get(slot)?.reported_status)
     }
 
-    /// Whether so many replicas of `slot` lack room for a record of `length` bytes that it could
-    /// not commit.
-    pub fn exceeds_record_limit(&self, slot: Slot, length: usize) -> bool {
-        let Some(writer) = self.slots.get(slot) else { return false };
-        let limits = (writer.replicas.iter())
+    /// Counts the record at `position` against its replicas' limits until it commits. Returns false
+    /// instead if so many of them lack room for its `length` that it could not commit.
+    pub fn reserve_disk_space(&mut self, position: SlotProgress, length: usize) -> bool {
+        self.space_reservations.retain(|&(SlotProgress { slot, epoch, lsn }, _)| {
+            self.slots.find(slot, epoch).is_some_and(|writer| writer.commit_lsn < lsn)
+        });
+        let Some(writer) = self.slots.get(position.slot) else { return true };
+        let links = (writer.replicas.iter())
             .filter(|replica| replica.is_voter && replica.is_attached)
-            .map(|replica| self.links.by_node[&replica.node].record_limit);
-        let has_room = |limit: &Option<u64>| limit.is_none_or(|limit| length as u64 <= limit);
-        limits.clone().filter(has_room).count() < QUORUM_SIZE.min(limits.count())
+            .map(|replica| &self.links.by_node[&replica.node]);
+        let has_room = |link: &&Link| {
+            let reservations = self.space_reservations.iter();
+            let reserved_bytes: usize = reservations
+                .filter_map(|(other, length)| link.slots.contains(&other.slot).then_some(length))
+                .sum();
+            link.record_limit.is_none_or(|limit| (reserved_bytes + length) as u64 <= limit)
+        };
+        let fits = links.clone().filter(has_room).count() >= QUORUM_SIZE.min(links.count());
+        self.space_reservations.extend(fits.then_some((position, length)));
+        fits
     }
 
     /// The number of connections that were closed because a replica confirmed what was never sent.

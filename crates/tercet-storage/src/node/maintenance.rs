@@ -111,9 +111,6 @@ impl<F: FileSystem> StorageNode<F> {
         let mut replica = self.lock_replica();
         replica.handle_disk_space(disk_space);
         replica.set_spare_bytes(space.spare_bytes);
-        if self.announces_record_limit.load(Ordering::Relaxed) {
-            replica.announce_record_limit();
-        }
         Ok(disk_space)
     }
 }

@@ -91,7 +91,6 @@ pub struct StorageNode<F: FileSystem> {
     marks: MarkRecorder,
     has_down_peer: AtomicBool,
     has_lagging_peer: AtomicBool,
-    announces_record_limit: AtomicBool,
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
     /// For the next batch. Locked after `replica`.
     record_files: Mutex<Vec<RecordFile<F>>>,
@@ -135,7 +134,6 @@ impl<F: FileSystem> StorageNode<F> {
             marks,
             has_down_peer: AtomicBool::new(false),
             has_lagging_peer: AtomicBool::new(false),
-            announces_record_limit: AtomicBool::new(false),
             staged_snapshots: Mutex::default(),
             record_files: Mutex::default(),
             status: Mutex::default(),
@@ -196,13 +194,14 @@ impl<F: FileSystem> StorageNode<F> {
             .flat_map(|hosting| &hosting.peers)
             .any(|peer| down_nodes.contains(peer));
         self.has_down_peer.store(has_down_peer, Ordering::Relaxed);
-        let has_record_limits = topology.get_cluster_version() >= ClusterVersion(5);
-        self.announces_record_limit.store(has_record_limits, Ordering::Relaxed);
         let lost_nodes = topology.storage_nodes.iter().filter(|(_, node)| node.is_superseded);
         let mut replica = self.lock_replica();
         // The driver polls for this verdict.
         if replica.check_boot_count(topology.get_min_boot_count(self.id)).is_err() {
             return;
+        }
+        if topology.get_cluster_version() >= ClusterVersion(5) {
+            replica.enable_record_limit();
         }
         replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
         replica.handle_topology(&hostings, down_nodes, now);

@@ -174,12 +174,21 @@ fn node_with_sparse_files_starts_without_free_space() {
     verify_rebuilt_node(&mut cluster, a, b, 1);
 }
 
-/// Each owner compares one record at a time with the space that the replicas last announced.
 #[test]
 fn concurrent_large_writes_that_do_not_all_fit_are_stored_or_refused() {
+    write_concurrently(56 * MIB);
+}
+
+#[test]
+fn concurrent_writes_that_each_fit_an_owners_share_are_stored_or_refused() {
+    assert!(write_concurrently(30 * MIB) > 0);
+}
+
+/// Returns the number of stored values.
+fn write_concurrently(value_bytes: u64) -> usize {
     let (cluster, _) = start_limited_cluster(330);
     wait_for_writes(&cluster);
-    let value = generate_value(4, 56 * MIB);
+    let value = generate_value(4, value_bytes);
     let replies = std::thread::scope(|scope| {
         let spawn_writer = |tag: u64| {
             let (mut client, key, value) = (cluster.connect(), format!("{{{tag}}}:large"), &value);
@@ -191,8 +200,6 @@ fn concurrent_large_writes_that_do_not_all_fit_are_stored_or_refused() {
     let has_stalled = |reply: &&tercet_resp::Value| {
         reply.as_error().is_some_and(|error| error.starts_with("UNKNOWNOUTCOME"))
     };
-    let stalled_reply = replies.iter().find(has_stalled);
-    tercet_testkit::allow_known_failure(
-        stalled_reply.map_or(Ok(()), |reply| Err(format!("{reply:?}"))),
-    );
+    assert_eq!(replies.iter().find(has_stalled), None);
+    replies.iter().filter(|reply| reply.is_ok()).count()
 }
