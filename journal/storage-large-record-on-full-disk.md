@@ -9,4 +9,4 @@ RENAME and RENAMENX are refused before they execute, because undoing them reload
 
 **Tests.** `write_without_room_for_its_flush_is_refused`, `rename_and_script_that_adds_data_are_refused_on_full_disks`.
 
-**Limit.** The announcement is up to 250 ms old, so of many concurrent large writes one may not fit. Its slot then waits for space.
+**Limit.** The announcement is up to 250 ms old, so of many concurrent large writes one may not fit. See [storage-concurrent-large-writes.md](storage-concurrent-large-writes.md).

@@ -16,6 +16,6 @@ The boot count is not merged into the witnessed mark: that would erase the evide
 **Tests.** `process_with_outdated_boot_count_neither_promises_nor_acknowledges`,
 `resumed_process_exits_after_its_copy_has_run_at_its_address`, `mark_of_later_boot_withdraws_votes`.
 
-**Limit.** A deposed owner, the old process and a third replica that all lack the new topology still form a quorum.
+**Limit.** A deposed owner, the old process and a third replica that all lack the new topology still formed a quorum; see [storage-copy-votes-beside-original.md](storage-copy-votes-beside-original.md).
 
 **Cost.** One key of the topology for each storage node that has restarted. It needs cluster version 5.

@@ -1,0 +1,12 @@
+# A catch-up below the write rate never ended
+
+Recorded when `--catch-up-rate` was added. At 1 MB/s, under writes of 10 MB/s, a gap of 64 MiB was still open after 320 MiB more.
+
+**Cause.** A replica holds 16 MiB of records behind its gaps and discards the rest, which it must then copy within the same limit.
+
+**Fix.** Each discarded byte exempts two copied bytes from the limit. They still share the disk's spare rate with other planned work.
+
+**Test.** `gap_shrinks_although_the_write_rate_exceeds_the_catch_up_rate`. It used to compare copied with written bytes over 4 s, which ignored the held
+records. It now requires the catch-up to end while the writes go on.
+
+**Cost.** A catch-up can exceed `--catch-up-rate` by twice the write rate of its slots.
