@@ -11,6 +11,9 @@ use super::store_collection;
 use crate::arguments::{Options, parse_double};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
+/// With a smaller LIMIT, candidates are discarded once there are this many.
+const MIN_CANDIDATE_COUNT: usize = 4096;
+
 #[derive(Default)]
 struct SortOptions<'a> {
     is_descending: bool,
@@ -99,17 +102,45 @@ fn sort_numerically<'a>(
     Ok(())
 }
 
+fn sort_by_contents(elements: &mut Vec<&[u8]>, options: &SortOptions) -> CommandResult {
+    if options.is_alphabetic {
+        elements.sort_unstable();
+        return Ok(());
+    }
+    sort_numerically(elements, elements.clone().into_iter())
+}
+
+/// Omits most of the elements that LIMIT excludes, unless the order depends on other keys. Sorting
+/// takes up to 40 times the memory of a packed element.
+fn collect_candidates<'a>(
+    elements: impl Iterator<Item = &'a [u8]>,
+    options: &SortOptions,
+) -> CommandResult<Vec<&'a [u8]>> {
+    let (Some(limit), None, false) = (options.limit, &options.weight_pattern, options.keeps_order)
+    else {
+        return Ok(elements.collect());
+    };
+    let (kept_count, mut candidates) = (options.offset.saturating_add(limit), Vec::new());
+    for element in elements {
+        candidates.push(element);
+        if candidates.len() >= kept_count.saturating_mul(2).max(MIN_CANDIDATE_COUNT) {
+            sort_by_contents(&mut candidates, options)?;
+            if options.is_descending {
+                candidates.reverse();
+            }
+            candidates.truncate(kept_count);
+        }
+    }
+    Ok(candidates)
+}
+
 fn sort_elements(
     context: &mut Context,
     elements: &mut Vec<&[u8]>,
     options: &SortOptions,
 ) -> CommandResult {
     let Some(pattern) = &options.weight_pattern else {
-        if options.is_alphabetic {
-            elements.sort_unstable();
-            return Ok(());
-        }
-        return sort_numerically(elements, elements.clone().into_iter());
+        return sort_by_contents(elements, options);
     };
     let sources = elements.iter().map(|&element| (pattern, element));
     let weights = copy_values(context, elements.len(), sources)?;
@@ -136,16 +167,19 @@ pub(crate) fn execute_sort(
     let mut options = SortOptions::parse(Options::new(&arguments[2..]), slot, allows_store)?;
     let elements: Vec<_> = match context.transaction.get_value(arguments[1])? {
         None => Vec::new(),
-        Some(ValueView::List(list)) => list.range(options.take_input_range(list.len())).collect(),
+        Some(ValueView::List(list)) => {
+            collect_candidates(list.range(options.take_input_range(list.len())), &options)?
+        }
         Some(ValueView::SortedSet(set)) => {
-            set.range(options.take_input_range(set.len())).map(|(member, _)| member).collect()
+            let entries = set.range(options.take_input_range(set.len()));
+            collect_candidates(entries.map(|(member, _)| member), &options)?
         }
         Some(ValueView::Set(set)) => {
             // A set has no order to keep, so a defined order is used instead.
             if std::mem::take(&mut options.keeps_order) {
                 (options.is_alphabetic, options.weight_pattern) = (true, None);
             }
-            set.iter().collect()
+            collect_candidates(set.iter(), &options)?
         }
         Some(_) => return Err(CommandError::WrongType),
     };

@@ -135,19 +135,46 @@ fn script_that_waits_for_a_fetch_is_not_busy() {
 }
 
 /// docs/limits.md gives the resident memory as 110% of `--max-memory`, plus 0.15 GB.
-#[test]
-fn intermediate_results_stay_within_the_memory_limit() {
+fn check_sort_memory(command: &str) -> Result<(), String> {
     const LIMIT_BYTES: usize = 64 << 20;
     let cluster = configure_single_node().env("TERCET_MAX_MEMORY", LIMIT_BYTES).start();
     let mut client = Client::connect_to_first(&cluster);
     let request = Vec::from_iter(["RPUSH", "list"].into_iter().chain(["1"; 10_000]));
     (0..600).for_each(|_| assert!(client.0.call(&request).as_integer().is_some()));
-    client.assert_replies("SORT_RO list LIMIT 0 1", "['1']");
+    client.assert_replies(command, "['1']");
     let peak_bytes = read_peak_rss_bytes(&cluster);
     let is_bounded = peak_bytes <= LIMIT_BYTES * 11 / 10 + 150_000_000;
-    expect_known_failure(
-        is_bounded.then_some(()).ok_or(format!("the peak was {peak_bytes} bytes")),
-    );
+    is_bounded.then_some(()).ok_or(format!("the peak was {peak_bytes} bytes"))
+}
+
+#[test]
+fn sort_with_a_small_limit_stays_within_the_memory_limit() {
+    check_sort_memory("SORT_RO list LIMIT 0 1").unwrap();
+}
+
+#[test]
+fn intermediate_results_stay_within_the_memory_limit() {
+    expect_known_failure(check_sort_memory("SORT_RO list LIMIT 5000000 1"));
+}
+
+#[test]
+fn sort_with_a_limit_returns_a_range_of_the_whole_result() {
+    let cluster = configure_single_node().start();
+    let mut client = Client::connect_to_first(&cluster);
+    let script = "for n = 1, 20000 do local value = ('0'):rep(n % 3) .. n * 7919 % 5003 \
+        redis.call('RPUSH', '{t}list', value) redis.call('SADD', '{t}set', value) \
+        redis.call('ZADD', '{t}zset', n, value) end";
+    assert_eq!(client.0.call(["EVAL", script, "1", "t"]).as_error(), None);
+    for key in ["{t}list", "{t}set", "{t}zset"] {
+        for options in ["ASC", "DESC", "ALPHA", "ALPHA DESC", "BY nosort DESC", "BY {t}* ALPHA"] {
+            let all = client.call(&format!("SORT {key} {options}"));
+            for (offset, count) in [(0, 0), (0, 1), (7, 100), (3000, 50)] {
+                let reply = client.call(&format!("SORT {key} {options} LIMIT {offset} {count}"));
+                let expected = &all.as_array().unwrap()[offset..offset + count];
+                assert_eq!(reply.as_array(), Some(expected), "{key} {options} {offset} {count}");
+            }
+        }
+    }
 }
 
 #[test]
