@@ -9,7 +9,7 @@ use std::{io, thread};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -90,12 +90,34 @@ impl Dialer {
     }
 }
 
+/// Connects without keeping a node of this machine from listening. The kernel can choose the port of
+/// a node that has not started yet as the source port.
+pub async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    connect_from(create_socket(address)?, address).await
+}
+
+/// Sockets with `SO_REUSEADDR` can share a port, if at most one of them listens.
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+async fn connect_from(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpStream> {
+    let stream = socket.connect(address).await?;
+    // Without a listener, TCP connects a socket whose source is `address` to itself.
+    if stream.local_addr()? == address {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    Ok(stream)
+}
+
 /// Starts each attempt when the previous one has failed or is late, as in RFC 8305.
 async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
     let mut last_error = io::ErrorKind::AddrNotAvailable.into();
     loop {
-        attempts.extend(addresses.next().map(TcpStream::connect));
+        attempts.extend(addresses.next().map(connect_socket));
         tokio::select! {
             result = attempts.next() => match result {
                 Some(Ok(stream)) => return Ok(stream),
@@ -111,7 +133,7 @@ async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
 mod tests {
     use std::sync::atomic::{AtomicU16, Ordering};
 
-    use tokio::net::{TcpListener, TcpSocket};
+    use tokio::net::TcpListener;
 
     use super::*;
 
@@ -136,6 +158,29 @@ mod tests {
             }
         };
         timeout(TEST_TIMEOUT, wait_for_second_result).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn node_can_listen_on_source_port_of_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        // Another program's connection can have the same source port.
+        for _ in 0..100 {
+            let stream = connect_to_any(vec![listener.local_addr().unwrap()]).await.unwrap();
+            let source = stream.local_addr().unwrap().to_string();
+            if crate::network::bind_socket(&source).await.is_ok() {
+                return;
+            }
+        }
+        panic!("each connection kept its source port from a listener");
+    }
+
+    #[tokio::test]
+    async fn refuses_connection_of_socket_to_itself() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap();
+        let error = connect_from(socket, address).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 
     #[tokio::test]

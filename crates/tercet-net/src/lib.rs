@@ -22,6 +22,7 @@ pub use credentials::{
     CreateCredentialsArgs, create_credentials, load_tls_acceptor, read_password_file,
     run_create_credentials,
 };
+pub use dialer::connect_socket;
 pub use handshake::{Preamble, Service};
 pub use network::{Listener, Network};
 pub use tokio_rustls;

@@ -13,7 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tercet_wire::{ClusterVersion, VersionError};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, split};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use crate::clock::read_wall_clock_ms;
 use crate::connection::make_invalid_data_error;
 use crate::credentials::{Credentials, NODE_NAME};
-use crate::dialer::Dialer;
+use crate::dialer::{Dialer, create_socket};
 use crate::exit::exit_process;
 use crate::handshake::{encode_version_header, read_version_header};
 use crate::version::{KnownVersion, VersionRange};
@@ -329,8 +329,7 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
 pub(crate) async fn bind_socket(address: &str) -> io::Result<TcpListener> {
     let bind = async {
         let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
+        let socket = create_socket(address)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };

@@ -4,8 +4,10 @@
 //! other port. Then each controller, storage node and compute node has two ports, in that order:
 //! one for internal traffic and one for metrics. The compute nodes' replica ports come last.
 
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,9 @@ const CLIENT_PORT_ALIGNMENT: u16 = 20;
 const PORTS_PER_NODE: u16 = 2;
 /// A cluster that would need more ports has no replica ports.
 const MAX_PORT_COUNT: u16 = 1000;
+/// The nodes of a killed cluster hold their ports for longer than its `tercet dev` takes to exit.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+const PORT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Node {
     /// Names the log file and data directory, such as `storage-1`.
@@ -141,11 +146,16 @@ impl Layout {
 
     /// Fails before any node starts, since a node could otherwise join the cluster that has the ports.
     pub fn check_ports(&self) -> anyhow::Result<()> {
-        for Node { name, address, metrics_address, .. } in &self.nodes {
-            for address in [address, metrics_address] {
-                TcpListener::bind(address).with_context(|| {
-                    format!("{name} cannot listen on {address} (choose another --port)")
-                })?;
+        let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
+        for Node { name, argv, .. } in &self.nodes {
+            for [_, address] in argv.array_windows().filter(|[flag, _]| is_listen_flag(flag)) {
+                while let Err(error) = TcpListener::bind(address) {
+                    ensure!(
+                        error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline,
+                        "{name} cannot listen on {address} (choose another --port): {error}"
+                    );
+                    std::thread::sleep(PORT_POLL_INTERVAL);
+                }
             }
         }
         Ok(())
@@ -184,6 +194,10 @@ pub fn check_and_save_settings(config: &DevConfig) -> anyhow::Result<()> {
 
 pub fn convert_path(path: &Path) -> anyhow::Result<String> {
     path.to_str().map(str::to_owned).with_context(|| format!("path {path:?} is not valid UTF-8"))
+}
+
+fn is_listen_flag(argument: &str) -> bool {
+    argument.starts_with("--") && argument.ends_with("-listen")
 }
 
 fn format_address(port: u16) -> String {

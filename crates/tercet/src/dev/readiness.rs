@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
@@ -49,8 +48,8 @@ async fn find_unmet_condition(layout: &Layout) -> anyhow::Result<Option<String>>
     })
 }
 
-async fn probe_readiness(metrics_address: &str) -> std::io::Result<bool> {
-    let mut stream = TcpStream::connect(metrics_address).await?;
+async fn probe_readiness(metrics_address: &str) -> anyhow::Result<bool> {
+    let mut stream = tercet_net::connect_socket(metrics_address.parse()?).await?;
     stream
         .write_all(
             format!("GET /ready HTTP/1.1\r\nHost: {metrics_address}\r\nConnection: close\r\n\r\n")

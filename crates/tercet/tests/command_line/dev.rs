@@ -1,4 +1,5 @@
 use std::net::TcpListener;
+use std::time::Duration;
 
 use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, PortBlock, Role, wait_until};
 
@@ -43,6 +44,21 @@ fn describes_supervises_and_reopens_cluster() {
     cluster.start_supervisor();
     let mut client = cluster.connect();
     keys.iter().for_each(|key| assert_eq!(client.call(["GET", key]), key.as_str().into()));
+}
+
+#[test]
+fn waits_for_nodes_of_previous_cluster_to_release_their_ports() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    for flag in ["--listen", "--bus-listen"] {
+        let address = cluster.node(0).get_flag(flag).unwrap().to_owned();
+        cluster.stop_supervisor();
+        let listener = TcpListener::bind(address).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_secs(1));
+            drop(listener);
+        });
+        cluster.start_supervisor();
+    }
 }
 
 #[test]
