@@ -26,6 +26,9 @@ const LEADER_SILENCE_TIMEOUT: Duration =
     MAX_HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(200));
 /// After this much silence the connection is assumed to be broken.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
+/// For how long a working relay replaces a silent direct session. A link that drops large packets
+/// accepts a new session at once, which would end the relayed one before the topology has arrived.
+const DIRECT_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// For how long a storage node reports `has_rejoined` after `SESSION_TIMEOUT` without a leader.
 /// Compute nodes need up to a connection timeout to reach it again.
 const REJOIN_DURATION: Duration = Duration::from_secs(2);
@@ -105,10 +108,13 @@ impl SessionDriver {
 
     pub async fn run(mut self) {
         let mut next_leader = self.wait_for_leader().await;
+        let mut replaced_guard = None;
         while let Some(Leader { address, rank, connection, guard }) = next_leader {
             tracing::debug!(address, ?rank, "connected to the controller leader");
-            let result = self.run_session(connection, rank).await;
-            drop(guard);
+            let result = self.run_session(connection, rank, replaced_guard.take()).await;
+            let is_replaced_by_relay =
+                matches!(&result, Ok(SessionEnd::LeaderFound(leader)) if leader.rank < rank);
+            replaced_guard = is_replaced_by_relay.then_some(guard);
             next_leader = match result {
                 Ok(SessionEnd::LeaderFound(leader)) => Some(leader),
                 Ok(SessionEnd::ClientDropped) => None,
@@ -145,10 +151,12 @@ impl SessionDriver {
         }
     }
 
+    /// `replaced_guard` is that of the silent direct session which this relayed one replaces.
     async fn run_session(
         &mut self,
         connection: Connection,
         rank: SessionRank,
+        mut replaced_guard: Option<oneshot::Sender<()>>,
     ) -> io::Result<SessionEnd> {
         let Connection { mut sender, mut receiver } = connection;
         self.session_count.fetch_add(1, Ordering::SeqCst);
@@ -163,6 +171,7 @@ impl SessionDriver {
 
         let mut heartbeat_deadline = Instant::now() + COMPUTE_HEARTBEAT_INTERVAL;
         let mut partial_length = 0;
+        let direct_retry_time = Instant::now() + DIRECT_RETRY_DELAY;
         loop {
             // Sending never delays receiving, or two full socket buffers would deadlock.
             let flush = async {
@@ -189,6 +198,9 @@ impl SessionDriver {
                 () = sleep_until(heartbeat_deadline) => {
                     self.enqueue_report(&mut sender)?;
                     heartbeat_deadline = Instant::now() + COMPUTE_HEARTBEAT_INTERVAL;
+                }
+                () = sleep_until(direct_retry_time.min(silence_deadline)), if replaced_guard.is_some() => {
+                    replaced_guard = None;
                 }
                 () = sleep_until(silence_deadline) => {
                     if receiver.count_buffered_bytes() > partial_length {

@@ -35,6 +35,7 @@ use tercet_cluster::{ClientCommand, Command, CommandResult};
 use tercet_log::{LEASE_DURATION, LEASE_RENEWAL_INTERVAL};
 use tercet_net::{Connection, Network, NodeConfig, Preamble};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use self::election::LeaderContact;
 use self::log_store::LogStore;
@@ -100,7 +101,11 @@ pub struct RaftNode {
     /// Set after admission.
     member: OnceLock<Member>,
     peers: Mutex<BTreeMap<String, PeerSample>>,
+    /// The peers that did not answer the last [`PeerRequest::Echo`].
+    failed_echo_addresses: Mutex<BTreeSet<String>>,
     leader_contact: Mutex<LeaderContact>,
+    /// This controller requests no votes before then.
+    earliest_campaign_time: Arc<Mutex<Instant>>,
 }
 
 struct Member {
@@ -125,7 +130,9 @@ impl RaftNode {
             membership_lock: Default::default(),
             member: OnceLock::new(),
             peers: Mutex::default(),
+            failed_echo_addresses: Mutex::default(),
             leader_contact: Mutex::default(),
+            earliest_campaign_time: Arc::new(Mutex::new(Instant::now())),
         })
     }
 
@@ -159,7 +166,11 @@ impl RaftNode {
             allow_log_reversion: Some(true),
             ..Default::default()
         };
-        let clients = PeerClientFactory { pool: self.pool.clone(), min_candidate_log_id };
+        let clients = PeerClientFactory {
+            pool: self.pool.clone(),
+            min_candidate_log_id,
+            earliest_campaign_time: self.earliest_campaign_time.clone(),
+        };
         let network = self.pool.network.clone();
         let state_machine = StateMachine::new(self.store.clone(), self.history.clone(), network);
         let config = Arc::new(config.validate()?);
@@ -203,6 +214,7 @@ impl RaftNode {
                     connection.send(&summary).await?;
                 }
                 PeerRequest::GetHealth => connection.send::<PeerHealth>(&self.get_health()).await?,
+                PeerRequest::Echo(bytes) => connection.send(&bytes).await?,
                 PeerRequest::AppendEntries(request) => {
                     let result = self.get_raft()?.append_entries(request).await?;
                     connection.send(&result.map_err(StreamAppendError::from)).await?;

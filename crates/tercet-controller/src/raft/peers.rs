@@ -8,6 +8,7 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::status::{ControllerStatus, NodeState};
+use tercet_wire::ClusterVersion;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -31,6 +32,13 @@ const SESSIONS_PER_TOLERANCE_STEP: usize = 250;
 const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(10);
 /// A controller whose sync has taken this long is down, as a storage node is.
 const STALLED_SYNC_DURATION: Duration = Duration::from_secs(3);
+const ECHO_VERSION: ClusterVersion = ClusterVersion(5);
+/// Exceeds a jumbo frame.
+const ECHO_LENGTH: usize = 10_000;
+const ECHO_TIMEOUT: Duration = Duration::from_secs(2);
+/// For this long an unreachable leader leaves the election to the others. If it has entries that it
+/// could not send, its transfer fails, and its longer log would win.
+const RESIGNATION_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PeerHealth {
@@ -39,7 +47,7 @@ pub struct PeerHealth {
     /// An estimate of the commit latency that the controller would have as the leader.
     commit_delay: Duration,
     is_disk_stalled: bool,
-    /// The members that do not answer this controller's requests.
+    /// The members that do not answer this controller's requests, or only the small ones.
     unreachable_addresses: Vec<String>,
     machine_id: u64,
 }
@@ -68,8 +76,10 @@ impl RaftNode {
     pub(super) fn get_health(&self) -> PeerHealth {
         let mut unreachable_addresses = self.get_peer_addresses();
         let peers = self.peers.lock();
-        unreachable_addresses
-            .retain(|address| !peers.get(address).is_some_and(PeerSample::is_current));
+        unreachable_addresses.retain(|address| {
+            !peers.get(address).is_some_and(PeerSample::is_current)
+                || self.failed_echo_addresses.lock().contains(address)
+        });
         let round_trips = peers.values().filter(|peer| peer.is_up()).map(|peer| peer.round_trip);
         PeerHealth {
             zone: self.zone.clone(),
@@ -143,6 +153,7 @@ pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
             peer_tasks.entry(address.clone()).or_insert_with(|| {
                 let mut tasks = JoinSet::new();
                 tasks.spawn(send_heartbeats(node.clone(), raft.clone(), address.clone()));
+                tasks.spawn(send_echo_requests(node.clone(), address.clone()));
                 tasks.spawn(sample_peer(node.clone(), address));
                 tasks
             });
@@ -165,6 +176,7 @@ pub async fn monitor_peers(node: Arc<RaftNode>, raft: Raft) {
             && (is_unreachable || election_time.elapsed() >= MIN_LEADERSHIP_DURATION)
         {
             let reason = if is_unreachable {
+                *node.earliest_campaign_time.lock() = Instant::now() + RESIGNATION_DURATION;
                 "no follower reaches this controller"
             } else {
                 "commits are slow"
@@ -191,6 +203,21 @@ async fn sample_peer(node: Arc<RaftNode>, address: String) {
             node.pool.add_spare_connection(&address).await;
         }
         sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+/// Detects a link that drops large packets. Heartbeats pass such a link, but a topology does not.
+async fn send_echo_requests(node: Arc<RaftNode>, address: String) {
+    loop {
+        sleep(SAMPLE_INTERVAL).await;
+        if node.pool.network.get_cluster_version() < ECHO_VERSION {
+            continue;
+        }
+        let request = PeerRequest::Echo(vec![0; ECHO_LENGTH]);
+        match node.pool.call_peer::<Vec<u8>>(&address, request, ECHO_TIMEOUT).await {
+            Ok(_) => node.failed_echo_addresses.lock().remove(&address),
+            Err(_) => node.failed_echo_addresses.lock().insert(address.clone()),
+        };
     }
 }
 

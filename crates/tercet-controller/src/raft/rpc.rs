@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tercet_net::{Connection, Network, Service};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, TypeConfig, Vote, count_metadata_bytes};
 
@@ -49,6 +49,8 @@ pub enum PeerRequest {
     TransferLeader(TransferLeaderRequest<TypeConfig>),
     /// Has no response. The rest of the connection carries empty messages.
     StreamHeartbeats,
+    /// The response is the same bytes. Needs cluster version 5.
+    Echo(Vec<u8>),
 }
 
 /// Idle connections to the other controllers. When a leader fails, every node connects to the
@@ -132,6 +134,7 @@ impl ConnectionPool {
 pub struct PeerClientFactory {
     pub pool: ConnectionPool,
     pub min_candidate_log_id: Option<LogId>,
+    pub earliest_campaign_time: Arc<Mutex<Instant>>,
 }
 
 impl RaftNetworkFactory<TypeConfig> for PeerClientFactory {
@@ -142,6 +145,7 @@ impl RaftNetworkFactory<TypeConfig> for PeerClientFactory {
             pool: self.pool.clone(),
             address: node.addr.clone(),
             min_candidate_log_id: self.min_candidate_log_id,
+            earliest_campaign_time: self.earliest_campaign_time.clone(),
         }
     }
 }
@@ -150,6 +154,7 @@ pub struct PeerClient {
     pool: ConnectionPool,
     address: String,
     min_candidate_log_id: Option<LogId>,
+    earliest_campaign_time: Arc<Mutex<Instant>>,
 }
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
@@ -160,6 +165,9 @@ impl PeerClient {
         request: VoteRequest<TypeConfig>,
         is_pre_vote: bool,
     ) -> RpcResult<VoteResponse<TypeConfig>> {
+        if Instant::now() < *self.earliest_campaign_time.lock() {
+            return Err(Unreachable::new(&io::Error::other("this controller has resigned")).into());
+        }
         // A candidate votes for itself, so admission's condition applies to its own log too.
         if request.last_log_id < self.min_candidate_log_id {
             return Err(

@@ -1,0 +1,142 @@
+//! Links of the leader that drop only large packets, as after an MTU mismatch.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
+
+use tercet_net::{Preamble, Service};
+use tercet_testkit::{Cluster, Connection, Role, wait_until};
+
+use crate::support::wait_until_healthy;
+
+const MTU: usize = 1500;
+/// Makes the transfer of a large topology take longer than a handshake.
+const DELAY_PER_BYTE: Duration = Duration::from_nanos(100);
+/// The limit of P5.
+const MAX_UNAVAILABILITY: Duration = Duration::from_secs(10);
+
+/// Takes the caller's preamble and the address called, and returns whether that link is faulty.
+type Fault = Arc<OnceLock<Box<dyn Fn(&Preamble, &str) -> bool + Send + Sync>>>;
+
+/// Each controller is behind a proxy.
+fn start_cluster(fault: &Fault) -> Cluster {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    for index in cluster.find_nodes(Role::Controller) {
+        let (address, fault) = (cluster.node(index).address.clone(), fault.clone());
+        let target_address = format!("127.0.0.1:{}", cluster.allocate_port());
+        cluster.kill(index);
+        cluster.node_mut(index).set_flag("--listen", &target_address);
+        cluster.node_mut(index).set_flag("--advertise", &address);
+        cluster.restart(index);
+        let listener = TcpListener::bind(&address).unwrap();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let Ok(server) = TcpStream::connect(&target_address) else { continue };
+                let (address, fault) = (address.clone(), fault.clone());
+                thread::spawn(move || forward_connection(&client, &server, &address, &fault));
+            }
+        });
+    }
+    cluster
+}
+
+fn forward_connection(
+    mut client: &TcpStream,
+    mut server: &TcpStream,
+    address: &str,
+    fault: &Fault,
+) -> io::Result<()> {
+    let mut header = [0; 8];
+    client.read_exact(&mut header)?;
+    let mut body = vec![0; u16::from_le_bytes([header[6], header[7]]).into()];
+    client.read_exact(&mut body)?;
+    server.write_all(&[&header[..], &body].concat())?;
+    let preamble = tercet_wire::decode_message(&body).map_err(io::Error::other)?;
+    let is_faulty = || fault.get().is_some_and(|is_faulty| is_faulty(&preamble, address));
+    thread::scope(|scope| {
+        for (source, destination) in [(client, server), (server, client)] {
+            scope.spawn(move || {
+                _ = forward_bytes(source, destination, is_faulty);
+                _ = destination.shutdown(Shutdown::Both);
+            });
+        }
+    });
+    Ok(())
+}
+
+fn forward_bytes(
+    mut source: &TcpStream,
+    mut destination: &TcpStream,
+    is_faulty: impl Fn() -> bool,
+) -> io::Result<()> {
+    destination.set_nodelay(true)?;
+    let (mut buffer, mut has_lost_packet) = (vec![0; 64 << 10], false);
+    while let length @ 1.. = source.read(&mut buffer)? {
+        // TCP delivers nothing that follows a lost packet.
+        has_lost_packet |= length > MTU && is_faulty();
+        if !has_lost_packet {
+            thread::sleep(DELAY_PER_BYTE * length as u32);
+            destination.write_all(&buffer[..length])?;
+        }
+    }
+    Ok(())
+}
+
+/// Sends a command that makes both a log entry and the topology large.
+fn send_large_library(cluster: &Cluster) -> Connection {
+    let code = "#!lua name=large\nredis.register_function('f', function() end)\n--";
+    let mut connection = Connection::open(&cluster.node(0).address).unwrap();
+    // The topology is compressed.
+    let comment = String::from_iter((0..500_000).map(|_| rand::random_range('a'..='z')));
+    connection.send(["FUNCTION", "LOAD", &format!("{code}{comment}")]).unwrap();
+    connection
+}
+
+fn assert_restarted_node_serves(cluster: &mut Cluster) {
+    cluster.restart(0);
+    wait_until("the restarted compute node serves", MAX_UNAVAILABILITY, || {
+        Connection::open_with_timeout(&cluster.node(0).address, Duration::from_secs(1))
+            .and_then(|mut connection| connection.try_call(["SET", "key", "value"]))
+            .is_ok_and(|reply| reply.is_ok())
+    });
+}
+
+#[test]
+fn replaces_leader_that_cannot_send_the_topology() {
+    let fault = Fault::default();
+    let mut cluster = start_cluster(&fault);
+    wait_until_healthy(&cluster);
+    assert_eq!(send_large_library(&cluster).receive().unwrap().as_str(), Some("large"));
+    let leader_address = wait_until_healthy(&cluster).leader_address;
+    _ = fault.set(Box::new(move |caller, address| {
+        caller.address == leader_address || address == leader_address
+    }));
+    assert_restarted_node_serves(&mut cluster);
+}
+
+#[test]
+fn replaces_leader_that_cannot_replicate_an_entry() {
+    let fault = Fault::default();
+    let mut cluster = start_cluster(&fault);
+    let leader_address = wait_until_healthy(&cluster).leader_address;
+    _ = fault.set(Box::new(move |caller, address| {
+        caller.service == Service::Raft
+            && (caller.address == leader_address || address == leader_address)
+    }));
+    let _connection = send_large_library(&cluster);
+    thread::sleep(Duration::from_millis(500));
+    assert_restarted_node_serves(&mut cluster);
+}
+
+#[test]
+fn node_gets_topology_through_relay_although_leader_accepts_its_sessions() {
+    let fault = Fault::default();
+    let mut cluster = start_cluster(&fault);
+    wait_until_healthy(&cluster);
+    assert_eq!(send_large_library(&cluster).receive().unwrap().as_str(), Some("large"));
+    let link = [cluster.node(0).address.clone(), wait_until_healthy(&cluster).leader_address];
+    _ = fault.set(Box::new(move |caller, address| link == [&caller.address, address]));
+    assert_restarted_node_serves(&mut cluster);
+}
