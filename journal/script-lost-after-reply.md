@@ -6,7 +6,8 @@
 - **Fix:** EVAL or EXEC with a new script waits for it after unlocking the slot, until the node's queue of scripts is 200 ms old. So an
   outage of the controllers delays commands once.
 - **Test:** `evaluated_script_survives_a_crash_directly_after_its_reply`.
-- **Cost:** the first EVAL of a script takes a Raft commit, for at most 500 scripts in ten minutes.
+- **Cost:** the first EVAL of a script takes a Raft commit, for at most 500 scripts in ten minutes. A pipeline of distinct scripts
+  waits for the maintenance thread after each one.
 - **Still open:** a crash while the controllers are slow or down, and a full store. These options were considered and not built:
   - Refusing the script. EVAL must work without controllers, and redis-py recovers from NOSCRIPT by SCRIPT LOAD, so a recoverable
     error would become an outage.
