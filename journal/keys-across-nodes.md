@@ -11,4 +11,4 @@
 - **Still open:** calls that are further apart. To a node, the last call of an old round and the first of a new one are the same request,
   so without a time limit it would have to refuse for ever.
 - **Tests:** `call_is_refused_if_a_slot_has_moved_since_another_node_answered_it`;
-  `keys_on_each_node_covers_a_slot_that_moves_between_the_calls` is an expected failure.
+  `keys_on_each_node_covers_a_slot_that_moves_between_the_calls` and `repeated_dbsize_succeeds_after_a_planned_move` are expected failures.

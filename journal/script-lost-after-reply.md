@@ -3,9 +3,9 @@
 - **Found by:** the project's own records, and reproduced by independent testing (model-run).
 - **Symptom:** EVALSHA got NOSCRIPT on the next owner, for 10 of 10 scripts.
 - **Cause:** the reply did not wait for the controllers' copy.
-- **Fix:** EVAL or EXEC with a new script waits for it after unlocking the slot, until the node's queue of scripts is 200 ms old. So an
-  outage of the controllers delays commands once.
-- **Test:** `evaluated_script_survives_a_crash_directly_after_its_reply`.
+- **Fix:** EVAL or EXEC with a new script waits for it after unlocking the slot, until the node's queue of scripts is 200 ms old. After
+  a timeout nothing waits for 10 s, so that slow controllers do not throttle generated scripts.
+- **Tests:** `evaluated_script_survives_a_crash_directly_after_its_reply`, `slow_controllers_do_not_delay_every_new_script`.
 - **Cost:** the first EVAL of a script takes a Raft commit, for at most 500 scripts in ten minutes. A pipeline of distinct scripts
   waits for the maintenance thread after each one.
 - **Still open:** a crash while the controllers are slow or down, and a full store. These options were considered and not built:

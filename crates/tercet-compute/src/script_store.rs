@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crossbeam_utils::atomic::AtomicCell;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ControllerError, MetadataEntry, Topology};
@@ -25,15 +26,18 @@ const CAPACITIES: [(usize, usize); 2] = [(500, 1 << 20), (2000, 6 << 20)];
 /// Younger scripts are not replaced, which bounds the controllers' load from generated scripts.
 const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(600);
 /// SCRIPT LOAD stops waiting once scripts have been queued for this long without interruption.
-pub(crate) const MAX_STORE_WAIT: Duration = Duration::from_millis(500);
+const MAX_STORE_WAIT: Duration = Duration::from_millis(500);
 /// The same for EVAL and EXEC. It is below the shortest default timeout of a client (250 ms).
-pub(crate) const MAX_EVAL_STORE_WAIT: Duration = Duration::from_millis(200);
+const MAX_EVAL_STORE_WAIT: Duration = Duration::from_millis(200);
+/// After a timeout, EVAL and EXEC do not wait for this long.
+const EVAL_WAIT_BACKOFF: Duration = Duration::from_secs(10);
 
 pub(crate) struct ScriptStore {
     pub cache: ScriptCache,
     controller: ControllerClient,
     /// Since when the cache has had changes to store.
     queue_start: watch::Sender<Option<Instant>>,
+    eval_timeout_time: AtomicCell<Option<Instant>>,
     /// Keeps a script that is being stored from surviving SCRIPT FLUSH.
     update_lock: Mutex<()>,
 }
@@ -117,6 +121,7 @@ impl ScriptStore {
             cache: ScriptCache::default(),
             controller,
             queue_start: Default::default(),
+            eval_timeout_time: AtomicCell::default(),
             update_lock: Mutex::default(),
         }
     }
@@ -157,11 +162,25 @@ impl ScriptStore {
     }
 
     /// Waits until the queued scripts are stored, unless the controllers are slow or unavailable.
-    pub async fn wait_for_stored_scripts(&self, max_queue_age: Duration) {
+    pub async fn wait_for_stored_scripts(&self) {
+        self.wait_for_empty_queue(MAX_STORE_WAIT).await;
+    }
+
+    /// [`Self::wait_for_stored_scripts`] for EVAL and EXEC, which slow controllers must not throttle.
+    pub async fn wait_for_evaluated_scripts(&self) {
+        if self.eval_timeout_time.load().is_none_or(|time| time.elapsed() > EVAL_WAIT_BACKOFF)
+            && !self.wait_for_empty_queue(MAX_EVAL_STORE_WAIT).await
+        {
+            self.eval_timeout_time.store(Some(Instant::now()));
+        }
+    }
+
+    /// Returns false after a timeout.
+    async fn wait_for_empty_queue(&self, max_queue_age: Duration) -> bool {
         let mut receiver = self.queue_start.subscribe();
-        let Some(start) = *receiver.borrow() else { return };
+        let Some(start) = *receiver.borrow() else { return true };
         let completion = receiver.wait_for(|current| *current != Some(start));
-        _ = timeout_at(start + max_queue_age, completion).await;
+        timeout_at(start + max_queue_age, completion).await.is_ok()
     }
 
     /// Copies the changes of the cache to the controllers, for as long as the node runs.

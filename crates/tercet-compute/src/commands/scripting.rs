@@ -25,7 +25,6 @@ use super::{Origin, ServerContext, make_abort_error, make_coded_error};
 use crate::metadata::{Metadata, MetadataKey};
 use crate::owned_command::OwnedCommand;
 use crate::script_memory::ScriptCharge;
-use crate::script_store::MAX_STORE_WAIT;
 use crate::worker::{ScriptRunner, Worker};
 
 const MAX_SUSPENDED_SCRIPTS: usize = 1024;
@@ -270,7 +269,7 @@ impl ServerContext<'_> {
         self.node.scripts.queue_script_changes();
         // A transaction would hold its slot's lock while it waits.
         if self.origin == Origin::Client {
-            self.node.scripts.wait_for_stored_scripts(MAX_STORE_WAIT).await;
+            self.node.scripts.wait_for_stored_scripts().await;
         } else {
             self.execution.side_effects.has_new_script |= command == ServerCommand::ScriptLoad;
         }

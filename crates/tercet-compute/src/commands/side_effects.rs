@@ -11,7 +11,6 @@ use super::{Origin, ServerContext};
 use crate::commit_dependency::CommitDependency;
 use crate::execution::SideEffects;
 use crate::keyspace_calls::KeyspaceCommand;
-use crate::script_store::MAX_EVAL_STORE_WAIT;
 
 fn is_irreversible(command: ServerCommand) -> bool {
     use ServerCommand::*;
@@ -69,7 +68,7 @@ impl ServerContext<'_> {
             dependency.is_write |= irreversible_command.is_some();
         }
         if has_new_script {
-            self.node.scripts.wait_for_stored_scripts(MAX_EVAL_STORE_WAIT).await;
+            self.node.scripts.wait_for_evaluated_scripts().await;
         }
         if !has_pending_flush {
             return result;

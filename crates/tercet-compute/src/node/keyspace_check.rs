@@ -1,9 +1,11 @@
 //! Asks the other compute nodes whether a call [conflicts](crate::keyspace_calls) with one of theirs.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tercet_cluster::Topology;
 use tercet_net::{Connection, Service};
 use tercet_wire::ClusterVersion;
 use tokio::time::timeout;
@@ -15,18 +17,24 @@ use crate::replication::read_time;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
-    /// A peer that is up but silent counts as a conflict. The calls of one that has exited are unknown.
+    /// A peer that is up but silent counts as a conflict. The calls of one that is down are unknown.
     pub async fn has_conflicting_peer(&self, call: &KeyspaceCall) -> bool {
         if self.network.get_cluster_version() < ClusterVersion(5) {
             return false;
         }
         let topology = self.controller.get_topology();
-        let peers =
-            topology.compute_nodes.iter().filter(|(id, peer)| **id != call.node && !peer.is_down);
-        let checks = peers.map(async |(_, peer)| {
-            let result =
-                timeout(CHECK_TIMEOUT, self.send_keyspace_check(&peer.bus_address, call)).await;
-            result.map_or(true, |answer| answer.unwrap_or(false))
+        let peers = topology.compute_nodes.iter().filter(|(id, _)| **id != call.node);
+        let checks = peers.map(async |(id, peer)| {
+            let mut topologies = self.controller.watch_topology();
+            let is_down = |topology: &Arc<Topology>| {
+                topology.compute_nodes.get(id).is_none_or(|node| node.is_down)
+            };
+            let request = timeout(CHECK_TIMEOUT, self.send_keyspace_check(&peer.bus_address, call));
+            tokio::select! {
+                biased;
+                _ = topologies.wait_for(is_down) => false,
+                result = request => result.map_or(true, |answer| answer.unwrap_or(false)),
+            }
         });
         join_all(checks).await.contains(&true)
     }

@@ -128,6 +128,23 @@ fn scripts_work_without_controllers_and_are_stored_when_they_return() {
 }
 
 #[test]
+fn slow_controllers_do_not_delay_every_new_script() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let controllers = cluster.find_nodes(Role::Controller);
+    let measure_eval = |index: usize| {
+        controllers.iter().for_each(|&node| cluster.pause(node));
+        let start = Instant::now();
+        client.assert_replies(&format!("EVAL 'return {index}' 0"), &index.to_string());
+        let duration = start.elapsed();
+        controllers.iter().for_each(|&node| cluster.resume(node));
+        client.call_for_text(&format!("SCRIPT LOAD 'return {index}'"));
+        duration
+    };
+    assert!((0..5).map(measure_eval).any(|duration| duration < Duration::from_millis(200)));
+}
+
+#[test]
 fn generated_scripts_displace_neither_loaded_scripts_nor_functions() {
     let cluster = Cluster::builder().compute_nodes(2).start();
     let [mut client, mut other] = Client::connect_to_all(&cluster).try_into().ok().unwrap();

@@ -77,6 +77,27 @@ fn call_is_refused_if_a_slot_has_moved_since_another_node_answered_it() {
     }
 }
 
+/// A node cannot tell that the call starts a new round.
+#[test]
+fn repeated_dbsize_succeeds_after_a_planned_move() {
+    let cluster = Cluster::builder().compute_nodes(2).start();
+    let addresses = cluster.get_addresses(Role::Compute);
+    let count_refusals = || {
+        let replies =
+            addresses.iter().map(|address| Connection::open(address).unwrap().call(["DBSIZE"]));
+        replies
+            .filter(|reply| {
+                reply.as_error().is_some_and(|error| error.contains("another node answered"))
+            })
+            .count()
+    };
+    assert_eq!(count_refusals(), 0);
+    cluster.run_command(&["drain", &addresses[0]]);
+    tercet_testkit::allow_known_failure(
+        (count_refusals() == 0).then_some(()).ok_or("DBSIZE got TRYAGAIN".into()),
+    );
+}
+
 /// The client repeats only the refused call, until it is too late to relate it to the others.
 #[test]
 fn keys_on_each_node_covers_a_slot_that_moves_between_the_calls() {
