@@ -58,6 +58,13 @@ pub struct Hello {
     pub cluster_id: ClusterId,
 }
 
+/// The answer to [`Hello`] in the service `Clock`, which followers offer too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClockReport {
+    pub zone: String,
+    pub wall_clock_ms: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClientMessage {
     /// The first message after `Welcome`.

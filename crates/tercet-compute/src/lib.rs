@@ -112,6 +112,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     };
     // A registered node gets slots, so it must not wait for the controllers afterwards.
     let stored_history = controller.read_slot_history(config.node.advertised_address()).await;
+    tokio::spawn(replication::track_controller_clocks(network.clone(), controller.clone()));
     let ownership = ownership::start(&config, dependencies, &mut registry).await?;
 
     let node = Node::create(config, network, controller, ownership, slots, stored_history)?;

@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod clocks;
 mod discovery;
 mod session;
 
@@ -18,6 +19,7 @@ use tercet_log::{DiskMark, NodeId};
 use tercet_net::Network;
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use crate::clocks::read_controller_clocks;
 use crate::session::{PendingRequest, Report, SessionDriver};
 
 /// A handle to a background task that follows the controller leader. Cheap to clone, and usable

@@ -17,9 +17,11 @@ mod upgrade;
 use std::sync::Arc;
 
 use anyhow::Context;
+use tercet_cluster::message::{ClockReport, Hello};
+use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::data_directory::prepare_data_directory;
 use tercet_net::threads::spawn_runtime;
-use tercet_net::{Listener, Network, Service};
+use tercet_net::{Connection, Listener, Network, Service};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 
@@ -75,6 +77,12 @@ async fn run_controller(config: ControllerConfig) -> anyhow::Result<()> {
     leader::run_leader_terms(&controller, &raft).await
 }
 
+async fn send_clock(controller: &Controller, mut connection: Connection) -> anyhow::Result<()> {
+    connection.receive::<Hello>().await?;
+    let zone = controller.config.node.zone.clone();
+    Ok(connection.send(&ClockReport { zone, wall_clock_ms: read_wall_clock_ms() }).await?)
+}
+
 async fn accept_connections(
     controller: Arc<Controller>,
     mut listener: Listener,
@@ -94,6 +102,7 @@ async fn accept_connections(
             let result = match preamble.service {
                 Service::Controller => session::serve_client(&controller, connection).await,
                 Service::Raft => controller.node.serve_peer(&preamble, connection).await,
+                Service::Clock => send_clock(&controller, connection).await,
                 service => Err(anyhow::anyhow!("a controller does not offer service {service:?}")),
             };
             if let Err(error) = result {

@@ -8,7 +8,7 @@ mod storage_clocks;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-pub use self::storage_clocks::{ClockOffset, StorageClocks};
+pub use self::storage_clocks::{ClockOffset, ControllerClocks, StorageClocks};
 use crate::message::{LeaseGrant, LeaseRequest};
 use crate::replica::ProtocolError;
 use crate::writer::Claim;

@@ -41,6 +41,8 @@ pub enum Service {
     FunctionBarrier,
     /// Compares a KEYS, DBSIZE or FLUSHALL with those that another compute node has answered.
     KeyspaceCheck,
+    /// A controller sends its zone and its wall clock.
+    Clock,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

@@ -8,9 +8,11 @@ use anyhow::{Result, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tercet_cluster::{LOG_PROBE_VERSION, Topology};
+use tercet_controller_client::read_controller_clocks;
+use tercet_log::lease_holder::{ClockReading, ControllerClocks};
 use tercet_log::message::{ReadItem, ReadOperation};
-use tercet_log::{NodeId, QUORUM_SIZE};
-use tercet_net::clock::read_wall_clock_ms;
+use tercet_log::{NodeId, QUORUM_SIZE, Time};
+use tercet_net::clock::{read_monotonic_ns, read_wall_clock_ms};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Source;
@@ -62,9 +64,27 @@ impl Source {
                 break;
             }
         }
+        let is_tied = find_median(clocks.clone(), 0) != find_median(clocks.clone(), u64::MAX);
+        let local_ms = if is_tied {
+            self.read_corrected_clock_ms(topology).await
+        } else {
+            read_wall_clock_ms()
+        };
         let elapsed_ms = start.elapsed().as_millis() as u64;
-        let median = find_median(clocks, read_wall_clock_ms().saturating_sub(elapsed_ms))?;
+        let median = find_median(clocks, local_ms.saturating_sub(elapsed_ms))?;
         Some(median.start() + elapsed_ms..=median.end() + elapsed_ms)
+    }
+
+    /// This machine's time, limited to the bounds of the controllers' median.
+    async fn read_corrected_clock_ms(&self, topology: &Topology) -> u64 {
+        let mut clocks = ControllerClocks::default();
+        let answers = read_controller_clocks(&self.network, topology).join_all().await;
+        let (monotonic, wall_clock_ms) = (Time(read_monotonic_ns()), read_wall_clock_ms());
+        for (zone, offset) in answers.into_iter().flatten() {
+            clocks.record_clock(zone, offset, monotonic);
+        }
+        let now = ClockReading { monotonic, wall_clock_ms };
+        clocks.find_median_offset().map_or(wall_clock_ms, |offset| offset.clamp_wall_clock_ms(now))
     }
 
     async fn read_node_clock(&self, topology: &Topology, node: NodeId) -> Result<u64> {

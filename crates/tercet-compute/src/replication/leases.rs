@@ -10,7 +10,7 @@ use std::{io, mem};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tercet_log::lease_holder::{ClockReading, LeaseHolder, LeaseId};
+use tercet_log::lease_holder::{ClockOffset, ClockReading, LeaseHolder, LeaseId};
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
 use tercet_log::writer::Claim;
 use tercet_log::{Epoch, LEASE_RENEWAL_INTERVAL, NodeId, REPLICA_COUNT, SlotRange, Time};
@@ -99,6 +99,13 @@ impl SharedLease {
 
     pub fn resolve_wall_clock_ms(&self, now: ClockReading) -> u64 {
         now.resolve_wall_clock_ms(self.min_clock_offset_ms.load(Relaxed))
+    }
+
+    pub fn get_clock_offset(&self) -> ClockOffset {
+        ClockOffset {
+            min_ms: self.min_clock_offset_ms.load(Relaxed),
+            max_ms: self.max_clock_offset_ms.load(Relaxed),
+        }
     }
 
     pub fn get_clock_uncertainty_ms(&self, now: ClockReading) -> u64 {

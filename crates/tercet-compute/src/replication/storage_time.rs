@@ -1,12 +1,18 @@
 //! The time according to the storage nodes, for work that has no slot's lease at hand.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tercet_controller_client::{ControllerClient, read_controller_clocks};
 use tercet_log::lease_holder::StorageClocks;
 use tercet_log::{NodeId, REPLICA_COUNT};
+use tercet_net::Network;
 
-use super::read_clocks;
+use super::{read_clocks, read_time};
+
+const CONTROLLER_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONTROLLER_CLOCK_AGE: Duration = Duration::from_secs(10);
 
 /// Belongs to the process, like the clock that it corrects.
 pub(super) static STORAGE_CLOCKS: LazyLock<Mutex<StorageClocks>> = LazyLock::new(Mutex::default);
@@ -19,4 +25,24 @@ pub fn read_storage_time_ms(
     let find_offset = |replicas| STORAGE_CLOCKS.lock().find_median_offset(replicas);
     let offset = replica_sets.into_iter().find_map(find_offset);
     offset.map_or(0, |offset| read_clocks().resolve_wall_clock_ms(offset.min_ms))
+}
+
+/// Reads the controllers' clocks at the start, in time for the first claim, and then while storage
+/// nodes disagree.
+pub async fn track_controller_clocks(network: Network, controller: ControllerClient) {
+    let mut is_needed = true;
+    loop {
+        if is_needed {
+            let mut reads = read_controller_clocks(&network, &controller.get_topology());
+            while let Some(result) = reads.join_next().await {
+                if let Ok(Some((zone, offset))) = result {
+                    STORAGE_CLOCKS.lock().controllers.record_clock(zone, offset, read_time());
+                }
+            }
+        }
+        tokio::time::sleep(CONTROLLER_CLOCK_INTERVAL).await;
+        let mut clocks = STORAGE_CLOCKS.lock();
+        clocks.controllers.remove_old_clocks(MAX_CONTROLLER_CLOCK_AGE, read_time());
+        is_needed = clocks.has_disagreement();
+    }
 }

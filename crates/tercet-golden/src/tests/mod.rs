@@ -38,6 +38,7 @@ fn golden_log_messages() {
 fn golden_controller_messages() {
     Golden::default()
         .add_message::<controller::Hello>("hello")
+        .add_message::<controller::ClockReport>("clock report")
         .add_message::<controller::ClientMessage>("client")
         .add_message::<controller::ServerMessage>("server")
         .add_message::<Topology>("snapshot payload")

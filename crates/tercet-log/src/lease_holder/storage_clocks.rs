@@ -1,8 +1,9 @@
 //! The wall clocks of storage nodes, which outvote one zone's wrong time.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use super::ClockReading;
+use super::{ClockReading, MAX_CLOCK_SKEW_MS};
 use crate::{LEASE_DURATION, NodeId, REPLICA_COUNT, Time, find_quorum_value};
 
 /// Bounds of a wall clock less this node's monotonic clock.
@@ -15,21 +16,73 @@ pub struct ClockOffset {
 }
 
 impl ClockOffset {
+    /// Of a clock that showed `wall_clock_ms` between `send_time` and `now`.
+    pub fn new(wall_clock_ms: u64, send_time: Time, now: Time) -> Self {
+        let [min_ms, max_ms] =
+            [now, send_time].map(|monotonic| ClockReading { monotonic, wall_clock_ms }.offset_ms());
+        Self { min_ms, max_ms }
+    }
+
     fn get_width_ms(self) -> i64 {
         self.max_ms - self.min_ms
+    }
+
+    /// Bounds the median of the clocks of three zones. An unknown one may have any time, so the
+    /// result needs two, and then spans both.
+    fn find_median(offsets: [Option<Self>; REPLICA_COUNT]) -> Option<Self> {
+        Some(Self {
+            min_ms: find_quorum_value(offsets.map(|offset| Some(offset?.min_ms)))?,
+            max_ms: -find_quorum_value(offsets.map(|offset| Some(-offset?.max_ms)))?,
+        })
+    }
+
+    /// The timestamp of a record, which a restore compares with the storage nodes' time. In doubt
+    /// it is the earlier bound: a backup's increments limit that error, but not the opposite one.
+    pub fn compute_timestamp_ms(self, now: ClockReading) -> u64 {
+        if self.get_width_ms() > MAX_CLOCK_SKEW_MS {
+            return now.resolve_wall_clock_ms(self.min_ms);
+        }
+        self.clamp_wall_clock_ms(now)
+    }
+
+    /// The time within the bounds that is closest to this node's wall clock.
+    pub fn clamp_wall_clock_ms(self, now: ClockReading) -> u64 {
+        // Each offset is rounded by up to 1 ms.
+        let offset_ms = now.offset_ms().min(self.max_ms + 1).max(self.min_ms - 1);
+        now.wall_clock_ms.saturating_add_signed(offset_ms - now.offset_ms())
+    }
+}
+
+/// The clocks of the controllers, with one vote per zone, and when each was read.
+#[derive(Clone, Debug, Default)]
+pub struct ControllerClocks(BTreeMap<String, (ClockOffset, Time)>);
+
+impl ControllerClocks {
+    pub fn record_clock(&mut self, zone: String, offset: ClockOffset, now: Time) {
+        self.0.insert(zone, (offset, now));
+    }
+
+    pub fn remove_old_clocks(&mut self, max_age: Duration, now: Time) {
+        self.0.retain(|_, (_, time)| now.duration_since(*time) <= max_age);
+    }
+
+    pub fn find_median_offset(&self) -> Option<ClockOffset> {
+        let mut offsets = self.0.values().map(|&(offset, _)| offset);
+        ClockOffset::find_median(std::array::from_fn(|_| offsets.next()))
     }
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct StorageClocks(BTreeMap<NodeId, ClockOffset>);
+pub struct StorageClocks {
+    offsets: BTreeMap<NodeId, ClockOffset>,
+    pub controllers: ControllerClocks,
+}
 
 impl StorageClocks {
     /// Records that `node` read `wall_clock_ms` between `send_time` and `now`.
     pub fn record_clock(&mut self, node: NodeId, wall_clock_ms: u64, send_time: Time, now: Time) {
-        let [min_ms, max_ms] =
-            [now, send_time].map(|monotonic| ClockReading { monotonic, wall_clock_ms }.offset_ms());
-        let new = ClockOffset { min_ms, max_ms };
-        let old = self.0.entry(node).or_insert(new);
+        let new = ClockOffset::new(wall_clock_ms, send_time, now);
+        let old = self.offsets.entry(node).or_insert(new);
         // A slow round trip replaces a more precise offset only if it contradicts that.
         let is_slow = now.duration_since(send_time) >= LEASE_DURATION;
         let is_consistent = old.min_ms <= new.max_ms && new.min_ms <= old.max_ms;
@@ -38,14 +91,21 @@ impl StorageClocks {
         }
     }
 
-    /// Bounds the median of the clocks of `replicas`. One that has never answered may have any
-    /// time, so the result needs two answers, and then spans both.
+    /// Whether two storage nodes' clocks may differ by more than expiry tolerates.
+    pub fn has_disagreement(&self) -> bool {
+        let min_ms = self.offsets.values().map(|offset| offset.min_ms).min().unwrap_or(0);
+        self.offsets.values().any(|offset| offset.max_ms - min_ms > MAX_CLOCK_SKEW_MS)
+    }
+
+    /// Bounds the median of the clocks of `replicas`. With one wrong zone, the controllers' median
+    /// bounds the correct time too, so it narrows the result.
     pub fn find_median_offset(&self, replicas: [NodeId; REPLICA_COUNT]) -> Option<ClockOffset> {
-        let offsets = replicas.map(|node| self.0.get(&node));
-        Some(ClockOffset {
-            min_ms: find_quorum_value(offsets.map(|offset| Some(offset?.min_ms)))?,
-            max_ms: -find_quorum_value(offsets.map(|offset| Some(-offset?.max_ms)))?,
-        })
+        let median =
+            ClockOffset::find_median(replicas.map(|node| self.offsets.get(&node).copied()))?;
+        let other = self.controllers.find_median_offset().unwrap_or(median);
+        let [min_ms, max_ms] = [other.min_ms, other.max_ms]
+            .map(|offset_ms| offset_ms.min(median.max_ms).max(median.min_ms));
+        Some(ClockOffset { min_ms, max_ms })
     }
 }
 
@@ -81,14 +141,29 @@ mod tests {
     }
 
     #[test]
+    fn controllers_of_two_zones_decide_between_two_replicas() {
+        let mut clocks = record_clocks(&[9000, 5000]);
+        let mut add_controller = |zone: &str, wall_clock_ms| {
+            let offset = ClockOffset::new(wall_clock_ms, NOW.monotonic, NOW.monotonic);
+            clocks.controllers.record_clock(zone.to_owned(), offset, NOW.monotonic);
+            let median = clocks.find_median_offset(NODES).unwrap();
+            (median.min_ms, median.max_ms, median.compute_timestamp_ms(NOW))
+        };
+        for (zone, wall_clock_ms) in [("a", 9000), ("a", 9000), ("b", 5000)] {
+            assert_eq!(add_controller(zone, wall_clock_ms), (0, 4000, 5000));
+        }
+        assert_eq!(add_controller("c", 20_000), (4000, 4000, 8999));
+    }
+
+    #[test]
     fn slow_answer_counts_unless_a_more_precise_one_agrees() {
         let mut clocks = record_clocks(&[5000]);
         for node in &NODES[..2] {
             clocks.record_clock(*node, 4500, Time(4_000_000_000), NOW.monotonic);
         }
-        assert_eq!(clocks.0[&NODES[0]], ClockOffset { min_ms: 0, max_ms: 0 });
-        assert_eq!(clocks.0[&NODES[1]], ClockOffset { min_ms: -500, max_ms: 500 });
+        assert_eq!(clocks.offsets[&NODES[0]], ClockOffset { min_ms: 0, max_ms: 0 });
+        assert_eq!(clocks.offsets[&NODES[1]], ClockOffset { min_ms: -500, max_ms: 500 });
         clocks.record_clock(NODES[0], 1000, Time(4_000_000_000), NOW.monotonic);
-        assert_eq!(clocks.0[&NODES[0]], ClockOffset { min_ms: -4000, max_ms: -3000 });
+        assert_eq!(clocks.offsets[&NODES[0]], ClockOffset { min_ms: -4000, max_ms: -3000 });
     }
 }

@@ -5,7 +5,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, Role, ShiftedClock, allow_known_failure};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, ShiftedClock, wait_until};
 
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
 use crate::support::*;
@@ -63,7 +63,7 @@ fn slow_storage_clock_does_not_make_a_backup_older_while_a_zone_is_down() {
 fn restore_omits_a_later_write_of_a_compute_node_with_a_slightly_slow_clock() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let node = cluster.find_nodes(Role::Compute)[0];
-    // A compute node corrects only offsets above 1 s.
+    // Expiry corrects only offsets above 1 s.
     let clock = ShiftedClock::create(&cluster.directory().join("clock"), -800);
     clock.apply_to_node(cluster.node_mut(node));
     cluster.restart(node);
@@ -82,10 +82,54 @@ fn restore_omits_a_later_write_of_a_compute_node_with_a_slightly_slow_clock() {
     archiver.stop(&mut cluster);
 
     cluster.run_command(&["restore", &location, "--overwrite", "--time", &time]);
-    // A write that is delayed by 600 ms gets a timestamp after `time`.
-    allow_known_failure(match client.call_until_success(["GET", "key"]).as_str() {
-        Some("old") => Ok(()),
-        Some("new") => Err("a write from 200 ms after --time was restored".into()),
-        value => panic!("the restored value is {value:?}"),
-    });
+    assert_eq!(client.call_until_success(["GET", "key"]).as_str(), Some("old"));
+}
+
+/// Restarts the nodes of `zone` that have one of `roles` on a clock that is `offset_ms` ahead.
+fn shift_clocks(cluster: &mut Cluster, zone: &str, roles: &[Role], offset_ms: i64) -> ShiftedClock {
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), offset_ms);
+    for index in cluster.find_nodes_in_zone(zone) {
+        if roles.contains(&cluster.node(index).role) {
+            clock.apply_to_node(cluster.node_mut(index));
+            cluster.restart(index);
+            let is_ready = || cluster.node(index).fetch_path("/ready").contains(" 200 ");
+            wait_until("/ready", DEFAULT_TIMEOUT, is_ready);
+        }
+    }
+    clock
+}
+
+/// Restores a time between two writes of a new compute process, which one increment holds.
+fn assert_time_separates_writes(cluster: &mut Cluster, backup_environment: &[(&str, String)]) {
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "snapshot"]);
+    let location = cluster.directory().join("backups").display().to_string();
+    let flags = ["backup", &location, "--continuous", "--archive-interval", "1h"];
+    let archiver = Archiver::spawn(cluster, &flags, backup_environment);
+    archiver.wait_for_time_ranges(cluster, 1);
+    client.call_until_success(["SET", "key", "old"]);
+    sleep(Duration::from_millis(500));
+    let time = capture_time();
+    sleep(Duration::from_millis(500));
+    client.call_until_success(["SET", "key", "new"]);
+    archiver.stop(cluster);
+    cluster.run_command(&["restore", &location, "--overwrite", "--time", &time]);
+    assert_eq!(client.call_until_success(["GET", "key"]).as_str(), Some("old"));
+}
+
+#[test]
+fn slow_storage_clock_misdates_no_record_while_a_zone_is_down() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let _clock = shift_clocks(&mut cluster, "b", &[Role::Storage], -DAY_MS);
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    assert_time_separates_writes(&mut cluster, &[]);
+}
+
+#[test]
+fn backup_in_a_fast_zone_has_correct_times_while_a_storage_node_is_down() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = shift_clocks(&mut cluster, "b", &[Role::Storage, Role::Controller], DAY_MS);
+    cluster.kill(cluster.find_nodes(Role::Storage)[2]);
+    assert_time_separates_writes(&mut cluster, &clock.get_environment());
 }

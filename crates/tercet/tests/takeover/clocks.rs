@@ -50,6 +50,24 @@ fn fast_zone_lengthens_no_deadline_while_another_replica_is_down() {
     client.call_until_success(["SET", "lock", "value", "EX", "5"]);
     clock.set_offsets(0, 0);
     let ttl = client.call_until_success(["TTL", "lock"]).as_integer().unwrap();
+    assert!(ttl <= 5, "TTL {ttl}");
+}
+
+/// The remaining nodes cannot tell this from a slow zone c.
+#[test]
+fn fast_zone_lengthens_no_deadline_while_another_zone_is_down() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = install_clock(&mut cluster, "a");
+    let controller = cluster.find_nodes(Role::Controller)[0];
+    clock.apply_to_node(cluster.node_mut(controller));
+    restart_until_ready(&mut cluster, controller);
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("b"));
+    clock.set_offsets(2 * HOUR_MS, 0);
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "lock", "value", "EX", "5"]);
+    clock.set_offsets(0, 0);
+    let ttl = client.call_until_success(["TTL", "lock"]).as_integer().unwrap();
     tercet_testkit::expect_known_failure(if ttl <= 5 { Ok(()) } else { Err(format!("TTL {ttl}")) });
 }
 
