@@ -11,6 +11,7 @@ use tercet_cluster::ClusterId;
 
 use crate::format::{
     Frame, Manifest, format_manifest_path, format_time, is_object_name, parse_backup_name,
+    parse_continuation_path,
 };
 use crate::location::Location;
 use crate::metadata_history::MetadataHistory;
@@ -35,6 +36,31 @@ pub async fn list_backup_names(location: &Location) -> Result<Vec<String>> {
     let mut names = location.list_names("").await?;
     names.retain(|name| parse_backup_name(name).is_some());
     Ok(names)
+}
+
+/// Returns `name` and the paths of its continuations, each after its parent.
+pub async fn list_backup_paths(location: &Location, name: &str) -> Result<Vec<String>> {
+    let (mut paths, mut index) = (vec![name.to_owned()], 0);
+    while let Some(parent) = paths.get(index).cloned() {
+        let children = location.list_names(&parent).await?.into_iter();
+        let children = children.map(|child| format!("{parent}/{child}"));
+        paths.extend(children.filter(|path| parse_continuation_path(path).is_some()));
+        index += 1;
+    }
+    Ok(paths)
+}
+
+/// Of a backup and its continuations, returns the one with the latest writes and its last manifest.
+/// Returns `None` if the snapshot was never completed.
+pub async fn find_latest_path(
+    location: &Location,
+    name: &str,
+) -> Result<Option<(String, Manifest)>> {
+    let mut ends = Vec::new();
+    for path in list_backup_paths(location, name).await? {
+        ends.extend(read_last_manifest(location, &path).await?.map(|last| (path, last)));
+    }
+    Ok(ends.into_iter().max_by_key(|(_, last)| last.start_ms))
 }
 
 /// Which backups a restore may use. An absent field matches all.
@@ -75,7 +101,7 @@ async fn read_manifest(
 }
 
 /// Returns `None` if the snapshot was never completed.
-pub async fn read_last_manifest(location: &Location, name: &str) -> Result<Option<Manifest>> {
+async fn read_last_manifest(location: &Location, name: &str) -> Result<Option<Manifest>> {
     let Some(increment) = find_last_increment(location, name).await? else { return Ok(None) };
     Ok(Some(read_manifest(location, name, increment).await?.0))
 }
@@ -105,7 +131,10 @@ async fn list_candidates(
             }
         }
     };
-    let reads = stream::iter(names).map(read_summary).buffered(MAX_CONCURRENT_READS);
+    let list_paths = async |name: String| list_backup_paths(location, &name).await;
+    let paths = stream::iter(names).map(list_paths).buffered(MAX_CONCURRENT_READS);
+    let reads =
+        stream::iter(paths.try_concat().await?).map(read_summary).buffered(MAX_CONCURRENT_READS);
     let mut summaries: Vec<_> = reads.try_collect().await?;
     summaries.sort_unstable();
     let mut candidates = BTreeMap::<_, Vec<_>>::new();

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, Lsn, SLOT_COUNT, Slot};
 use tercet_wire::ClusterVersion;
+use xxhash_rust::xxh3::xxh3_128;
 
 const MAGIC: [u8; 4] = *b"TCTB";
 const FORMAT_VERSION: u32 = 2;
@@ -182,25 +183,34 @@ impl MetadataChange {
     }
 }
 
-/// Left by a writer that has stopped for good, so that another can append to its backup.
+/// Precedes each manifest of a continuous backup, so that another command can continue from there.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoint {
+    pub next_increment: usize,
     /// Each slot's last archived LSN.
     pub lsns: BTreeMap<Slot, Option<Lsn>>,
     pub epochs: BTreeMap<Slot, Epoch>,
-    pub metadata: Metadata,
+    /// The result of [`compute_digests`].
+    pub metadata_digests: Metadata,
     pub metadata_confirmed_ms: u64,
     pub stored_bytes: u64,
 }
 
 impl Checkpoint {
     pub fn encode(&self) -> Result<Vec<u8>> {
-        Ok(add_header(FORMAT_VERSION, &postcard::to_stdvec(self)?))
+        let body = zstd::bulk::compress(&postcard::to_stdvec(self)?, COMPRESSION_LEVEL)?;
+        Ok(add_header(FORMAT_VERSION, &body))
     }
 
     pub fn decode(input: &[u8]) -> Result<Self> {
-        Ok(postcard::from_bytes(split_header(input)?.1)?)
+        Ok(postcard::from_bytes(&zstd::decode_all(split_header(input)?.1)?)?)
     }
+}
+
+/// Replaces each value with its hash.
+pub fn compute_digests(metadata: &Metadata) -> Metadata {
+    let compute_digest = |value| Bytes::copy_from_slice(&xxh3_128(value).to_le_bytes());
+    metadata.iter().map(|(key, value)| (key.clone(), compute_digest(&value[..]))).collect()
 }
 
 fn add_header(version: u32, body: &[u8]) -> Vec<u8> {
@@ -284,17 +294,39 @@ pub fn format_reservation_path(backup_name: &str, writer_id: u64) -> String {
     format!("{backup_name}/writers/{writer_id:020}")
 }
 
-/// `increment` is the one that the next writer starts with.
+pub fn format_continuation_path(parent: &str, first_increment: usize, id: u32) -> String {
+    format!("{parent}/{first_increment:08}-{id:08x}")
+}
+
+/// Returns the parent and the first increment, if `path` is a continuation's.
+pub fn parse_continuation_path(path: &str) -> Option<(&str, usize)> {
+    let (parent, name) = path.rsplit_once('/')?;
+    let (first_increment, id) = name.split_once('-')?;
+    let (first_increment, id) = (first_increment.parse().ok()?, u32::from_str_radix(id, 16).ok()?);
+    let is_exact = format_continuation_path(parent, first_increment, id) == path;
+    is_exact.then_some((parent, first_increment))
+}
+
+/// A continuation shares its earlier increments with its parent.
+fn find_increment_directory(path: &str, increment: usize) -> &str {
+    match parse_continuation_path(path) {
+        Some((parent, first)) if increment < first => find_increment_directory(parent, increment),
+        _ => path,
+    }
+}
+
+/// Two objects take turns, so that the last manifest's remains until the next manifest exists.
 pub fn format_checkpoint_path(backup_name: &str, increment: usize) -> String {
-    format!("{backup_name}/checkpoints/{increment:08}")
+    format!("{backup_name}/checkpoints/{:08}", increment % 2)
 }
 
 pub fn format_manifest_path(backup_name: &str, increment: usize) -> String {
-    format!("{backup_name}/manifests/{increment:08}")
+    format!("{}/manifests/{increment:08}", find_increment_directory(backup_name, increment))
 }
 
 pub fn format_data_path(backup_name: &str, increment: usize, object_index: u32) -> String {
-    format!("{backup_name}/data/{increment:08}-{object_index:06}")
+    let directory = find_increment_directory(backup_name, increment);
+    format!("{directory}/data/{increment:08}-{object_index:06}")
 }
 
 pub fn format_time(time_ms: u64) -> impl Display {

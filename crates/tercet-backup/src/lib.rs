@@ -3,6 +3,10 @@
 //! A *backup* is a directory of numbered *increments*. Increment 0 has a snapshot of every slot,
 //! and each later one has the records committed since. Data is read from storage nodes only, and
 //! restored through compute nodes, so the target may have another size, hash seed or release.
+//!
+//! A *continuation* is a subdirectory in which a later command adds its own increments from some
+//! number on. No two commands write the same object, so it does not matter whether the earlier one
+//! has crashed, is paused or still runs. Its path can be used wherever a backup's name can.
 
 #![forbid(unsafe_code)]
 

@@ -14,9 +14,10 @@ use super::metadata::MetadataTracker;
 use super::object_writer::{Destination, ObjectWriter};
 use super::progress::Progress;
 use super::reservation::Reservation;
-use super::resumption::{StoppedBackup, acquire_stopped_backup};
+use super::resumption::acquire_continuation;
 use crate::format::{
-    Checkpoint, FORMAT_2_CLUSTER_VERSION, Manifest, format_checkpoint_path, format_manifest_path,
+    Checkpoint, FORMAT_2_CLUSTER_VERSION, Manifest, compute_digests, format_checkpoint_path,
+    format_manifest_path,
 };
 use crate::location::Location;
 use crate::reader::{ItemSink, MAX_DIFFERENCE_MS, Source, estimate_time_ms};
@@ -64,31 +65,30 @@ impl BackupWriter {
         let reservation = reservation.with_context(|| describe_stall(progress_timeout))??;
         let lsns = SlotRange::ALL.iter().map(|slot| (slot, None)).collect();
         let checkpoint = Checkpoint { lsns, ..Checkpoint::default() };
-        let backup = StoppedBackup { reservation, next_increment: 0, checkpoint };
-        Ok(Self::new(source, backup, metadata, progress, progress_timeout))
+        Ok(Self::new(source, reservation, checkpoint, metadata, progress, progress_timeout))
     }
 
-    /// Continues the backup that a stopped command has left, if there is one. Its increments fail
-    /// rather than take snapshots.
+    /// Continues the backup of an earlier command. Its increments fail rather than take snapshots.
     pub async fn resume(
         source: Source,
         location: &Location,
+        (path, last_increment): (String, usize),
         progress: Progress,
         progress_timeout: Duration,
-    ) -> Result<Option<Self>> {
+    ) -> Result<Self> {
         let metadata = start_tracker(&source).await?;
         let acquire =
-            timeout(progress_timeout, acquire_stopped_backup(location, source.cluster_id));
-        let Some(backup) = acquire.await?? else { return Ok(None) };
-        metadata
-            .rebase_changes(&backup.checkpoint.metadata, backup.checkpoint.metadata_confirmed_ms);
+            timeout(progress_timeout, acquire_continuation(location, &path, last_increment));
+        let (reservation, checkpoint) = acquire.await??;
+        metadata.rebase_changes(&checkpoint.metadata_digests, checkpoint.metadata_confirmed_ms);
         let source = Source { takes_snapshots: false, ..source };
-        Ok(Some(Self::new(source, backup, metadata, progress, progress_timeout)))
+        Ok(Self::new(source, reservation, checkpoint, metadata, progress, progress_timeout))
     }
 
     fn new(
         source: Source,
-        StoppedBackup { reservation, next_increment, checkpoint }: StoppedBackup,
+        reservation: Reservation,
+        checkpoint: Checkpoint,
         metadata: MetadataTracker,
         progress: Progress,
         progress_timeout: Duration,
@@ -97,7 +97,7 @@ impl BackupWriter {
             name: reservation.backup_name.clone(),
             destination: Destination {
                 reservation,
-                increment: next_increment,
+                increment: checkpoint.next_increment,
                 next_object_index: Arc::default(),
                 upload_notifier: Arc::default(),
                 snapshot_retry_timeout: progress_timeout,
@@ -115,21 +115,6 @@ impl BackupWriter {
     pub async fn check_presence(&self) -> Result<()> {
         let path = format_manifest_path(&self.name, 0);
         timeout(self.progress_timeout, self.destination.reservation.check_object(&path)).await?
-    }
-
-    /// Lets the next command continue the backup. The last increment must have succeeded.
-    pub async fn release(self) -> Result<()> {
-        if !self.is_format_2() {
-            return Ok(());
-        }
-        let Destination { reservation, increment, .. } = &self.destination;
-        let release = async {
-            let path = format_checkpoint_path(&self.name, *increment);
-            reservation.write_object(&path, self.checkpoint.encode()?.into()).await?;
-            reservation.release().await;
-            Ok(())
-        };
-        timeout(self.progress_timeout, release).await?
     }
 
     /// After an error or cancellation, the next call repeats the increment. The command's
@@ -210,14 +195,24 @@ impl BackupWriter {
         };
         self.pending_manifest = Some((encoded.into(), summary));
         let (lsns, epochs) = (round.positions, round.epochs);
-        self.checkpoint =
-            Checkpoint { lsns, epochs, metadata, metadata_confirmed_ms, stored_bytes };
+        self.checkpoint = Checkpoint {
+            next_increment: self.destination.increment + 1,
+            lsns,
+            epochs,
+            metadata_digests: compute_digests(&metadata),
+            metadata_confirmed_ms,
+            stored_bytes,
+        };
         Ok(summary)
     }
 
     async fn write_pending_manifest(&mut self) -> Result<()> {
         if let Some((manifest, summary)) = self.pending_manifest.clone() {
             let Destination { reservation, increment, .. } = &self.destination;
+            if self.source.log_read_interval.is_some() && self.is_format_2() {
+                let path = format_checkpoint_path(&self.name, *increment);
+                self.destination.write_object(&path, self.checkpoint.encode()?.into()).await?;
+            }
             let path = format_manifest_path(&self.name, *increment);
             self.destination.write_object(&path, manifest).await?;
             for earlier in [0, increment.saturating_sub(1)] {

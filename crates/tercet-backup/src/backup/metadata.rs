@@ -10,7 +10,7 @@ use tercet_controller_client::ControllerClient;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::format::{Extension, Metadata, MetadataChange};
+use crate::format::{Extension, Metadata, MetadataChange, compute_digests};
 
 /// A change is known to lie between the last confirmation and its arrival.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);
@@ -90,12 +90,20 @@ impl MetadataTracker {
         Self { recorder, _tasks: tasks }
     }
 
-    /// Makes the changes so far relative to `metadata`, the state of a backup that is continued.
-    pub fn rebase_changes(&self, metadata: &Metadata, confirmed_ms: u64) {
+    /// Makes the changes so far relative to `digests`, the state of a backup that is continued.
+    pub fn rebase_changes(&self, digests: &Metadata, confirmed_ms: u64) {
         let state = &mut *self.recorder.state.lock();
         let time = Instant::now();
-        let changes = MetadataChange::list_differences(metadata, &state.metadata, confirmed_ms);
-        let observe = |change| ObservedChange { time, earliest_time: None, change };
+        let changes = MetadataChange::list_differences(
+            digests,
+            &compute_digests(&state.metadata),
+            confirmed_ms,
+        );
+        let observe = |change: MetadataChange| {
+            let change =
+                MetadataChange { value: state.metadata.get(&change.key).cloned(), ..change };
+            ObservedChange { time, earliest_time: None, change }
+        };
         state.changes = changes.into_iter().map(observe).collect();
     }
 

@@ -14,8 +14,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use futures_util::future::join_all;
 use increment::{BackupWriter, IncrementSummary};
 use progress::Progress;
+use resumption::find_previous_backups;
 use retention::delete_old_backups;
 use tercet_loader::{CONTROLLER_TIMEOUT, connect_to_cluster};
 use tercet_net::NetworkConfig;
@@ -120,7 +122,14 @@ async fn create_backup(
 ) -> Result<(BackupWriter, IncrementSummary)> {
     let create =
         BackupWriter::create(source.clone(), location, progress.clone(), args.progress_timeout);
-    let mut backup = create.await?;
+    write_snapshot(args, location, create.await?).await
+}
+
+async fn write_snapshot(
+    args: &BackupArgs,
+    location: &Location,
+    mut backup: BackupWriter,
+) -> Result<(BackupWriter, IncrementSummary)> {
     let summary = backup.write_increment(!args.continuous).await?;
     if args.continuous {
         // The previous backup's last increment must start after this one's first restorable time.
@@ -149,15 +158,26 @@ async fn archive_continuously(
     progress: &Progress,
 ) -> Result<IncrementSummary> {
     let (is_created_sender, is_created) = watch::channel(false);
+    let create =
+        BackupWriter::create(source.clone(), location, progress.clone(), args.progress_timeout);
+    let first = create.await?;
+    let first_name = first.name.clone();
     let create_first = async {
-        let (backup, _) = create_backup(args, source, location, progress).await?;
+        let (backup, _) = write_snapshot(args, location, first).await?;
         is_created_sender.send_replace(true);
         anyhow::Ok((backup, signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
     };
     let continue_previous = async {
-        if let Err(error) =
-            continue_stopped_backup(args, source, location, progress, is_created).await
-        {
+        let find = find_previous_backups(location, source.cluster_id, &first_name);
+        let continue_backup = |previous| {
+            continue_stopped_backup(args, source, location, progress, previous, is_created.clone())
+        };
+        let result = tokio::time::timeout(args.progress_timeout, find).await;
+        let results = match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(backups) => join_all(backups.into_iter().map(continue_backup)).await,
+            Err(error) => vec![Err(error)],
+        };
+        for error in results.into_iter().filter_map(Result::err) {
             tracing::warn!("the times since the previous backup cannot be restored: {error:#}");
         }
         Ok(())
@@ -210,15 +230,8 @@ async fn archive_continuously(
     let result: Result<()> =
         tokio::select! { result = archive => result, () = wait_for_signal() => Ok(()) };
     result?;
-    let finish = async {
-        let last = archive_until(args, &mut backup, || true, true).await?;
-        if let Err(error) = backup.release().await {
-            tracing::warn!("the next command cannot continue this backup: {error:#}");
-        }
-        Ok(last)
-    };
     tokio::select! {
-        result = finish => result,
+        result = archive_until(args, &mut backup, || true, true) => result,
         () = wait_for_signal() => anyhow::bail!("stopped before the last increment was complete"),
     }
 }
@@ -230,11 +243,17 @@ async fn continue_stopped_backup(
     source: &Source,
     location: &Location,
     progress: &Progress,
+    previous: (String, usize),
     mut is_created: watch::Receiver<bool>,
 ) -> Result<()> {
-    let resume =
-        BackupWriter::resume(source.clone(), location, progress.clone(), args.progress_timeout);
-    let Some(mut backup) = resume.await? else { return Ok(()) };
+    let resume = BackupWriter::resume(
+        source.clone(),
+        location,
+        previous,
+        progress.clone(),
+        args.progress_timeout,
+    );
+    let mut backup = resume.await?;
     loop {
         let is_last = *is_created.borrow_and_update();
         backup.write_increment(false).await?;

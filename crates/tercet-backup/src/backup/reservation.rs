@@ -27,10 +27,7 @@ impl Reservation {
             if let Some(reservation) =
                 Self::try_acquire(location, format_backup_name(time_ms)).await?
             {
-                if location.list_names(&reservation.backup_name).await? == ["writers"] {
-                    return Ok(reservation);
-                }
-                reservation.release().await;
+                return Ok(reservation);
             }
             let delay_ms = rand::random_range(1..50);
             sleep(Duration::from_millis(delay_ms)).await;
@@ -39,7 +36,7 @@ impl Reservation {
         anyhow::bail!("cannot reserve a name in {} in {MAX_ATTEMPTS} attempts", location.name)
     }
 
-    /// Returns `None` if the backup has another writer, even one that has crashed.
+    /// Returns `None` if the backup has ever had another writer.
     ///
     /// Of two writers, the one that lists later sees both objects. Unlike a conditional write,
     /// this works with every file system and S3-compatible store.
@@ -48,7 +45,8 @@ impl Reservation {
         location.write_object(&path, Vec::new()).await?;
         let writers = location.list_names(&format!("{backup_name}/writers")).await?;
         let reservation = Self { location: location.clone(), backup_name, path };
-        if writers.len() == 1 {
+        if writers.len() == 1 && location.list_names(&reservation.backup_name).await? == ["writers"]
+        {
             return Ok(Some(reservation));
         }
         reservation.release().await;

@@ -1,41 +1,51 @@
-//! Finds the backup that a stopped command has left for the next one to continue.
+//! Finds where a new command can continue the backups of earlier ones.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use tercet_cluster::ClusterId;
 
 use super::reservation::Reservation;
-use crate::catalog::{find_last_increment, list_backup_names, read_last_manifest};
-use crate::format::{Checkpoint, format_checkpoint_path};
+use crate::catalog::{find_last_increment, find_latest_path, list_backup_names};
+use crate::format::{Checkpoint, format_checkpoint_path, format_continuation_path};
 use crate::location::Location;
 
-pub struct StoppedBackup {
-    pub reservation: Reservation,
-    pub next_increment: usize,
-    pub checkpoint: Checkpoint,
-}
-
-/// Reserves the cluster's latest backup that has a checkpoint, and consumes that.
-pub async fn acquire_stopped_backup(
+/// Returns the path and the last increment of the cluster's latest backup other than `new_name`.
+/// If that has only its snapshot, the one before it may not overlap it yet, and is returned too.
+pub async fn find_previous_backups(
     location: &Location,
     cluster_id: ClusterId,
-) -> Result<Option<StoppedBackup>> {
-    for name in list_backup_names(location).await?.into_iter().rev() {
+    new_name: &str,
+) -> Result<Vec<(String, usize)>> {
+    let mut backups = Vec::new();
+    for name in list_backup_names(location).await?.iter().rev().filter(|&name| name != new_name) {
         if location.list_names(&format!("{name}/checkpoints")).await?.is_empty() {
             continue;
         }
-        let last_manifest = read_last_manifest(location, &name).await.ok().flatten();
-        if last_manifest.is_none_or(|manifest| manifest.cluster_id != cluster_id.0) {
-            continue;
+        if let Ok(Some((path, last))) = find_latest_path(location, name).await
+            && last.cluster_id == cluster_id.0
+            && let Some(last_increment) = find_last_increment(location, &path).await?
+        {
+            backups.push((path, last_increment));
+            if last_increment > 0 || backups.len() > 1 {
+                break;
+            }
         }
-        let Some(reservation) = Reservation::try_acquire(location, name.clone()).await? else {
-            return Ok(None);
-        };
-        // Only now can no other writer append.
-        let next_increment = find_last_increment(location, &name).await?.map_or(0, |last| last + 1);
-        let path = format_checkpoint_path(&name, next_increment);
-        let checkpoint = Checkpoint::decode(&location.read_object(&path).await?)?;
-        location.delete_object(&path).await?;
-        return Ok(Some(StoppedBackup { reservation, next_increment, checkpoint }));
     }
-    Ok(None)
+    Ok(backups)
+}
+
+/// Reserves a continuation of the backup at `path`.
+pub async fn acquire_continuation(
+    location: &Location,
+    path: &str,
+    last_increment: usize,
+) -> Result<(Reservation, Checkpoint)> {
+    let contents = location.read_object(&format_checkpoint_path(path, last_increment)).await?;
+    let checkpoint = Checkpoint::decode(&contents)?;
+    ensure!(
+        checkpoint.next_increment <= last_increment + 1,
+        "the checkpoint of {path} is later than its manifest {last_increment}"
+    );
+    let path = format_continuation_path(path, checkpoint.next_increment, rand::random());
+    let reservation = Reservation::try_acquire(location, path.clone()).await?;
+    Ok((reservation.with_context(|| format!("{path} has another writer"))?, checkpoint))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::catalog::{list_backup_names, read_last_manifest};
+use crate::catalog::{find_latest_path, list_backup_names, list_backup_paths};
 use crate::format::{OBJECT_DIRECTORIES, is_object_name, parse_backup_name};
 use crate::location::Location;
 use crate::reader::Source;
@@ -28,8 +28,8 @@ pub async fn delete_old_backups(
         if *name >= *current_name {
             break;
         }
-        let is_obsolete = match read_last_manifest(location, &name).await {
-            Ok(Some(last)) => {
+        let is_obsolete = match find_latest_path(location, &name).await {
+            Ok(Some((_, last))) => {
                 last.cluster_id == source.cluster_id.0 && is_older(last.start_ms, retention)
             }
             Ok(None) => is_older(
@@ -42,7 +42,9 @@ pub async fn delete_old_backups(
             }
         };
         if is_obsolete {
-            delete_backup(location, &name).await?;
+            for path in list_backup_paths(location, &name).await?.iter().rev() {
+                delete_backup(location, path).await?;
+            }
             tracing::info!(name, "deleted a backup that is older than --retention");
         }
     }

@@ -28,7 +28,7 @@ use tercet_rdb::RdbValue;
 use tokio::runtime::Runtime;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::catalog::{Backup, Selection, list_backup_names};
+use crate::catalog::{Backup, Selection, find_latest_path, list_backup_names};
 use crate::format::{Manifest, SlotGroup, format_time, get_slot_group};
 use crate::location::{Location, LocationArgs};
 use crate::table::visit_keys;
@@ -102,7 +102,11 @@ pub fn run_list_backups(args: ListBackupsArgs) -> Result<()> {
         }
         for name in names {
             write!(output, "{}  ", name.escape_debug())?;
-            match Backup::load(&location, name).await {
+            let latest = find_latest_path(&location, &name).await.unwrap_or_else(|error| {
+                tracing::warn!(name, "a backup is partly unreadable: {error:#}");
+                None
+            });
+            match Backup::load(&location, latest.map_or(name, |(path, _)| path)).await {
                 Ok(Some(backup)) => {
                     let size = backup.get_stored_size();
                     let Manifest { cluster_id, start_ms, .. } = *backup.get_last_manifest();

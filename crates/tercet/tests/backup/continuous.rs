@@ -183,12 +183,37 @@ fn crash_leaves_no_gap() {
     archiver.wait_for_time_ranges(&cluster, 2);
     archiver.stop(&mut cluster);
 
-    let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
-    let stderr = cluster.build_command(&restore).output().unwrap().stderr;
-    let stderr = String::from_utf8_lossy(&stderr);
-    let is_refused = stderr.contains("no complete backup that covers");
-    assert_counters_equal(&mut client, if is_refused { "2" } else { "1" });
-    tercet_testkit::expect_known_failure(if is_refused { Err(stderr.into()) } else { Ok(()) });
+    cluster.run_command(&["restore", &archiver.location, "--overwrite", "--time", &time]);
+    assert_counters_equal(&mut client, "1");
+    cluster.run_command(&["backup", &archiver.location, "--retention", "1ms"]);
+    assert_eq!(fs::read_dir(&archiver.location).unwrap().count(), 1);
+}
+
+#[test]
+fn paused_archiver_does_not_damage_the_continuation_of_its_backup() {
+    let mut cluster = Cluster::builder()
+        .compute_nodes(1)
+        .env("TERCET_MAX_RETAINED_WAL", "0")
+        .env("TERCET_MEMTABLE_SIZE", "1MiB")
+        .start();
+    let mut client = cluster.connect();
+    let paused = Archiver::start(&mut cluster, "1h");
+    paused.send_signal(Signal::STOP);
+    increment_counters(&mut client);
+    let time = capture_time();
+    increment_counters(&mut client);
+    let successor = Archiver::start(&mut cluster, "1h");
+    successor.wait_for_time_ranges(&cluster, 2);
+    successor.stop(&mut cluster);
+    increment_counters(&mut client);
+    fill_log(&cluster);
+    paused.send_signal(Signal::CONT);
+    paused.stop(&mut cluster);
+
+    cluster.run_command(&["restore", &paused.location, "--overwrite", "--time", &time]);
+    assert_counters_equal(&mut client, "1");
+    cluster.run_command(&["restore", &paused.location, "--overwrite"]);
+    assert_counters_equal(&mut client, "3");
 }
 
 #[test]
