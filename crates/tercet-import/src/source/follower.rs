@@ -1,6 +1,6 @@
 //! Replication of one source shard, across disconnections and failovers of the source.
 
-use std::io::{self, BufRead};
+use std::io::{self, BufRead, Read};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tercet_loader::{Retry, Write, quote_bytes};
 use tercet_resp::{RequestParser, encode_request, hash_slot};
+use tokio::runtime::Handle;
 
 use super::commands::{CommandKind, SourceState, translate_command};
 use super::cross_slot::queue_cross_slot_command;
@@ -81,8 +82,9 @@ impl Follower {
 
     async fn read_streams(self: &Arc<Self>) -> Result<()> {
         loop {
-            let (follower, mut stream) = (self.clone(), self.request_stream().await?);
-            let reader = move || (follower.read_stream(&mut stream), stream.is_disconnected());
+            let (follower, (mut stream, is_replica)) = (self.clone(), self.request_stream().await?);
+            let reader =
+                move || (follower.read_stream(&mut stream, is_replica), stream.is_disconnected());
             let (result, is_disconnected) = tokio::task::spawn_blocking(reader).await?;
             let address = self.shard.get_primary_address();
             match result {
@@ -95,7 +97,8 @@ impl Follower {
         }
     }
 
-    async fn request_stream(self: &Arc<Self>) -> Result<ReplicationStream> {
+    /// Also returns whether the stream comes from a replica.
+    async fn request_stream(self: &Arc<Self>) -> Result<(ReplicationStream, bool)> {
         let mut retry = Retry::default();
         loop {
             let attempt = async {
@@ -118,8 +121,14 @@ impl Follower {
                         error = follower.wait_for_failover(&primary_address) => error,
                     }
                 };
-                let position = self.get_progress().position;
-                ReplicationStream::request(connection, position, disconnection).await
+                let is_replica = info.get_field("role")? != "master";
+                let position = match self.get_progress().position {
+                    None if is_replica => Some(info.get_position()?),
+                    position => position,
+                };
+                let stream =
+                    ReplicationStream::request(connection, position, disconnection).await?;
+                anyhow::Ok((stream, is_replica))
             };
             match attempt.await {
                 Ok(stream) => return Ok(stream),
@@ -128,13 +137,68 @@ impl Follower {
         }
     }
 
-    fn read_stream(&self, stream: &mut ReplicationStream) -> Result<()> {
+    fn copy_snapshot(&self, stream: &mut ReplicationStream) -> Result<()> {
+        self.start_snapshot()?;
+        let slots = Some(&self.shard.slots);
+        let database = stream.read_snapshot(|data| import_snapshot(data, slots, &self.sink))?;
+        self.progress.lock().database = database;
+        Ok(())
+    }
+
+    async fn request_primary_snapshot(self: &Arc<Self>) -> Result<ReplicationStream> {
+        let Upstream { address, connection, .. } = Upstream::select_primary(&self.shard).await?;
+        let follower = self.clone();
+        let failover = async move { follower.wait_for_failover(&address).await };
+        ReplicationStream::request(connection, None, failover).await
+    }
+
+    /// Copies a snapshot of the primary, and advances a replica's `stream` from `start` to the
+    /// snapshot's position, which it returns.
+    fn copy_primary_snapshot(
+        self: &Arc<Self>,
+        stream: &mut ReplicationStream,
+        start: &Position,
+    ) -> Result<Position> {
+        let mut snapshot = match Handle::current().block_on(self.request_primary_snapshot()) {
+            Err(error) if error.is::<io::Error>() => {
+                return Err(stream.disconnect(format!("{error:#}")));
+            }
+            result => result?,
+        };
+        let result = snapshot.read_psync_reply().and_then(|(position, _)| {
+            // The primary can have changed, or have shared a snapshot that was in progress.
+            if position.replication_id != start.replication_id || position.offset < start.offset {
+                let reason = format!("the snapshot at {position:?} does not follow {start:?}");
+                return Err(snapshot.disconnect(reason));
+            }
+            self.copy_snapshot(&mut snapshot).map(|()| position)
+        });
+        let position = match result {
+            Err(error) if snapshot.is_disconnected() => {
+                return Err(stream.disconnect(format!("{error:#}")));
+            }
+            result => result?,
+        };
+        drop(snapshot);
+        // If `stream` has broken meanwhile, the next one resumes from here.
+        self.progress.lock().position = Some(position.clone());
+        io::copy(&mut stream.take(position.offset - start.offset), &mut io::sink())?;
+        Ok(position)
+    }
+
+    fn read_stream(
+        self: &Arc<Self>,
+        stream: &mut ReplicationStream,
+        is_replica: bool,
+    ) -> Result<()> {
         let (mut position, has_snapshot) = stream.read_psync_reply()?;
-        if has_snapshot {
-            self.start_snapshot()?;
-            let slots = Some(&self.shard.slots);
-            let database = stream.read_snapshot(|data| import_snapshot(data, slots, &self.sink))?;
-            self.progress.lock().database = database;
+        if has_snapshot && is_replica {
+            self.progress.lock().position = None;
+            return Err(stream.disconnect("the replica's backlog lacks the offset".to_owned()));
+        } else if has_snapshot {
+            self.copy_snapshot(stream)?;
+        } else if self.get_progress().position.is_none() {
+            position = self.copy_primary_snapshot(stream, &position)?;
         }
         let mut progress = self.get_progress();
         let (mut parser, mut input) = (RequestParser::default(), Vec::new());

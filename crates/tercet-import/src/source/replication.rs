@@ -112,6 +112,12 @@ impl ReplicationStream {
         self.is_disconnected
     }
 
+    /// Returns an error after which the caller reconnects.
+    pub fn disconnect(&mut self, reason: String) -> anyhow::Error {
+        self.is_disconnected = true;
+        io::Error::other(reason).into()
+    }
+
     /// Returns where the commands start, and whether a snapshot precedes them.
     pub fn read_psync_reply(&mut self) -> Result<(Position, bool)> {
         let line = self.read_protocol_line()?;

@@ -2,6 +2,7 @@
 //!
 //! A primary counts every connected replica for `min-replicas-to-write`, whatever it acknowledges,
 //! but no failover can promote the importer. So the importer follows a replica of such a primary.
+//! A replica relays the stream unchanged, but its keys can differ, so the snapshot is the primary's.
 
 use std::io::{self, BufRead};
 use std::time::Duration;
@@ -81,7 +82,7 @@ impl Upstream {
         })
     }
 
-    /// Returns the primary, for [`Self::read_new_snapshot`] only. A replica can differ from it.
+    /// Returns the primary, for a snapshot only. A replica can differ from it.
     pub async fn select_primary(shard: &Shard) -> Result<Self> {
         let mut connection = shard.connect_to_primary().await?;
         let info = Info::read(&mut connection).await?;

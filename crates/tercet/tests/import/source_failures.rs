@@ -1,5 +1,8 @@
 //! Failovers and disconnections of a live source.
 
+use std::sync::mpsc::RecvTimeoutError::Timeout;
+use std::time::Duration;
+
 use rustix::process::{Pid, Signal, kill_process};
 use tercet_bench::testbed::{Replication, Testbed};
 use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, wait_until};
@@ -72,19 +75,33 @@ fn refuses_the_cut_over_from_a_standalone_primary_whose_replica_was_promoted() {
 }
 
 #[test]
-fn verification_finds_a_difference_that_the_import_took_from_a_replica() {
+fn import_through_a_differing_replica_has_the_keys_of_the_primary() {
     let (mut cluster, primary, replica) =
         (Cluster::builder().compute_nodes(1).start(), start_server(), start_server());
     call_commands(&mut primary.connect(), &["SET a 1", "CONFIG SET min-replicas-to-write 1"]);
     call_commands(&mut replica.connect(), &[&format!("REPLICAOF 127.0.0.1 {}", primary.port())]);
     wait_for_info(&mut replica.connect(), "master_link_status:up");
+    wait_for_info(&mut primary.connect(), "min_slaves_good_slaves:1");
     call_commands(&mut replica.connect(), &["CONFIG SET replica-read-only no", "SET a 2"]);
-    Migration::start_import(&mut cluster, &[&primary.address()]).cut_over_with_retries();
-    Migration::spawn(&mut cluster, &["import", "--verify", "--source", &primary.address()])
-        .assert_exit(1, "differ");
-    let value = cluster.connect().call_until_success(["GET", "a"]);
-    let outcome = if value == "1".into() { Ok(()) } else { Err(format!("imported {value:?}")) };
-    tercet_testkit::expect_known_failure(outcome);
+    // The writes of this delay are both in the snapshot and in the replica's stream.
+    call_commands(&mut primary.connect(), &["CONFIG SET repl-diskless-sync-delay 1"]);
+    let importer = std::thread::scope(|scope| {
+        let (_stop_sender, stop_receiver) = std::sync::mpsc::channel::<()>();
+        let mut connection = primary.connect();
+        scope.spawn(move || {
+            while stop_receiver.recv_timeout(Duration::from_millis(1)) == Err(Timeout) {
+                call_commands(&mut connection, &["INCR count"]);
+            }
+        });
+        Migration::start_import(&mut cluster, &[&primary.address()])
+    });
+    importer.cut_over_with_retries();
+    assert_eq!(cluster.connect().call_until_success(["GET", "a"]), "1".into());
+    let verify = ["import", "--verify", "--source", &primary.address()];
+    cluster.run_command(&verify);
+    // The verification reads the primary too.
+    cluster.connect().call_until_success(["SET", "a", "2"]);
+    Migration::spawn(&mut cluster, &verify).assert_exit(1, "differ");
 }
 
 #[test]
