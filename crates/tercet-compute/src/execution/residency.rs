@@ -291,8 +291,12 @@ impl Execution {
 
     fn evict_for_fetches(&mut self) -> CommandResult {
         let memory = &self.worker.node.ownership.residency.memory;
-        let table = &mut self.locked_slot.as_mut().expect("a slot is attached").table;
-        if self.fetched_memory.try_release(memory, table, self.now_ms) {
+        let OwnedSlot { table, observers, .. } =
+            &mut **self.locked_slot.as_mut().expect("a slot is attached");
+        // Blocked commands are served at the end, and cannot fetch then.
+        let is_pinned =
+            |key: &[u8]| observers.as_ref().is_some_and(|observers| observers.is_waiter_key(key));
+        if self.fetched_memory.try_release(memory, table, self.now_ms, is_pinned) {
             return Ok(());
         }
         let message = "OOM the keys that the script or transaction has changed exceed --max-memory";

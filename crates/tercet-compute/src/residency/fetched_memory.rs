@@ -33,6 +33,7 @@ impl FetchedMemory {
         memory: &MemoryBudget,
         table: &mut SlotTable,
         now_ms: u64,
+        is_pinned: impl Fn(&[u8]) -> bool,
     ) -> bool {
         if self.new_bytes < STEP_BYTES {
             return true;
@@ -46,7 +47,8 @@ impl FetchedMemory {
             if self.excess_bytes == 0 {
                 break;
             }
-            let evicted_bytes = table.evict_cold_keys(KEYS_PER_VISIT, now_ms, false);
+            let evicted_bytes =
+                table.evict_unpinned_keys(KEYS_PER_VISIT, now_ms, false, &is_pinned);
             self.excess_bytes = self.excess_bytes.saturating_sub(evicted_bytes);
         }
         Self::is_permitted(self.excess_bytes, memory)

@@ -125,6 +125,10 @@ impl Observers {
         }
     }
 
+    pub fn is_waiter_key(&self, key: &[u8]) -> bool {
+        self.waiters.contains_key(key) || self.linked_keys.contains_key(key)
+    }
+
     pub fn count_waiters(&self, key: &[u8]) -> usize {
         self.waiters.get(key).map_or(0, BTreeMap::len)
     }

@@ -59,6 +59,17 @@ impl SlotTable {
     /// Visits about `visit_count` keys and as many tombstones, and evicts the committed ones that
     /// were not used since the last visit, or all of them if `is_forced`. Returns the bytes released.
     pub fn evict_cold_keys(&mut self, visit_count: usize, now_ms: u64, is_forced: bool) -> usize {
+        self.evict_unpinned_keys(visit_count, now_ms, is_forced, |_| false)
+    }
+
+    /// Like [`Self::evict_cold_keys`], but keeps the keys for which `is_pinned` holds.
+    pub fn evict_unpinned_keys(
+        &mut self,
+        visit_count: usize,
+        now_ms: u64,
+        is_forced: bool,
+        is_pinned: impl Fn(&[u8]) -> bool,
+    ) -> usize {
         assert!(self.versions.is_enabled, "eviction requires enable_versions");
         let old_bytes = self.memory_bytes();
         // A fingerprint makes all keys with its prefix unknown, and storage has no uncommitted
@@ -71,7 +82,7 @@ impl SlotTable {
             let key_hash = hasher.hash_key(&key);
             let is_committed =
                 uncommitted_prefixes.binary_search(&(key_hash & !SUFFIX_MASK)).is_err();
-            is_committed.then_some((key_hash, key))
+            (is_committed && !is_pinned(&key)).then_some((key_hash, key))
         };
         let keys =
             advance_clock(&mut self.entries, &mut self.eviction_cursor, visit_count, is_forced);

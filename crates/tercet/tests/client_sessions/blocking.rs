@@ -107,6 +107,26 @@ fn record_that_is_logged_on_the_offload_thread_serves_waiters_and_publishes_even
 }
 
 #[test]
+fn script_that_fetches_after_a_push_does_not_evict_the_destination_of_a_waiter() {
+    let cluster = start_single_node();
+    let [mut writer, mut waiter] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let fill = r#"for n = 1, 1000 do redis.call("SETRANGE", "{q}" .. n, 9999, "x") end"#;
+    writer.assert_replies(&format!("EVAL '{fill}' 1 {{q}}\nRPUSH {{q}}active 0"), "null | 1");
+    let script = r#"redis.call("RPUSH", KEYS[1], 1) for n = 1, 1000 do redis.call("STRLEN", "{q}" .. n) end"#;
+    writer.assert_replies("CONFIG SET maxmemory 1000000", "+OK");
+    for _ in 0..3 {
+        wait_until("the values are evicted", DEFAULT_TIMEOUT, || {
+            writer.read_info_counter("used_memory_dataset") < 1_000_000
+        });
+        waiter.send("BLMOVE {q}wait {q}active LEFT RIGHT 0");
+        writer.wait_for_blocked_clients(1);
+        writer
+            .assert_replies(&format!("EVAL '{script}' 1 {{q}}wait\nLPOP {{q}}wait"), "null | null");
+        assert_eq!(waiter.receive(), "1".into());
+    }
+}
+
+#[test]
 fn waiter_keeps_its_position_when_its_other_keys_are_evicted() {
     let cluster = start_single_node();
     let mut writer = Client::connect_to_first(&cluster);
