@@ -1,5 +1,7 @@
 //! Execution of one command.
 
+use std::cell::Cell;
+
 use tercet_data::Transaction;
 use tercet_rdb::Dialect;
 use tercet_resp::ReplyWriter;
@@ -28,6 +30,8 @@ pub struct Context<'a, 't> {
     pub wall_clock_ms: Option<u64>,
     /// How much later than the transaction's clock the actual time may be.
     pub clock_uncertainty_ms: u64,
+    /// Set if the command has derived a deadline from the clock.
+    pub has_relative_deadline: Cell<bool>,
     /// The format of DUMP.
     pub dialect: Dialect,
     pub key_frequencies: Option<&'a dyn KeyFrequencies>,
@@ -77,6 +81,7 @@ impl<'a, 't> Context<'a, 't> {
             is_no_touch: false,
             wall_clock_ms: None,
             clock_uncertainty_ms: 0,
+            has_relative_deadline: Cell::new(false),
             dialect: Dialect::Redis,
             key_frequencies: None,
             missed_keys: Vec::new(),

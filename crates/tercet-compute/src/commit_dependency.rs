@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::task::{Poll, Waker, ready};
 
+use tercet_log::lease_holder::ClockOffset;
 use tercet_log::{Lsn, Time};
 
 use crate::replication::{CommitError, SlotLog};
@@ -15,7 +16,8 @@ pub(crate) struct CommitDependency {
     pub lsn: Lsn,
     /// Whether the record holds the command's own changes, or its messages wait for it.
     pub is_write: bool,
-    /// Set if the command logged nothing, and no renewal has confirmed the owner since it arrived.
+    /// Set if the command logged nothing or set a TTL, and no renewal has confirmed the owner since
+    /// it arrived.
     pub confirmation: Option<Confirmation>,
 }
 
@@ -24,15 +26,25 @@ pub(crate) struct CommitDependency {
 pub(crate) struct Confirmation {
     pub arrival: Time,
     pub start_time: Time,
+    /// The clock from which the command derived a deadline. If a pause had stopped this node's
+    /// clocks, the deadline is early, and only the renewal shows that.
+    pub deadline_offset: Option<ClockOffset>,
 }
 
 impl CommitDependency {
     #[inline]
     pub fn poll_commit(&self, waker: &Waker) -> Poll<Result<(), CommitError>> {
-        ready!(self.log.poll_commit(self.lsn, waker))?;
-        self.confirmation.map_or(Poll::Ready(Ok(())), |Confirmation { arrival, start_time }| {
-            self.log.poll_confirmation(arrival, start_time, waker)
-        })
+        let commit = self.log.poll_commit(self.lsn, waker);
+        let Some(Confirmation { arrival, start_time, deadline_offset }) = self.confirmation else {
+            return commit;
+        };
+        // The renewal overlaps the commit.
+        let renewal = self.log.poll_confirmation(arrival, start_time, waker);
+        ready!(commit)?;
+        ready!(renewal)?;
+        let is_early =
+            deadline_offset.is_some_and(|old| old.is_behind(self.log.get_clock_offset()));
+        Poll::Ready(if is_early { Err(CommitError::EarlyDeadline) } else { Ok(()) })
     }
 
     pub async fn wait_for_commit(&self) -> Result<(), CommitError> {

@@ -34,6 +34,9 @@ impl TimeFormat {
         arguments: &[&[u8]],
     ) -> CommandResult<i64> {
         let time = parse_integer(time)?;
+        if time > 0 && matches!(self, Self::Seconds | Self::Milliseconds) {
+            context.has_relative_deadline.set(true);
+        }
         // A lifetime must not be cut short if the clock is in doubt, but a deletion is immediate.
         let margin_ms = if time > 0 { context.clock_uncertainty_ms } else { 0 };
         let now_ms = (context.transaction.now_ms() + margin_ms) as i64;

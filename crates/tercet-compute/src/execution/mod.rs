@@ -13,6 +13,8 @@ use tercet_commands::{
 };
 use tercet_data::Transaction;
 use tercet_data::effect::{Modification, decode_modified_keys};
+use tercet_log::lease_holder::ClockOffset;
+use tercet_log::writer::COMMIT_TIMEOUT;
 use tercet_log::{Record, RecordKind, Slot};
 use tercet_resp::ReplyWriter;
 
@@ -48,6 +50,9 @@ impl CommitDependency {
             (true, CommitError::TimedOut) => format!(
                 "Two zones did not confirm the write to slot {slot} in time; \
                  it may or may not take effect"
+            ),
+            (_, CommitError::EarlyDeadline) => format!(
+                "The clock of slot {slot} had stopped; a TTL that the write set may end early"
             ),
             (false, CommitError::Fenced) => {
                 return node.find_redirect(slot).unwrap_or_else(|| make_unserved_error(slot));
@@ -89,6 +94,9 @@ pub(crate) struct Execution {
     now: ClockReading,
     /// Fixed, so that no key expires in the middle of a transaction or script.
     now_ms: u64,
+    /// As of `now_ms`.
+    clock_offset: Option<ClockOffset>,
+    has_relative_deadline: bool,
     max_clock_ms: u64,
     dump_dialect: tercet_commands::Dialect,
     effects: Vec<u8>,
@@ -149,6 +157,8 @@ impl Execution {
             writer,
             now,
             now_ms: 0,
+            clock_offset: None,
+            has_relative_deadline: false,
             max_clock_ms: settings.max_clock_ms,
             dump_dialect: settings.dump_dialect,
             effects: Vec::new(),
@@ -182,6 +192,7 @@ impl Execution {
     pub fn attach_slot(&mut self, locked_slot: LockedSlot, now: ClockReading) {
         debug_assert!(self.locked_slot.is_none(), "an execution locks one slot");
         self.now = now;
+        self.clock_offset = Some(locked_slot.log.get_clock_offset());
         self.now_ms = locked_slot.log.resolve_wall_clock_ms(now).min(self.max_clock_ms);
         self.locked_slot = Some(locked_slot);
     }
@@ -275,7 +286,7 @@ impl Execution {
             (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
         let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
         let dump_dialect = self.dump_dialect;
-        let mut internal_error = None;
+        let (mut internal_error, mut has_relative_deadline) = (None, false);
         let outcome;
         (outcome, self.missed_keys) = self.access_table(|transaction, events, _| {
             transaction.allow_partial_keys(uses_partial_key);
@@ -302,6 +313,7 @@ impl Execution {
             context.key_frequencies = Some(key_statistics);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);
+            has_relative_deadline = context.has_relative_deadline.get();
             let mut missed_keys = context.missed_keys;
             internal_error = context.internal_error.map(Box::new);
             if !spec.is_write() && !matches!(outcome, Outcome::ReplyTooLarge { .. }) {
@@ -311,6 +323,7 @@ impl Execution {
             (outcome, missed_keys)
         });
         self.internal_error = internal_error;
+        self.has_relative_deadline |= has_relative_deadline;
         self.key_counts[0] += lookup_counts.0;
         self.key_counts[1] += lookup_counts.1;
         outcome
@@ -393,7 +406,7 @@ impl Execution {
         &mut self,
     ) -> (CommandResult<Option<CommitDependency>>, Option<LockedSlot>) {
         if self.effects.is_empty() && self.messages.is_empty() {
-            return (Ok(self.find_dependency(false)), self.locked_slot.take());
+            return (Ok(self.find_dependency(false, None)), self.locked_slot.take());
         }
         (self.finish_with_changes(), self.locked_slot.take())
     }
@@ -467,6 +480,7 @@ impl Execution {
     /// Logs the changes so far, if any, as one record.
     fn append_record(&mut self, ready_keys: &mut VecDeque<Vec<u8>>) -> Option<CommitDependency> {
         let is_write = self.has_written();
+        let deadline_confirmation = self.take_deadline_confirmation().filter(|_| is_write);
         if !self.effects.is_empty() {
             let adds_data = self.flags.contains(CommandFlags::DENYOOM);
             let kind = if adds_data { RecordKind::Effects } else { RecordKind::Removal };
@@ -487,7 +501,7 @@ impl Execution {
             let messages = std::mem::take(&mut self.messages);
             node.outbox.publish_after_commit(&node.bus, log, confirmation, messages);
         }
-        self.find_dependency(has_effect)
+        self.find_dependency(has_effect, deadline_confirmation)
     }
 
     fn notify_observers(&mut self, writer: Option<ClientId>, ready_keys: &mut VecDeque<Vec<u8>>) {
@@ -527,11 +541,15 @@ impl Execution {
     }
 
     #[inline]
-    fn find_dependency(&self, is_write: bool) -> Option<CommitDependency> {
+    fn find_dependency(
+        &self,
+        is_write: bool,
+        confirmation: Option<Confirmation>,
+    ) -> Option<CommitDependency> {
         let log = &self.locked_slot.as_ref()?.log;
         let is_committed = self.uses_committed_view || log.last_lsn() <= log.commit_lsn();
         let lsn = if is_committed { 0 } else { log.last_lsn() };
-        let confirmation = self.find_confirmation();
+        let confirmation = confirmation.or_else(|| self.find_confirmation());
         (!is_committed || confirmation.is_some()).then(|| CommitDependency {
             log: log.clone(),
             lsn,
@@ -543,7 +561,18 @@ impl Execution {
     #[inline]
     fn find_confirmation(&self) -> Option<Confirmation> {
         let arrival = self.locked_slot.as_ref()?.unconfirmed_arrival?;
-        Some(Confirmation { arrival, start_time: read_time() })
+        Some(Confirmation { arrival, start_time: read_time(), deadline_offset: None })
+    }
+
+    #[inline]
+    fn take_deadline_confirmation(&mut self) -> Option<Confirmation> {
+        if !std::mem::take(&mut self.has_relative_deadline) {
+            return None;
+        }
+        let Confirmation { arrival, start_time, .. } = self.find_confirmation()?;
+        // A stall that the commit survives must not fail the confirmation.
+        let start_time = start_time + COMMIT_TIMEOUT;
+        Some(Confirmation { arrival, start_time, deadline_offset: self.clock_offset })
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tercet_log::lease_holder::ClockReading;
+use tercet_log::lease_holder::{ClockOffset, ClockReading};
 use tercet_log::message::{MAX_UNCHECKED_RECORD_LENGTH, SlotProgress};
 use tercet_log::writer::{MAX_SLOT_CHARGE_BYTES, SlotStatus};
 use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot, Time};
@@ -26,11 +26,13 @@ const CHUNK_BYTES: usize = MAX_SLOT_CHARGE_BYTES / 2;
 /// Covers several lease renewals.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Why a record's commit cannot be confirmed. In both cases it may still commit (I7).
+/// Why a record's commit cannot be confirmed. In each case it may still commit (I7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommitError {
     Fenced,
     TimedOut,
+    /// The record has committed, but with a deadline from a clock that had stopped.
+    EarlyDeadline,
 }
 
 /// This node no longer owns the slot in this epoch.
@@ -147,6 +149,10 @@ impl SlotLog {
         self.lease.resolve_wall_clock_ms(now)
     }
 
+    pub fn get_clock_offset(&self) -> ClockOffset {
+        self.lease.get_clock_offset()
+    }
+
     /// How much later than [`Self::resolve_wall_clock_ms`] it may be, while two replicas disagree
     /// and the third has never answered.
     pub fn get_clock_uncertainty_ms(&self, now: ClockReading) -> u64 {
@@ -159,7 +165,7 @@ impl SlotLog {
         let lsn = self.last_lsn() + 1;
         self.last_lsn.store(lsn, Relaxed);
         self.count_appended_bytes(lsn, Record::HEADER_LENGTH + payload.len());
-        let timestamp_ms = self.lease.get_clock_offset().compute_timestamp_ms(now);
+        let timestamp_ms = self.get_clock_offset().compute_timestamp_ms(now);
         let header = RecordHeader { slot: self.slot, epoch: self.epoch, lsn, kind, timestamp_ms };
         self.appender.append(header, payload, now.monotonic);
         if self.status() == SlotStatus::Stalled {

@@ -23,6 +23,11 @@ impl ClockOffset {
         Self { min_ms, max_ms }
     }
 
+    /// Whether `other` is ahead by more than expiry tolerates.
+    pub fn is_behind(self, other: Self) -> bool {
+        other.min_ms - self.max_ms > MAX_CLOCK_SKEW_MS
+    }
+
     fn get_width_ms(self) -> i64 {
         self.max_ms - self.min_ms
     }

@@ -194,3 +194,38 @@ fn time_follows_the_clock_that_expiry_uses() {
         assert_eq!(client.call(["EXISTS", "lock"]).as_integer(), Some(1), "{command:?}");
     }
 }
+
+#[test]
+fn ttl_from_a_stopped_clock_is_not_acknowledged() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
+    let node = cluster.find_nodes(Role::Compute)[0];
+    clock.apply_to_node(cluster.node_mut(node));
+    restart_until_ready(&mut cluster, node);
+    let mut client = cluster.connect();
+    let keys = Vec::from_iter((0..8).map(|index| format!("session:{index}")));
+    let mut connections = Vec::from_iter(keys.iter().map(|key| {
+        client.call_until_success(["GET", key]);
+        client.connect_to_owner(key).unwrap()
+    }));
+    cluster.pause(node);
+    let pause_start = std::time::Instant::now();
+    std::thread::sleep(Duration::from_secs(5));
+    let min_deadline_ms = tercet_net::clock::read_wall_clock_ms() as i64 + HOUR_MS - 2000;
+    for (connection, key) in connections.iter_mut().zip(&keys) {
+        connection.send(["SET", key, "value", "EX", "3600"]).unwrap();
+    }
+    let offset_ms = 50 - pause_start.elapsed().as_millis() as i64;
+    clock.set_offsets(offset_ms, offset_ms);
+    cluster.resume(node);
+    let mut outcome = Ok(());
+    for (connection, key) in connections.iter_mut().zip(&keys) {
+        let is_acknowledged = connection.receive().is_ok_and(|reply| reply.is_ok());
+        let deadline_ms = client.call_until_success(["PEXPIRETIME", key]).as_integer().unwrap();
+        assert!(!is_acknowledged || deadline_ms >= min_deadline_ms, "{key} expires early");
+        if (0..min_deadline_ms).contains(&deadline_ms) {
+            outcome = Err("an unacknowledged write took effect with a shorter TTL".to_owned());
+        }
+    }
+    tercet_testkit::allow_known_failure(outcome);
+}

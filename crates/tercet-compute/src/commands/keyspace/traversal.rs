@@ -291,7 +291,7 @@ impl ServerContext<'_> {
         }
         if needs_confirmation {
             let (arrival, start_time) = (arrival.monotonic, traversal.now.monotonic);
-            let confirmation = Some(Confirmation { arrival, start_time });
+            let confirmation = Some(Confirmation { arrival, start_time, deadline_offset: None });
             let dependency = CommitDependency { log, lsn: 0, is_write: false, confirmation };
             traversal.dependencies.push(dependency);
         }
