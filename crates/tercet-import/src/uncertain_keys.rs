@@ -37,13 +37,13 @@ fn has_uncertain_result(name: &str, arguments: &[&[u8]], source: SourceState) ->
         // A lexical range is unspecified unless all scores are equal.
         "zremrangebylex" => true,
         "zrangestore" => has_word(b"BYLEX"),
-        // Valkey skips a field that has expired without replicating that, and Tercet's clock is stopped.
+        // A source skips a field that has expired without replicating that, and Tercet's clock is stopped.
         "hpexpireat" | "hpersist" => {
             let has_one_field =
                 matches!(arguments, [.., word, b"1", _] if word.eq_ignore_ascii_case(b"FIELDS"));
-            source.is_valkey && !has_one_field
+            !has_one_field
         }
-        "copy" => source.is_valkey,
+        "copy" | "hgetdel" => source.is_valkey,
         _ => false,
     }
 }
@@ -59,9 +59,9 @@ impl UncertainKeys {
         states
     }
 
-    /// Must precede the queueing of the command.
-    pub fn record_command(&self, arguments: &[&[u8]], source: SourceState) {
-        let Ok(spec) = resolve_command(arguments) else { return };
+    /// Must precede the queueing of the command. Returns whether its result is uncertain.
+    pub fn record_command(&self, arguments: &[&[u8]], source: SourceState) -> bool {
+        let Ok(spec) = resolve_command(arguments) else { return false };
         let mut states = self.lock_states();
         if matches!(spec.name, "del" | "unlink") {
             for key in spec.get_keys(arguments) {
@@ -75,7 +75,9 @@ impl UncertainKeys {
             let keys = spec.get_keys_with_flags(arguments);
             let written_keys = keys.filter(|(_, flags)| !flags.contains(KeyFlags::RO));
             states.extend(written_keys.map(|(key, _)| (key.to_vec(), KeyState::Pending)));
+            return true;
         }
+        false
     }
 
     /// Must precede the queueing of the deletion of whole slots.
@@ -131,4 +133,20 @@ pub async fn fetch_versions(shard: &Shard, keys: &mut Vec<Vec<u8>>) -> Result<Ve
             Ok(versions)
         })
         .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Redis 7.2, which the end-to-end tests use, has no field deadlines.
+    #[test]
+    fn hpersist_of_several_fields_from_redis_is_uncertain() {
+        let keys = UncertainKeys::new(UnconfirmedKeys::default());
+        for command in ["HPERSIST one FIELDS 1 a", "HPERSIST two FIELDS 2 a b"] {
+            let arguments = Vec::from_iter(command.split(' ').map(str::as_bytes));
+            keys.record_command(&arguments, SourceState::default());
+        }
+        assert_eq!(keys.start_fetch(), [b"two"]);
+    }
 }

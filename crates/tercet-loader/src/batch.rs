@@ -17,6 +17,8 @@ pub enum Write {
     Extend { deadline_ms: Option<u64>, is_commutative: bool },
     /// The data is a RESP request.
     Command,
+    /// A command that may fail, because the caller replaces its keys afterwards.
+    UncertainCommand,
 }
 
 struct Item {
@@ -76,6 +78,25 @@ impl Batch {
         })
     }
 
+    pub fn count_writes(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Returns the writes in order, in at most `part_count` batches.
+    pub fn split_writes(&self, part_count: usize) -> Vec<Self> {
+        let writes = Vec::from_iter(self.iter_writes());
+        let create_part = |writes: &[(Write, &[u8], &[u8])]| {
+            let mut part = Self::new(false);
+            writes.iter().for_each(|&(write, key, data)| part.add_write(write, key, data));
+            part
+        };
+        writes.chunks(writes.len().div_ceil(part_count)).map(create_part).collect()
+    }
+
+    pub fn may_fail(&self, write_index: usize) -> bool {
+        self.items[write_index].write == Write::UncertainCommand
+    }
+
     pub fn get_key(&self, write_index: usize) -> &[u8] {
         self.iter_writes().nth(write_index).expect("the batch has this write").1
     }
@@ -128,7 +149,7 @@ impl Batch {
                 Write::Extend { deadline_ms, .. } => {
                     pipeline.add_elements(key, &decode_data(key, data)?, deadline_ms);
                 }
-                Write::Command => pipeline.add_request(data),
+                Write::Command | Write::UncertainCommand => pipeline.add_request(data),
             }
         }
         Ok(command_indexes)

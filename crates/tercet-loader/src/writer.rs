@@ -27,6 +27,10 @@ pub(crate) const MARKER_PREFIX: &str = "tercet-import:";
 pub const EXPORT_MARKER_PREFIX: &str = "tercet-export:";
 /// Far longer than the retries of a transaction. Markers expire only if the importer is killed.
 const MARKER_TTL_SECONDS: &[u8] = b"86400";
+/// The start of the reply to a transaction whose record would be too large.
+const RECORD_SIZE_ERROR: &str = "ERR the changes exceed";
+/// Keeps the records of the parts far below the limit.
+const SPLIT_PART_COUNT: usize = 16;
 const KEYS_PER_DELETION: &[u8] = b"1000";
 
 /// The marker keys, named uniquely for this process.
@@ -117,9 +121,10 @@ struct Transaction {
 }
 
 enum Outcome {
-    Success,
-    /// The index in the pipeline of a command that failed, and its error.
-    Failure(usize, String),
+    /// The index in the pipeline and the error of each command that failed.
+    Executed(Vec<(usize, String)>),
+    /// No command has taken effect. Has the index in the pipeline of the first error reply.
+    Refused(usize, String),
     /// The transaction has executed, and any of its commands may have failed.
     LostReply,
 }
@@ -179,11 +184,16 @@ impl Transaction {
         check_transient_errors(&replies)?;
         let results = &replies[command_count - 1];
         ensure!(*results != Value::Null, io::Error::other("WATCH aborted the transaction"));
-        let results = results.as_array().unwrap_or_default().iter().enumerate();
-        let mut replies = replies.iter().enumerate().chain(results);
-        let failure = replies
-            .find_map(|(index, reply)| Some(Outcome::Failure(index, reply.as_error()?.to_owned())));
-        Ok(failure.unwrap_or(Outcome::Success))
+        let list_errors = |replies: &[Value]| {
+            let replies = replies.iter().enumerate();
+            Vec::from_iter(
+                replies.filter_map(|(index, reply)| Some((index, reply.as_error()?.to_owned()))),
+            )
+        };
+        Ok(match list_errors(&replies).into_iter().next() {
+            Some((index, error)) => Outcome::Refused(index, error),
+            None => Outcome::Executed(list_errors(results.as_array().unwrap_or_default())),
+        })
     }
 }
 
@@ -223,20 +233,32 @@ impl SlotWriter {
         }
         let mut transaction = Transaction::begin(permit, &self.markers);
         let command_indexes = batch.encode_commands(&mut transaction.pipeline, self.overwrites)?;
-        match transaction.commit(&self.client).await? {
-            Outcome::Success => Ok(()),
+        let find_write_index =
+            |command_index| command_indexes[1..].partition_point(|&index| index <= command_index);
+        let outcome = transaction.commit(&self.client).await?;
+        let failure = match outcome {
             Outcome::LostReply => {
                 self.unconfirmed_keys.lock().extend(batch.list_command_keys()?);
-                batch.check_values()
+                return batch.check_values();
             }
-            Outcome::Failure(failed_index, error) => {
-                let write_index =
-                    command_indexes[1..].partition_point(|&index| index <= failed_index);
-                let key = batch.get_key(write_index);
-                ensure!(!error.starts_with("BUSYKEY"), describe_duplicate(key));
-                bail!("key {}: {error}", quote_bytes(key))
+            // A short command, such as BITOP, can log a large value.
+            Outcome::Refused(_, error)
+                if error.starts_with(RECORD_SIZE_ERROR) && batch.count_writes() > 1 =>
+            {
+                for part in batch.split_writes(SPLIT_PART_COUNT) {
+                    Box::pin(self.write_batch(permit, &part)).await?;
+                }
+                None
             }
-        }
+            Outcome::Refused(index, error) => Some((index, error)),
+            Outcome::Executed(errors) => {
+                errors.into_iter().find(|&(index, _)| !batch.may_fail(find_write_index(index)))
+            }
+        };
+        let Some((index, error)) = failure else { return Ok(()) };
+        let key = batch.get_key(find_write_index(index));
+        ensure!(!error.starts_with("BUSYKEY"), describe_duplicate(key));
+        bail!("key {}: {error}", quote_bytes(key))
     }
 
     /// RESTORE's own check is not enough: its reply can be lost, and a long key is written by SET.
@@ -290,9 +312,12 @@ impl SlotWriter {
                 // The empty transaction then fails if the guard is gone.
                 retry.wait_after(io::Error::other("the slot is changing its owner").into()).await?;
             }
-            if let Outcome::Failure(_, error) = transaction.commit(&self.client).await? {
-                bail!("cannot delete keys: {error}");
-            }
+            let error = match transaction.commit(&self.client).await? {
+                Outcome::Executed(mut errors) if !errors.is_empty() => errors.swap_remove(0).1,
+                Outcome::Refused(_, error) => error,
+                _ => continue,
+            };
+            bail!("cannot delete keys: {error}");
         }
     }
 }

@@ -17,7 +17,11 @@ use crate::session::Sink;
 use crate::verify::{build_version_query, parse_version};
 
 /// Blocks the thread until the earlier writes have committed. No other thread may queue writes.
-pub fn queue_cross_slot_command(arguments: &[&[u8]], sink: &Sink) -> Result<()> {
+pub fn queue_cross_slot_command(
+    arguments: &[&[u8]],
+    is_uncertain: bool,
+    sink: &Sink,
+) -> Result<()> {
     let spec = resolve_command(arguments)?;
     let keys = BTreeSet::from_iter(spec.get_keys(arguments));
     let queries: Vec<Pipeline> = keys.iter().copied().map(build_version_query).collect();
@@ -40,7 +44,7 @@ pub fn queue_cross_slot_command(arguments: &[&[u8]], sink: &Sink) -> Result<()> 
     let writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
     _ = spec.execute(&mut tercet_commands::Context::new(&mut transaction, writer), arguments);
     let (reply, _) = Value::parse(&reply)?.context("the command has no reply")?;
-    if let Some(error) = reply.as_error() {
+    if let Some(error) = reply.as_error().filter(|_| !is_uncertain) {
         bail!("{error}");
     }
 

@@ -260,7 +260,8 @@ impl Follower {
         progress: &mut Progress,
     ) -> Result<()> {
         let source = SourceState { now_ms, ..progress.source };
-        self.sink.uncertain_keys.record_command(arguments, source);
+        let is_uncertain = self.sink.uncertain_keys.record_command(arguments, source);
+        let write = if is_uncertain { Write::UncertainCommand } else { Write::Command };
         let sort_arguments =
             source.is_standalone.then(|| rewrite_sort_patterns(arguments)).flatten();
         let mut sort_request = Vec::new();
@@ -275,7 +276,7 @@ impl Follower {
             let slot = hash_slot(key);
             check_database(progress.database)?;
             self.shard.slots.check_contains(slot)?;
-            self.sink.queue.push_write(slot, Write::Command, key, request);
+            self.sink.queue.push_write(slot, write, key, request);
             progress.write_count += 1;
             Ok(())
         })?;
@@ -291,7 +292,7 @@ impl Follower {
                         "a client has sent {name} for keys in several slots, which Tercet will refuse with CROSSSLOT"
                     );
                 }
-                queue_cross_slot_command(arguments, &self.sink)?;
+                queue_cross_slot_command(arguments, is_uncertain, &self.sink)?;
                 progress.cross_slot_command_count += 1;
                 progress.write_count += 1;
                 progress.last_client_write_time = Some(Instant::now());

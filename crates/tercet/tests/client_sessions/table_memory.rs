@@ -82,6 +82,28 @@ fn one_field_of_an_oversized_hash_is_read_within_the_limit() {
 }
 
 #[test]
+fn sparse_pages_of_large_hashes_stay_within_the_limit() {
+    let cluster = configure_single_node().env("TERCET_MAX_MEMORY", "100MB").start();
+    let mut client = cluster.connect();
+    // Each hash uses another block size, and keeps every eighth field.
+    let script = "local value = ('x'):rep(ARGV[1]) local count = 40e6 / #value \
+        for n = 1, count do redis.call('HSET', KEYS[1], n, value) end \
+        for n = 1, count do if n % 8 > 0 then redis.call('HDEL', KEYS[1], n) end end";
+    for size in ["300", "400", "520", "680", "900", "1200", "1600", "2100", "2800", "3700"] {
+        client.call_until_success(["EVAL", script, "1", size, size]);
+    }
+    let mut client = Client::connect_to_first(&cluster);
+    let mut resident_bytes = 0;
+    let is_compacted = (0..50).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        resident_bytes = client.read_info_counter("used_memory_rss");
+        resident_bytes <= 260 * MEGABYTE
+    });
+    let symptom = format!("the resident size is {resident_bytes} bytes");
+    allow_known_failure(if is_compacted { Ok(()) } else { Err(symptom) });
+}
+
+#[test]
 fn names_of_large_hashes_are_read_without_building_them() {
     let (_cluster, mut client) = start_with_oversized_hash("1MB");
     client.wait_for_reply("KEYS *", "{t}h");

@@ -7,6 +7,45 @@ use crate::standalone_source::{call_commands, start_server};
 use crate::support::{Migration, save_snapshot, start_both_sides, wait_for_reply};
 
 #[test]
+fn commands_after_a_skipped_expired_field_neither_fail_nor_differ() {
+    let (mut cluster, _, server, mut source) = start_both_sides(&["--enable-debug-command", "yes"]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    call_all(
+        &mut source,
+        &[
+            "DEBUG SET-ACTIVE-EXPIRE 0",
+            "HSET {a}hash old text live 1",
+            "EXPIRE {a}hash 9000",
+            "HPEXPIRE {a}hash 50 FIELDS 1 old",
+        ],
+    );
+    wait_for_reply(&mut source, "HGET {a}hash old", Value::Null);
+    call_all(
+        &mut source,
+        &[
+            "COPY {a}hash {a}copy",
+            "HINCRBY {a}copy old 1",
+            "HGETDEL {a}hash FIELDS 2 old live",
+            "HSET {a}hash new 1",
+        ],
+    );
+    importer.cut_over();
+    cluster.run_command(&["import", "--verify", "--source", &server.address()]);
+}
+
+#[test]
+fn commands_that_together_exceed_the_record_limit_are_imported() {
+    let (mut cluster, mut client, server, mut source) = start_both_sides(&[]);
+    call_all(&mut source, &["SETRANGE {a}bitmap 8000000 x"]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    // The effects of one script arrive together.
+    let script = "for _ = 1, 150 do redis.call('COPY', KEYS[1], '{a}copy', 'REPLACE') redis.call('INCR', '{a}count') end";
+    source.call_until_success(["EVAL", script, "1", "{a}bitmap"]);
+    importer.cut_over();
+    assert_eq!(client.call_until_success(["GET", "{a}count"]), "150".into());
+}
+
+#[test]
 fn cut_over_copies_results_of_ties_and_expired_fields() {
     let (mut cluster, mut client, server, mut source) =
         start_both_sides(&["--enable-debug-command", "yes"]);
