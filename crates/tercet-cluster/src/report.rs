@@ -10,6 +10,7 @@ use crate::round_trips::find_quorum_round_trip;
 /// A storage node also reports at once when one of its lists changes.
 pub const STORAGE_REPORT_INTERVAL: Duration = LEASE_DURATION;
 pub const COMPUTE_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_BRIEF_RANGE_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageReport {
@@ -39,6 +40,8 @@ pub struct StorageReport {
     pub digest_mismatch_count: u64,
     /// Slots that the node has copied as the learner of a replica change.
     pub learner_ready: Vec<SlotRange>,
+    /// Those of the stale slots that only await an owner after a plain restart. A claim counts them.
+    pub proven_slot_count: u32,
 }
 
 impl StorageReport {
@@ -109,6 +112,13 @@ pub struct ComputeReport {
 }
 
 impl ComputeReport {
+    /// Omits the statistics of slots and keys, so that the report fits one packet.
+    pub fn remove_details(&mut self) {
+        (self.slots, self.hot_keys, self.large_keys) = Default::default();
+        let step = self.stalled_slots.len().div_ceil(MAX_BRIEF_RANGE_COUNT).max(1);
+        self.stalled_slots = self.stalled_slots.iter().copied().step_by(step).collect();
+    }
+
     pub fn get_quorum_round_trip(&self) -> Option<Duration> {
         find_quorum_round_trip(&self.zone_round_trips)
     }

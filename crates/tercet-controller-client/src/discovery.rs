@@ -32,7 +32,7 @@ const MIN_SESSION_INTERVAL: Duration = Duration::from_millis(250);
 /// A client prefers the session with the greater value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub struct SessionRank {
-    term: u64,
+    pub term: u64,
     is_direct: bool,
 }
 

@@ -29,6 +29,9 @@ const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// For how long a working relay replaces a silent direct session. A link that drops large packets
 /// accepts a new session at once, which would end the relayed one before the topology has arrived.
 const DIRECT_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// For how long a compute node sends brief reports after it has lost a session with a working leader.
+/// Its link may drop large packets, and only a report can tell the leader that commits stall.
+const BRIEF_REPORT_DURATION: Duration = Duration::from_secs(10);
 /// For how long a storage node reports `has_rejoined` after `SESSION_TIMEOUT` without a leader.
 /// Compute nodes need up to a connection timeout to reach it again.
 const REJOIN_DURATION: Duration = Duration::from_secs(2);
@@ -63,6 +66,7 @@ pub struct SessionDriver {
     network: Network,
     last_message_time: Option<Instant>,
     rejoin_deadline: Instant,
+    brief_report_deadline: Instant,
     requests: mpsc::UnboundedReceiver<PendingRequest>,
     report: watch::Receiver<Option<Report>>,
     report_time: Instant,
@@ -93,6 +97,7 @@ impl SessionDriver {
             network,
             last_message_time: None,
             rejoin_deadline: Instant::now(),
+            brief_report_deadline: Instant::now(),
             requests,
             report,
             report_time: Instant::now(),
@@ -115,6 +120,7 @@ impl SessionDriver {
             let is_replaced_by_relay =
                 matches!(&result, Ok(SessionEnd::LeaderFound(leader)) if leader.rank < rank);
             replaced_guard = is_replaced_by_relay.then_some(guard);
+            let has_failed = is_replaced_by_relay || result.is_err();
             next_leader = match result {
                 Ok(SessionEnd::LeaderFound(leader)) => Some(leader),
                 Ok(SessionEnd::ClientDropped) => None,
@@ -123,6 +129,11 @@ impl SessionDriver {
                     self.wait_for_leader().await
                 }
             };
+            if has_failed
+                && next_leader.as_ref().is_some_and(|leader| leader.rank.term == rank.term)
+            {
+                self.brief_report_deadline = Instant::now() + BRIEF_REPORT_DURATION;
+            }
         }
     }
 
@@ -245,6 +256,15 @@ impl SessionDriver {
             }
             (&Identity::Compute(node, ComputeRegistration { incarnation, .. }), report) => {
                 let report = match report {
+                    Some(Report::Compute(mut report))
+                        if Instant::now() < self.brief_report_deadline =>
+                    {
+                        if !report.stalled_slots.is_empty() {
+                            self.brief_report_deadline = Instant::now() + BRIEF_REPORT_DURATION;
+                        }
+                        Arc::make_mut(&mut report).remove_details();
+                        Some(report)
+                    }
                     Some(Report::Compute(report)) => Some(report),
                     _ => None,
                 };

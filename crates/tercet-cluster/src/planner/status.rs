@@ -33,7 +33,7 @@ impl Planner {
             controllers,
             ..Default::default()
         };
-        add_ranges(&mut status, topology, &liveness);
+        add_ranges(&mut status, self, topology, &liveness);
         add_nodes(&mut status, topology, &liveness);
 
         let loads = liveness.iter_compute_reports().flat_map(|(_, report)| &report.slots);
@@ -87,7 +87,12 @@ fn is_displaced(topology: &Topology, placement: &Placement) -> bool {
         && topology.compute_nodes[&placement.preferred_node].is_active()
 }
 
-fn add_ranges(status: &mut ClusterStatus, topology: &Topology, liveness: &Liveness) {
+fn add_ranges(
+    status: &mut ClusterStatus,
+    planner: &Planner,
+    topology: &Topology,
+    liveness: &Liveness,
+) {
     let counts = &mut status.slot_counts;
     for (range, placement) in topology.slots.ranges() {
         let is_owner_renewing = liveness.is_owner_renewing(placement);
@@ -99,9 +104,11 @@ fn add_ranges(status: &mut ClusterStatus, topology: &Topology, liveness: &Livene
                 !is_owner_renewing || report.is_abstaining || is_owner_healthy(placement, report)
             });
         let reachable_replica_count = reports.count();
+        let has_claim_failed = !placement.is_claimed()
+            && planner.takeovers.is_takeover_repeated(*range, planner.last_plan_time);
         let (state, state_count) = if reachable_replica_count < QUORUM_SIZE {
             (RangeState::WithoutQuorum, &mut counts.without_quorum)
-        } else if !is_owner_renewing || liveness.is_owner_stalled(placement) {
+        } else if !is_owner_renewing || liveness.is_owner_stalled(placement) || has_claim_failed {
             (RangeState::WithoutOwner, &mut counts.without_owner)
         } else if !placement.is_claimed() {
             (RangeState::Claiming, &mut counts.claiming)

@@ -91,6 +91,11 @@ impl TakeoverPlanner {
         backoff.takeover_count > 0 && now < backoff.last_takeover_time + backoff.get_claim_timeout()
     }
 
+    /// Whether the latest takeover of `range` has closely followed another.
+    pub fn is_takeover_repeated(&self, range: SlotRange, now: Time) -> bool {
+        self.get_backoff(range, now).takeover_count > 1
+    }
+
     pub fn has_switch_failed_recently(&self, placement: &Placement, now: Time) -> bool {
         self.failed_switches.is_delayed(&placement.replicas, now)
     }
@@ -278,7 +283,9 @@ fn record_nodes_as_down(round: &mut Round, silent_ranges: &[(SlotRange, NodeId)]
 fn is_stall_caused_by_owner(round: &Round, placement: &Placement) -> bool {
     round.liveness.is_owner_stalled(placement)
         && round.liveness.has_replica_quorum(placement, |report| {
-            report.is_writable() && report.lagging_slot_count == 0
+            report.is_disk_usable()
+                && report.stale_slot_count == report.proven_slot_count
+                && report.lagging_slot_count == 0
         })
         && can_other_node_commit(round, placement)
 }

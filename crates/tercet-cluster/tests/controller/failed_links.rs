@@ -64,6 +64,34 @@ fn replaces_owner_that_renews_but_cannot_commit_unless_all_owners_stall() {
 }
 
 #[test]
+fn replaces_stalled_owner_only_if_a_claim_counts_the_restarted_replica() {
+    let mut cluster = MockCluster::start(3, 3);
+    let (owner, [restarted, killed, _]) = (cluster.get_owner(0), cluster.get_placement(0).replicas);
+    cluster.get_node_mut(restarted).stale_slot_count = 100;
+    cluster.get_node_mut(killed).state = ProcessState::Killed;
+    cluster.get_node_mut(owner).stalled_slots = vec![SlotRange::ALL];
+    cluster.assert_no_slot_moves(20 * SECOND);
+    cluster.get_node_mut(restarted).proven_slot_count = 100;
+    assert!(cluster.run_until(|cluster| cluster.count_slots(owner) == 0) < 4 * SECOND);
+}
+
+#[test]
+fn status_counts_slots_whose_claims_keep_failing_as_unavailable() {
+    let mut cluster = MockCluster::start(3, 3);
+    let owner = cluster.get_owner(0);
+    let expected = cluster.count_slots(owner);
+    cluster.nodes.values_mut().for_each(|node| node.withholds_promises = true);
+    cluster.get_node_mut(owner).state = ProcessState::Killed;
+    cluster.run_for(3 * SECOND);
+    for _ in 0..100 {
+        cluster.run_for(SECOND / 2);
+        let status = cluster.get_status();
+        assert_eq!(status.slot_counts.without_owner, expected);
+        assert_eq!(status.condition, "partly unavailable");
+    }
+}
+
+#[test]
 fn switch_waits_until_owner_reaches_retained_replicas_and_learner() {
     for is_learner_unreachable in [false, true] {
         let mut cluster = MockCluster::start(3, 3);

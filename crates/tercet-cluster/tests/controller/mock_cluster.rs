@@ -34,6 +34,7 @@ pub struct MockNode {
     pub is_disk_stalled: bool,
     pub lagging_slot_count: u32,
     pub stale_slot_count: u32,
+    pub proven_slot_count: u32,
     pub is_disk_full: bool,
     /// The disk is too slow for a claim, but is not reported as stalled.
     pub withholds_promises: bool,
@@ -413,6 +414,7 @@ impl MockCluster {
                         is_disk_stalled,
                         lagging_slot_count: self.nodes[&id].lagging_slot_count,
                         stale_slot_count: self.nodes[&id].stale_slot_count,
+                        proven_slot_count: self.nodes[&id].proven_slot_count,
                         is_disk_full: self.nodes[&id].is_disk_full,
                         mark: self.nodes[&id].mark,
                         ..report

@@ -49,6 +49,8 @@ pub struct ReplicaStatus {
     pub member_slot_count: u32,
     pub learner_slot_count: u32,
     pub unverified_slot_count: u32,
+    /// Those of the unverified slots that vote, because a mark proves the disk current.
+    pub proven_slot_count: u32,
     pub stale_slot_count: u32,
     /// Attached slots that lack records.
     pub lagging_slot_count: u32,
@@ -221,6 +223,9 @@ impl Replica {
             status.witness_slot_count += u32::from(state.get_obligation().is_some());
             status.corrupt_slot_count +=
                 u32::from(state.catch_up.is_corrupt || state.catch_up.is_disputed);
+        }
+        if self.has_matching_mark {
+            status.proven_slot_count = status.unverified_slot_count;
         }
         if status.learner_slot_count > 0 {
             status.ready_learner_slots =

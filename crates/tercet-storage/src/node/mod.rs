@@ -272,6 +272,7 @@ impl<F: FileSystem> StorageNode<F> {
                 + status.replica.corrupt_slot_count,
             digest_mismatch_count: status.digest_mismatch_count,
             learner_ready: status.replica.ready_learner_slots,
+            proven_slot_count: status.replica.proven_slot_count,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Links of the leader that drop only large packets, as after an MTU mismatch.
+//! Links to controllers that drop only large packets, as after an MTU mismatch.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -7,9 +7,9 @@ use std::thread;
 use std::time::Duration;
 
 use tercet_net::{Preamble, Service};
-use tercet_testkit::{Cluster, Connection, Role, wait_until};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
-use crate::support::wait_until_healthy;
+use crate::support::{read_status, wait_until_healthy};
 
 const MTU: usize = 1500;
 /// Makes the transfer of a large topology take longer than a handshake.
@@ -139,4 +139,23 @@ fn node_gets_topology_through_relay_although_leader_accepts_its_sessions() {
     let link = [cluster.node(0).address.clone(), wait_until_healthy(&cluster).leader_address];
     _ = fault.set(Box::new(move |caller, address| link == [&caller.address, address]));
     assert_restarted_node_serves(&mut cluster);
+}
+
+#[test]
+fn compute_node_whose_reports_are_too_large_sends_brief_ones() {
+    let fault = Fault::default();
+    let cluster = start_cluster(&fault);
+    wait_until_healthy(&cluster);
+    let address = cluster.node(0).address.clone();
+    let mut connection = Connection::open(&address).unwrap();
+    (0..3000).for_each(|index| connection.send(["SET", &index.to_string(), "1"]).unwrap());
+    (0..3000).for_each(|_| assert!(connection.receive().unwrap().is_ok()));
+    _ = fault.set(Box::new(move |caller, _| caller.address == address));
+    for (description, expected) in [("the reports stop", false), ("the reports resume", true)] {
+        wait_until(description, DEFAULT_TIMEOUT, || {
+            read_status(&cluster).is_some_and(|status| {
+                status.compute_nodes[0].quorum_round_trip_ms.is_some() == expected
+            })
+        });
+    }
 }
