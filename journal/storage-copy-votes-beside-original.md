@@ -17,7 +17,9 @@ closes the connections of a lower one. A replica without a mark assumes a lease 
 **Tests.** `write_acknowledged_by_a_superseded_process_survives` read the old value before the fix. The second way has only the model
 (`restarts_are_safe`, `log_needs_each_guard`), and the grants only `earlier_boot_of_a_grantor_is_refused`. The simulator has one process for each disk.
 
-**Limits.** `--trust-disk` on a copy overrides this. A machine that is cloned with its memory has the original's exact state, so no rule can tell the two apart.
+**Limits.** `--trust-disk` on a copy overrides this. A machine that is cloned with its memory has the original's exact state, so no rule can tell the two apart:
+to a claimant, the clone and a second replica look exactly like the two zones that must serve when the third is lost. Such a process now stops when a compute node presents a
+later mark of its own boot (`later_mark_of_current_boot_withdraws_votes`). `write_acknowledged_beside_a_cloned_machine_survives` is expected to fail.
 Boot counts on append connections need cluster version 5.
 
 **Cost.** One byte in each grant. A copy that starts beside its original waits 1 s for the lock, and its next restart counts as a reboot. A claim

@@ -5,13 +5,20 @@
 //! ignore it.
 
 use super::{ProtocolError, Replica};
+use crate::DiskMark;
 use crate::message::{RejectionReason, Trust};
 
 impl Replica {
     /// Fails, and withdraws every vote, if `boot_count` is that of a later boot of this disk. The
     /// verdict is not persisted: the next start gets it from the controller.
     pub fn check_boot_count(&mut self, boot_count: u64) -> Result<(), ProtocolError> {
-        if boot_count <= self.mark.boot_count {
+        self.check_mark(DiskMark { boot_count, wal_position: 0 })
+    }
+
+    /// The same for a mark that this process has not reached. Within one boot, that shows a machine
+    /// that was restored or cloned with its memory.
+    pub(super) fn check_mark(&mut self, mark: DiskMark) -> Result<(), ProtocolError> {
+        if mark <= self.mark {
             return Ok(());
         }
         self.is_superseded = true;

@@ -148,7 +148,7 @@ impl Replica {
                 actual: self.node,
             });
         }
-        self.check_boot_count(hello.witnessed_mark.boot_count)?;
+        self.check_mark(hello.witnessed_mark)?;
         if self.boots.is_behind(hello.witnessed_mark) {
             tracing::error!(
                 witness = %hello.compute_node,

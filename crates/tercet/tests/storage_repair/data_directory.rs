@@ -99,9 +99,34 @@ fn resumed_process_exits_after_its_copy_has_run_at_its_address() {
     cluster.wait_for_exit(a);
 }
 
-/// The owner, the original process of `a`, and `c` never run together with the other processes.
 #[test]
 fn write_acknowledged_by_a_superseded_process_survives() {
+    assert_eq!(overwrite_beside_copy(|_| {}), "new");
+}
+
+/// The copy gets an unlocked file with the same mark, as on a machine that was cloned with its memory.
+#[test]
+fn write_acknowledged_beside_a_cloned_machine_survives() {
+    let value = overwrite_beside_copy(|pid| {
+        let descriptors = list_files(Path::new(&format!("/proc/{pid}/fd")), "");
+        let path = descriptors
+            .iter()
+            .flat_map(fs::read_link)
+            .find(|path| path.to_string_lossy().starts_with("/dev/shm/tercet-storage-"))
+            .unwrap();
+        let mark = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, mark).unwrap();
+    });
+    assert!(["old", "new"].contains(&value.as_str()), "{value}");
+    tercet_testkit::allow_known_failure(
+        (value == "new").then_some(()).ok_or("an acknowledged write was lost".into()),
+    );
+}
+
+/// The owner, the original process of `a`, and `c` overwrite a key while the other processes are
+/// stopped. `prepare_copy` gets the ID of that process. Returns the value that the others then serve.
+fn overwrite_beside_copy(prepare_copy: fn(u32)) -> String {
     let mut cluster = configure_cluster().compute_nodes(1).start();
     let [a, b, c] = cluster.find_nodes(Role::Storage).try_into().unwrap();
     let (owner, controllers) = (cluster.find_owner("key"), cluster.find_nodes(Role::Controller));
@@ -116,6 +141,7 @@ fn write_acknowledged_by_a_superseded_process_survives() {
 
     other_nodes.iter().for_each(|&node| cluster.restart(node));
     wait_for_metric(&cluster, b, "member_slots", 16_384);
+    prepare_copy(cluster.node(a).pid);
     let original = start_copy(&mut cluster, a, None, claimant);
     let fence_count = read_metric(&cluster, b, "fences_total").unwrap();
     cluster.restart(claimant);
@@ -131,7 +157,7 @@ fn write_acknowledged_by_a_superseded_process_survives() {
     cluster.kill_nodes(&[owner, a]);
     *cluster.node_mut(a) = copy;
     other_nodes.into_iter().chain([claimant, a]).for_each(|node| cluster.restart(node));
-    assert_eq!(cluster.connect().call_until_success(["GET", "key"]), "new".into());
+    cluster.connect().call_until_success(["GET", "key"]).as_str().unwrap().to_owned()
 }
 
 /// The loop devices of the power-loss scenarios have no volatile cache, so they cannot show this.

@@ -94,12 +94,21 @@ fn rebuilt_slot_stays_rebuilt_after_restart() {
 
 #[test]
 fn mark_of_later_boot_withdraws_votes() {
+    assert_mark_withdraws_votes(DiskMark { boot_count: 2, wal_position: 0 });
+}
+
+#[test]
+fn later_mark_of_current_boot_withdraws_votes() {
+    assert_mark_withdraws_votes(DiskMark { boot_count: 1, wal_position: u64::MAX });
+}
+
+fn assert_mark_withdraws_votes(witnessed_mark: DiskMark) {
     let (mut harness, owner) = Harness::with_records(2);
     let hello = Hello {
         compute_node: NodeId(9),
         incarnation: owner.incarnation,
         storage_node: NODE,
-        witnessed_mark: DiskMark { boot_count: 2, wal_position: 0 },
+        witnessed_mark,
     };
     assert!(harness.replica.handle_hello(&hello).is_err());
     assert_eq!(request_trust(&mut harness), Trust::Stale);
