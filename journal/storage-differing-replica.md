@@ -10,7 +10,11 @@ that finds a difference makes both peers check too. Digests include the groups' 
 
 **Tests.** `consumer_that_a_peer_finds_to_differ_is_repaired`, `slot_with_three_different_replicas_is_not_served`.
 
+**Damage in the memtable.** Found by reading. Records wait in memory for up to a minute, and the flush gave them new checksums without verifying their own. It now
+verifies them, and the process exits on a mismatch, so that recovery reads the WAL's copy: `flush_does_not_give_a_damaged_record_a_new_checksum`. That costs one more CRC for each record.
+
 **Not fixed.** Before the scrubber's pass nothing can tell the replicas apart without reading two of them for each load:
-`difference_is_served_until_the_scrubber_finds_it`.
+`difference_is_served_until_the_scrubber_finds_it`. An owner's checksum cannot replace that, since each replica folds records into values by itself. Two reads were not built.
+They double the cost of cold reads, need replicas at the same LSN, and cannot be complete: with one zone down they can only refuse, and beside a witness only one replica has the data.
 
 **Cost.** A slot cannot be loaded while its three replicas differ, or two differ and the third is down.

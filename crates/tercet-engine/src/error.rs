@@ -1,6 +1,6 @@
 use std::io;
 
-use tercet_log::{Lsn, Slot};
+use tercet_log::{Lsn, RecordError, Slot};
 
 use crate::format::FORMAT_VERSION;
 
@@ -31,6 +31,10 @@ pub enum EngineError {
     /// Bytes with a valid checksum are not a valid sequence of effects.
     #[error("slot {slot} has invalid effects: {reason}")]
     InvalidEffects { slot: Slot, reason: String },
+
+    /// The process must stop, and recover the record from the disk.
+    #[error("a record of slot {slot} was damaged in memory: {source}")]
+    DamagedRecord { slot: Slot, source: RecordError },
 
     /// The read can succeed later, or on another replica.
     #[error("commit_lsn {commit_lsn} of slot {slot} is less than min_lsn {min_lsn}")]
@@ -68,7 +72,7 @@ impl EngineError {
 
     /// Whether the process must stop.
     pub fn is_fatal(&self) -> bool {
-        matches!(self, Self::SyncFailed { .. })
+        matches!(self, Self::SyncFailed { .. } | Self::DamagedRecord { .. })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Turns one slot's unflushed records into a section.
 
 use tercet_data::effect::EffectClass;
-use tercet_log::Slot;
+use tercet_log::{Record, Slot};
 
 use crate::catalog::StoredSlot;
 use crate::error::{EngineError, Result};
@@ -64,6 +64,11 @@ impl<'a, F: FileSystem> FlushInput<'a, F> {
         writer: &mut RunWriter<F>,
         pace: &mut dyn FnMut(usize),
     ) -> Result<StoredSlot> {
+        // The files that replace these records get new checksums, which would hide any damage.
+        for record in &self.records {
+            let slot = self.stored.slot;
+            Record::parse(record).map_err(|source| EngineError::DamagedRecord { slot, source })?;
+        }
         if self.count_committed_records() > 0 {
             match write_section(&self, writer, pace) {
                 Ok(()) => {

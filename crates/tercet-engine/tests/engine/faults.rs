@@ -1,4 +1,4 @@
-use tercet_engine::fs::{FileSystem, PAGE_SIZE};
+use tercet_engine::fs::{FileSystem, PAGE_SIZE, read_checked_file, write_checked_file};
 use tercet_engine::{EngineConfig, EngineError, Selection};
 use tercet_log::durable::LogWrite;
 use tercet_log::{Epoch, Incarnation};
@@ -235,4 +235,26 @@ fn full_disk_accepts_fences_and_deletes_and_recovers_space() {
     let node = open_node(&disk).unwrap();
     assert_eq!(node.engine.get_log_state(99).promised_epoch, Epoch(2));
     assert!((0..16).all(|slot| node.read_keyspace(slot).unwrap().len() == 1));
+}
+
+/// The state file stands for memory: nothing else verifies its records' own checksums.
+#[test]
+fn flush_does_not_give_a_damaged_record_a_new_checksum() {
+    let disk = SimulatedDisk::new(0);
+    let mut node = create_populated_node(&disk);
+    let lsn = node.engine.get_log_state(1).last_lsn + 1;
+    let record = create_record(1, Epoch(1), lsn, &encode_set("gold", b"1000-coins"));
+    node.writer.write(&[LogWrite::Append(record)]).unwrap();
+    node.flush();
+    disk.kill_process();
+    let (fs, name) = (disk.mount(), find_file(&disk, "state-").0);
+    let mut contents = read_checked_file(&fs, &name).unwrap().unwrap();
+    let offset = contents.windows(10).position(|window| window == b"1000-coins").unwrap();
+    contents[offset] = b'9';
+    write_checked_file(&fs, &name, &contents).unwrap();
+
+    let mut node = open_node(&disk).unwrap();
+    node.writer.write(&[LogWrite::Commit { slot: 1, lsn }]).unwrap();
+    node.engine.request_flush();
+    assert!(node.run_background_steps().unwrap_err().is_fatal());
 }
