@@ -4,6 +4,15 @@ Found by independent testing (model-run). After RENAME of a stream of 3M entries
 
 **Cause.** A record is one item of `ReadLog`, so each reader costs whole copies: the claim, the successor, and each attempt of its catch-up, which times out after 100 ms. The flush and each load of the key also build the stream, to fold its deltas.
 
-**Tried.** `ReadLog` now shares a large record instead of copying it, up to the connection's buffer. Three runs then peaked at 1.3, 1.7 and 1.7 GB, and two alternating runs without the change at 1.7 and 2.2 GB. The rest needs records to be read in fragments, which changes the protocol, and a reducer that streams deltas.
+**Tried.** `ReadLog` now shares a large record instead of copying it, up to the connection's buffer. Three runs then peaked at 1.3, 1.7 and 1.7 GB, and two alternating runs without the change at 1.7 and 2.2 GB.
+
+**Second attempt.** Three more kinds of copy are gone:
+
+- A large item goes from the record to the socket, without the connection's buffer (`payload_is_sent_in_order_without_entering_the_buffer`).
+- A large new list or stream without removals is flushed and read as it is (`large_new_list_is_folded_only_if_it_has_removals`).
+- A flush carried an uncommitted record forward in up to four copies, and now needs two.
+
+With a stream of 100 MB, the worst node grew by 3.5, 6.6 and 6.6 times its size before, and by 2.0 to 4.5 times in five runs after. By reading, the rest is those two copies, and a replica that lacks the
+record: it asks both peers, and receives and decodes each answer whole. That needs records to be read in fragments.
 
 **Test.** `takeover_after_a_large_record_needs_few_copies_of_it_in_storage`, which is expected to fail.

@@ -47,7 +47,7 @@ pub struct StoredSlot {
 impl StoredSlot {
     pub fn restore_log<F: FileSystem>(&self, data: &mut SlotData<F>) {
         let last_lsn = self.state.log.last_lsn;
-        data.memtable = Memtable::from_records(self.flushed_lsn, last_lsn, self.records.to_vec());
+        data.memtable = Memtable::from_records(self.flushed_lsn, last_lsn, self.records.clone());
         data.state.clone_from(&self.state);
     }
 }

@@ -64,6 +64,28 @@ impl Connection {
     }
 }
 
+struct PayloadSkippingWriter<'a> {
+    buffer: &'a mut Vec<u8>,
+    payload: &'a [u8],
+    /// Where in `buffer` the payload belongs.
+    payload_offset: Option<usize>,
+}
+
+impl io::Write for PayloadSkippingWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.payload_offset.is_none() && std::ptr::eq(bytes, self.payload) {
+            self.payload_offset = Some(self.buffer.len());
+        } else {
+            self.buffer.extend_from_slice(bytes);
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 pub struct Sender {
     writer: Box<dyn AsyncWrite + Send + Sync + Unpin>,
     buffer: Vec<u8>,
@@ -79,7 +101,37 @@ impl Sender {
 
     /// Buffers `message`, so that one [`Self::flush`] sends several in one system call.
     pub fn enqueue<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
-        // The version can have been raised since the handshake, and `message` can depend on that.
+        self.enqueue_frame(|buffer| {
+            postcard::to_io(message, buffer).expect("messages are serializable");
+            0
+        })
+    }
+
+    /// Like [`Self::send`], without a copy of `payload`, which is a byte string in `message`. After a
+    /// cancellation the connection must be closed.
+    pub async fn send_with_payload<T: Serialize>(
+        &mut self,
+        message: &T,
+        payload: &[u8],
+    ) -> io::Result<()> {
+        let mut payload_offset = 0;
+        self.enqueue_frame(|buffer| {
+            let writer = PayloadSkippingWriter { buffer, payload, payload_offset: None };
+            let writer = postcard::to_io(message, writer).expect("messages are serializable");
+            payload_offset = writer.payload_offset.expect("message contains payload");
+            payload.len()
+        })?;
+        let suffix = self.buffer.split_off(payload_offset);
+        self.flush().await?;
+        self.writer.write_all(payload).await?;
+        self.buffer.extend(suffix);
+        self.flush().await
+    }
+
+    /// `encode` appends a message, and returns the number of its bytes that it has omitted.
+    #[inline]
+    fn enqueue_frame(&mut self, encode: impl FnOnce(&mut Vec<u8>) -> usize) -> io::Result<()> {
+        // The version can have been raised since the handshake, and the message can depend on that.
         let (version, max_version) = (self.version.get_range().min, self.peer.max_version);
         if version > max_version {
             return Err(make_invalid_data_error(format!(
@@ -88,8 +140,8 @@ impl Sender {
         }
         let start = self.buffer.len();
         self.buffer.extend_from_slice(&[0; LENGTH_PREFIX_SIZE]);
-        postcard::to_io(message, &mut self.buffer).expect("messages are serializable");
-        let length = self.buffer.len() - start - LENGTH_PREFIX_SIZE;
+        let omitted_length = encode(&mut self.buffer);
+        let length = omitted_length + self.buffer.len() - start - LENGTH_PREFIX_SIZE;
         check_frame_length(length).inspect_err(|_| self.buffer.truncate(start))?;
         self.buffer[start..][..LENGTH_PREFIX_SIZE].copy_from_slice(&(length as u32).to_le_bytes());
         Ok(())
@@ -181,6 +233,20 @@ fn check_frame_length(length: usize) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn payload_is_sent_in_order_without_entering_the_buffer() {
+        let peer =
+            Peer { socket_address: ([127, 0, 0, 1], 1).into(), max_version: ClusterVersion::MAX };
+        let mut connection =
+            Connection::new(tokio::io::duplex(1 << 20), peer, KnownVersion::default());
+        let expected = (1u8, bytes::Bytes::from(vec![2; 100_000]), 3u8);
+        connection.sender.enqueue(&4u8).unwrap();
+        connection.sender.send_with_payload(&expected, &expected.1).await.unwrap();
+        assert!(connection.sender.buffer.capacity() < 100);
+        assert_eq!(connection.receive::<u8>().await.unwrap(), 4);
+        assert!(expected == connection.receive().await.unwrap());
+    }
 
     #[test]
     fn sends_nothing_once_the_cluster_version_exceeds_that_of_the_peer() {

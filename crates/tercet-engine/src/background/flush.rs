@@ -10,8 +10,8 @@ use crate::catalog::StoredSlot;
 use crate::config::EngineConfig;
 use crate::engine::{Engine, Shared};
 use crate::error::Result;
-use crate::format::{FileKind, serialize};
-use crate::fs::{FileSystem, write_checked_file};
+use crate::format::FileKind;
+use crate::fs::{FileSystem, write_checked_value};
 use crate::memtable::split_records;
 use crate::run::{Run, RunWriter};
 use crate::slot::SlotData;
@@ -143,7 +143,7 @@ impl<F: FileSystem> Engine<F> {
         }
         let state_file_id = shared.allocate_id();
         let name = FileKind::State.format_name(state_file_id);
-        write_checked_file(&*shared.fs, &name, &serialize(&stored_slots))?;
+        write_checked_value(&*shared.fs, &name, &stored_slots)?;
         Ok((stored_slots, state_file_id))
     }
 

@@ -12,15 +12,36 @@ const HEADER_LENGTH: usize = 16;
 
 /// Durably replaces the file `name`. After a crash it holds either its old or its new contents.
 pub fn write_checked_file(fs: &impl FileSystem, name: &str, contents: &[u8]) -> Result<()> {
-    let content_length = u32::try_from(contents.len())
+    write_contents(fs, name, contents.len(), |buffer| buffer.copy_from_slice(contents))
+}
+
+/// [`write_checked_file`] for the encoding of `value`, without a second copy of it.
+pub(crate) fn write_checked_value(
+    fs: &impl FileSystem,
+    name: &str,
+    value: &impl serde::Serialize,
+) -> Result<()> {
+    let length = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    write_contents(fs, name, length.expect("value is serializable"), |buffer| {
+        postcard::to_slice(value, buffer).expect("buffer has the measured length");
+    })
+}
+
+fn write_contents(
+    fs: &impl FileSystem,
+    name: &str,
+    length: usize,
+    fill_buffer: impl FnOnce(&mut [u8]),
+) -> Result<()> {
+    let content_length = u32::try_from(length)
         .map_err(|_| std::io::ErrorKind::FileTooLarge.into())
         .context("write", name)?;
-    let end = HEADER_LENGTH + contents.len();
+    let end = HEADER_LENGTH + length;
     let mut buffer = AlignedBuffer::new(end);
     buffer[..4].copy_from_slice(&MAGIC);
     buffer[8..12].copy_from_slice(&FORMAT_VERSION.to_le_bytes());
     buffer[12..16].copy_from_slice(&content_length.to_le_bytes());
-    buffer[HEADER_LENGTH..end].copy_from_slice(contents);
+    fill_buffer(&mut buffer[HEADER_LENGTH..end]);
     let checksum = compute_checksum(&buffer[8..end]);
     buffer[4..8].copy_from_slice(&checksum.to_le_bytes());
 

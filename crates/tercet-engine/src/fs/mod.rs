@@ -10,6 +10,7 @@ mod release_queue;
 use std::io;
 
 pub use aligned::AlignedBuffer;
+pub(crate) use atomic::write_checked_value;
 pub use atomic::{read_checked_file, write_checked_file};
 pub use local::{LocalFile, LocalFileSystem};
 pub use read_queue::ReadQueue;

@@ -45,10 +45,10 @@ impl Memtable {
     }
 
     /// `records` are the encoded records after `base_lsn`, up to `last_lsn`.
-    pub fn from_records(base_lsn: Lsn, last_lsn: Lsn, records: Vec<u8>) -> Self {
-        let mut memtable = Self { open: records, last_lsn, ..Self::new(base_lsn) };
-        memtable.seal();
-        memtable
+    pub fn from_records(base_lsn: Lsn, last_lsn: Lsn, records: Bytes) -> Self {
+        let chunk =
+            (!records.is_empty()).then(|| Arc::new(Chunk::new(base_lsn, last_lsn, records)));
+        Self { sealed: Vec::from_iter(chunk), last_lsn, ..Self::new(base_lsn) }
     }
 
     pub fn base_lsn(&self) -> Lsn {

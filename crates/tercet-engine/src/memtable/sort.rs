@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tercet_data::effect::{Effect, EffectClass, EffectError, Opcode, Reducer, decode_effects};
+use tercet_data::effect::{
+    Effect, EffectClass, EffectError, ElementCounts, Opcode, Reducer, decode_effects,
+};
 use tercet_log::{Lsn, Record};
 
 use super::MemtableSnapshot;
@@ -11,6 +13,10 @@ use crate::selection::{IndexKey, Selection};
 const MAX_PREFETCHED_BYTES: usize = 512;
 const PREFETCH_COUNT: usize = 32;
 const CHECK_INTERVAL: u32 = 2048;
+/// A smaller list or stream is always built in memory to fold its deltas.
+const MIN_UNFOLDED_KEY_BYTES: usize = 4 << 20;
+/// So is one with smaller deltas on average, because folding removes their headers.
+const MIN_UNFOLDED_DELTA_BYTES: usize = 512;
 
 /// Calls `should_continue` once per `CHECK_INTERVAL` steps, until it returns false.
 struct CheckInterval<'a> {
@@ -244,13 +250,41 @@ fn reduce_group(
             return Ok(());
         }
     }
+    let skips_reducer = is_large_and_compact(group.iter().filter(is_live));
     for entry in iterate_entries(group).filter(is_live) {
         if !check_interval.count_step() {
             return Ok(());
         }
-        reducer.push(entry.decode(), entry.sequence, emit)?;
+        match skips_reducer {
+            true => emit(entry.decode()),
+            false => reducer.push(entry.decode(), entry.sequence, emit)?,
+        }
     }
     reducer.finish(emit)
+}
+
+/// Whether `entries` create a large list or stream and only add to it. Folding them would cost each
+/// reader a copy of the value, and save next to nothing.
+#[inline]
+fn is_large_and_compact<'a, 'b: 'a>(
+    entries: impl Iterator<Item = &'a SortEntry<'b>> + Clone,
+) -> bool {
+    let byte_count: usize = entries.clone().map(|entry| entry.encoded.len()).sum();
+    if byte_count < MIN_UNFOLDED_KEY_BYTES
+        || byte_count / entries.clone().count() < MIN_UNFOLDED_DELTA_BYTES
+    {
+        return false;
+    }
+    let (mut effects, mut counts) = (entries.map(SortEntry::decode), ElementCounts::default());
+    effects.next().is_some_and(|first| matches!(first.opcode, Opcode::PutList | Opcode::PutStream))
+        && effects.all(|effect| {
+            counts.add_effect(effect);
+            counts.removed_count == 0
+                && matches!(
+                    effect.opcode,
+                    Opcode::PushFront | Opcode::PushBack | Opcode::UpdateStream
+                )
+        })
 }
 
 /// Returns the sequence of the newest replacement among the effects of one key hash, or 0. Returns

@@ -2,7 +2,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tercet_data::effect::Opcode;
-use tercet_data::hash_member;
+use tercet_data::{End, hash_member};
 use tercet_engine::fs::{AlignedBuffer, File, LocalFileSystem};
 use tercet_engine::{EngineConfig, EngineError, Pacer, ScanRequest, Selection};
 use tercet_log::durable::LogWrite;
@@ -402,4 +402,23 @@ fn listing_finds_flushed_and_unflushed_large_keys_without_reading_the_disk() {
     };
     node.commit(1, (0..50_000).map(add_member)).unwrap();
     assert!(list_keys(&node).ends_with(&["set".to_owned(), "string".to_owned()]));
+}
+
+#[test]
+fn large_new_list_is_folded_only_if_it_has_removals() {
+    let element = generate_bytes(0, 1000);
+    let mut effects =
+        encode_effects("list", |encoder| encoder.put_empty_value(Opcode::PutList, None));
+    let push = encode_effects("list", |encoder| encoder.push_elements(End::Back, [&element[..]]));
+    effects.extend(push.repeat(5000));
+    let pop = encode_effects("list", |encoder| encoder.pop_elements(End::Front, 4999, 1));
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), EngineConfig::default()).unwrap();
+    node.commit(1, [effects.clone()]).unwrap();
+    node.commit(2, [effects.clone(), pop]).unwrap();
+    for _ in 0..2 {
+        let read_effects = |slot| node.scan(create_request(slot, Selection::ALL)).unwrap().effects;
+        assert!(read_effects(1) == effects);
+        assert!(read_effects(2).len() < 2 * element.len());
+        node.flush();
+    }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tercet_engine::Pacer;
-use tercet_log::message::{ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Receiver, Sender};
 use tokio::sync::{Semaphore, mpsc};
@@ -26,6 +26,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// A stream that works or awaits its turn sends a response at least this often, so a reader needs
 /// no timeout that depends on the data.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// Several readers ask for the same record during a takeover, and it can have hundreds of MiB.
+const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 20;
 
 /// The responses that the reader has granted. It is unset for a reader that sends no grants.
 type Credits = OnceLock<Semaphore>;
@@ -128,8 +130,22 @@ async fn send_responses(
                 }
                 timeout(SEND_TIMEOUT, credits.acquire()).await?.map_err(io::Error::other)?.forget();
             }
-            sender.enqueue(&response)?;
+            match response.items.iter().find_map(get_large_payload) {
+                Some(payload) => {
+                    timeout(SEND_TIMEOUT, sender.send_with_payload(&response, payload)).await??
+                }
+                None => sender.enqueue(&response)?,
+            }
         }
         timeout(SEND_TIMEOUT, sender.flush()).await??;
     }
+}
+
+fn get_large_payload(item: &ReadItem) -> Option<&[u8]> {
+    let payload: &[u8] = match item {
+        ReadItem::Effects { effects, .. } => effects,
+        ReadItem::Records(batch) => &batch.0,
+        _ => return None,
+    };
+    (payload.len() > MAX_COPIED_PAYLOAD_BYTES).then_some(payload)
 }
