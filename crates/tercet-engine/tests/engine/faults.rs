@@ -247,7 +247,7 @@ fn flush_does_not_give_a_damaged_record_a_new_checksum() {
     node.writer.write(&[LogWrite::Append(record)]).unwrap();
     node.flush();
     disk.kill_process();
-    let (fs, name) = (disk.mount(), find_file(&disk, "state-").0);
+    let (fs, name) = (disk.mount(), find_file(&disk, "slots-").0);
     let mut contents = read_checked_file(&fs, &name).unwrap().unwrap();
     let offset = contents.windows(10).position(|window| window == b"1000-coins").unwrap();
     contents[offset] = b'9';
