@@ -44,15 +44,42 @@ pub fn prepare_data_directory(path: &Path, allows_volatile: bool) -> io::Result<
     }
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        let metadata = entry.metadata()?;
-        if metadata.is_file()
-            && metadata.uid() == rustix::process::geteuid().as_raw()
-            && metadata.mode() & GROUP_AND_OTHER_PERMISSIONS != 0
-        {
-            let mode = metadata.mode() & !GROUP_AND_OTHER_PERMISSIONS;
-            fs::set_permissions(entry.path(), Permissions::from_mode(mode))?;
+        match make_file_private(&entry?) {
+            // A running node has removed it. The caller finds that node's lock next.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result?,
         }
     }
     Ok(())
+}
+
+fn make_file_private(entry: &fs::DirEntry) -> io::Result<()> {
+    let metadata = entry.metadata()?;
+    if metadata.is_file()
+        && metadata.uid() == rustix::process::geteuid().as_raw()
+        && metadata.mode() & GROUP_AND_OTHER_PERMISSIONS != 0
+    {
+        let mode = metadata.mode() & !GROUP_AND_OTHER_PERMISSIONS;
+        fs::set_permissions(entry.path(), Permissions::from_mode(mode))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ignores_files_that_a_running_node_removes() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("manifest.tmp");
+        let writer = std::thread::spawn(move || {
+            for _ in 0..2000 {
+                fs::write(&path, []).and_then(|()| fs::remove_file(&path)).unwrap();
+            }
+        });
+        while !writer.is_finished() {
+            prepare_data_directory(directory.path(), true).unwrap();
+        }
+    }
 }
