@@ -39,7 +39,7 @@ enum OperationResult {
 
 enum TaskResult {
     Drained(Vec<Arc<SlotLog>>),
-    /// The last record of an abandoned table has committed, or failed to.
+    /// The last record of an abandoned table has committed, or its slot is fenced.
     Settled(Arc<SlotLog>, Result<(), CommitError>),
 }
 
@@ -169,7 +169,13 @@ impl Manager {
                 if let Some(log) = self.logs.get(&slot).filter(|log| log.epoch() == epoch).cloned()
                 {
                     self.tasks.spawn(async {
-                        let result = wait_for_last_commit(&log).await;
+                        // A stalled record still commits once the replicas answer again.
+                        let result = loop {
+                            match wait_for_last_commit(&log).await {
+                                Err(CommitError::TimedOut) => sleep(STATUS_INTERVAL).await,
+                                result => break result,
+                            }
+                        };
                         TaskResult::Settled(log, result)
                     });
                 }

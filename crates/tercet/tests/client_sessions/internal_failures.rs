@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
 
 use crate::support::{Client, configure_single_node, start_single_node};
+use crate::uncommitted_writes::pause_all_threads;
 
 #[test]
 fn lock_timeout_undoes_the_script_or_transaction() {
@@ -193,4 +194,21 @@ fn unsupported_command_undoes_its_transaction() {
         "MULTI\nINCR a\nMOVE a 1\nEXEC",
         "+OK | +QUEUED | +QUEUED | [1, -ERR MOVE...",
     );
+}
+
+#[test]
+fn slot_that_is_reloaded_during_a_stall_needs_no_controller() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.wait_for_reply("SET {a} 0", "+OK");
+    client.wait_for_reply("DBSIZE", "1");
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    let storage_nodes = cluster.find_nodes(Role::Storage);
+    // The long key undoes the transaction, whose large value makes that a reload.
+    let (key, script) = ("k".repeat(5000), r#"redis.call("SET", KEYS[1], ("x"):rep(1e5))"#);
+    storage_nodes[..2].iter().for_each(|&index| pause_all_threads(&cluster, index));
+    client.send(&format!("SET {{a}} 1\nMULTI\nEVAL '{script}' 1 {{a}}\nSADD {{a}}{key} 1\nEXEC"));
+    std::thread::sleep(tercet_log::writer::COMMIT_TIMEOUT * 3 / 2);
+    storage_nodes[..2].iter().for_each(|&index| cluster.resume(index));
+    cluster.connect().call_until_success(["SET", "{a}", "2"]);
 }
