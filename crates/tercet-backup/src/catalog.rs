@@ -114,7 +114,7 @@ async fn list_candidates(
 ) -> Result<BTreeMap<u64, Vec<String>>> {
     let mut names = list_backup_names(location).await?;
     names.retain(|name| {
-        selection.name.is_none_or(|selected| selected == name)
+        selection.name.is_none_or(|selected| selected.split('/').next() == Some(name))
             && selection.time_ms.is_none_or(|time_ms| parse_backup_name(name) <= Some(time_ms))
     });
     let read_summary = async |name: String| {

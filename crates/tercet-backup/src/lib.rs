@@ -23,6 +23,6 @@ mod table;
 
 pub use backup::{BackupArgs, run_backup};
 pub use format::Item;
-pub use reader::{ItemSink, Positions, Source};
+pub use reader::{Epochs, ItemSink, Positions, Source};
 pub use restore::{ListBackupsArgs, RestoreArgs, run_list_backups, run_restore};
 pub use table::{apply_effect, apply_effects, visit_keys};

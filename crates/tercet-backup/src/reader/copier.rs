@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tercet_cluster::Topology;
 use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadTarget};
-use tercet_log::{HashRange, NodeId, Record, Slot};
+use tercet_log::{Epoch, HashRange, NodeId, Record, Slot};
 use tokio::time::Instant;
 
 use super::{ItemSink, SlotProgress, Slots, Source};
@@ -23,7 +23,7 @@ pub(super) struct Copier {
     slots: Slots,
     started_snapshots: BTreeSet<Slot>,
     /// Not yet passed to the sink.
-    items: Vec<Item>,
+    items: Vec<(Item, Option<Epoch>)>,
 }
 
 impl Copier {
@@ -49,7 +49,8 @@ impl Copier {
                 let Some(item) = stream.receive_item().await.transpose() else { break None };
                 let is_snapshot_end = matches!(item, Ok(ReadItem::SnapshotEnd { .. }));
                 let result = item.and_then(|item| self.handle_item(item));
-                for item in self.items.drain(..) {
+                for (item, epoch) in self.items.drain(..) {
+                    sink.set_epoch(epoch);
                     sink.add_item(item).await?;
                 }
                 if let Err(error) = result {
@@ -94,14 +95,16 @@ impl Copier {
         if let ReadItem::Effects { slot, .. } | ReadItem::SnapshotEnd { slot, .. } = item
             && self.started_snapshots.insert(slot)
         {
-            self.items.push(Item::SnapshotStart { slot });
+            self.items.push((Item::SnapshotStart { slot }, None));
         }
         match item {
-            ReadItem::Effects { slot, effects } => self.items.push(Item::Effects { slot, effects }),
+            ReadItem::Effects { slot, effects } => {
+                self.items.push((Item::Effects { slot, effects }, None))
+            }
             ReadItem::SnapshotEnd { slot, lsn, history } => {
                 let progress = self.get_progress(slot)?;
                 (progress.read_lsn, progress.read_epoch) = (Some(lsn), history.find_epoch(lsn));
-                self.items.push(Item::SnapshotEnd { slot, lsn });
+                self.items.push((Item::SnapshotEnd { slot, lsn }, history.find_epoch(lsn)));
             }
             ReadItem::Records(batch) => {
                 for record in batch.decode() {
@@ -113,7 +116,7 @@ impl Copier {
                         "LSN {lsn} of slot {slot} does not follow {read_lsn:?}"
                     );
                     (*read_lsn, *read_epoch) = (Some(lsn), Some(epoch));
-                    self.items.push(create_record_item(&record));
+                    self.items.push((create_record_item(&record), Some(epoch)));
                 }
             }
             ReadItem::Failed { slot, error: ReadError::TooOld } => {

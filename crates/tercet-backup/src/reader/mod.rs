@@ -109,6 +109,9 @@ pub type Epochs = BTreeMap<Slot, Epoch>;
 pub trait ItemSink: Send + 'static {
     type Output: Send;
 
+    /// Precedes each item, with the epoch of the record at its LSN if that is known.
+    fn set_epoch(&mut self, _epoch: Option<Epoch>) {}
+
     fn add_item(&mut self, item: Item) -> impl Future<Output = Result<()>> + Send;
 
     fn finish(self) -> impl Future<Output = Result<Self::Output>> + Send;

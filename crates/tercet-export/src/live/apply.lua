@@ -15,17 +15,24 @@ local function has_header(key, header)
   return redis.pcall('GETRANGE', key, 0, #header - 1) == header
 end
 
+local MAX_FETCH_DELAY_MS = 60000
 local first_command_index = 7 + 2 * tonumber(ARGV[6])
-local deadlines, missing_keys = {}, {}
+local deadlines, missing_keys, expiring_keys = {}, {}, {}
 for index = 7, first_command_index - 1, 2 do
   local key, requirement = ARGV[index], ARGV[index + 1]
   local deadline = redis.call('PEXPIRETIME', key)
   if deadline == -2 or requirement == 'Replacement' or requirement == 'NotSparse' and has_header(key, 'HYLL\1') then
     missing_keys[#missing_keys + 1] = key
+  elseif deadline >= 0 and redis.call('PTTL', key) < MAX_FETCH_DELAY_MS then
+    expiring_keys[#expiring_keys + 1] = key
   end
   if deadline >= 0 then deadlines[key] = deadline end
 end
-if #missing_keys > 0 then return missing_keys end
+if #missing_keys > 0 then
+  -- Otherwise each attempt could find keys that have expired since the previous one.
+  for _, key in ipairs(expiring_keys) do missing_keys[#missing_keys + 1] = key end
+  return missing_keys
+end
 
 -- What no single command does.
 local operations = {}

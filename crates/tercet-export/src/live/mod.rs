@@ -161,7 +161,9 @@ impl Export<'_> {
         writer.counted_keys.lock().clear();
         writer
             .source
-            .read_slots(&writer.get_positions(), || TargetSink::new(writer.clone()))
+            .read_checked_slots(&writer.get_positions(), &writer.get_epochs(), || {
+                TargetSink::new(writer.clone())
+            })
             .await?;
         if !writer.has_unknown_marker() && !writer.has_unwritten_records() {
             self.complete_time.set(Some(start));

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use sha1::{Digest, Sha1};
 use tercet_import::Shard;
 use tercet_loader::{Pipeline, get_hash_tag};
-use tercet_log::{Lsn, Slot};
+use tercet_log::{Epoch, Lsn, Slot};
 use tercet_resp::{Protocol, ReplyWriter, SLOT_COUNT};
 
 pub const SOURCES: [&str; 2] = [include_str!("apply.lua"), include_str!("run_if.lua")];
@@ -73,8 +73,10 @@ impl MarkerFormat {
         )
     }
 
-    pub fn format_lsn(&self, lsn: Lsn) -> Marker {
-        Marker(format!("{}:{lsn}", self.cluster_id))
+    /// `epoch` is that of the record at `lsn`, whose number can be reused after a loss of data.
+    pub fn format_lsn(&self, lsn: Lsn, epoch: Option<Epoch>) -> Marker {
+        let suffix = epoch.map(|Epoch(epoch)| format!("@{epoch}")).unwrap_or_default();
+        Marker(format!("{}:{lsn}{suffix}", self.cluster_id))
     }
 
     /// Returns a marker that has never been used, and that stands for no LSN.
@@ -87,7 +89,11 @@ impl MarkerFormat {
     }
 
     pub fn parse_lsn(&self, marker: &Marker) -> Option<Lsn> {
-        marker.0.strip_prefix(&self.cluster_id)?.strip_prefix(':')?.parse().ok()
+        marker.0.strip_prefix(&self.cluster_id)?.strip_prefix(':')?.split('@').next()?.parse().ok()
+    }
+
+    pub fn parse_epoch(&self, marker: &Marker) -> Option<Epoch> {
+        marker.0.strip_prefix(&self.cluster_id)?.split_once('@')?.1.parse().ok().map(Epoch)
     }
 
     /// Adds a call that executes `commands` if the marker is `expected` and `requirements` hold.

@@ -9,11 +9,11 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tercet_backup::{Item, ItemSink, Positions, Source, visit_keys};
+use tercet_backup::{Epochs, Item, ItemSink, Positions, Source, visit_keys};
 use tercet_data::effect::{Effect, EffectEncoder, Opcode, decode_effects};
 use tercet_import::Shard;
 use tercet_loader::Pipeline;
-use tercet_log::{Lsn, Slot};
+use tercet_log::{Epoch, Lsn, Slot};
 use tercet_resp::{SLOT_COUNT, Value};
 
 use super::claim::{Claim, RunKey};
@@ -34,6 +34,8 @@ struct SlotState {
     marker: Option<Marker>,
     /// The records after the marker's LSN that have been read.
     records: Vec<(Lsn, Bytes)>,
+    /// Of the last of `records`.
+    last_epoch: Option<Epoch>,
     /// Keys whose `Requirement` the target does not meet, each as effects that replace it
     /// with its state at an LSN.
     fetched_keys: Vec<(Lsn, Bytes)>,
@@ -116,8 +118,10 @@ impl Writer {
         slots: impl Iterator<Item = (Slot, Option<Lsn>)>,
     ) -> Result<()> {
         let encode = |(slot, lsn): (Slot, Option<Lsn>)| {
-            let marker = lsn
-                .map_or_else(|| self.format.generate_unique(), |lsn| self.format.format_lsn(lsn));
+            let marker = lsn.map_or_else(
+                || self.format.generate_unique(),
+                |lsn| self.format.format_lsn(lsn, None),
+            );
             let mut pipeline = Pipeline::new(slot);
             let expected = self.lock_slot(slot).marker.clone()?;
             self.format.add_call(
@@ -141,6 +145,15 @@ impl Writer {
         (0..SLOT_COUNT).map(|slot| (slot, find_lsn(slot))).collect()
     }
 
+    /// Returns the epochs at [`Self::get_positions`].
+    pub fn get_epochs(&self) -> Epochs {
+        let find_epoch = |slot| {
+            let state = self.lock_slot(slot);
+            state.last_epoch.or_else(|| self.format.parse_epoch(state.marker.as_ref()?))
+        };
+        (0..SLOT_COUNT).filter_map(|slot| Some((slot, find_epoch(slot)?))).collect()
+    }
+
     pub fn has_unknown_marker(&self) -> bool {
         self.slots.iter().any(|state| state.lock().marker.is_none())
     }
@@ -152,6 +165,7 @@ impl Writer {
     fn encode_snapshot(
         &self,
         Snapshot { slot, lsn, table }: Snapshot,
+        epoch: Option<Epoch>,
     ) -> Result<Option<(Pipeline, Marker)>> {
         let Some(mut expected) = self.lock_slot(slot).marker.clone() else { return Ok(None) };
         let mut commands = create_commands(slot, self.target.get_value_format(slot));
@@ -173,7 +187,7 @@ impl Writer {
             }
             part.add_request(request);
         }
-        let marker = self.format.format_lsn(lsn);
+        let marker = self.format.format_lsn(lsn, epoch);
         self.format.add_call(&mut calls, [&expected, &marker], &Requirements::new(), &part);
         Ok(Some((calls, marker)))
     }
@@ -193,7 +207,8 @@ impl Writer {
             self.target.dialect,
         )
         .with_context(|| format!("cannot translate slot {slot} up to LSN {lsn}"))?;
-        let (mut call, marker) = (Pipeline::new(slot), self.format.format_lsn(lsn));
+        let (mut call, marker) =
+            (Pipeline::new(slot), self.format.format_lsn(lsn, state.last_epoch));
         self.format.add_call(&mut call, [expected, &marker], &requirements, &commands);
         Ok(Some((call, marker)))
     }
@@ -253,12 +268,14 @@ pub struct TargetSink {
     snapshot_calls: Vec<(Pipeline, Marker)>,
     slots_with_records: BTreeSet<Slot>,
     buffered_bytes: usize,
+    /// Of the current item.
+    epoch: Option<Epoch>,
 }
 
 impl TargetSink {
     pub fn new(writer: Arc<Writer>) -> Self {
         let (builder, snapshot_calls, slots_with_records) = Default::default();
-        Self { writer, builder, snapshot_calls, slots_with_records, buffered_bytes: 0 }
+        Self { writer, builder, snapshot_calls, slots_with_records, buffered_bytes: 0, epoch: None }
     }
 
     fn add_record(&mut self, slot: Slot, lsn: Lsn, effects: Bytes) {
@@ -280,6 +297,7 @@ impl TargetSink {
             self.buffered_bytes += effects.len();
             self.slots_with_records.insert(slot);
             state.records.push((lsn, effects));
+            state.last_epoch = self.epoch;
         }
     }
 
@@ -295,11 +313,15 @@ impl TargetSink {
 impl ItemSink for TargetSink {
     type Output = ();
 
+    fn set_epoch(&mut self, epoch: Option<Epoch>) {
+        self.epoch = epoch;
+    }
+
     async fn add_item(&mut self, item: Item) -> Result<()> {
         if let Item::Record { slot, lsn, effects, .. } = item {
             self.add_record(slot, lsn, effects);
         } else if let Some(snapshot) = self.builder.add_item(&item)?
-            && let Some(calls) = self.writer.encode_snapshot(snapshot)?
+            && let Some(calls) = self.writer.encode_snapshot(snapshot, self.epoch)?
         {
             self.buffered_bytes += calls.0.requests.len();
             self.snapshot_calls.push(calls);

@@ -2,11 +2,13 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 use tercet_bench::testbed::{Replication, Testbed};
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, wait_until};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::data_set::{assert_fails_with, call_all};
 use crate::export_live::start_export;
-use crate::support::{LIBRARY, Migration, start_both_sides, start_valkey_cluster, wait_for_gossip};
+use crate::support::{
+    LIBRARY, Migration, start_both_sides, start_valkey_cluster, wait_for_gossip, wait_for_reply,
+};
 
 #[test]
 fn refuses_late_changes_and_a_disconnected_replica() {
@@ -136,4 +138,40 @@ fn pfcount_does_not_prevent_a_cut_over() {
             }
         });
     }
+}
+
+#[test]
+fn slot_whose_lsns_are_reused_after_a_data_loss_is_copied_again() {
+    let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
+    let (&[a, b, c], compute_node) =
+        (&cluster.find_nodes(Role::Storage)[..], cluster.find_nodes(Role::Compute)[0])
+    else {
+        panic!()
+    };
+    call_all(&mut client, &["SET {a}first 1"]);
+    wait_until("/ready", DEFAULT_TIMEOUT, || {
+        cluster.node(c).fetch_path("/ready").contains(" 200 ")
+    });
+    let exporter = start_export(&mut cluster, &server);
+    exporter.cluster.kill(c);
+    call_all(&mut client, &["SET {a}lost 1", "SET {a}lost 2", "SET {a}lost 3", "SET {a}lost 4"]);
+    wait_for_reply(&mut target, "GET {a}lost", "4".into());
+    exporter.send_signal(Signal::TERM);
+    exporter.assert_exit(1, "");
+
+    cluster.kill_nodes(&[a, b, compute_node]);
+    for index in [a, b] {
+        let path = cluster.node(index).data_dir.as_ref().unwrap().join("manifest");
+        let mut contents = std::fs::read(&path).unwrap();
+        contents[10] ^= 0xff;
+        std::fs::write(path, contents).unwrap();
+    }
+    cluster.node_mut(a).argv.push("--accept-data-loss".to_owned());
+    [c, b, a, compute_node].into_iter().for_each(|index| cluster.restart(index));
+    for index in 0..10 {
+        call_all(&mut client, &[&format!("SET {{a}}new{index} 1")]);
+    }
+    assert_eq!(call_all(&mut client, &["EXISTS {a}lost"]), [0.into()]);
+    start_export(&mut cluster, &server).cut_over_with_retries();
+    cluster.run_command(&["export", "--verify", "--target", &server.address()]);
 }

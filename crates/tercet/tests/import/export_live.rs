@@ -10,7 +10,8 @@ use tercet_testkit::{Cluster, ClusterClient, Connection, ReferenceServer, Role, 
 
 use crate::data_set::{assert_fails_with, call_all, fill_log, read_all_types, write_all_types};
 use crate::support::{
-    Migration, start_source, start_valkey_cluster, wait_for_gossip, wait_for_reply,
+    Migration, start_both_sides, start_source, start_valkey_cluster, wait_for_gossip,
+    wait_for_reply,
 };
 
 #[track_caller]
@@ -205,4 +206,25 @@ fn refuses_the_cut_over_while_clients_write() {
     let standalone = ReferenceServer::start("redis-server", &[]);
     let export = cluster.build_command(&["export", "--target", &standalone.address()]);
     assert_fails_with(export, "the target is not a cluster");
+}
+
+#[test]
+fn busy_slot_catches_up_while_its_renewed_keys_expire_in_the_target() {
+    let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
+    let exporter = start_export(&mut cluster, &server);
+    let create = "for n = 1, 2500 do redis.call('SET', '{a}' .. n, 1, 'PX', 2000 + 20 * n) end";
+    client.call_until_success(["EVAL", create, "1", "{a}"]);
+    wait_for_reply(&mut target, "EXISTS {a}2500", 1.into());
+    exporter.send_signal(Signal::STOP);
+    let renew = "for n = 1, 2500 do redis.call('EXPIRE', '{a}' .. n, 9000) end";
+    client.call_until_success(["EVAL", renew, "1", "{a}"]);
+    wait_for_reply(&mut target, "EXISTS {a}1", 0.into());
+    exporter.send_signal(Signal::CONT);
+    while target.call_until_success(["EXISTS", "{a}count"]) == 0.into() {
+        client.call_until_success(["INCR", "{a}count"]);
+        // Its first deadline is after 32 s.
+        assert_eq!(target.call_until_success(["EXISTS", "{a}1500"]), 1.into());
+    }
+    exporter.cut_over_with_retries();
+    cluster.run_command(&["export", "--verify", "--target", &server.address()]);
 }
