@@ -9,13 +9,13 @@ the log model shows two ways in which it became verified too early:
 1. It found the running process's mark in `/dev/shm` (12 steps).
 2. An owner attached it, lost the acknowledgement with its boot count, and reconnected to the original at the same address (19 steps).
 
-By reading, an owner that knew of the copy also went on counting the original's lease grants.
+An owner that knew of the copy also went on counting the original's lease grants, and served a stale read.
 
 **Fix.** A process locks its mark file, and one that cannot has no mark. An append connection starts with the boot count, and grants carry it; an owner
 closes the connections of a lower one. A replica without a mark assumes a lease from the time of the attachment that verifies it.
 
-**Tests.** `write_acknowledged_by_a_superseded_process_survives` read the old value before the fix. The second way has only the model
-(`restarts_are_safe`, `log_needs_each_guard`), and the grants only `earlier_boot_of_a_grantor_is_refused`. The simulator has one process for each disk.
+**Tests.** `write_acknowledged_by_a_superseded_process_survives` and `lease_from_a_superseded_process_allows_no_stale_read` read the old value before the fix. The second way has only the model
+(`restarts_are_safe`, `log_needs_each_guard`). The simulator has one process for each disk.
 
 **Limits.** `--trust-disk` on a copy overrides this. A machine that is cloned with its memory has the original's exact state, so no rule can tell the two apart:
 to a claimant, the clone and a second replica look exactly like the two zones that must serve when the third is lost. Such a process now stops when a compute node presents a

@@ -58,7 +58,7 @@ fn other_users_cannot_read_data_files() {
 }
 
 /// Runs a copy of the directory of the paused `node` under its index, and returns the original.
-fn start_copy(
+pub fn start_copy(
     cluster: &mut Cluster,
     node: NodeIndex,
     advertised_address: Option<String>,

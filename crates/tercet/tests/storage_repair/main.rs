@@ -7,6 +7,7 @@ mod fencing;
 mod full_disks;
 mod readiness;
 mod reads;
+mod shared_address;
 mod wire;
 
 use std::io::{Read, Write};

@@ -1,0 +1,96 @@
+//! Two processes of one disk behind one address, as with a load balancer that keeps old connections.
+
+use std::net::{Shutdown, TcpListener};
+use std::sync::{Arc, Mutex};
+use std::thread::spawn;
+
+use super::*;
+use crate::data_directory::start_copy;
+
+/// Where new connections go, and those that have gone there.
+#[derive(Default)]
+struct Route {
+    address: String,
+    streams: Vec<TcpStream>,
+}
+
+struct Proxy(Arc<Mutex<Route>>);
+
+impl Proxy {
+    fn start(address: &str) -> Self {
+        let (listener, route) =
+            (TcpListener::bind(address).unwrap(), Arc::<Mutex<Route>>::default());
+        let proxy = Self(route.clone());
+        spawn(move || {
+            for client in listener.incoming().flatten() {
+                let mut route = route.lock().unwrap();
+                let Ok(server) = TcpStream::connect(&route.address) else { continue };
+                for pair in [[&client, &server], [&server, &client]] {
+                    let [mut source, mut target] = pair.map(|stream| stream.try_clone().unwrap());
+                    _ = target.set_nodelay(true);
+                    spawn(move || {
+                        _ = io::copy(&mut source, &mut target);
+                        _ = target.shutdown(Shutdown::Both);
+                    });
+                }
+                route.streams.push(client);
+            }
+        });
+        proxy
+    }
+
+    /// Returns the connections to the previous address, which stay open.
+    fn set_target(&self, address: &str) -> Vec<TcpStream> {
+        let route = Route { address: address.to_owned(), streams: Vec::new() };
+        std::mem::replace(&mut *self.0.lock().unwrap(), route).streams
+    }
+}
+
+#[test]
+fn lease_from_a_superseded_process_allows_no_stale_read() {
+    let mut cluster = configure_cluster().compute_nodes(1).start();
+    let [a, b, c] = cluster.find_nodes(Role::Storage).try_into().unwrap();
+    let (owner, controllers) = (cluster.find_owner("key"), cluster.find_nodes(Role::Controller));
+    let address = format!("127.0.0.1:{}", cluster.allocate_port());
+    let proxy = Proxy::start(&address);
+    proxy.set_target(&cluster.node(a).address);
+    cluster.node_mut(a).set_flag("--advertise", &address);
+    cluster.restart(a);
+    cluster.connect().call_until_success(["SET", "key", "old"]);
+    [a, b, c].into_iter().for_each(|node| wait_until_ready(&cluster, node));
+
+    // The owner attaches the copy, while its lease connection still leads to the original.
+    cluster.kill_nodes(&controllers);
+    cluster.pause(a);
+    let claimant = cluster.add_node(Role::Compute, "b");
+    cluster.kill(claimant);
+    controllers.iter().for_each(|&node| cluster.restart(node));
+    let original = start_copy(&mut cluster, a, Some(address), claimant);
+    let copy_address = cluster.node(a).get_flag("--listen").unwrap().to_owned();
+    proxy.set_target(&copy_address);
+    wait_until("the copy is verified", DEFAULT_TIMEOUT, || {
+        read_metric(&cluster, a, "unverified_slots") == Some(0)
+    });
+
+    // No connection remains on which the owner could learn of the takeover.
+    let other_nodes = [&controllers[..], &[b, claimant]].concat();
+    cluster.kill_nodes(&[&controllers[..], &[b]].concat());
+    [owner, c].into_iter().for_each(|node| cluster.pause(node));
+    proxy.set_target(&copy_address).iter().for_each(|stream| _ = stream.shutdown(Shutdown::Both));
+    other_nodes.iter().for_each(|&node| cluster.restart(node));
+    let call_node = |cluster: &Cluster, node, command: &[&str]| {
+        tercet_testkit::Connection::open(&cluster.node(node).address)?.try_call(command)
+    };
+    wait_until("the claimant serves", DEFAULT_TIMEOUT, || {
+        call_node(&cluster, claimant, &["SET", "key", "new"]).is_ok_and(|reply| reply.is_ok())
+    });
+
+    cluster.kill_nodes(&[&other_nodes[..], &[a]].concat());
+    *cluster.node_mut(a) = original;
+    [a, c, owner].into_iter().for_each(|node| cluster.resume(node));
+    let start_time = Instant::now();
+    while start_time.elapsed() < Duration::from_secs(2) {
+        assert_ne!(call_node(&cluster, owner, &["GET", "key"]).ok(), Some("old".into()));
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
