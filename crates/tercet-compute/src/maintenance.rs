@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Waker;
 use std::time::Duration;
 
 use tercet_log::silence::MAX_SILENCE_TIMEOUT;
@@ -15,12 +14,11 @@ use crate::clients::BlockState;
 use crate::event_loops::EventLoops;
 use crate::expiry::expire_keys;
 use crate::feed_manager::maintain_feeds;
-use crate::map_reload::{announce_handoffs, announce_takeovers, detect_stale_map};
+use crate::map_reload::{announce_handoffs, announce_takeovers, detect_stale_map, lacks_lease};
 use crate::node::Node;
 use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
 use crate::server::{ClientListener, accept_peers};
-use crate::slots::{Access, AdmissionError};
 use crate::statistics::Total;
 use crate::worker::Worker;
 
@@ -120,15 +118,7 @@ async fn close_connections_without_leases(node: &'static Node) {
         let first_slots = topology.slots.ranges().iter().map(|(range, _)| range.first);
         let mut served_slots = first_slots.filter(|&slot| node.slots.is_served(slot)).peekable();
         let has_no_lease = served_slots.peek().is_some()
-            && served_slots.all(|slot| {
-                let result = node.slots.try_admit(slot, Access::Read, check_start, Waker::noop());
-                matches!(
-                    result,
-                    Err(AdmissionError::NoLease
-                        | AdmissionError::NoQuorum
-                        | AdmissionError::Stalled)
-                )
-            });
+            && served_slots.all(|slot| lacks_lease(node, slot, check_start));
         failed_check_count = if has_no_lease { failed_check_count + 1 } else { 0 };
         if failed_check_count == MAX_FAILED_LEASE_CHECKS {
             tracing::warn!("closing client connections, because no slot has a lease");

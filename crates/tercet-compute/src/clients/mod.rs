@@ -220,6 +220,10 @@ impl Client {
         report.map(|report| report.1)
     }
 
+    pub fn is_ioredis(&self) -> bool {
+        self.details.lock().get_library() == "ioredis"
+    }
+
     pub fn find_last_command(&self) -> Option<&'static CommandSpec> {
         let index = self.activity.last_command.get().checked_sub(1)?;
         Some(get_all_commands()[index as usize])

@@ -47,6 +47,11 @@ impl Policy {
         }
     }
 
+    /// Whether the library cannot repeat only the redirected part of a pipeline.
+    pub fn repeats_whole_pipelines(details: &ClientDetails) -> bool {
+        matches!(details.get_library(), "ioredis" | "redis-rs")
+    }
+
     /// The policy for a slot that this node last served `absence` ago.
     pub fn apply_absence(self, absence: Duration) -> Option<Self> {
         match self {

@@ -15,7 +15,9 @@ use tercet_resp::{Protocol, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::handoffs::announce_handoffs;
-pub(crate) use self::stale_map::{check_map_request, detect_stale_map, find_fallback_redirect};
+pub(crate) use self::stale_map::{
+    check_map_request, detect_stale_map, find_fallback_redirect, lacks_lease,
+};
 use crate::clients::Client;
 use crate::config::split_address;
 use crate::node::Node;

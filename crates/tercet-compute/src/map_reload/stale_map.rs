@@ -1,6 +1,7 @@
 //! What a node does for its clients while it cannot learn who serves a slot.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Waker;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -11,11 +12,14 @@ use tokio::time::sleep;
 use crate::clients::Client;
 use crate::config::split_address;
 use crate::node::Node;
-use crate::replication::read_time;
+use crate::replication::{ClockReading, read_clocks, read_time};
+use crate::slots::{Access, AdmissionError};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Checks are counted instead of time, so that a pause of this process is not taken for a partition.
 const MAX_FAILED_CHECK_COUNT: u32 = 6;
+/// With a stale map, slots that lack a lease in this many checks in a row may have another owner.
+const MAX_UNLEASED_CHECK_COUNT: u32 = 2;
 /// A handoff that has held its slot for this long may have completed without this node's knowledge.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(1);
 /// A redirected client asks for the map within this time.
@@ -24,7 +28,9 @@ const RELOAD_DURATION: Duration = Duration::from_secs(1);
 pub(crate) async fn detect_stale_map(node: &'static Node) {
     let (mut message_count, mut failed_check_count) = (0, 0_u32);
     let mut period_start = read_time();
+    let mut unleased_ranges = Vec::new();
     loop {
+        let check_start = read_clocks();
         sleep(CHECK_INTERVAL).await;
         let period_end = Time(read_time().0.saturating_sub(MAX_HOLD_DURATION.as_nanos() as u64));
         node.slots.notify_observers_of_held_slots(period_start..period_end).await;
@@ -37,12 +43,45 @@ pub(crate) async fn detect_stale_map(node: &'static Node) {
         let is_stale = failed_check_count >= MAX_FAILED_CHECK_COUNT;
         node.continuity.is_map_stale.store(is_stale, Relaxed);
         let subscriptions = &node.slots.subscriptions;
+        let previous_ranges = std::mem::take(&mut unleased_ranges);
         if is_stale {
+            for &(range, _) in node.controller.get_topology().slots.ranges() {
+                if lacks_lease(node, range.first, check_start) {
+                    let previous = previous_ranges.iter().find(|&&(other, _)| other == range);
+                    let check_count = previous.map_or(0_u32, |entry| entry.1).saturating_add(1);
+                    unleased_ranges.push((range, check_count));
+                    if check_count == MAX_UNLEASED_CHECK_COUNT {
+                        tokio::task::spawn_local(notify_observers(node, range));
+                    }
+                }
+            }
             let slots = subscriptions.list_subscribed_slots(SlotRange::ALL).into_iter();
             for slot in slots.filter(|&slot| !node.slots.is_served(slot)) {
                 subscriptions.remove_slot(slot, false);
             }
         }
+    }
+}
+
+/// Whether `slot` is served here, but has had no lease since `check_start`.
+pub(crate) fn lacks_lease(node: &'static Node, slot: Slot, check_start: ClockReading) -> bool {
+    use AdmissionError::*;
+    let result = node.slots.try_admit(slot, Access::Read, check_start, Waker::noop());
+    matches!(result, Err(NoLease | NoQuorum | Stalled))
+}
+
+/// Treats `range` as lost for its watches, blocked commands, caches and sharded subscriptions.
+async fn notify_observers(node: &Node, range: SlotRange) {
+    let slots = &node.slots;
+    for slot in range.iter() {
+        let update = slots.update_observers(slot, |observers| {
+            std::mem::take(observers).handle_slot_loss(&slots.tracking);
+        });
+        update.await;
+    }
+    slots.tracking.invalidate_broadcast_caches();
+    for slot in slots.subscriptions.list_subscribed_slots(range) {
+        slots.subscriptions.remove_slot(slot, false);
     }
 }
 

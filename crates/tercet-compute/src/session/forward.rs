@@ -169,8 +169,11 @@ impl SessionState {
 
     /// Whether the commands of a transaction are queued although `slot` has moved.
     pub fn may_forward_transaction(&self, slot: Slot) -> bool {
-        let policy = self.find_slot_policy(slot);
-        matches!(policy, Some(Policy::Transactions | Policy::Temporary(_)))
+        match self.find_slot_policy(slot) {
+            Some(Policy::Transactions | Policy::Temporary(_)) => true,
+            Some(Policy::MultiSlotPipelines) => self.forwarding.is_pipeline_forwarded,
+            _ => false,
+        }
     }
 
     /// The slot of the open transaction, if a tunnel can carry it.
@@ -239,9 +242,13 @@ impl SessionState {
         is_first: bool,
     ) -> Decision {
         if self.transaction.is_some() {
-            return self.take_transaction_pipeline(request_length);
+            return self.take_transaction_pipeline(request_length, &input[request_length..]);
         }
         let (spec, slot, _) = iter_requests(input).next().expect("the request has a slot");
+        let starts_pipeline = is_first && !self.forwarding.is_pipeline_forwarded;
+        if self.would_split_pipeline(slot, &input[request_length..], starts_pipeline) {
+            return Decision::Redirect(self.redirect_slot(slot));
+        }
         let (input, now) = (&input[..input.len().min(MAX_INLINE_COST)], read_time());
         let is_forwarded = request_length <= input.len()
             && match self.find_slot_policy(slot) {
@@ -270,6 +277,36 @@ impl SessionState {
             };
         let decision = if is_forwarded { self.collect_pipeline(input) } else { None };
         decision.unwrap_or_else(|| Decision::Redirect(self.redirect_slot(slot)))
+    }
+
+    /// Whether one of the next requests for `slot` will be redirected, and the client needs the same
+    /// for the current one. If `is_first`, that is harmless, so input that is not known counts too.
+    fn would_split_pipeline(&self, slot: Slot, mut later_input: &[u8], is_first: bool) -> bool {
+        if !Policy::repeats_whole_pipelines(&self.client.details.lock()) {
+            return false;
+        }
+        let (mut parser, mut transaction_bytes) = (RequestParser::default(), None);
+        for _ in 0..MAX_COMMAND_COUNT {
+            let window = &later_input[..later_input.len().min(MAX_INLINE_COST)];
+            let Ok(Some(request)) = parser.parse(window) else { break };
+            later_input = &later_input[request.length..];
+            transaction_bytes = transaction_bytes.map(|bytes| bytes + request.length);
+            let arguments = &request.arguments[..];
+            let Some(spec) = arguments.first().and_then(|_| resolve_command(arguments).ok()) else {
+                continue;
+            };
+            match (spec.handler, spec.get_slot(arguments).ok().flatten()) {
+                (Handler::Server(ServerCommand::Multi), _) => transaction_bytes = Some(0),
+                (Handler::Server(ServerCommand::Exec), _) => transaction_bytes = None,
+                (_, Some(other)) if other != slot => return false,
+                (_, None) if transaction_bytes.is_none() => {}
+                _ if !self.is_forwardable(spec) || transaction_bytes > Some(MAX_INLINE_COST) => {
+                    return true;
+                }
+                _ => {}
+            }
+        }
+        !later_input.is_empty() && (is_first || parser.get_required_length() > MAX_INLINE_COST)
     }
 
     /// Refuses the rest of the pipeline's commands for `slot`, and stops forwarding them.
@@ -330,14 +367,18 @@ impl SessionState {
         Some(Decision::Forward(pipeline, offset))
     }
 
-    fn take_transaction_pipeline(&mut self, request_length: usize) -> Decision {
+    fn take_transaction_pipeline(&mut self, request_length: usize, later_input: &[u8]) -> Decision {
         let transaction = self.take_transaction().expect("MULTI is open");
         let (commands, is_write) = (transaction.commands, transaction.access != Access::Read);
         let slot = commands[0].slot.expect("`find_route` has checked the commands");
         let topology = self.node.controller.get_topology();
-        let Some(owner) = self.node.find_owner(&topology, slot) else {
+        let owner = self.node.find_owner(&topology, slot);
+        let Some(owner) = owner.filter(|_| !self.would_split_pipeline(slot, later_input, false))
+        else {
             return Decision::Redirect(self.redirect_slot(slot));
         };
+        self.forwarding.is_redirect_due |=
+            self.find_slot_policy(slot) == Some(Policy::MultiSlotPipelines);
         let mut pipeline = ForwardedPipeline::new(topology);
         let encoded = pipeline.add_command(owner, slot, is_write, commands.len() + 2, None);
         encode_request(encoded, &["MULTI"]);

@@ -88,7 +88,7 @@ impl SessionState {
                 {
                     let was_served = since != Time(0);
                     let redirect = was_served.then(|| find_fallback_redirect(node, slot)).flatten();
-                    let error = redirect.unwrap_or_else(|| make_unserved_error(slot));
+                    let error = redirect.unwrap_or_else(|| self.make_takeover_error(slot));
                     return Err(self.refuse_slot(slot, error));
                 }
                 AdmissionError::NotServed { .. } if is_planned => {
@@ -110,6 +110,7 @@ impl SessionState {
                     AdmissionError::NoLease | AdmissionError::NoQuorum => {
                         self.make_quorum_error(slot)
                     }
+                    AdmissionError::NotServed { .. } => self.make_takeover_error(slot),
                     _ => make_unserved_error(slot),
                 };
                 return Err(self.refuse_slot(slot, error));
@@ -121,6 +122,14 @@ impl SessionState {
                 }
                 _ => self.check_connected()?,
             }
+        }
+    }
+
+    /// After TRYAGAIN, ioredis 6 would send each command of a pipeline to a random node.
+    fn make_takeover_error(&self, slot: Slot) -> CommandError {
+        match self.client.is_ioredis() {
+            true => CommandError::ClusterDown { slot },
+            false => make_unserved_error(slot),
         }
     }
 
@@ -191,7 +200,7 @@ impl SessionState {
 /// Whether `client` may have [half-closed](super::disconnection) because the node's slots have left.
 pub(super) fn expects_redirects(node: &Node, client: &Client) -> bool {
     let topology = node.controller.get_topology();
-    client.details.lock().get_library() == "ioredis"
+    client.is_ioredis()
         && topology.compute_nodes.get(&node.ownership.node_id).is_some_and(|own| !own.is_active())
 }
 

@@ -163,6 +163,9 @@ impl Session {
                 && !self.input.is_empty()
             {
                 barrier.shrink_start = barrier.shrink_start.max(arrival);
+                if state.refusals.must_withhold_redirect {
+                    barrier.release_time = barrier.release_time.max(arrival + PARK_TIMEOUT);
+                }
             }
             if self.input.is_empty() && !self.replies.is_buffer_full() {
                 let has_ended = match &end.barrier {

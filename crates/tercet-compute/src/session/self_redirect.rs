@@ -102,7 +102,7 @@ impl SessionState {
 
     /// Call after a self-redirect. Returns whether the client may now replace the connection.
     fn expect_replacement(&mut self) -> bool {
-        let is_ioredis = self.client.details.lock().get_library() == "ioredis";
+        let is_ioredis = self.client.is_ioredis();
         let deadline = read_time() + REPLACEMENT_DURATION;
         self.replacement =
             is_ioredis.then(|| Box::new(Replacement { deadline, redirected_watch: Vec::new() }));

@@ -18,6 +18,7 @@ use crate::acl::{Denial, User};
 use crate::clients::Client;
 use crate::clients::Origin;
 use crate::commands::{Fence, QueuedTransaction, Watches};
+use crate::config::split_address;
 use crate::execution::Execution;
 use crate::metadata::Metadata;
 use crate::node::{MemoryState, Node};
@@ -319,10 +320,29 @@ impl SessionState {
         reply: &mut ReplyWriter,
     ) {
         let offset = reply.get_offset();
-        error.write_to(reply);
+        match self.needs_cluster_down(error) {
+            // ioredis repeats a pipeline only if all its errors have the same text.
+            true => reply.write_error("CLUSTERDOWN The slot's owner or storage is unavailable"),
+            false => error.write_to(reply),
+        }
         self.worker.statistics.record_error(&reply.buffer[offset..]);
         if let Some(spec) = spec {
             self.worker.statistics.commands[spec.index].rejection_count.add(1);
+        }
+    }
+
+    /// On a MOVED that names a failed node, ioredis would send the whole range of the slot there, even
+    /// after it has loaded a newer map, and then each command to a random node.
+    fn needs_cluster_down(&self, error: &CommandError) -> bool {
+        match error {
+            CommandError::ClusterDown { .. } => self.client.is_ioredis(),
+            CommandError::Moved { host, port, .. } if self.client.is_ioredis() => {
+                let topology = self.node.controller.get_topology();
+                let nodes = topology.compute_nodes.values();
+                let targets = nodes.filter(|node| split_address(&node.address) == (&**host, *port));
+                targets.map(|node| node.is_down).min() == Some(true)
+            }
+            _ => false,
         }
     }
 

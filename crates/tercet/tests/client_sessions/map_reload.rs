@@ -130,3 +130,21 @@ fn watch_is_redirected_on_a_connection_that_ioredis_is_about_to_replace() {
     // A client that keeps the connection can go on.
     client.wait_for_reply("WATCH a", "OK");
 }
+
+#[test]
+fn ioredis_is_not_redirected_to_a_failed_node() {
+    let cluster = Cluster::start();
+    let failed_node = cluster.find_owner(FAILED_KEY);
+    let mut client = connect_as(&cluster, "ioredis");
+    // The refusal lasts while a request is incomplete.
+    client.0.send_raw(b"BLPOP b 1\nINCR").unwrap();
+    client.assert_received("-MOVED...");
+    cluster.kill(failed_node);
+    wait_until("the redirect ends", DEFAULT_TIMEOUT, || {
+        client.0.send_raw(b" b\nCLUSTER NODES\nINCR b\nINCR").unwrap();
+        let [_, nodes, reply] = [(); 3].map(|()| format!("{:?}", client.receive()));
+        let is_down = nodes.contains("master,fail");
+        assert!(!is_down || !reply.ends_with(&cluster.node(failed_node).address), "{reply}");
+        is_down
+    });
+}

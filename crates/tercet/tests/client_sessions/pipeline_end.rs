@@ -297,3 +297,31 @@ fn fred_gets_the_redirects_of_a_pipeline_together() {
     client.assert_replies("INCR b", "-MOVED...");
     assert!(start.elapsed() >= MAX_SEGMENT_GAP, "the next segment could still have arrived");
 }
+
+#[test]
+fn redis_rs_pipeline_with_a_request_that_cannot_be_forwarded_is_redirected_as_a_whole() {
+    let cluster = Cluster::start();
+    let value = "x".repeat(600 << 10);
+    let requests: [&[&str]; 2] = [&["SET", "{a}large", &value], &["BLPOP", "{a}list", "0.001"]];
+    let mut clients = requests.map(|_| connect_as(&cluster, "redis-rs", "1.8.0"));
+    let mut observer = Client::connect_to_owner(&cluster, "a");
+    cluster.run_command(&["drain", "--no-wait", &cluster.node(cluster.find_owner("a")).address]);
+    observer.wait_for_reply("EXISTS a", "MOVED");
+    for (client, request) in clients.iter_mut().zip(requests) {
+        let mut pipeline = b"PING\nINCR a\n".to_vec();
+        tercet_resp::encode_request(&mut pipeline, request);
+        client.0.send_raw(&pipeline).unwrap();
+        client.assert_received("+PONG | -MOVED... | -MOVED...");
+    }
+}
+
+#[test]
+fn transaction_in_a_forwarded_ioredis_pipeline_is_forwarded_too() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis", "6.2.0");
+    client.assert_replies("INCR b\nMULTI\nINCR b\nEXEC", "1 | +OK | +QUEUED | [2]");
+    wait_until("the client learns of the owner", DEFAULT_TIMEOUT, || {
+        client.assert_replies("MULTI\nINCR b\nEXEC", "+OK");
+        [(); 2].map(|()| client.receive())[0].as_error().is_some()
+    });
+}

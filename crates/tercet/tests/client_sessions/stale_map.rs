@@ -136,3 +136,19 @@ fn cache_is_invalidated_while_its_owner_is_paused() {
     let outcome = reader.0.receive().map(drop).map_err(|error| format!("no invalidation: {error}"));
     tercet_testkit::allow_known_failure(outcome);
 }
+
+#[test]
+fn owner_without_controllers_notifies_the_clients_of_slots_that_lack_a_lease() {
+    const KEY_COUNT: usize = 64;
+    let cluster = Cluster::builder().compute_nodes(1).storage_nodes(6).start();
+    let mut client = Client::connect_to_first(&cluster);
+    client.call("HELLO 3");
+    client.assert_replies("CLIENT TRACKING ON", "+OK");
+    (0..KEY_COUNT).for_each(|index| client.wait_for_reply(&format!("GET {index}"), "null"));
+    // The other replica sets keep their leases, so the connection stays open.
+    let (controllers, storage) =
+        (cluster.find_nodes(Role::Controller), cluster.find_nodes(Role::Storage));
+    controllers.iter().chain(&storage[..3]).for_each(|&index| cluster.pause(index));
+    client.0.set_timeout(Duration::from_secs(15));
+    client.assert_received(">['invalidate'...");
+}
