@@ -107,7 +107,7 @@ pub(crate) fn prefetch_requests(node: &Node, slot: Slot, input: &[u8]) -> usize 
 }
 
 /// For each key, the members that would suffice if it is large, or `None` for all of it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct MissingKeys(HashMap<Vec<u8>, Option<Vec<Bytes>>>);
 
 impl MissingKeys {

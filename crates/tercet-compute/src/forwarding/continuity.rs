@@ -21,6 +21,8 @@ pub(crate) struct Continuity {
     pub is_map_stale: AtomicBool,
     /// When a client was last redirected for that reason.
     pub fallback_time: AtomicCell<Time>,
+    /// When a failed node's slots last got new owners.
+    pub takeover_time: AtomicCell<Option<Time>>,
 }
 
 impl Continuity {

@@ -47,6 +47,7 @@ pub(crate) async fn announce_takeovers(node: &'static Node) {
     while topologies.changed().await.is_ok() {
         let mut current = topologies.borrow_and_update().clone();
         if !find_takeovers(&previous, &current).is_empty() {
+            node.continuity.takeover_time.store(Some(read_time()));
             _ = timeout(CLAIM_TIMEOUT, topologies.wait_for(|new| new.is_fully_claimed())).await;
             sleep(PROPAGATION_DELAY).await;
             current = topologies.borrow_and_update().clone();

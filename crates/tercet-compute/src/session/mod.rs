@@ -409,7 +409,8 @@ impl Session {
             let result = ready!(fetch.poll_response(&self.client.waker));
             // If the slot has left, the dispatch forwards or redirects the request.
             let has_left = result.is_err() && state.node.find_redirect(fetch.slot).is_some();
-            _ = state.conclude_fetch(fetch.slot, if has_left { Ok(()) } else { result });
+            let is_deferred = has_left || (result.is_err() && state.must_repeat_fetch());
+            _ = state.conclude_fetch(fetch.slot, if is_deferred { Ok(()) } else { result });
         }
         (self.awaited_fetch, self.batch_end) = (None, BatchEnd::Interrupted);
         Poll::Ready(())

@@ -17,6 +17,7 @@ use tercet_residency::FetchError;
 use super::{SessionState, SlotScope};
 use crate::clients::Client;
 use crate::execution::{MissingKeys, make_unserved_error};
+use crate::forwarding::Policy;
 use crate::map_reload::find_fallback_redirect;
 use crate::node::MemoryState;
 use crate::node::Node;
@@ -25,6 +26,8 @@ use crate::slots::{Access, AdmissionError, LockedSlot};
 
 /// Below the shortest default timeout of a client (250 ms).
 pub(super) const PARK_TIMEOUT: Duration = Duration::from_millis(150);
+/// The time within which a slot that is taken over serves all its keys.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Covers several lease renewals.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A slot that has been unserved for this long is not in a handoff, so its commands do not park.
@@ -151,8 +154,26 @@ impl SessionState {
     }
 
     pub async fn fetch_keys(&mut self, slot: Slot, keys: MissingKeys) -> CommandResult {
+        while self.must_repeat_fetch() {
+            if keys.clone().fetch_all(self.node, slot).await.is_ok() {
+                return self.conclude_fetch(slot, Ok(()));
+            }
+            tokio::time::sleep(TIMEOUT_CHECK_INTERVAL).await;
+            self.check_connected_after_delay()?;
+            self.refusals.has_timed_out |= read_time() >= self.start_time + LOAD_TIMEOUT;
+        }
         let result = keys.fetch_all(self.node, slot).await;
         self.conclude_fetch(slot, result)
+    }
+
+    /// After TRYAGAIN, redis-rs repeats the executed commands of a pipeline, and ioredis reorders the
+    /// others. So they wait for slow loads, except in a takeover, which must not delay other slots.
+    pub(super) fn must_repeat_fetch(&self) -> bool {
+        let (now, takeover_time) = (read_time(), self.node.continuity.takeover_time.load());
+        Policy::repeats_whole_pipelines(&self.client.details.lock())
+            && !self.refusals.has_timed_out
+            && now < self.start_time + LOAD_TIMEOUT
+            && takeover_time.is_none_or(|time| now > time + LOAD_TIMEOUT)
     }
 
     pub(super) fn conclude_fetch(

@@ -41,4 +41,5 @@ mod table_memory;
 mod tracking;
 mod transactions;
 mod uncommitted_writes;
+mod wait_states;
 mod watches;

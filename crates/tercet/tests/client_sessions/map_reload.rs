@@ -148,3 +148,15 @@ fn ioredis_is_not_redirected_to_a_failed_node() {
         is_down
     });
 }
+
+#[test]
+fn write_in_flight_does_not_overtake_a_read_that_is_redirected_to_the_same_node() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis");
+    pause_owner(&cluster);
+    client.assert_replies("GET a", "-MOVED...");
+    tercet_testkit::expect_known_failure(match client.call("DEL a").as_integer() {
+        Some(_) => Err("DEL executed before the retry of GET".into()),
+        None => Ok(()),
+    });
+}

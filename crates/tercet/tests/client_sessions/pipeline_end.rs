@@ -287,12 +287,17 @@ fn transaction_whose_script_a_handoff_stops_is_forwarded() {
     Client::connect_to_owner(&cluster, "a").assert_replies("GET a", "'2'");
 }
 
+fn connect_as_fred(cluster: &Cluster) -> Client {
+    let mut client = Client::connect_to_owner(cluster, "a");
+    client.call("CLIENT ID");
+    client.call("INFO server");
+    client
+}
+
 #[test]
 fn fred_gets_the_redirects_of_a_pipeline_together() {
     let cluster = Cluster::start();
-    let mut client = Client::connect_to_owner(&cluster, "a");
-    client.call("CLIENT ID");
-    client.call("INFO server");
+    let mut client = connect_as_fred(&cluster);
     let start = Instant::now();
     client.assert_replies("INCR b", "-MOVED...");
     assert!(start.elapsed() >= MAX_SEGMENT_GAP, "the next segment could still have arrived");
@@ -324,4 +329,25 @@ fn transaction_in_a_forwarded_ioredis_pipeline_is_forwarded_too() {
         client.assert_replies("MULTI\nINCR b\nEXEC", "+OK");
         [(); 2].map(|()| client.receive())[0].as_error().is_some()
     });
+}
+
+#[test]
+fn redis_rs_pipeline_that_is_blocked_in_a_handoff_is_not_repeated() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "redis-rs", "1.8.0");
+    client.assert_replies("INCR a\nBLPOP {a}list 0", "1");
+    drain_owner(&cluster, "a");
+    cluster.connect().call_until_success(["RPUSH", "{a}list", "x"]);
+    expect_known_failure(client.receive().as_error().map_or(Ok(()), |error| Err(error.into())));
+}
+
+#[test]
+fn fred_gets_no_redirect_while_a_slow_pipeline_arrives() {
+    let cluster = Cluster::start();
+    let mut client = connect_as_fred(&cluster);
+    client.0.send_raw(b"INCR b\nINCR").unwrap();
+    client.0.set_timeout(Duration::from_secs(2));
+    tercet_testkit::allow_known_failure(
+        client.0.receive().map_or(Ok(()), |reply| Err(format!("{reply:?}"))),
+    );
 }
