@@ -347,7 +347,5 @@ fn fred_gets_no_redirect_while_a_slow_pipeline_arrives() {
     let mut client = connect_as_fred(&cluster);
     client.0.send_raw(b"INCR b\nINCR").unwrap();
     client.0.set_timeout(Duration::from_secs(2));
-    tercet_testkit::allow_known_failure(
-        client.0.receive().map_or(Ok(()), |reply| Err(format!("{reply:?}"))),
-    );
+    expect_known_failure(client.0.receive().map_or(Ok(()), |reply| Err(format!("{reply:?}"))));
 }

@@ -113,11 +113,12 @@ impl WaitState {
     }
 }
 
-fn connect_user(cluster: &Cluster, state: WaitState, event: Event) -> Client {
+fn connect_user(cluster: &Cluster, state: WaitState, event: Event, pipeline: &str) -> Client {
     let mut client = match state {
         // A connection with WATCH is never forwarded.
         ForwardedSlotLock if event != WatchedChange => {
-            Client::connect_to_owner(cluster, "b").set_library("SE.Redis", "2.8.58")
+            let library = if pipeline.contains("MULTI") { "SE.Redis" } else { "Lettuce" };
+            Client::connect_to_owner(cluster, "b").set_library(library, "6.3.2")
         }
         KeyLoad => Client::connect_to_owner(cluster, "a").set_library("redis-rs", "1.8.0"),
         _ => Client::connect_to_owner(cluster, "a"),
@@ -140,8 +141,9 @@ fn check_event(state: WaitState, event: Event) {
     let mut admin = Client::connect(&address);
     admin.assert_replies("ACL SETUSER app on nopass ~* +@all", "+OK");
     let pipelines = state.make_pipelines(event);
-    let mut clients =
-        Vec::from_iter(pipelines.iter().map(|_| connect_user(&cluster, state, event)));
+    let mut clients = Vec::from_iter(
+        pipelines.iter().map(|pipeline| connect_user(&cluster, state, event, pipeline)),
+    );
     let _script_client = state.begin_wait(&cluster, &mut admin);
     for (client, pipeline) in clients.iter_mut().zip(&pipelines) {
         let mut encoded = b"PING\n".to_vec();
@@ -161,7 +163,14 @@ fn check_event(state: WaitState, event: Event) {
             if state == KeyLoad {
                 cluster.add_node(Role::Compute, "b");
             }
-            cluster.run_command(&["drain", "--no-wait", &address]);
+            wait_until("another node can take the slots", DEFAULT_TIMEOUT, || {
+                cluster
+                    .build_command(&["drain", "--no-wait", &address])
+                    .output()
+                    .unwrap()
+                    .status
+                    .success()
+            });
         }
         WatchedChange if state.blocks_other_writes() => {}
         WatchedChange => admin.assert_replies(&format!("SET {OTHER_KEY} 2"), "+OK"),
