@@ -34,7 +34,7 @@ fn ioredis_gets_moved_for_the_requests_that_a_drained_node_discards() {
     owner.wait_for_blocked_clients(1);
     std::thread::sleep(std::time::Duration::from_secs(1));
     client.0.close_output().unwrap();
-    client.assert_received("-MOVED... | -MOVED... | +OK | -MOVED... | -EXECABORT... | -MOVED...");
+    client.assert_received("-MOVED... | -MOVED... | +OK | +QUEUED | -MOVED... | -MOVED...");
     client.assert_closed();
     owner.assert_replies("CLIENT UNPAUSE\nEXISTS b", "+OK | 0");
 }
