@@ -19,7 +19,7 @@ use tokio::task::AbortHandle;
 use super::Subscriptions;
 use super::feeds::Feeds;
 use super::queue::Queue;
-use super::routes::{Route, select_routes};
+use super::routes::{Route, find_direct_route, select_routes};
 use tercet_resp::hash_slot;
 
 pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -128,7 +128,14 @@ impl Bus {
     pub fn update_peers(&'static self, topology: &Topology) {
         let (own_id, nodes) = (self.identity.0, &topology.compute_nodes);
         let up_peers = nodes.iter().filter(|(id, peer)| **id != own_id && !peer.is_down);
-        let routes = select_routes(own_id, &Vec::from_iter(up_peers.map(|(&id, _)| id)));
+        let up_peers = Vec::from_iter(up_peers.map(|(&id, _)| id));
+        let mut routes = select_routes(own_id, &up_peers);
+        // A node that cannot reach storage is down, but may still have subscribers. It never relays.
+        let down_peers = nodes.iter().filter(|(id, peer)| **id != own_id && peer.is_down);
+        routes.extend(
+            down_peers
+                .filter_map(|(&id, _)| Some((id, find_direct_route(own_id, id, up_peers.len())?))),
+        );
         let mut outgoing = self.outgoing.lock();
         let mut old_peers = std::mem::take(&mut outgoing.peers);
         for (id, route) in routes {

@@ -22,6 +22,14 @@ pub(super) enum Route {
     Relay,
 }
 
+/// Returns `None` if messages reach `peer` through a relay.
+pub(super) fn find_direct_route(own_id: NodeId, peer: NodeId, peer_count: usize) -> Option<Route> {
+    if peer.0 % GROUP_COUNT == own_id.0 % GROUP_COUNT {
+        return Some(Route::GroupMember);
+    }
+    (peer_count <= MAX_DIRECT_PEER_COUNT).then_some(Route::Direct)
+}
+
 /// `peers` are the other nodes that are up, in ascending order.
 pub(super) fn select_routes(own_id: NodeId, peers: &[NodeId]) -> Vec<(NodeId, Route)> {
     let is_same_group =
@@ -30,10 +38,8 @@ pub(super) fn select_routes(own_id: NodeId, peers: &[NodeId]) -> Vec<(NodeId, Ro
     peers.sort_by_key(|peer| peer.0 % GROUP_COUNT);
     let mut routes = Vec::new();
     for group in peers.chunk_by(is_same_group) {
-        if is_same_group(&group[0], &own_id) {
-            routes.extend(group.iter().map(|&peer| (peer, Route::GroupMember)));
-        } else if peers.len() <= MAX_DIRECT_PEER_COUNT {
-            routes.extend(group.iter().map(|&peer| (peer, Route::Direct)));
+        if let Some(route) = find_direct_route(own_id, group[0], peers.len()) {
+            routes.extend(group.iter().map(|&peer| (peer, route)));
         } else {
             routes.push((group[own_id.0 as usize % group.len()], Route::Relay));
         }

@@ -152,3 +152,22 @@ fn owner_without_controllers_notifies_the_clients_of_slots_that_lack_a_lease() {
     client.0.set_timeout(Duration::from_secs(15));
     client.assert_received(">['invalidate'...");
 }
+
+#[test]
+fn node_without_storage_still_gets_messages() {
+    let fault = parse_fault("partition", "storage");
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let targets = fault.resolve_targets(&testbed).unwrap();
+    let mut publisher = Client::connect_to_owner(&testbed.cluster, "a");
+    testbed.inject_fault(fault.kind, &targets).unwrap();
+    publisher.wait_for_reply("CLUSTER NODES", "master,fail");
+    // The node may close its connections once.
+    wait_until("a message arrives", Duration::from_secs(15), || {
+        let Client(mut subscriber) =
+            Client::connect(&testbed.cluster.node(targets.nodes[0]).address);
+        subscriber.set_timeout(Duration::from_secs(2));
+        _ = subscriber.try_call(["SUBSCRIBE", "c"]);
+        publisher.call("PUBLISH c 1");
+        subscriber.receive().is_ok_and(|push| format!("{push:?}").contains("message"))
+    });
+}
