@@ -3,7 +3,7 @@
 - **Found by** independent testing of clients (model-run).
 - **Symptom.** A neighbouring slot got TRYAGAIN for 1.3 s, and the EXEC got UNKNOWNOUTCOME.
 - **Cause.** Only scripts were stopped for a handoff.
-- **Fix.** A transaction that has run for 100 ms is undone too, and dispatched again. One long command, or a transaction with a
+- **Fix.** A transaction that has run for 100 ms is undone too, and dispatched again. A transaction with a
   command that cannot be undone, still delays the handoff.
 - **Tests.** `pipeline_end::long_transaction_is_undone_and_redirected_for_a_handoff`;
   `transaction_that_cannot_be_undone_survives_a_handoff` is an expected failure.

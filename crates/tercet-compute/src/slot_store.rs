@@ -27,6 +27,9 @@ pub trait SlotStore: Send + Sync {
     /// TRYAGAIN, or MOVED once another node is advertised.
     fn hold_slot(&self, slot: Slot) -> BoxFuture<'_, ()>;
 
+    /// Holds the slot at once if a long command has its lock, and can be undone when it ends.
+    fn try_preempt_command(&self, slot: Slot) -> bool;
+
     /// Sets the table and log of a slot that is not served. `None` keeps the held table.
     fn install_table(&self, table: Option<Box<SlotTable>>, log: Arc<SlotLog>) -> BoxFuture<'_, ()>;
 

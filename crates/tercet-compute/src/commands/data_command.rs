@@ -48,7 +48,7 @@ impl ServerContext<'_> {
                 },
             };
             let outcome = if cost > MAX_INLINE_COST {
-                Box::pin(self.execution.offload_command(spec, arguments, &mut self.reply)).await
+                Box::pin(self.execution.offload_command(spec, arguments, &mut self.reply)).await?
             } else {
                 self.execution.execute_command(spec, arguments, &mut self.reply)
             };

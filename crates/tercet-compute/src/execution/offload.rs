@@ -2,10 +2,10 @@
 
 use std::mem::take;
 
-use tercet_commands::{CommandResult, CommandSpec, MAX_INLINE_COST, Outcome};
+use tercet_commands::{CommandFlags, CommandResult, CommandSpec, MAX_INLINE_COST, Outcome};
 use tercet_resp::ReplyWriter;
 
-use super::{CommitDependency, Execution};
+use super::{CommitDependency, Execution, make_unserved_error};
 use crate::owned_command::OwnedCommand;
 use crate::slots::LockedSlot;
 use crate::worker::Worker;
@@ -30,22 +30,34 @@ impl Execution {
     }
 
     /// [`Self::execute_command`] on an offload thread. The slot stays locked.
+    /// Fails, and rolls the execution back, if the slot was handed off meanwhile.
     pub async fn offload_command(
         &mut self,
         spec: &'static CommandSpec,
         arguments: &[&[u8]],
         reply: &mut ReplyWriter<'_>,
-    ) -> Outcome {
+    ) -> CommandResult<Outcome> {
         let command = OwnedCommand::from_input(spec, None, arguments, self.input.as_ref());
         let (mut buffer, protocol) = (take(reply.buffer), reply.protocol);
         let execute = move |execution: &mut Self| {
             let reply = &mut ReplyWriter::new(&mut buffer, protocol);
             (execution.execute_command(spec, &command.get_arguments(), reply), buffer)
         };
+        let slots = &self.worker.node.slots;
+        if self.side_effects.irreversible_command.is_none() {
+            slots.allow_preemption(self.get_locked_slot());
+        }
         let outcome;
         (outcome, *reply.buffer) = self.run_offloaded(execute).await;
         self.was_offloaded = true;
-        outcome
+        if slots.forbid_preemption(self.get_locked_slot()) {
+            let slot = self.get_locked_slot().slot;
+            // Not even the expiries of a read may be logged.
+            self.flags |= CommandFlags::WRITE;
+            self.roll_back();
+            return Err(make_unserved_error(slot));
+        }
+        Ok(outcome)
     }
 
     /// [`Self::finish`], on an offload thread if the record is large or may unblock many commands.

@@ -28,6 +28,9 @@ use crate::slot_store::SlotStore;
 
 /// Writes that have not committed by then get an unknown outcome.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A handoff waits no longer for a command. After 1 s the controller would make it a takeover.
+const COMMAND_TIMEOUT: Duration = Duration::from_millis(500);
+const PREEMPTION_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 enum OperationResult {
@@ -276,9 +279,19 @@ impl Manager {
         }
         let logs = Vec::from_iter(self.logs.range(range.iter()).map(|(_, log)| log.clone()));
         let (replicator, start_time) = (self.replicator.clone(), Instant::now());
+        let (slots, topology) = (self.slots.clone(), self.controller.get_topology());
+        // In a change of replicas, the next epoch needs the same lock.
+        let is_handoff = move |slot| {
+            topology.slots.get(slot).is_some_and(|placement| placement.handoff.is_some())
+        };
         self.tasks.spawn(tokio::task::unconstrained(async move {
-            for hold in holds {
-                _ = hold.await;
+            for (slot, mut hold) in range.iter().zip(holds) {
+                let mut deadline = start_time + COMMAND_TIMEOUT;
+                while timeout_at(deadline, &mut hold).await.is_err()
+                    && !(is_handoff(slot) && slots.try_preempt_command(slot))
+                {
+                    deadline = Instant::now() + PREEMPTION_INTERVAL;
+                }
             }
             let deadline = Instant::now() + DRAIN_TIMEOUT;
             // Reads that have executed need one more renewal.

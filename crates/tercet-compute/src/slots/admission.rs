@@ -8,7 +8,7 @@ use tercet_commands::{CommandFlags, CommandSpec, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
 
 use super::lock::TaskLockGuard;
-use super::{OwnedSlot, SlotState, Slots};
+use super::{OwnedSlot, Preemption, SlotState, Slots};
 use crate::replication::{ClockReading, SlotStatus};
 
 /// What a command may do to a slot, in ascending order of requirements.
@@ -168,6 +168,20 @@ impl Slots {
             return Err(AdmissionError::NotServed { since: Some(state.interruption_time) });
         }
         LockedSlot { state, slot, unconfirmed_arrival: None }.check_status(access, waker)
+    }
+
+    /// Lets a handoff proceed while `locked` is held, until [`Self::forbid_preemption`].
+    pub(crate) fn allow_preemption(&self, locked: &LockedSlot) {
+        self.get_cell(locked.slot).preemption.store(Preemption::Allowed);
+    }
+
+    /// Returns whether a handoff has proceeded. The caller must then discard its reply and changes.
+    pub(crate) fn forbid_preemption(&self, locked: &mut LockedSlot) -> bool {
+        let preemption = self.get_cell(locked.slot).preemption.swap(Preemption::Forbidden);
+        if preemption == Preemption::Preempted {
+            self.interrupt_service(locked.slot, &mut locked.state);
+        }
+        preemption == Preemption::Preempted
     }
 
     /// Drops a table that holds changes which will not be logged. The ownership module then loads

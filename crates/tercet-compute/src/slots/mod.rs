@@ -55,6 +55,16 @@ struct SlotState {
     interruption_time: Time,
 }
 
+/// Whether a handoff may proceed without the slot's lock.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Preemption {
+    #[default]
+    Forbidden,
+    /// The holder logs nothing before it has checked for `Preempted`.
+    Allowed,
+    Preempted,
+}
+
 #[derive(Default)]
 #[repr(C, align(64))]
 struct SlotCell {
@@ -65,6 +75,7 @@ struct SlotCell {
     has_undo_records: AtomicBool,
     /// A client's command has found the slot locked since this was last cleared.
     has_waiting_command: AtomicBool,
+    preemption: AtomicCell<Preemption>,
     /// Written under `state`'s lock.
     statistics: SlotStatistics,
     state: TaskLock<SlotState>,

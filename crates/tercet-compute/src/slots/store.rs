@@ -11,7 +11,7 @@ use tercet_log::{LogPosition, Slot};
 use tercet_prefetch::prefetch_bytes;
 
 use super::lock::TaskLockGuard;
-use super::{Discriminant, OwnedSlot, SlotCell, SlotState, Slots};
+use super::{Discriminant, OwnedSlot, Preemption, SlotCell, SlotState, Slots};
 use crate::replication::{SlotLog, read_clocks, read_time};
 use crate::slot_store::{SlotStore, SlotUsage};
 
@@ -38,6 +38,11 @@ impl SlotStore for Slots {
         Box::pin(
             async move { self.interrupt_service(slot, &mut *self.lock_for_change(slot).await) },
         )
+    }
+
+    fn try_preempt_command(&self, slot: Slot) -> bool {
+        let preemption = &self.get_cell(slot).preemption;
+        preemption.compare_exchange(Preemption::Allowed, Preemption::Preempted).is_ok()
     }
 
     fn install_table(&self, table: Option<Box<SlotTable>>, log: Arc<SlotLog>) -> BoxFuture<'_, ()> {

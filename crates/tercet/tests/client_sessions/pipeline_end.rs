@@ -194,6 +194,30 @@ fn long_transaction_is_undone_and_redirected_for_a_handoff() {
 }
 
 #[test]
+fn long_command_is_undone_and_redirected_for_a_handoff() {
+    let cluster = Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "a");
+    let fill = "for n = 1, 100000 do redis.call('ZADD', KEYS[1], n, n) end";
+    assert_eq!(client.0.call(["EVAL", fill, "1", "a"]).as_error(), None);
+    let format_union = |key, count| format!("ZUNIONSTORE {key} {count}{}", " a".repeat(count));
+    // Scales the command to at least 3 s on this machine.
+    let mut measure_union = |count| {
+        let start = std::time::Instant::now();
+        client.assert_replies(&format_union("{a}sample", count), "100000");
+        start.elapsed()
+    };
+    let count =
+        (4..12).map(|exponent| 1 << exponent).find(|&count| measure_union(count).as_millis() > 400);
+    client.0.set_timeout(std::time::Duration::from_secs(60));
+    client.send(&format_union("{a}result", 8 * count.unwrap()));
+    drain_owner(&cluster, "a");
+    let reply = client.receive();
+    assert!(reply.as_error().is_none_or(|error| error.starts_with("MOVED")), "{reply:?}");
+    let exists = cluster.connect().call_until_success(["EXISTS", "{a}result"]);
+    assert_eq!(exists.as_integer(), Some(i64::from(reply.as_error().is_none())));
+}
+
+#[test]
 fn redis_rs_pipeline_is_executed_or_redirected_as_a_whole() {
     const COMMAND_COUNT: usize = 20;
     let cluster = Cluster::start();
