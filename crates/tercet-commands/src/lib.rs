@@ -21,6 +21,7 @@ mod events;
 mod flags;
 mod glob;
 mod handlers;
+mod intermediate;
 mod introspection;
 mod keys;
 mod long_double;
