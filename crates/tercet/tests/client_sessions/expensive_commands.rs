@@ -203,11 +203,11 @@ fn sort_with_a_limit_returns_a_range_of_the_whole_result() {
     }
 }
 
-#[test]
-fn event_loop_matches_no_pattern_against_a_long_channel() {
+/// The event loop's time for a PUBLISH, without and with a subscribed pattern.
+fn measure_pattern_match(channel_length: usize) -> (Duration, Duration) {
     let cluster = configure_single_node().threads(1).start();
     let [mut publisher, mut subscriber] = [(); 2].map(|()| Client::connect_to_first(&cluster));
-    let channel = "a".repeat(256 << 10);
+    let channel = "a".repeat(channel_length);
     let mut measure_publish = || {
         let start_time = read_cpu_time(&cluster, "event-loop");
         assert_eq!(publisher.0.call(["PUBLISH", &channel, "message"]).as_integer(), Some(0));
@@ -219,7 +219,18 @@ fn event_loop_matches_no_pattern_against_a_long_channel() {
     // Each offset of `channel` matches all of the pattern but its last literal.
     let reply = subscriber.call(&format!("PSUBSCRIBE *{}b*", "a?".repeat(500)));
     assert!(reply.as_error().is_none(), "{reply:?}");
-    let duration = measure_publish();
+    (baseline, measure_publish())
+}
+
+#[test]
+fn pattern_does_not_backtrack_over_a_long_channel() {
+    let (baseline, duration) = measure_pattern_match(2 << 20);
+    assert!(duration < baseline + Duration::from_secs(1), "{duration:?} instead of {baseline:?}");
+}
+
+#[test]
+fn event_loop_matches_no_pattern_against_a_long_channel() {
+    let (baseline, duration) = measure_pattern_match(8 << 20);
     let is_blocked = duration > baseline + Duration::from_millis(50);
     let symptom = format!("PUBLISH used the event loop for {duration:?} instead of {baseline:?}");
     allow_known_failure(if is_blocked { Err(symptom) } else { Ok(()) });
