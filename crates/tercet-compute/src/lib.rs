@@ -44,6 +44,7 @@ pub mod replication;
 pub mod residency;
 mod running_scripts;
 mod script_memory;
+mod script_sharing;
 mod script_store;
 mod server;
 mod session;

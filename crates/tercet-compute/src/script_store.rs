@@ -6,12 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use crossbeam_utils::atomic::AtomicCell;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ControllerError, MetadataEntry, Topology};
 use tercet_commands::{CommandError, CommandResult};
 use tercet_controller_client::ControllerClient;
+use tercet_log::NodeId;
+use tercet_net::Network;
 use tercet_scripting::{Digest, Retention, ScriptCache, compute_digest};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -19,6 +22,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::metadata::UPDATE_TIMEOUT;
 use crate::metadata_encoding::{decode_prefix, encode_value};
 use crate::replication::read_clocks;
+use crate::script_sharing::send_script;
 
 const KEY_PREFIX: &str = "compute/scripts/";
 /// The most scripts and bytes of each [`Retention`]. Redis 7.4 also keeps 500 scripts from EVAL.
@@ -35,6 +39,8 @@ const EVAL_WAIT_BACKOFF: Duration = Duration::from_secs(10);
 pub(crate) struct ScriptStore {
     pub cache: ScriptCache,
     controller: ControllerClient,
+    network: Network,
+    node_id: NodeId,
     /// Since when the cache has had changes to store.
     queue_start: watch::Sender<Option<Instant>>,
     eval_timeout_time: AtomicCell<Option<Instant>>,
@@ -116,10 +122,12 @@ fn find_prefix(scripts: &[StoredScript], mut size_bytes: usize) -> Option<&[Stor
 }
 
 impl ScriptStore {
-    pub fn new(controller: ControllerClient) -> Self {
+    pub fn new(controller: ControllerClient, network: Network, node_id: NodeId) -> Self {
         Self {
             cache: ScriptCache::default(),
             controller,
+            network,
+            node_id,
             queue_start: Default::default(),
             eval_timeout_time: AtomicCell::default(),
             update_lock: Mutex::default(),
@@ -190,7 +198,14 @@ impl ScriptStore {
         while receiver.wait_for(Option::is_some).await.is_ok() {
             let guard = update_lock.lock().await;
             if let Some((digest, retention, source)) = self.cache.take_change() {
-                self.store_script(&digest, retention, &source, &mut listing).await;
+                if !self.store_script(&digest, retention, &source, &mut listing).await
+                    && retention == Retention::Loaded
+                    && self.cache.mark_shared(&digest)
+                {
+                    let (topology, source) =
+                        (self.controller.get_topology(), Bytes::from_owner(source));
+                    send_script(&self.network, &topology, self.node_id, source).await;
+                }
             } else {
                 // A change since `take_change` has found the queue started, and did not wake it.
                 queue_start.send_modify(|start| {
@@ -202,14 +217,14 @@ impl ScriptStore {
         }
     }
 
-    /// If there is no room, the script stays only in this node's cache.
+    /// Returns false if there is no room.
     async fn store_script(
         &self,
         digest: &Digest,
         retention: Retention,
         source: &[u8],
         listing: &mut Listing,
-    ) {
+    ) -> bool {
         let key = format_key(digest);
         let header = Header { retention, store_time_ms: read_clocks().wall_clock_ms };
         loop {
@@ -217,21 +232,26 @@ impl ScriptStore {
             let entry = topology.metadata.get(&key);
             let stored = entry.and_then(|entry| decode_entry(entry));
             if stored.is_some_and(|(header, _)| header.retention >= retention) {
-                return;
+                return true;
             }
             if listing.topology_version != topology.version {
                 *listing = Listing::new(&topology);
             }
             let mut value = encode_value(&header);
             let size_bytes = key.len() + value.len() + source.len();
-            let Some(replaced) = listing.find_replaced_scripts(&header, size_bytes) else { return };
+            let Some(replaced) = listing.find_replaced_scripts(&header, size_bytes) else {
+                return false;
+            };
             self.delete_scripts(replaced).await;
             value.extend_from_slice(source);
             let revision = entry.map(|entry| entry.revision);
             match self.controller.swap_metadata(key.clone(), revision, Some(value.into())).await {
-                Ok(()) => return,
+                Ok(()) => return true,
                 Err(ControllerError::RevisionMismatch) => {}
-                Err(error) => return tracing::debug!(%error, key, "the script was not stored"),
+                Err(error) => {
+                    tracing::debug!(%error, key, "the script was not stored");
+                    return false;
+                }
             }
         }
     }

@@ -43,6 +43,8 @@ pub enum Service {
     KeyspaceCheck,
     /// A controller sends its zone and its wall clock.
     Clock,
+    /// Adds a script to the cache of another compute node.
+    Script,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

@@ -61,6 +61,8 @@ struct Entries {
 struct Entry {
     source: Arc<[u8]>,
     retention: Retention,
+    /// It was sent to the other nodes, or came from one.
+    is_shared: bool,
 }
 
 impl ScriptCache {
@@ -89,6 +91,35 @@ impl ScriptCache {
     /// Adds a script or raises its retention, and records it for [`Self::take_change`].
     pub fn insert(&self, digest: Digest, source: &[u8], retention: Retention) -> Arc<[u8]> {
         let entries = &mut *self.entries.write();
+        let entry = self.insert_entry(entries, digest, source, retention);
+        let (source, retention) = (Arc::clone(&entry.source), entry.retention);
+        entries.changes.insert((retention, digest));
+        self.has_changes.store(true, Ordering::Relaxed);
+        source
+    }
+
+    /// Adds a script that another node has loaded.
+    pub fn insert_shared(&self, digest: Digest, source: &[u8]) {
+        self.insert_entry(&mut self.entries.write(), digest, source, Retention::Loaded).is_shared =
+            true;
+    }
+
+    /// Returns whether the script is cached, and was not shared before.
+    pub fn mark_shared(&self, digest: &Digest) -> bool {
+        let mut entries = self.entries.write();
+        entries
+            .scripts
+            .get_mut(digest)
+            .is_some_and(|entry| !std::mem::replace(&mut entry.is_shared, true))
+    }
+
+    fn insert_entry<'a>(
+        &self,
+        entries: &'a mut Entries,
+        digest: Digest,
+        source: &[u8],
+        retention: Retention,
+    ) -> &'a mut Entry {
         if !entries.scripts.contains_key(&digest) {
             if entries.size_bytes + source.len() > CAPACITY_BYTES {
                 // Every eviction makes interpreters recompile, so evict in large batches.
@@ -99,16 +130,17 @@ impl ScriptCache {
             entries.queues[retention as usize].push_back(digest);
             self.max_source_bytes.fetch_max(source.len(), Ordering::Relaxed);
         }
-        let entry = (entries.scripts.entry(digest))
-            .or_insert_with(|| Entry { source: source.into(), retention });
+        let entry = (entries.scripts.entry(digest)).or_insert_with(|| Entry {
+            source: source.into(),
+            retention,
+            is_shared: false,
+        });
         if entry.retention < retention {
             entries.changes.remove(&(entry.retention, digest));
             entry.retention = retention;
             entries.queues[retention as usize].push_back(digest);
         }
-        entries.changes.insert((entry.retention, digest));
-        self.has_changes.store(true, Ordering::Relaxed);
-        Arc::clone(&entry.source)
+        entry
     }
 
     /// Whether a script was inserted since [`Self::take_change`] last returned `None`.

@@ -113,7 +113,7 @@ impl Node {
             client_memory: ClientMemory::new(&config, ownership.max_memory_bytes()),
             key_counts: KeyCounts::default(),
             keyspace_calls: KeyspaceCalls::default(),
-            scripts: ScriptStore::new(controller.clone()),
+            scripts: ScriptStore::new(controller.clone(), network.clone(), ownership.node_id),
             bus: Bus::new(
                 network.clone(),
                 (ownership.node_id, ownership.incarnation),

@@ -17,6 +17,7 @@ use crate::event_loops::EventLoops;
 use crate::forwarding::{HEARTBEAT_INTERVAL, Request};
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
+use crate::script_sharing::receive_script;
 use crate::session::Session;
 use crate::worker::Worker;
 
@@ -33,6 +34,7 @@ pub(crate) async fn accept_peers(
             Service::ShardFeed => _ = tokio::spawn(node.bus.feeds.run_sender(connection)),
             Service::FunctionBarrier => _ = tokio::spawn(node.serve_function_barrier(connection)),
             Service::KeyspaceCheck => _ = tokio::spawn(node.serve_keyspace_check(connection)),
+            Service::Script => _ = tokio::spawn(receive_script(&node.scripts.cache, connection)),
             Service::Forward => {
                 event_loop.spawn(async move {
                     spawn_local(serve_tunnel(Worker::get_current(node, index), connection));

@@ -197,7 +197,7 @@ fn script_survives_a_crash_of_its_node_before_the_controllers_have_it() {
 
 #[test]
 fn script_loaded_into_a_full_store_is_known_to_the_next_owner() {
-    let cluster = Cluster::builder().compute_nodes(2).start();
+    let mut cluster = Cluster::builder().compute_nodes(2).start();
     let owner = cluster.find_owner("a");
     let other = cluster.find_nodes(Role::Compute).into_iter().find(|&node| node != owner).unwrap();
     let [mut client, mut successor] =
@@ -210,13 +210,20 @@ fn script_loaded_into_a_full_store_is_known_to_the_next_owner() {
         let request = format!("SCRIPT EXISTS {}", load_script(index).as_str().unwrap());
         successor.wait_for_reply(&request, "[1]");
     }
-    // Refusing the script would be correct too.
-    let outcome = load_script(12).as_str().map_or(Ok(()), |digest| {
-        cluster.kill(owner);
-        cluster.connect().call_until_success(["GET", "a"]);
-        let reply = successor.call(&format!("EVALSHA {digest} 1 a"));
-        let error = reply.as_error().filter(|error| error.starts_with("NOSCRIPT"));
-        error.map_or(Ok(()), |error| Err(error.into()))
-    });
+    let start = Instant::now();
+    let digest = load_script(12).as_str().unwrap().to_owned();
+    // SCRIPT LOAD waits no longer for the copy.
+    if start.elapsed() >= Duration::from_millis(500) {
+        successor.wait_for_reply(&format!("SCRIPT EXISTS {digest}"), "[1]");
+    }
+    cluster.kill(owner);
+    cluster.connect().call_until_success(["GET", "a"]);
+    successor.assert_replies(&format!("EVALSHA {digest} 1 a"), "12");
+
+    // A node that starts later has only the controllers' scripts.
+    cluster.restart(owner);
+    let reply = restart_compute_nodes(&mut cluster).call(&format!("EVALSHA {digest} 0"));
+    let error = reply.as_error().filter(|error| error.starts_with("NOSCRIPT"));
+    let outcome = error.map_or(Ok(()), |error| Err(error.into()));
     tercet_testkit::expect_known_failure(outcome);
 }
