@@ -149,7 +149,7 @@ impl Follower {
         let Upstream { address, connection, .. } = Upstream::select_primary(&self.shard).await?;
         let follower = self.clone();
         let failover = async move { follower.wait_for_failover(&address).await };
-        ReplicationStream::request(connection, None, failover).await
+        ReplicationStream::request_snapshot(connection, failover).await
     }
 
     /// Copies a snapshot of the primary, and advances a replica's `stream` from `start` to the

@@ -36,6 +36,7 @@ pub struct ReplicationStream {
     heartbeat_trigger: Option<oneshot::Sender<()>>,
     resume_position: Option<Position>,
     is_disconnected: bool,
+    sends_heartbeats: bool,
 }
 
 async fn transfer_bytes(
@@ -104,6 +105,19 @@ impl ReplicationStream {
             heartbeat_trigger: Some(trigger_sender),
             resume_position,
             is_disconnected: false,
+            sends_heartbeats: true,
+        })
+    }
+
+    /// Asks for a snapshot only. The source may close the connection once it has sent that, and a
+    /// heartbeat would then cause a reset, which discards the unread bytes.
+    pub async fn request_snapshot(
+        connection: Connection,
+        disconnection: impl Future<Output = io::Error> + Send + 'static,
+    ) -> Result<Self> {
+        Ok(Self {
+            sends_heartbeats: false,
+            ..Self::request(connection, None, disconnection).await?
         })
     }
 
@@ -130,7 +144,7 @@ impl ReplicationStream {
                 bail!("the source answered PSYNC with {line:?}");
             }
         };
-        if let Some(trigger) = self.heartbeat_trigger.take() {
+        if let Some(trigger) = self.heartbeat_trigger.take_if(|_| self.sends_heartbeats) {
             _ = trigger.send(());
         }
         Ok((Position { replication_id: replication_id.to_owned(), offset }, has_snapshot))

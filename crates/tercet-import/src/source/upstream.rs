@@ -99,7 +99,7 @@ impl Upstream {
         read_data: impl FnOnce(&mut dyn BufRead) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let mut stream =
-            ReplicationStream::request(self.connection, None, std::future::pending()).await?;
+            ReplicationStream::request_snapshot(self.connection, std::future::pending()).await?;
         let reader = tokio::task::spawn_blocking(move || {
             match stream
                 .read_psync_reply()

@@ -104,6 +104,24 @@ fn import_through_a_differing_replica_has_the_keys_of_the_primary() {
     Migration::spawn(&mut cluster, &verify).assert_exit(1, "differ");
 }
 
+/// Such a primary closes the connection as soon as it has sent the snapshot.
+#[test]
+fn slow_reader_gets_the_whole_snapshot_of_a_primary_that_counts_replicas() {
+    let (mut cluster, primary) = (Cluster::builder().compute_nodes(1).start(), start_server());
+    let fill = "for n = 1, 800 do redis.call('SET', '{a}' .. n, ('x'):rep(10000)) end";
+    primary.connect().call(["EVAL", fill, "1", "{a}"]);
+    cluster.connect().call_until_success(["EVAL", fill, "1", "{a}"]);
+    call_commands(
+        &mut primary.connect(),
+        &["CONFIG SET min-replicas-to-write 1 rdbcompression no"],
+    );
+    let mut blocker = cluster.connect().connect_to_owner("a").unwrap();
+    let spin = "local start = os.clock() while os.clock() < start + 3 do end";
+    blocker.send(["EVAL", spin, "1", "{a}"]).unwrap();
+    Migration::spawn(&mut cluster, &["import", "--verify", "--source", &primary.address()])
+        .assert_exit(0, "0 differences");
+}
+
 #[test]
 fn removes_a_library_that_a_refused_cut_over_loaded() {
     let (mut cluster, mut client, server, mut source) = start_both_sides(&[]);
