@@ -44,7 +44,7 @@ impl Execution {
             min_sequence_number = waiter.sequence_number + 1;
             if self.retry_waiter(&waiter, ready_keys) {
                 self.get_observers().remove_waiter(&waiter);
-            } else if !waiter.is_stream_read()
+            } else if !self.get_observers().has_stream_waiter(key)
                 && self.with_transaction(|transaction| transaction.contains_key(key)) == Ok(false)
             {
                 // The other pops would fail too. Stopping makes a push cost O(elements), not

@@ -35,9 +35,18 @@ pub(crate) struct Observers {
     watches: HashMap<Vec<u8>, SmallVec<[WatchFlag; 2]>>,
     /// Each key's blocked commands, by the sequence number of their registration.
     waiters: HashMap<Vec<u8>, BTreeMap<u64, Arc<Waiter>>>,
+    /// The number of each key's `waiters` that read a stream.
+    stream_waiter_counts: HashMap<Vec<u8>, usize>,
     /// The keys of the blocked commands that have several, each with the number of its uses.
     linked_keys: HashMap<Vec<u8>, usize>,
     pub tracked_keys: TrackedKeys,
+}
+
+fn decrement_count(counts: &mut HashMap<Vec<u8>, usize>, key: &[u8]) {
+    match counts.get_mut(key) {
+        Some(count @ 2..) => *count -= 1,
+        _ => _ = counts.remove(key),
+    }
 }
 
 impl Observers {
@@ -85,7 +94,11 @@ impl Observers {
     pub fn add_waiter(&mut self, waiter: &Arc<Waiter>) {
         for key in &waiter.keys {
             let waiters = self.waiters.entry(key.clone()).or_default();
-            waiters.insert(waiter.sequence_number, waiter.clone());
+            if waiters.insert(waiter.sequence_number, waiter.clone()).is_none()
+                && waiter.is_stream_read()
+            {
+                *self.stream_waiter_counts.entry(key.clone()).or_default() += 1;
+            }
         }
         waiter.visit_linked_keys(|key| *self.linked_keys.entry(key.to_vec()).or_default() += 1);
     }
@@ -95,16 +108,17 @@ impl Observers {
         let mut was_registered = false;
         for key in &waiter.keys {
             let Some(waiters) = self.waiters.get_mut(key) else { continue };
-            was_registered |= waiters.remove(&waiter.sequence_number).is_some();
+            let is_removed = waiters.remove(&waiter.sequence_number).is_some();
+            was_registered |= is_removed;
+            if is_removed && waiter.is_stream_read() {
+                decrement_count(&mut self.stream_waiter_counts, key);
+            }
             if waiters.is_empty() {
                 self.waiters.remove(key);
             }
         }
         if was_registered {
-            waiter.visit_linked_keys(|key| match self.linked_keys.get_mut(key) {
-                Some(use_count @ 2..) => *use_count -= 1,
-                _ => _ = self.linked_keys.remove(key),
-            });
+            waiter.visit_linked_keys(|key| decrement_count(&mut self.linked_keys, key));
         }
     }
 
@@ -127,6 +141,10 @@ impl Observers {
 
     pub fn is_waiter_key(&self, key: &[u8]) -> bool {
         self.waiters.contains_key(key) || self.linked_keys.contains_key(key)
+    }
+
+    pub fn has_stream_waiter(&self, key: &[u8]) -> bool {
+        self.stream_waiter_counts.contains_key(key)
     }
 
     pub fn count_waiters(&self, key: &[u8]) -> usize {

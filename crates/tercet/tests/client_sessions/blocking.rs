@@ -185,3 +185,16 @@ fn waiter_keeps_its_position_when_its_other_keys_are_evicted() {
         }
     }
 }
+
+#[test]
+fn deleting_a_stream_fails_a_group_reader_behind_a_blocked_pop() {
+    let cluster = start_single_node();
+    let [mut client, mut popper, mut reader] = [(); 3].map(|()| Client::connect_to_first(&cluster));
+    popper.send("BLPOP a 0");
+    client.wait_for_blocked_clients(1);
+    client.assert_replies("XGROUP CREATE a group 0 MKSTREAM", "+OK");
+    reader.send("XREADGROUP GROUP group consumer BLOCK 0 STREAMS a >");
+    client.wait_for_blocked_clients(2);
+    client.assert_replies("DEL a", "1");
+    reader.assert_received("-NOGROUP...");
+}
