@@ -3,14 +3,12 @@
 - **Found by:** the project's own records, and reproduced by independent testing (model-run).
 - **Symptom:** EVALSHA got NOSCRIPT on the next owner, for 10 of 10 scripts.
 - **Cause:** the reply did not wait for the controllers' copy.
-- **Fix:** EVAL or EXEC with a new script waits for it after unlocking the slot, until the node's queue of scripts is 200 ms old. After
-  a timeout nothing waits for 10 s, so that slow controllers do not throttle generated scripts.
-- **Tests:** `evaluated_script_survives_a_crash_directly_after_its_reply`, `slow_controllers_do_not_delay_every_new_script`.
-- **Cost:** the first EVAL of a script takes a Raft commit, for at most 500 scripts in ten minutes. A pipeline of distinct scripts
-  waits for the maintenance thread after each one.
+- **Failed attempt:** EVAL of a new script waited up to 200 ms for that copy. It fixed the symptom, but a pipeline of 400 distinct scripts
+  took 2.1 s instead of 12 ms, and GLIDE's batches timed out. A burst of scripts also outlasted the wait. It was undone, since clients'
+  script helpers recover from NOSCRIPT. Test: `first_eval_does_not_wait_for_the_controllers`.
 - **Full store:** from cluster version 5, a loaded script that does not fit is sent once to the caches of the running nodes. Replacing
   a young script would only lose that one. Test: `script_loaded_into_a_full_store_is_known_to_the_next_owner`.
-- **Still open:** a crash while the controllers are slow or down, and a node that starts after such a copy. These options were not built:
+- **Still open:** a crash before the controllers have the script, and a node that starts after such a copy. These options were not built:
   - Refusing the script. EVAL must work without controllers, and redis-py recovers from NOSCRIPT by SCRIPT LOAD, so a recoverable
     error would become an outage.
   - Sending every script to the other nodes. Each generated EVAL would then cost a message for each node.

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crossbeam_utils::atomic::AtomicCell;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ControllerError, MetadataEntry, Topology};
@@ -15,7 +14,7 @@ use tercet_commands::{CommandError, CommandResult};
 use tercet_controller_client::ControllerClient;
 use tercet_log::NodeId;
 use tercet_net::Network;
-use tercet_scripting::{Digest, Retention, ScriptCache, compute_digest};
+use tercet_scripting::{Digest, Retention, ScriptCache};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -31,10 +30,6 @@ const CAPACITIES: [(usize, usize); 2] = [(500, 1 << 20), (2000, 6 << 20)];
 const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(600);
 /// SCRIPT LOAD stops waiting once scripts have been queued for this long without interruption.
 const MAX_STORE_WAIT: Duration = Duration::from_millis(500);
-/// The same for EVAL and EXEC. It is below the shortest default timeout of a client (250 ms).
-const MAX_EVAL_STORE_WAIT: Duration = Duration::from_millis(200);
-/// After a timeout, EVAL and EXEC do not wait for this long.
-const EVAL_WAIT_BACKOFF: Duration = Duration::from_secs(10);
 
 pub(crate) struct ScriptStore {
     pub cache: ScriptCache,
@@ -43,7 +38,6 @@ pub(crate) struct ScriptStore {
     node_id: NodeId,
     /// Since when the cache has had changes to store.
     queue_start: watch::Sender<Option<Instant>>,
-    eval_timeout_time: AtomicCell<Option<Instant>>,
     /// Keeps a script that is being stored from surviving SCRIPT FLUSH.
     update_lock: Mutex<()>,
 }
@@ -129,7 +123,6 @@ impl ScriptStore {
             network,
             node_id,
             queue_start: Default::default(),
-            eval_timeout_time: AtomicCell::default(),
             update_lock: Mutex::default(),
         }
     }
@@ -158,37 +151,12 @@ impl ScriptStore {
         }
     }
 
-    /// Whether `source`, which is in the cache, may be on its way to the controllers.
-    #[inline]
-    pub fn is_store_pending(&self, source: &[u8]) -> bool {
-        self.cache.has_changes()
-            && !self
-                .controller
-                .get_topology()
-                .metadata
-                .contains_key(&format_key(&compute_digest(source)))
-    }
-
     /// Waits until the queued scripts are stored, unless the controllers are slow or unavailable.
     pub async fn wait_for_stored_scripts(&self) {
-        self.wait_for_empty_queue(MAX_STORE_WAIT).await;
-    }
-
-    /// [`Self::wait_for_stored_scripts`] for EVAL and EXEC, which slow controllers must not throttle.
-    pub async fn wait_for_evaluated_scripts(&self) {
-        if self.eval_timeout_time.load().is_none_or(|time| time.elapsed() > EVAL_WAIT_BACKOFF)
-            && !self.wait_for_empty_queue(MAX_EVAL_STORE_WAIT).await
-        {
-            self.eval_timeout_time.store(Some(Instant::now()));
-        }
-    }
-
-    /// Returns false after a timeout.
-    async fn wait_for_empty_queue(&self, max_queue_age: Duration) -> bool {
         let mut receiver = self.queue_start.subscribe();
-        let Some(start) = *receiver.borrow() else { return true };
+        let Some(start) = *receiver.borrow() else { return };
         let completion = receiver.wait_for(|current| *current != Some(start));
-        timeout_at(start + max_queue_age, completion).await.is_ok()
+        _ = timeout_at(start + MAX_STORE_WAIT, completion).await;
     }
 
     /// Copies the changes of the cache to the controllers, for as long as the node runs.

@@ -182,8 +182,6 @@ impl ServerContext<'_> {
         }
         self.node.scripts.queue_script_changes();
         let script = result.map_err(make_coded_error)?;
-        self.execution.side_effects.has_new_script |=
-            invocation == Invocation::Eval && self.node.scripts.is_store_pending(arguments[1]);
         let exempt_flags =
             ScriptFlags::NO_SHEBANG | ScriptFlags::NO_WRITES | ScriptFlags::ALLOW_OOM;
         // A transaction that has written is never stopped halfway for lack of memory.
@@ -270,8 +268,6 @@ impl ServerContext<'_> {
         // A transaction would hold its slot's lock while it waits.
         if self.origin == Origin::Client {
             self.node.scripts.wait_for_stored_scripts().await;
-        } else {
-            self.execution.side_effects.has_new_script |= command == ServerCommand::ScriptLoad;
         }
         Ok(())
     }

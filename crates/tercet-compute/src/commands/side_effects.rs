@@ -52,7 +52,7 @@ impl ServerContext<'_> {
         slot: Option<Slot>,
         mut result: CommandResult<Option<CommitDependency>>,
     ) -> CommandResult<Option<CommitDependency>> {
-        let SideEffects { has_pending_flush, irreversible_command, has_new_script } =
+        let SideEffects { has_pending_flush, irreversible_command } =
             std::mem::take(&mut self.execution.side_effects);
         if self.execution.is_rolled_back() {
             let Some(spec) = irreversible_command else { return result };
@@ -66,9 +66,6 @@ impl ServerContext<'_> {
         }
         if let Ok(Some(dependency)) = &mut result {
             dependency.is_write |= irreversible_command.is_some();
-        }
-        if has_new_script {
-            self.node.scripts.wait_for_evaluated_scripts().await;
         }
         if !has_pending_flush {
             return result;

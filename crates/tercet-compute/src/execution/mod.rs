@@ -74,14 +74,12 @@ pub(crate) struct SideEffects {
     pub has_pending_flush: bool,
     /// The first command that changed the connection, the node or the cluster.
     pub irreversible_command: Option<&'static CommandSpec>,
-    /// The reply waits for the controllers' copy of a script.
-    pub has_new_script: bool,
 }
 
 impl SideEffects {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        !self.has_pending_flush && !self.has_new_script && self.irreversible_command.is_none()
+        !self.has_pending_flush && self.irreversible_command.is_none()
     }
 }
 
