@@ -7,7 +7,10 @@
   sessions. Changes of users wait for the other nodes as those of functions do. Both also wait until a down node has lost its slots.
 - **Tests:** `resumed_node_runs_no_replaced_function`, `resumed_node_serves_no_revoked_user`,
   `revoked_permission_is_in_effect_on_every_node_once_it_is_acknowledged`.
-- **Cost:** without controllers, those commands wait 1 s after a pause. An ACL change waits for the takeover of a silent node.
+- **Cost:** without controllers, those commands wait 1 s after a pause. An ACL change waits for the takeover of a silent node,
+  and gets UNKNOWNOUTCOME after 5 s if its node cannot reach another that is up.
+- **Second fix:** independent testing found that a deleted user could recreate itself from a partitioned zone as that healed. Each change
+  of metadata now checks the caller against the version that it replaces. Test: `user_that_is_deleted_during_its_request_cannot_recreate_itself`.
 - **Still open:** a down node that reaches no controller, or whose clocks stopped during the pause, uses the old values for commands
   without keys. Refusing them would also stop AUTH and PUBLISH in an outage of the controllers.
   `resumed_node_without_controllers_runs_no_replaced_function` is an expected failure.

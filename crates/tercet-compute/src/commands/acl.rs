@@ -9,10 +9,12 @@ use tercet_commands::{
 use super::{ServerContext, parse_integer, quote_argument};
 use crate::acl::{Selector, Users};
 use crate::metadata::{Metadata, MetadataKey};
+use crate::owned_command::OwnedCommand;
 
 impl ServerContext<'_> {
     async fn update_users<R>(
         &mut self,
+        command: &OwnedCommand,
         mut update: impl FnMut(&mut Users) -> CommandResult<R>,
     ) -> CommandResult<R> {
         let update = async |metadata: Arc<Metadata>| {
@@ -20,22 +22,28 @@ impl ServerContext<'_> {
             let result = update(&mut users)?;
             Ok((Some(users.encode()).filter(|encoded| *encoded != metadata.users.encode()), result))
         };
-        let result = self.update_metadata(MetadataKey::Users, update).await?;
+        let result = self.update_metadata(command, MetadataKey::Users, update).await?;
         Box::pin(self.node.wait_for_peer_functions()).await.map(|()| result)
     }
 
     pub(super) async fn execute_acl_setuser(
         &mut self,
+        command: &OwnedCommand,
         name: &[u8],
         rules: &[&[u8]],
     ) -> CommandResult {
-        self.update_users(|users| Ok(users.apply_rules(name, rules)?)).await?;
+        self.update_users(command, |users| Ok(users.apply_rules(name, rules)?)).await?;
         self.reply.write_ok();
         Ok(())
     }
 
-    pub(super) async fn execute_acl_deluser(&mut self, names: &[&[u8]]) -> CommandResult {
-        let removed_count = self.update_users(|users| Ok(users.remove_users(names)?)).await?;
+    pub(super) async fn execute_acl_deluser(
+        &mut self,
+        command: &OwnedCommand,
+        names: &[&[u8]],
+    ) -> CommandResult {
+        let removed_count =
+            self.update_users(command, |users| Ok(users.remove_users(names)?)).await?;
         self.reply.write_count(removed_count);
         Ok(())
     }

@@ -9,6 +9,7 @@ use crate::acl::DEFAULT_USER_NAME;
 use crate::metadata::{Metadata, MetadataKey};
 use crate::metadata_encoding::encode_value;
 use crate::node::Node;
+use crate::owned_command::OwnedCommand;
 use crate::settings::{PARAMETERS, Parameter, Settings};
 
 fn get_parameter_value(node: &Node, parameter: &Parameter, settings: &Settings) -> String {
@@ -38,7 +39,11 @@ impl ServerContext<'_> {
         }
     }
 
-    pub(super) async fn execute_config_set(&mut self, operands: &[&[u8]]) -> CommandResult {
+    pub(super) async fn execute_config_set(
+        &mut self,
+        command: &OwnedCommand,
+        operands: &[&[u8]],
+    ) -> CommandResult {
         let (pairs, []) = operands.as_chunks::<2>() else { return Err(CommandError::Syntax) };
         if let [[name, password]] = pairs
             && name.eq_ignore_ascii_case(b"requirepass")
@@ -46,15 +51,18 @@ impl ServerContext<'_> {
             let rule =
                 if password.is_empty() { b"nopass".into() } else { [b">", *password].concat() };
             let rules = [b"resetpass", &rule[..]];
-            return self.execute_acl_setuser(DEFAULT_USER_NAME.as_bytes(), &rules).await;
+            return self.execute_acl_setuser(command, DEFAULT_USER_NAME.as_bytes(), &rules).await;
         }
         let node = self.node;
         let update = async |metadata: Arc<Metadata>| {
             let mut overrides = metadata.settings.overrides.clone();
             for [name, value] in pairs {
                 let (name, value) = (quote_argument(name), String::from_utf8_lossy(value));
+                // Redis may accept a parameter that is unknown or immutable here.
                 let parameter = Parameter::find(&name.to_ascii_lowercase()).ok_or_else(|| {
-                    format!("Unknown option or number of arguments for CONFIG SET - '{name}'")
+                    let message =
+                        format!("Unknown option or number of arguments for CONFIG SET - '{name}'");
+                    CommandError::Internal(message.into())
                 })?;
                 let describe_failure = |reason: String| {
                     format!("CONFIG SET failed (possibly related to argument '{name}') - {reason}")
@@ -69,13 +77,21 @@ impl ServerContext<'_> {
                 if parameter.is_mutable()
                     || value != get_parameter_value(node, parameter, &metadata.settings)
                 {
-                    let value = parameter.parse_value(&value).map_err(describe_failure)?;
+                    let value = parameter.parse_value(&value).map_err(describe_failure).map_err(
+                        |message| {
+                            if parameter.is_mutable() {
+                                message.into()
+                            } else {
+                                CommandError::Internal(message.into())
+                            }
+                        },
+                    )?;
                     overrides.insert(parameter.names[0].to_owned(), value);
                 }
             }
             Ok(((overrides != metadata.settings.overrides).then(|| encode_value(&overrides)), ()))
         };
-        self.update_metadata(MetadataKey::Settings, update).await?;
+        self.update_metadata(command, MetadataKey::Settings, update).await?;
         self.reply.write_ok();
         Ok(())
     }

@@ -198,11 +198,23 @@ impl ServerContext<'_> {
     /// See [`Node::update_metadata`]. The rest of a transaction sees the change.
     pub(super) async fn update_metadata<R>(
         &mut self,
+        command: &OwnedCommand,
         key: MetadataKey,
         mut update: impl AsyncFnMut(Arc<Metadata>) -> CommandResult<(Option<Vec<u8>>, R)>,
     ) -> CommandResult<R> {
         let fence = std::mem::take(&mut self.session.fence);
+        let user = self.session.user.clone();
         let update = async |metadata: Arc<Metadata>| {
+            // This node may have learned of a revocation only just now.
+            let current_user = metadata.users.find_current_version(&user);
+            if current_user.is_none_or(|user| {
+                user.check_command(command.spec, &command.get_arguments()).is_err()
+            }) {
+                return Err(CommandError::Coded(
+                    format!("NOPERM User {} has lost the permission for this command", user.name)
+                        .into(),
+                ));
+            }
             fence.check_generation(&metadata)?;
             update(metadata).await
         };

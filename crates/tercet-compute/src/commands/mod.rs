@@ -49,6 +49,7 @@ impl ServerContext<'_> {
         use ServerCommand::*;
         let is_subcommand = spec.name.as_bytes().contains(&b'|');
         let operands = &arguments[1 + usize::from(is_subcommand)..];
+        let copy_command = || OwnedCommand::new(spec, None, arguments);
         self.record_side_effect(command, spec);
         match command {
             Auth => self.execute_auth(operands)?,
@@ -88,18 +89,20 @@ impl ServerContext<'_> {
             ClientTrackingInfo => self.execute_client_trackinginfo(),
 
             AclCat => self.execute_acl_cat(arguments)?,
-            AclDelUser => self.execute_acl_deluser(operands).await?,
+            AclDelUser => self.execute_acl_deluser(&copy_command(), operands).await?,
             AclDryRun => self.execute_acl_dryrun(operands[0], &operands[1..])?,
             AclGenPass => self.execute_acl_genpass(arguments)?,
             AclGetUser => self.execute_acl_getuser(operands[0]),
             AclList => self.execute_acl_list(),
             AclLog => self.execute_acl_log(arguments)?,
-            AclSetUser => self.execute_acl_setuser(operands[0], &operands[1..]).await?,
+            AclSetUser => {
+                self.execute_acl_setuser(&copy_command(), operands[0], &operands[1..]).await?
+            }
             AclUsers => self.execute_acl_users(),
             AclWhoAmI => self.reply.write_bulk(&self.session.user.name),
 
             ConfigGet => self.execute_config_get(operands),
-            ConfigSet => self.execute_config_set(operands).await?,
+            ConfigSet => self.execute_config_set(&copy_command(), operands).await?,
             ConfigResetStat => self.execute_config_resetstat(),
 
             Info => self.execute_info(operands),
@@ -161,7 +164,7 @@ impl ServerContext<'_> {
             FunctionDump | FunctionList => self.execute_function_query(arguments)?,
             FunctionStats => self.execute_function_stats(),
             FunctionDelete | FunctionFlush | FunctionLoad | FunctionRestore => {
-                self.execute_function_update(OwnedCommand::new(spec, None, arguments)).await?;
+                self.execute_function_update(copy_command()).await?;
             }
 
             Subscribe => self.execute_subscribe(Global, operands)?,

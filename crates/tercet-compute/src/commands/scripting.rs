@@ -337,7 +337,7 @@ impl ServerContext<'_> {
             });
             task.await.expect("a panic ends the process")
         };
-        let reply = self.update_metadata(MetadataKey::Functions, update).await?;
+        let reply = self.update_metadata(&command, MetadataKey::Functions, update).await?;
         Box::pin(self.node.wait_for_peer_functions()).await?;
         self.reply.write_raw(&reply);
         Ok(())

@@ -102,6 +102,19 @@ fn resumed_node_serves_no_revoked_user() {
     assert!(replies.iter().all(|reply| reply.as_error().is_some()), "{replies:?}");
 }
 
+#[test]
+fn user_that_is_deleted_during_its_request_cannot_recreate_itself() {
+    let cluster = start_single_node();
+    let [mut administrator, mut client] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let create_user = "ACL SETUSER alice on nopass +@all";
+    client.assert_replies(&format!("{create_user}\nAUTH alice x"), "+OK | +OK");
+    client.send(&format!("MULTI\nTIME\nDEBUG SLEEP 1\n{create_user}\nEXEC"));
+    administrator.wait_for_reply("INFO commandstats", "cmdstat_time");
+    administrator.assert_replies("ACL DELUSER alice", "1");
+    while client.0.receive().is_ok() {}
+    administrator.assert_replies("ACL USERS", "['default']");
+}
+
 /// The leader replicates a change and is paused before it can answer. On a slow machine the change
 /// may fail instead, which the test accepts.
 #[test]
