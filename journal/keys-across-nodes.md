@@ -9,6 +9,7 @@
   owner's acknowledged flush. Refusing every call after a move would fail after each takeover.
 - **Cost:** if some client repeats such a command more often than every 5 s, it fails on the nodes of a planned move until 5 s after it.
 - **Still open:** calls that are further apart. To a node, the last call of an old round and the first of a new one are the same request,
-  so without a time limit it would have to refuse for ever.
+  so without a time limit it would have to refuse for ever. Independent testing also showed that the calls of a node that is down are unknown,
+  and that only the node which a client omits could refuse: redis-py drops a crashed node from its targets, and reports success.
 - **Tests:** `call_is_refused_if_a_slot_has_moved_since_another_node_answered_it`;
   `keys_on_each_node_covers_a_slot_that_moves_between_the_calls` and `repeated_dbsize_succeeds_after_a_planned_move` are expected failures.

@@ -10,4 +10,6 @@
   after 2 s of reads if a command waits for its slot, or after 100 ms if a handoff does. DBSIZE, SCAN and RANDOMKEY share that limit.
 - **Tests:** `keys_lists_a_changing_slot_whose_names_take_seconds_to_read`, `keys_in_a_script_does_not_lock_a_cold_slot_beyond_the_outage_limit`.
   `keys_lists_one_state_of_a_changing_slot_whose_names_exceed_the_memory` checks the merge; on fast links it also passed before.
+- **Second fix:** independent testing found that the names of the locked slot filled the memory, so that other slots got OOM. The
+  execution now evicts them, as it does fetched keys. Test: `names_that_a_script_lists_are_evicted_while_it_runs`.
 - **Cost:** such a script never succeeds on a slot that stays both busy and evicted.

@@ -289,6 +289,12 @@ impl Execution {
         Err(CommandError::NotResident)
     }
 
+    /// Call after key names of `byte_count` were added to the table, which the evictor cannot lock.
+    pub fn evict_for_names(&mut self, byte_count: usize) -> CommandResult {
+        self.fetched_memory.add_bytes(byte_count);
+        self.evict_for_fetches()
+    }
+
     fn evict_for_fetches(&mut self) -> CommandResult {
         let memory = &self.worker.node.ownership.residency.memory;
         let OwnedSlot { table, observers, .. } =

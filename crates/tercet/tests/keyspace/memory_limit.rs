@@ -144,3 +144,16 @@ fn keys_in_use_stay_resident_when_a_large_value_exhausts_the_memory() {
     let metrics = node.fetch_path("/metrics");
     assert!(metrics.contains("\ntercet_compute_fetch_duration_seconds_count 0\n"), "{metrics}");
 }
+
+#[test]
+fn names_that_a_script_lists_are_evicted_while_it_runs() {
+    let (_cluster, mut connection) = start_node("4mb");
+    run_commands(&mut connection, (0..40_000).map(|index| format!("SET {{t}}{index:_<1000} 1")));
+    let script = "return {#redis.call('KEYS', '{t}7_*'), redis.call('INFO', 'memory'):match('used_memory_dataset:(%d+)')}";
+    let reply = connection.call(["EVAL", script, "1", "t"]);
+    let Some([key_count, table_bytes]) = reply.as_array() else {
+        panic!("EVAL returned {reply:?}")
+    };
+    assert_eq!(key_count.as_integer(), Some(1));
+    assert!(table_bytes.as_integer().unwrap() < 20 << 20, "{reply:?}");
+}

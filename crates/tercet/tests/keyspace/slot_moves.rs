@@ -49,7 +49,7 @@ fn assert_complete(actual: &Keys, expected: &Keys) {
 #[test]
 fn call_is_refused_if_a_slot_has_moved_since_another_node_answered_it() {
     // The drained node would omit its slots if it is called last, and repeat them if it is first.
-    for drained_index in [1, 0] {
+    let try_round = |drained_index: usize| {
         let cluster = Cluster::builder().compute_nodes(2).start();
         let addresses = cluster.get_addresses(Role::Compute);
         let [mut first, mut last] =
@@ -67,14 +67,37 @@ fn call_is_refused_if_a_slot_has_moved_since_another_node_answered_it() {
                 .all(|owner| owner.address != addresses[drained_index])
         });
         let refusals = commands.map(|command| last.call(command).as_error().is_some());
-        if start.elapsed() < Duration::from_secs(5) {
-            assert_eq!(refusals, [true, true, drained_index == 1, drained_index == 1]);
+        // Nothing is promised for calls that are further apart.
+        if start.elapsed() >= Duration::from_secs(5) {
+            return false;
         }
+        assert_eq!(refusals, [true, true, drained_index == 1, drained_index == 1]);
         wait_until("the commands succeed on both nodes", DEFAULT_TIMEOUT, || {
             let replies = commands.map(|command| [first.call(command), last.call(command)]);
             replies.iter().flatten().all(|reply| reply.as_error().is_none())
         });
+        true
+    };
+    for drained_index in [1, 0] {
+        assert!((0..5).any(|_| try_round(drained_index)), "every drain took over 5 s");
     }
+}
+
+#[test]
+fn dbsize_does_not_repeat_the_slots_of_a_node_that_fails_after_its_reply() {
+    let (cluster, keys) = start_with_keys();
+    let addresses = cluster.get_addresses(Role::Compute);
+    let count_keys =
+        |address: &String| Connection::open(address).unwrap().call(["DBSIZE"]).as_integer();
+    let first_count = count_keys(&addresses[0]).unwrap();
+    cluster.kill(cluster.find_nodes(Role::Compute)[0]);
+    wait_for_slot_count(&cluster, &addresses[0], 0);
+    let other_count: Option<i64> = addresses[1..].iter().map(count_keys).sum();
+    let total =
+        other_count.map(|count| count + first_count).filter(|&total| total > keys.len() as i64);
+    tercet_testkit::allow_known_failure(
+        total.map_or(Ok(()), |total| Err(format!("the sum is {total}"))),
+    );
 }
 
 /// A node cannot tell that the call starts a new round.

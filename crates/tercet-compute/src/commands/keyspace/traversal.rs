@@ -324,11 +324,16 @@ impl ServerContext<'_> {
                 &mut traversal.execution
             };
             let table = &mut execution.get_locked_slot().table;
+            let old_bytes = table.memory_bytes();
             for read in &mut reads {
                 read.install(table);
                 self.node.slots.finish_table_update(slot, table);
             }
             let key_count = table.key_count();
+            if is_enclosing_slot && !reads.is_empty() {
+                let added_bytes = table.memory_bytes().saturating_sub(old_bytes);
+                execution.evict_for_names(added_bytes)?;
+            }
             let visit = step(slot, execution);
             let (missing, retention, keeps_lock) = match &visit {
                 Visit::ReadNames(missing, retention) => {
