@@ -179,13 +179,13 @@ fn unsupported_command_undoes_its_transaction() {
         cluster.port()
     ));
     client.assert_received("+OK | +QUEUED | +QUEUED | -ERR MIGRATE is not supported...");
-    for command in [
-        "BGSAVE",
-        "MEMORY PURGE",
-        "DEBUG OBJECT a",
-        "CONFIG SET maxclients 7",
-        "CONFIG SET rdbcompression no",
-    ] {
+    for parameter in ["maxclients 7", "rdbcompression no"] {
+        client.assert_replies(
+            &format!("MULTI\nINCR a\nCONFIG SET {parameter}\nEXEC"),
+            "+OK | +QUEUED | +QUEUED | -UNKNOWNOUTCOME The writes were undone...",
+        );
+    }
+    for command in ["BGSAVE", "MEMORY PURGE", "DEBUG OBJECT a"] {
         client.assert_replies(
             &format!("MULTI\nINCR a\n{command}\nEXEC"),
             "+OK | +QUEUED | +QUEUED | -ERR...",
