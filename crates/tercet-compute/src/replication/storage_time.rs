@@ -28,11 +28,12 @@ pub fn read_storage_time_ms(
 }
 
 /// Reads the controllers' clocks at the start, in time for the first claim, and then while storage
-/// nodes disagree.
+/// nodes disagree. While one is down, it keeps a reading ready for a step of another's clock.
 pub async fn track_controller_clocks(network: Network, controller: ControllerClient) {
-    let mut is_needed = true;
+    let (mut is_needed, mut last_read_time) = (true, read_time());
     loop {
         if is_needed {
+            last_read_time = read_time();
             let mut reads = read_controller_clocks(&network, &controller.get_topology());
             while let Some(result) = reads.join_next().await {
                 if let Ok(Some((zone, offset))) = result {
@@ -41,8 +42,10 @@ pub async fn track_controller_clocks(network: Network, controller: ControllerCli
             }
         }
         tokio::time::sleep(CONTROLLER_CLOCK_INTERVAL).await;
+        let is_refresh_due = read_time() > last_read_time + MAX_CONTROLLER_CLOCK_AGE / 2
+            && controller.get_topology().storage_nodes.values().any(|node| node.is_down);
         let mut clocks = STORAGE_CLOCKS.lock();
         clocks.controllers.remove_old_clocks(MAX_CONTROLLER_CLOCK_AGE, read_time());
-        is_needed = clocks.has_disagreement();
+        is_needed = is_refresh_due || clocks.has_disagreement();
     }
 }

@@ -53,6 +53,20 @@ fn fast_zone_lengthens_no_deadline_while_another_replica_is_down() {
     assert!(ttl <= 5, "TTL {ttl}");
 }
 
+#[test]
+fn later_step_of_a_clock_lengthens_no_deadline_while_another_replica_is_down() {
+    let (cluster, clock) = start_with_disputed_time(0);
+    let mut client = cluster.connect();
+    client.call_until_success(["GET", "lock"]);
+    // The controllers' clocks from the node's start are too old by then.
+    std::thread::sleep(Duration::from_secs(12));
+    clock.set_offsets(2 * HOUR_MS, 0);
+    client.call_until_success(["SET", "lock", "value", "EX", "5"]);
+    clock.set_offsets(0, 0);
+    let ttl = client.call_until_success(["TTL", "lock"]).as_integer().unwrap();
+    assert!(ttl <= 5, "TTL {ttl}");
+}
+
 /// The remaining nodes cannot tell this from a slow zone c.
 #[test]
 fn fast_zone_lengthens_no_deadline_while_another_zone_is_down() {
