@@ -17,4 +17,8 @@ verifies them, and the process exits on a mismatch, so that recovery reads the W
 `difference_is_served_until_the_scrubber_finds_it`. An owner's checksum cannot replace that, since each replica folds records into values by itself. Two reads were not built.
 They double the cost of cold reads, need replicas at the same LSN, and cannot be complete: with one zone down they can only refuse, and beside a witness only one replica has the data.
 
+**Failed attempt.** Each fence made the slot disputed until a peer's digest matched, without a rate limit. The changed value was then refused instead of served. But a digest reads the
+whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes in the slot and 13.2 s with 8M, against 0.3 s (one run each, development build, busy machine). So every large slot would miss
+the 10 s in an ordinary crash, and a later fetch of an evicted key would still read one replica. It was removed.
+
 **Cost.** A slot cannot be loaded while its three replicas differ, or two differ and the third is down.
