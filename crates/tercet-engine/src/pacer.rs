@@ -13,7 +13,7 @@ impl Pacer {
         Self(Some(Arc::new(pace)))
     }
 
-    pub(crate) fn pace_work(&self, byte_count: usize) -> Result<()> {
+    pub fn pace_work(&self, byte_count: usize) -> Result<()> {
         match self.0.as_ref().is_some_and(|pace| pace(byte_count).is_break()) {
             true => Err(EngineError::Cancelled),
             false => Ok(()),

@@ -65,6 +65,10 @@ pub enum ReadOperation {
     ProbeLogs { slots: Vec<Slot> },
     /// Answered with `Clock`. Needs cluster version 5.
     ReadClock,
+    /// `ReadLog` with uncommitted records, for a peer that can identify records by their history. A
+    /// witness also sends what its witness log has of a slot before `Failed`, which may have gaps and
+    /// repetitions. Needs cluster version 5.
+    ReadLogAndWitnessLog { starts: Vec<(Slot, Lsn)> },
 }
 
 impl ReadOperation {

@@ -65,6 +65,7 @@ pub(super) struct CatchUp {
     uncommitted_records: Vec<(Slot, Lsn)>,
     /// What may be copied beyond the driver's rate limit, because writes have extended the gaps.
     credit_bytes: usize,
+    reads_witness_logs: bool,
 }
 
 impl CatchUp {
@@ -102,6 +103,11 @@ impl CatchUp {
 }
 
 impl Replica {
+    /// Lets this replica replace a witness's failed partner. Needs cluster version 5.
+    pub fn enable_witness_log_reads(&mut self) {
+        self.catch_up.reads_witness_logs = true;
+    }
+
     /// When [`Self::poll_copy_requests`] has work next.
     pub fn get_copy_deadline(&self) -> Option<Time> {
         self.catch_up.deadline
@@ -184,7 +190,11 @@ impl Replica {
                 _ => state.log.last_lsn + 1,
             };
             let starts = states.map(|state| (state.slot, find_start(state))).collect();
-            ReadOperation::ReadLog { starts, committed_only: copy.kind == CopyKind::Committed }
+            if copy.kind == CopyKind::LongGap && self.catch_up.reads_witness_logs {
+                ReadOperation::ReadLogAndWitnessLog { starts }
+            } else {
+                ReadOperation::ReadLog { starts, committed_only: copy.kind == CopyKind::Committed }
+            }
         };
         self.catch_up.last_copy_id += 1;
         let (request_id, storage_node) = (self.catch_up.last_copy_id, copy.peer);

@@ -56,6 +56,13 @@ impl Replica {
         })
     }
 
+    /// Whether the witness log may have the slot's record at `lsn`.
+    pub fn has_witnessed(&self, slot: Slot, lsn: Lsn) -> bool {
+        let obligation = self.slots.get(slot).and_then(SlotReplica::get_obligation);
+        obligation
+            .is_some_and(|obligation| (obligation.first_lsn..=obligation.last_lsn).contains(&lsn))
+    }
+
     /// Admits a `ReadLog`. Returns the LSN up to which the engine's records are committed.
     pub fn admit_log_read(&mut self, slot: Slot, first_lsn: Lsn) -> Result<Lsn, ReadError> {
         // A backup reads from past the end to find all that a quorum has acknowledged.

@@ -312,7 +312,17 @@ impl SlotWriter {
             (outbox.delivery.delivered_time < enqueue_time || outbox.has_fragments(self.slot))
                 .then_some(outbox.delivery.progress_time)
         };
-        find_quorum_value(self.replicas.each_ref().map(get_time)).unwrap_or_default()
+        // A witness's acknowledgement forms no quorum with a replica other than its partner.
+        let get_paired_time = |replica: &Replica| {
+            let is_partner = |other: &&Replica| {
+                self.witnesses.iter().any(|witnessed| {
+                    (witnessed.node, witnessed.partner) == (replica.node, other.node)
+                        && witnessed.lsn > self.commit_lsn
+                })
+            };
+            self.replicas.iter().filter(is_partner).map(get_time).fold(get_time(replica), Ord::min)
+        };
+        find_quorum_value(self.replicas.each_ref().map(get_paired_time)).unwrap_or_default()
     }
 
     #[inline]

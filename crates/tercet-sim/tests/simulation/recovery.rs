@@ -400,6 +400,18 @@ fn lagging_replica_commits_writes_and_takeovers_as_a_witness() {
     });
 }
 
+#[test]
+fn witness_gets_a_new_partner_while_its_owner_serves() {
+    run_script(|cluster, owner| {
+        let lsn = commit_with_witness(cluster, owner, FOREVER, 2 * SECOND, Fault::Kill);
+        block_links(cluster, &[owner], &[A], FOREVER);
+        assert!(cluster.run_until(TAKEOVER_TIMEOUT, |cluster| get_last_lsn(cluster, C) == lsn));
+        cluster.run_for(SHORT * 5);
+        let lsn = execute_write(cluster, owner);
+        assert!(cluster.run_until(SECOND, |cluster| cluster.get_commit_lsn(SLOT) == lsn));
+    });
+}
+
 /// B is A's witness while C is down. Then C returns and catches up, while B goes on lagging.
 fn run_script_after_witness(script: impl Fn(&mut Simulation, HostId)) {
     for loses_sessions in [false, true] {

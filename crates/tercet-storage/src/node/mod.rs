@@ -202,6 +202,7 @@ impl<F: FileSystem> StorageNode<F> {
         }
         if topology.get_cluster_version() >= ClusterVersion(5) {
             replica.enable_record_limit();
+            replica.enable_witness_log_reads();
         }
         replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
         replica.handle_topology(&hostings, down_nodes, now);

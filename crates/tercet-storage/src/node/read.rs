@@ -1,5 +1,6 @@
 //! `Fetch`, `Scan` and `ReadLog`.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::ops::ControlFlow;
 
@@ -10,7 +11,7 @@ use tercet_log::message::{
     RejectionReason,
 };
 use tercet_log::replica::Replica;
-use tercet_log::{Lsn, NodeId, Slot, Time};
+use tercet_log::{Lsn, NodeId, Record, RecordBatch, Slot, Time};
 
 use super::StorageNode;
 
@@ -160,6 +161,10 @@ impl<F: FileSystem> StorageNode<F> {
             ReadOperation::ReadLog { ref starts, committed_only } => {
                 self.read_logs(storage_node, starts, committed_only, &pacer, &mut writer);
             }
+            ReadOperation::ReadLogAndWitnessLog { ref starts } => {
+                self.read_witnessed_records(starts, &pacer, &mut writer);
+                self.read_logs(storage_node, starts, false, &pacer, &mut writer);
+            }
             ReadOperation::GrantResponses { .. }
             | ReadOperation::ProbeLogs { .. }
             | ReadOperation::ReadClock => return,
@@ -204,6 +209,36 @@ impl<F: FileSystem> StorageNode<F> {
         self.check_node(storage_node)?;
         let scan = admit_unchecked_scan(replica, target, selection)?;
         if replica.is_disputed(target.slot) { Err(ReadError::Unreadable) } else { Ok(scan) }
+    }
+
+    fn read_witnessed_records(
+        &self,
+        starts: &[(Slot, Lsn)],
+        pacer: &Pacer,
+        writer: &mut ResponseWriter<'_>,
+    ) {
+        let is_only_witnessed = |&(slot, lsn): &(Slot, Lsn)| {
+            let mut replica = self.lock_replica();
+            replica.has_witnessed(slot, lsn) && replica.admit_log_read(slot, lsn).is_err()
+        };
+        let starts = BTreeMap::from_iter(starts.iter().copied().filter(is_only_witnessed));
+        if starts.is_empty() {
+            return;
+        }
+        let is_requested = |record: &&Record| {
+            starts.get(&record.header().slot).is_some_and(|&lsn| lsn <= record.header().lsn)
+        };
+        let result = self.engine.read_witness_log(&mut |records| {
+            let byte_count = records.iter().map(|record| record.as_bytes().len()).sum();
+            writer.is_cancelled |= pacer.pace_work(byte_count).is_err();
+            writer.add_item(ReadItem::Records(RecordBatch::from_records(
+                records.iter().filter(is_requested),
+            )))
+        });
+        if let Err(error) = result {
+            // The log is removed as soon as this node has caught up.
+            tracing::debug!(%error, "cannot read the witness log for a peer");
+        }
     }
 
     fn read_logs(

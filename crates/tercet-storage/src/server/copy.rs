@@ -124,7 +124,7 @@ impl CopyPacer<'_> {
 
     async fn pace_copy(&mut self, byte_count: usize) {
         let Self { server, request, .. } = *self;
-        if matches!(request.operation, ReadOperation::ReadLog { .. }) {
+        if !matches!(request.operation, ReadOperation::Scan { .. }) {
             server.append.request_batch();
             server.throttle_copy(byte_count).await;
             self.queued_bytes += byte_count;

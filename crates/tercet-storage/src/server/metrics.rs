@@ -35,7 +35,9 @@ impl Metrics {
             ReadOperation::Fetch { .. } => self.fetches.inc(),
             ReadOperation::GrantResponses { .. } | ReadOperation::ReadClock => return,
             ReadOperation::Scan { .. } | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
-            ReadOperation::ReadLog { .. } | ReadOperation::ProbeLogs { .. } => self.log_reads.inc(),
+            ReadOperation::ReadLog { .. }
+            | ReadOperation::ReadLogAndWitnessLog { .. }
+            | ReadOperation::ProbeLogs { .. } => self.log_reads.inc(),
         };
     }
 }

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, NodeIndex, Role, allow_known_failure};
+use tercet_testkit::{Cluster, NodeIndex, Role, allow_known_failure, wait_until};
 
 use crate::{read_metric, wait_for_metric};
 
@@ -43,14 +43,32 @@ fn gap_shrinks_although_the_write_rate_exceeds_the_catch_up_rate() {
     }
 }
 
-#[test]
-fn write_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails() {
+/// Returns a witness whose partner has failed, its other peer, and the bytes that it had copied.
+fn start_without_partner() -> (Cluster, [NodeIndex; 2], u64) {
     let (mut cluster, [witness, peer, partner]) = start_with_lagging_replica();
     cluster.kill(peer);
     cluster.connect().call_until_success(["SET", "key", "witnessed"]);
     let start_bytes = read_copied_bytes(&cluster, witness);
     cluster.kill(partner);
     cluster.restart(peer);
+    (cluster, [witness, peer], start_bytes)
+}
+
+#[test]
+fn peer_catches_up_from_the_witness_log_after_the_partner_fails() {
+    let (cluster, [_, peer], _) = start_without_partner();
+    // The witness needs a minute for its own gap.
+    wait_until("the peer has the whole log", Duration::from_secs(25), || {
+        read_metric(&cluster, peer, "unverified_slots") == Some(0)
+    });
+    let reply = cluster.connect().call_until_success(["SET", "key", "witnessed", "GET"]);
+    assert_eq!(reply, "witnessed".into());
+}
+
+#[test]
+fn takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails() {
+    let (mut cluster, [witness, _], start_bytes) = start_without_partner();
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
     cluster.connect().call_until_success(["SET", "key", "new"]);
     // Only a copy that commits wait for exceeds --catch-up-rate.
     let copied_bytes = read_copied_bytes(&cluster, witness) - start_bytes;

@@ -1,0 +1,17 @@
+# Writes waited for a witness's whole gap after its partner failed
+
+Recorded when [witnesses](log-witnesses.md) were added. With a gap of 600 MiB, the first write after the third replica's return took 2.9 s.
+
+**Causes.** The returning replica could not get the records that only the witness log had. And an owner counted a witness's acknowledgement for a failed partner as
+progress, so it neither asked for a new partner nor timed the write out.
+
+**Fix.** A replica that closes a long gap also gets a witness's records, and identifies them by the owner's history like any copied record. A witness progresses only as its partner does.
+No rule of voting changes: the model already lets a replica get its next record from anywhere, and a witness have two partners. The same write now takes 0.3 s.
+
+**Wrong guess.** Serving the witness log alone let the peer catch up, and writes still waited 1.3 to 3.5 s. That showed the second cause.
+
+**Tests.** `peer_catches_up_from_the_witness_log_after_the_partner_fails`, `witness_gets_a_new_partner_while_its_owner_serves`.
+
+**Not fixed.** A claim still needs the failed partner's promise or the witness's whole copy: `takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails`.
+
+**Cost.** One new read operation, which needs cluster version 5.
