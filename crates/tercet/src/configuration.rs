@@ -8,7 +8,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use clap::builder::BoolishValueParser;
+use clap::builder::{BoolishValueParser, TypedValueParser};
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command};
@@ -87,7 +87,7 @@ pub fn parse_arguments(
             }
         }
     }
-    root.clone().try_get_matches_from(arguments).map_err(|mut error| {
+    ignore_false_variables(root.clone()).try_get_matches_from(arguments).map_err(|mut error| {
         let flag =
             error.get(ContextKind::InvalidArg).map(ContextValue::to_string).unwrap_or_default();
         let name = flag.trim_start_matches('-').split(' ').next().unwrap_or_default();
@@ -96,6 +96,18 @@ pub fn parse_arguments(
             error.insert(ContextKind::Suggested, ContextValue::StyledStrs(vec![note.into()]));
         }
         error
+    })
+}
+
+/// A switch whose variable is false would otherwise count as given, and conflict with other flags.
+fn ignore_false_variables(command: Command) -> Command {
+    let is_false = |value: OsString| {
+        BoolishValueParser::new().parse_ref(&Command::default(), None, &value).ok() == Some(false)
+    };
+    command.mut_subcommands(ignore_false_variables).mut_args(|flag| {
+        let value = flag.get_env().and_then(std::env::var_os);
+        let is_switch = matches!(flag.get_action(), ArgAction::SetTrue);
+        if is_switch && value.is_some_and(is_false) { flag.env(None) } else { flag }
     })
 }
 

@@ -54,6 +54,16 @@ fn names_invalid_keys_and_values() {
 }
 
 #[test]
+fn switch_conflicts_only_if_its_variable_is_true() {
+    for (value, expected) in [("true", true), ("false", false)] {
+        // The command fails in either case, because it has no location.
+        let mut command = build_command(&["restore", "--hash-tag", "tag"]);
+        let stderr = assert_failure(command.env("TERCET_USERS_AND_SETTINGS", value), &[]);
+        assert_eq!(stderr.contains("cannot be used with"), expected, "{stderr}");
+    }
+}
+
+#[test]
 fn reports_syntax_error_without_quoting_the_line() {
     let stderr = check_settings("\nzone = secret", &[], &[], &["invalid TOML at line 3"]);
     assert!(!stderr.contains("secret"), "{stderr}");
