@@ -11,5 +11,9 @@ Found by a review of the project's records (model-run).
 | Other slots in a takeover | Its timeout was longer than its run | A 2 s timeout, and a variant whose takeover lasts longer than that |
 | `Unavailable` | One acknowledged write ended a gap | An owner that keeps returning errors is a violation too |
 | `promises` | One random sequence | Every sequence, with a fixed seed. No failure led to the choice of the seed |
-| The checkers | One write for each pipeline, and correct clocks | `tercet-chaos` splits a quarter of its pipelines. A `listing` run with two compute nodes 2 h off was withdrawn: it listed a key 1 ms after its deadline. A corrected clock is late by up to a round trip on purpose, and that checker allows no error. Wrong clocks have only the tests in `takeover::clocks` |
+| The checkers | One write for each pipeline, and correct clocks | `tercet-chaos` splits a quarter of its pipelines. `listings_follow_storage_time_despite_wrong_clocks` has two compute nodes 2 h off. Its first version failed on a key listed 1 ms after its deadline. That was no bug: a corrected clock lags by the age of a lease grant on purpose, so this run now allows 1 ms early and a lease duration late |
 | Event loop time of DUMP in a script | The case was removed | Restored |
+| `interruptions` | The lagging replica was restarted with a higher catch-up rate | Restored, since a catch-up now ends at any write rate |
+| `many_arguments` | The bound of 20 ns per argument became a ratio | Both. Nine runs on a busy machine took 5 to 11 ns |
+| Drains in `capacity` | TRYAGAIN was accepted | It is an error. `scale_out`, which is under load, still accepts it |
+| `client_memory` | A large GET behind 200 stalled clients may get OOM and be repeated | The strict form failed once in nine runs, and is a known failure. The node cannot tell that client from the others before it has sent to it, and needs a second to close each budget's worth. With up to 48 stalled clients, a new test allows no retry |

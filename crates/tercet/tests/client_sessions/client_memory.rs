@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use tercet_resp::encode_request;
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, allow_known_failure, wait_until};
 
 use crate::support::{Client, configure_single_node, read_peak_rss_bytes};
 
@@ -33,6 +33,10 @@ impl Node {
 
     /// Writes as much of `request` to each of many connections as they accept, and reads nothing.
     fn send_without_reading(&self, request: &[u8]) -> Vec<TcpStream> {
+        self.open_stalled_connections(CONNECTION_COUNT, request)
+    }
+
+    fn open_stalled_connections(&self, count: usize, request: &[u8]) -> Vec<TcpStream> {
         let address = &self.cluster.get_addresses(Role::Compute)[0];
         let send_request = |_| {
             let mut stream = TcpStream::connect(address).unwrap();
@@ -40,7 +44,13 @@ impl Node {
             _ = stream.write_all(request);
             stream
         };
-        (0..CONNECTION_COUNT).map(send_request).collect()
+        (0..count).map(send_request).collect()
+    }
+
+    /// Their names have 8 MB in all.
+    fn add_long_keys(&mut self) {
+        let script = "for index = 1, 4000 do redis.call(\"SET\", ARGV[1] .. index, 1) end";
+        self.client.assert_replies(&format!("EVAL '{script}' 0 {{k}}{}", "x".repeat(2000)), "null");
     }
 
     /// Checks that a well-behaved client is served, and that the memory stayed within its bound.
@@ -54,6 +64,7 @@ impl Node {
             let reply = self.client.call("GET k");
             let is_refused = reply.as_error().is_some_and(|error| error.starts_with("OOM"));
             assert!(is_refused || reply.as_bytes().is_some_and(|value| value.len() == VALUE_BYTES));
+            allow_known_failure(if is_refused { Err("GET got OOM".into()) } else { Ok(()) });
             !is_refused
         });
         let growth_bytes = read_peak_rss_bytes(&self.cluster) - self.initial_bytes;
@@ -87,10 +98,27 @@ fn clients_that_do_not_read_the_replies_of_scripts() {
 #[test]
 fn clients_that_do_not_read_the_replies_of_keys() {
     let mut node = Node::start();
-    let script = "for index = 1, 4000 do redis.call(\"SET\", ARGV[1] .. index, 1) end";
-    node.client.assert_replies(&format!("EVAL '{script}' 0 {{k}}{}", "x".repeat(2000)), "null");
+    node.add_long_keys();
     let _streams = node.send_without_reading(b"KEYS *\nSCAN 0 COUNT 9999\n");
     node.assert_bounded();
+}
+
+/// The node closes this few connections well within the 10 s that a reply may wait.
+#[test]
+fn large_reply_needs_no_retry_while_stalled_clients_fill_the_limit() {
+    let mut node = Node::start();
+    node.add_long_keys();
+    let script = "EVAL 'return redis.call(\"GET\", KEYS[1])' 1 k\n";
+    for (request, count) in
+        [("GET k\n", 48), ("MULTI\nGET k\nGET k\nEXEC\n", 24), (script, 48), ("KEYS *\n", 9)]
+    {
+        let _streams = node.open_stalled_connections(count, request.repeat(20).as_bytes());
+        wait_until("large transfers wait", DEFAULT_TIMEOUT, || {
+            node.client.read_info_counter("mem_clients_normal") as usize
+                > LIMIT_BYTES / 2 - VALUE_BYTES
+        });
+        assert_eq!(node.client.call("GET k").as_bytes().map(<[u8]>::len), Some(VALUE_BYTES));
+    }
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! A request with very many arguments leaves its event loop, and behaves like any other.
 
+use std::time::Duration;
+
 use tercet_resp::encode_request;
 use tercet_testkit::{DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::expensive_commands::read_cpu_time;
-use crate::support::{Client, start_single_node};
+use crate::support::{Client, configure_single_node, start_single_node};
 
 const KEY_COUNT: usize = 20_000;
 
@@ -31,6 +33,26 @@ fn event_loop_only_receives_the_request() {
     println!("event loop {loop_time:?}, bulk loop {bulk_time:?}");
     // The event loop scans the arguments once, in short turns as they arrive.
     assert!(loop_time < 2 * bulk_time);
+}
+
+#[test]
+fn event_loop_spends_under_20_ns_on_each_argument() {
+    const ARGUMENT_COUNT: u32 = 2_000_000;
+    let cluster = configure_single_node().threads(1).start();
+    let mut client = Client::connect_to_first(&cluster);
+    let mut measure_time = |request: &[u8]| {
+        let start_time = read_cpu_time(&cluster, "event-loop");
+        client.0.send_raw(request).unwrap();
+        client.assert_received("0");
+        read_cpu_time(&cluster, "event-loop") - start_time
+    };
+    let request = encode_command("EXISTS", "{t}", ARGUMENT_COUNT as usize);
+    let mut single_argument = Vec::new();
+    encode_request(&mut single_argument, &[&b"EXISTS"[..], &request]);
+    let [receive_time, duration] = [&single_argument, &request]
+        .map(|request| (0..3).map(|_| measure_time(request)).min().unwrap());
+    println!("{duration:?}, against {receive_time:?} for one argument of the same length");
+    assert!(duration < receive_time + Duration::from_nanos(20) * ARGUMENT_COUNT);
 }
 
 #[test]

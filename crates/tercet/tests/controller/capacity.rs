@@ -1,5 +1,7 @@
 //! Adding, draining and replacing compute and storage nodes under load.
 
+use std::time::Duration;
+
 use tercet_cluster::ClusterStatus;
 use tercet_cluster::status::NodeState;
 use tercet_log::SLOT_COUNT;
@@ -26,7 +28,7 @@ fn force_recovery_through_zone_a(cluster: &mut Cluster) {
 #[test]
 fn adds_and_drains_compute_nodes_without_unknown_outcomes() {
     let mut cluster = Cluster::start();
-    let workload = CounterWorkload::start(&cluster);
+    let workload = CounterWorkload::start_with_refusal_limit(&cluster, Duration::ZERO);
     cluster.add_node(Role::Compute, "c");
     wait_for_status(&cluster, "the added node has its share", |status| {
         status.is_stable
@@ -107,7 +109,7 @@ fn refuses_to_drain_last_or_unknown_node() {
 #[test]
 fn adds_and_drains_storage_nodes_without_unknown_outcomes() {
     let mut cluster = Cluster::start();
-    let workload = CounterWorkload::start(&cluster);
+    let workload = CounterWorkload::start_with_refusal_limit(&cluster, Duration::ZERO);
     let old_nodes = cluster.find_nodes(Role::Storage);
     for zone in ["a", "b", "c"] {
         cluster.add_node(Role::Storage, zone);

@@ -11,7 +11,7 @@ use crate::faults::{SlotConnection, run_schedule, shuffle_nodes, split_command};
 
 const MAX_UNAVAILABILITY: Duration = Duration::from_secs(10);
 const REPLICA_DOWNTIME: Duration = Duration::from_secs(1);
-/// Below the write rate, so a gap stays open unless commits wait for it. Beside a witness they do not.
+/// Below the write rate. The replica must catch up nevertheless, without another restart.
 const SLOW_CATCH_UP_RATE: &str = "500KB";
 const FAST_CATCH_UP_RATE: &str = "200MB";
 
@@ -40,6 +40,7 @@ pub fn inject_interruptions(cluster: &mut Cluster, generator: &mut ChaCha8Rng, k
             cluster.kill(storage[0]);
             sleep(REPLICA_DOWNTIME);
             cluster.node_mut(storage[0]).set_flag("--catch-up-rate", SLOW_CATCH_UP_RATE);
+            cluster.node_mut(storage[1]).set_flag("--catch-up-rate", FAST_CATCH_UP_RATE);
             cluster.restart(storage[0]);
         }
         sleep(Duration::from_millis(generator.random_range(0..600)));
@@ -55,10 +56,6 @@ pub fn inject_interruptions(cluster: &mut Cluster, generator: &mut ChaCha8Rng, k
         }
         assert_writes_resume(cluster, keys);
         killed_nodes.iter().for_each(|&index| cluster.restart(index));
-        if !is_drain {
-            cluster.node_mut(storage[0]).set_flag("--catch-up-rate", FAST_CATCH_UP_RATE);
-            cluster.restart(storage[0]);
-        }
     });
 }
 

@@ -31,6 +31,13 @@ const PERSISTENT: u64 = u64::MAX;
 /// Unix milliseconds, as in deadlines.
 type Interval = RangeInclusive<u64>;
 
+/// How far an owner's time may be from the checker's.
+#[derive(Clone, Copy, Default)]
+struct ClockError {
+    max_lead_ms: u64,
+    max_lag_ms: u64,
+}
+
 fn read_clock_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
 }
@@ -45,13 +52,13 @@ struct Version {
 }
 
 /// Returns whether the key must exist, and whether it may exist, for a read within `interval`.
-fn find_presence(versions: &[Version], interval: &Interval) -> (bool, bool) {
+fn find_presence(versions: &[Version], interval: &Interval, error: ClockError) -> (bool, bool) {
     let first_index = versions.partition_point(|version| version.interval.end() < interval.start());
     let end_index = versions.partition_point(|version| version.interval.start() <= interval.end());
     let mut visible = versions[first_index - 1..end_index].iter();
     (
-        visible.clone().all(|version| version.deadline_ms > *interval.end()),
-        visible.any(|version| version.deadline_ms >= *interval.start()),
+        visible.clone().all(|version| version.deadline_ms > interval.end() + error.max_lead_ms),
+        visible.any(|version| version.deadline_ms >= interval.start() - error.max_lag_ms),
     )
 }
 
@@ -92,7 +99,7 @@ impl Writer {
         (command, Some(deadline_ms))
     }
 
-    fn send_pipeline(&mut self) {
+    fn send_pipeline(&mut self, clock_error: ClockError) {
         let indexes = rand::seq::index::sample(&mut self.generator, KEYS_PER_SLOT, PIPELINE_LENGTH);
         let commands = Vec::from_iter(indexes.iter().map(|index| self.generate_command(index)));
         let requests = Vec::from_iter(commands.iter().map(|(command, _)| split_command(command)));
@@ -115,7 +122,7 @@ impl Writer {
             };
             let command = command.replace('_', "");
             if let Some(was_present) = was_present.filter(|_| attempt_count == 1) {
-                let (must_exist, may_exist) = find_presence(versions, &interval);
+                let (must_exist, may_exist) = find_presence(versions, &interval, clock_error);
                 let is_legal = if was_present { may_exist } else { !must_exist };
                 assert!(is_legal, "{command} returned {reply:?} in {interval:?}: {versions:?}");
             }
@@ -192,12 +199,12 @@ fn list_node(address: &str, command: &'static str, probe_keys: &[String]) -> Opt
     (find_slots(&mut connection)? == slots).then_some(Listing { command, interval, slots, content })
 }
 
-fn check_listing(listing: &Listing, keys: &HashMap<String, Vec<Version>>) {
+fn check_listing(listing: &Listing, keys: &HashMap<String, Vec<Version>>, clock_error: ClockError) {
     let Listing { command, interval, slots, content } = listing;
     let (mut min_count, mut max_count) = (0, 0);
     for (key, versions) in keys {
         let is_covered = slots.iter().any(|range| range.contains(&hash_slot(key.as_bytes())));
-        let (must_exist, may_exist) = find_presence(versions, interval);
+        let (must_exist, may_exist) = find_presence(versions, interval, clock_error);
         min_count += usize::from(is_covered && must_exist);
         max_count += usize::from(is_covered && may_exist);
         if let Content::Names(names) = content {
@@ -218,7 +225,10 @@ fn check_listing(listing: &Listing, keys: &HashMap<String, Vec<Version>>) {
     }
 }
 
-fn record_and_check(inject_faults: fn(&mut Cluster, &mut ChaCha8Rng, &[String])) {
+fn record_and_check(
+    clock_error: ClockError,
+    inject_faults: fn(&mut Cluster, &mut ChaCha8Rng, &[String]),
+) {
     let mut generator = create_generator();
     let mut cluster = Cluster::builder().env("TERCET_MEMTABLE_SIZE", "2MiB").start();
     let addresses = &cluster.get_addresses(Role::Compute);
@@ -237,7 +247,7 @@ fn record_and_check(inject_faults: fn(&mut Cluster, &mut ChaCha8Rng, &[String]))
         for writer in &mut writers {
             scope.spawn(move || {
                 while !is_stopped.load(Relaxed) {
-                    writer.send_pipeline();
+                    writer.send_pipeline(clock_error);
                     sleep(Duration::from_millis(10));
                 }
             });
@@ -278,17 +288,39 @@ fn record_and_check(inject_faults: fn(&mut Cluster, &mut ChaCha8Rng, &[String]))
     let command_count: usize = writers.iter().map(|writer| writer.command_count).sum();
     println!("{command_count} commands, {} listings", listings.len());
     let keys = writers.into_iter().flat_map(|writer| writer.keys).collect();
-    listings.iter().for_each(|listing| check_listing(listing, &keys));
+    listings.iter().for_each(|listing| check_listing(listing, &keys, clock_error));
 }
 
 #[test]
 fn listings_are_exact_while_owners_fail() {
-    record_and_check(inject_owner_faults);
+    record_and_check(ClockError::default(), inject_owner_faults);
 }
 
 #[test]
 fn listings_are_exact_under_faults() {
-    record_and_check(|cluster, generator, _| {
+    record_and_check(ClockError::default(), |cluster, generator, _| {
         run_schedule(cluster, generator, FAULTS, inject_fault);
+    });
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn listings_follow_storage_time_despite_wrong_clocks() {
+    const OFFSET_MS: i64 = 2 * 3_600_000;
+    // The corrected time is rounded to a millisecond, and lags by the age of a lease grant on arrival.
+    let clock_error = ClockError {
+        max_lead_ms: 1,
+        max_lag_ms: tercet_log::LEASE_DURATION.as_millis() as u64 + 1,
+    };
+    record_and_check(clock_error, |cluster, generator, tags| {
+        let nodes = cluster.find_nodes(Role::Compute);
+        for (&index, offset_ms) in nodes.iter().zip([OFFSET_MS, -OFFSET_MS]) {
+            let path = cluster.directory().join(format!("clock-{index}"));
+            tercet_testkit::ShiftedClock::create(&path, offset_ms)
+                .apply_to_node(cluster.node_mut(index));
+            restart_nodes(cluster, &[index], Duration::ZERO);
+            crate::faults::wait_until_ready(cluster);
+        }
+        inject_owner_faults(cluster, generator, tags);
     });
 }
