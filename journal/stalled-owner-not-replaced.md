@@ -1,14 +1,24 @@
-# Two more ways in which a stalled owner kept its slots
+# Three more ways in which a stalled owner kept its slots
 
-Found by independent testing of the core (model-run). With large packets dropped, no write succeeded for the 40 s observed. The gap is now 6.5 s in both cases.
+Found by independent testing of the core (model-run). With large packets dropped, no write succeeded for the 40 s observed. The gap is now 6.5 s in the first two cases.
 
 | Fault | Cause | Fix | Test |
 |---|---|---|---|
 | The owner's link to a restarted replica, and another replica is down | The replica's slots stayed unverified, and so counted as the cause of the stall | It reports how many of them a claim can count | `replaces_stalled_owner_only_if_a_claim_counts_the_restarted_replica` |
 | All links of the owner | Its report, the only evidence, was dropped too | After a failed session it sends reports that fit one packet | `compute_node_whose_reports_are_too_large_sends_brief_ones` |
+| Its zone, which has the leader, is throttled to 20 kB/s (gap 22 s; now 8.1 to 9.1 s in eight runs) | Each late report restarted the stall's timer | The timer runs on while no report is current | `replaces_stalled_owner_whose_reports_are_intermittent` |
 
 **Rejected.** Ignoring all unverified slots: after a reboot only the running owner can verify them, so a takeover would end their service.
 
-**Cost.** After a failed session, the status lacks that node's request rate and hot keys for 10 s.
+**Regression.** Independent testing of this change (model-run) found that the leader read a brief report as "no data", so a drain skipped its preload.
+Such reports are now marked, and need cluster version 5 (`brief_report_does_not_make_slots_idle_or_cold`).
+
+**Cost.** After a failed session, that node's statistics of slots and keys are not updated for 10 s.
 
 **Limit.** Full reports are tried again every 10 s. A stall that starts then is reported up to 3.5 s later.
+
+**Open.** In the throttled zone, the other nodes' reports can be late too, and then none counts as able to take the slots. Sending brief reports
+whenever a backlog forms was tried, and left a gap of 22 s in two of nine runs. Leadership would have to leave such a zone.
+
+An owner whose fetches fail, but none of whose writes stall, also keeps its slots (`replaces_owner_that_cannot_fetch_evicted_values`). No fix was tried:
+fetches fail on overloaded disks too, where a takeover would make more slots cold.

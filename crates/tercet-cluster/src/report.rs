@@ -109,12 +109,15 @@ pub struct ComputeReport {
     pub is_clock_skewed: bool,
     /// Served slots whose records have timed out, or that have no quorum of attached replicas.
     pub stalled_slots: Vec<SlotRange>,
+    /// See [`Self::remove_details`]. The leader substitutes the last details that it has, if any.
+    pub is_brief: bool,
 }
 
 impl ComputeReport {
     /// Omits the statistics of slots and keys, so that the report fits one packet.
     pub fn remove_details(&mut self) {
         (self.slots, self.hot_keys, self.large_keys) = Default::default();
+        self.is_brief = true;
         let step = self.stalled_slots.len().div_ceil(MAX_BRIEF_RANGE_COUNT).max(1);
         self.stalled_slots = self.stalled_slots.iter().copied().step_by(step).collect();
     }

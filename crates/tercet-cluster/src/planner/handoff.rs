@@ -255,7 +255,7 @@ fn select_preload_timeout(
     range: SlotRange,
     is_urgent: bool,
 ) -> Option<Duration> {
-    let is_cold = owner_report.is_some_and(|report| {
+    let is_cold = owner_report.filter(|report| !report.is_brief).is_some_and(|report| {
         !report.slots.iter().any(|load| range.contains(load.slot) && load.memory_bytes > 0)
     });
     if is_cold {

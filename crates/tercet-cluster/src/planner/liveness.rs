@@ -20,6 +20,8 @@ pub type Process = (NodeId, Incarnation);
 pub struct Reports {
     storage: BTreeMap<NodeId, (Time, Arc<StorageReport>)>,
     compute: BTreeMap<Process, (Time, Option<Arc<ComputeReport>>)>,
+    /// Each node's last report that was not brief. It outlives the node's session.
+    detailed_reports: BTreeMap<NodeId, (Incarnation, Arc<ComputeReport>)>,
 }
 
 impl Reports {
@@ -46,12 +48,32 @@ impl Reports {
         &mut self,
         now: Time,
         process: Process,
-        report: Option<Arc<ComputeReport>>,
+        mut report: Option<Arc<ComputeReport>>,
     ) -> bool {
+        if let Some(report) = &mut report {
+            self.carry_over_details(process, report);
+        }
         let is_new = !self.is_compute_connected(process);
         let entry = self.compute.entry(process).or_default();
         *entry = (now, report.or(entry.1.take()));
         is_new
+    }
+
+    fn carry_over_details(
+        &mut self,
+        (node, incarnation): Process,
+        report: &mut Arc<ComputeReport>,
+    ) {
+        if !report.is_brief {
+            self.detailed_reports.insert(node, (incarnation, report.clone()));
+        } else if let Some((_, old)) =
+            self.detailed_reports.get(&node).filter(|old| old.0 == incarnation)
+        {
+            let report = Arc::make_mut(report);
+            report.slots = old.slots.clone();
+            report.hot_keys = old.hot_keys.clone();
+            report.large_keys = old.large_keys.clone();
+        }
     }
 
     pub fn remove_compute_report(&mut self, process: Process) {
@@ -70,7 +92,8 @@ impl Reports {
         self.storage.values().map(|(_, report)| &**report)
     }
 
-    pub fn remove_expired(&mut self, now: Time) {
+    pub fn remove_expired(&mut self, now: Time, topology: &Topology) {
+        self.detailed_reports.retain(|node, _| topology.compute_nodes.contains_key(node));
         self.storage.retain(|_, (time, _)| now < *time + STORAGE_REPORT_TIMEOUT);
         self.compute.retain(|_, (time, _)| now < *time + COMPUTE_REPORT_TIMEOUT);
     }

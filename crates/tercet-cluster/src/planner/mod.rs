@@ -182,7 +182,7 @@ impl Planner {
             self.takeovers.reset_failure_timers();
         }
         self.last_plan_time = now;
-        self.reports.remove_expired(now);
+        self.reports.remove_expired(now, topology);
         let liveness = &Liveness::new(&self.reports, topology);
         let tolerance = std::mem::replace(&mut self.tolerance, Tolerance::Automatic);
         let config = &self.config;

@@ -218,7 +218,12 @@ impl TakeoverPlanner {
                 return if is_excused { OwnerStatus::Keep } else { OwnerStatus::Silent };
             }
         }
-        if is_stall_caused_by_owner(round, placement)
+        // The link that stalls the owner can also interrupt its reports.
+        let is_stalled = liveness.is_owner_stalled(placement)
+            || (self.stalls.contains_key(&key)
+                && liveness.get_compute_health(owner.node).report.is_none());
+        if is_stalled
+            && is_stall_caused_by_owner(round, placement)
             && self.stalls.observe_key(key, now) >= STALL_TIMEOUT
         {
             return OwnerStatus::Stalled;
@@ -281,13 +286,11 @@ fn record_nodes_as_down(round: &mut Round, silent_ranges: &[(SlotRange, NodeId)]
 }
 
 fn is_stall_caused_by_owner(round: &Round, placement: &Placement) -> bool {
-    round.liveness.is_owner_stalled(placement)
-        && round.liveness.has_replica_quorum(placement, |report| {
-            report.is_disk_usable()
-                && report.stale_slot_count == report.proven_slot_count
-                && report.lagging_slot_count == 0
-        })
-        && can_other_node_commit(round, placement)
+    round.liveness.has_replica_quorum(placement, |report| {
+        report.is_disk_usable()
+            && report.stale_slot_count == report.proven_slot_count
+            && report.lagging_slot_count == 0
+    }) && can_other_node_commit(round, placement)
 }
 
 fn can_other_node_commit(round: &Round, placement: &Placement) -> bool {

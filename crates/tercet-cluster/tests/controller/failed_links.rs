@@ -76,6 +76,52 @@ fn replaces_stalled_owner_only_if_a_claim_counts_the_restarted_replica() {
 }
 
 #[test]
+fn replaces_stalled_owner_whose_reports_are_intermittent() {
+    let mut cluster = MockCluster::start(3, 3);
+    let owner = cluster.get_owner(0);
+    cluster.get_node_mut(owner).stalled_slots = vec![SlotRange::ALL];
+    for is_partitioned in [false, true, false] {
+        cluster.get_node_mut(owner).is_partitioned_from_leader = is_partitioned;
+        cluster.run_for(if is_partitioned { 2 * SECOND } else { SECOND });
+    }
+    assert_eq!(cluster.count_slots(owner), 0);
+}
+
+#[test]
+fn replaces_stalled_owner_although_reports_of_all_other_nodes_are_intermittent() {
+    let mut cluster = MockCluster::start(3, 3);
+    let owner = cluster.get_owner(0);
+    cluster.get_node_mut(owner).stalled_slots = vec![SlotRange::ALL];
+    for is_partitioned in [true, false].repeat(3) {
+        for &id in cluster.get_topology().compute_nodes.keys().filter(|&&id| id != owner) {
+            cluster.get_node_mut(id).is_partitioned_from_leader = is_partitioned;
+        }
+        cluster.run_for(if is_partitioned { 3 * SECOND } else { SECOND });
+    }
+    tercet_testkit::expect_known_failure(match cluster.count_slots(owner) {
+        0 => Ok(()),
+        slot_count => Err(format!("the stalled owner has {slot_count} slots")),
+    });
+}
+
+#[test]
+fn brief_report_does_not_make_slots_idle_or_cold() {
+    let mut cluster = MockCluster::start(3, 3);
+    cluster.add_data();
+    cluster.slot_loads.get_mut(&0).unwrap().operations_per_second = 1;
+    cluster.run_for(SECOND);
+    let owner = cluster.get_owner(0);
+    cluster.get_node_mut(owner).sends_brief_reports = true;
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status().hot_slots.len(), 1);
+
+    cluster.replace_leader();
+    cluster.set_draining(owner, true).unwrap();
+    cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some());
+    assert_eq!(cluster.get_placement(0).handoff.unwrap().preload_timeout, None);
+}
+
+#[test]
 fn status_counts_slots_whose_claims_keep_failing_as_unavailable() {
     let mut cluster = MockCluster::start(3, 3);
     let owner = cluster.get_owner(0);

@@ -47,6 +47,7 @@ pub struct MockNode {
     /// Added to the round trips to all zones.
     pub link_delay: Duration,
     pub is_saturated: bool,
+    pub sends_brief_reports: bool,
     pub is_out_of_memory: bool,
     pub loading_slot_count: u32,
     round_trip_window: RoundTripWindow,
@@ -332,7 +333,7 @@ impl MockCluster {
                 });
                 node.round_trip_window.add_sample(&sample);
                 let slots = loads.remove(&id).unwrap_or_default();
-                let report = ComputeReport {
+                let mut report = ComputeReport {
                     used_memory_bytes: slots.iter().map(|load| load.memory_bytes).sum(),
                     thread_count: 1,
                     max_memory_bytes: 1 << 30,
@@ -346,6 +347,9 @@ impl MockCluster {
                     stalled_slots: node.stalled_slots.clone(),
                     ..Default::default()
                 };
+                if node.sends_brief_reports {
+                    report.remove_details();
+                }
                 self.planner.handle_compute_report(
                     self.now,
                     id,

@@ -129,6 +129,18 @@ fn returns_slots_of_saturated_targets_and_retries_with_backoff() {
 }
 
 #[test]
+fn slow_zone_serves_no_slots_while_the_other_nodes_are_saturated() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.nodes.values_mut().for_each(|node| node.is_saturated = true);
+    cluster.iter_zone_mut("a").for_each(|node| node.round_trip = 40 * MILLISECOND);
+    cluster.run_for(30 * SECOND);
+    tercet_testkit::expect_known_failure(match cluster.count_zone_slots("a") {
+        0 => Ok(()),
+        slot_count => Err(format!("the slow zone has {slot_count} slots")),
+    });
+}
+
+#[test]
 fn evacuates_few_slow_nodes_one_at_a_time_and_many_not_at_all() {
     for (slow_count, expected) in [(3, 3), (12, 0)] {
         let mut cluster = MockCluster::start(COMPUTE_NODE_COUNT, 30);

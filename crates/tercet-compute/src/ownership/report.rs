@@ -88,6 +88,7 @@ impl Reporter {
                 commit_latency_p99: latencies.get(latencies.len() * 99 / 100).copied(),
                 is_clock_skewed: self.replicator.is_clock_skewed(),
                 stalled_slots: self.stalled_slots.borrow().clone(),
+                is_brief: false,
             });
         }
     }

@@ -1,13 +1,13 @@
-//! Links to controllers that drop only large packets, as after an MTU mismatch.
+//! Internal links that drop only large packets, as after an MTU mismatch.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_net::{Preamble, Service};
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, allow_known_failure, wait_until};
 
 use crate::support::{read_status, wait_until_healthy};
 
@@ -23,7 +23,12 @@ type Fault = Arc<OnceLock<Box<dyn Fn(&Preamble, &str) -> bool + Send + Sync>>>;
 /// Each controller is behind a proxy.
 fn start_cluster(fault: &Fault) -> Cluster {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
-    for index in cluster.find_nodes(Role::Controller) {
+    add_proxies(&mut cluster, Role::Controller, fault);
+    cluster
+}
+
+fn add_proxies(cluster: &mut Cluster, role: Role, fault: &Fault) {
+    for index in cluster.find_nodes(role) {
         let (address, fault) = (cluster.node(index).address.clone(), fault.clone());
         let target_address = format!("127.0.0.1:{}", cluster.allocate_port());
         cluster.kill(index);
@@ -39,7 +44,6 @@ fn start_cluster(fault: &Fault) -> Cluster {
             }
         });
     }
-    cluster
 }
 
 fn forward_connection(
@@ -158,4 +162,31 @@ fn compute_node_whose_reports_are_too_large_sends_brief_ones() {
             })
         });
     }
+}
+
+#[test]
+fn replaces_owner_that_cannot_fetch_evicted_values() {
+    const KEY_COUNT: usize = 3000;
+    let fault = Fault::default();
+    let mut cluster = Cluster::builder().compute_nodes(2).env("TERCET_MAX_MEMORY", "8MiB").start();
+    add_proxies(&mut cluster, Role::Storage, &fault);
+    wait_until_healthy(&cluster);
+    let (mut client, value) = (cluster.connect(), "x".repeat(4000));
+    let keys = Vec::from_iter((0..KEY_COUNT).map(|index| format!("{{tag}}{index}")));
+    for keys in keys.chunks(100) {
+        let pairs = keys.iter().flat_map(|key| [key.as_str(), &value]);
+        client.call_until_success(Vec::from_iter(["MSET"].into_iter().chain(pairs)));
+    }
+    wait_until_healthy(&cluster);
+    let owner = cluster.find_owner("tag");
+    let address = cluster.node(owner).address.clone();
+    let mut connection = Connection::open(&address).unwrap();
+    _ = fault.set(Box::new(move |caller, _| caller.address == address));
+    let start_time = Instant::now();
+    let mut error = None;
+    while start_time.elapsed() < MAX_UNAVAILABILITY {
+        let mut replies = keys.iter().map_while(|key| connection.try_call(["GET", key]).ok());
+        error = replies.find_map(|reply| reply.as_error().map(str::to_owned));
+    }
+    allow_known_failure(error.filter(|error| error.starts_with("TRYAGAIN")).map_or(Ok(()), Err));
 }
