@@ -3,6 +3,7 @@
 use std::alloc::{self, Layout};
 use std::cell::Cell;
 use std::ffi::{c_int, c_uint, c_void};
+use std::mem::MaybeUninit;
 use std::panic::{self, AssertUnwindSafe};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
@@ -23,6 +24,7 @@ const ALLOCATION_ALIGNMENT: usize = 8;
 
 /// Work on this many bytes takes up to about a millisecond.
 const MAX_INLINE_BYTES: usize = 1 << 20;
+const MIN_PAGE_BYTES: usize = 4096;
 /// More than an encoder appends between two calls of [`Lua::check_buffer`], strings aside.
 const BUFFER_MARGIN_BYTES: usize = 4096;
 /// The limit of a command's arguments, relative to that of the heap.
@@ -440,5 +442,15 @@ unsafe extern "C-unwind" fn reallocate(
         return runtime.fail_allocation();
     }
     runtime.used_bytes.set(used_bytes);
+    if old_size == 0 && new_size > MAX_INLINE_BYTES {
+        // Page faults are most of the time that filling the block would take on the event loop.
+        // SAFETY: the block has `new_size` bytes, and nothing else refers to it yet.
+        let bytes = unsafe {
+            std::slice::from_raw_parts_mut(new_block.cast::<MaybeUninit<u8>>(), new_size)
+        };
+        runtime.run_step(new_size, || {
+            bytes.iter_mut().step_by(MIN_PAGE_BYTES).for_each(|byte| _ = byte.write(0))
+        });
+    }
     new_block
 }
