@@ -48,6 +48,27 @@ fn has_uncertain_result(name: &str, arguments: &[&[u8]], source: SourceState) ->
     }
 }
 
+/// A source replicates a write over an expired field as HDEL and that write. If the hash has no
+/// other field, a replay loses the key's TTL, which the source keeps.
+#[derive(Clone, Default)]
+pub struct OverwriteDetector {
+    /// The key and the last field of the previous command, if that was HDEL.
+    deletion: Option<[Vec<u8>; 2]>,
+}
+
+impl OverwriteDetector {
+    /// Takes each command of a stream. Returns its key if it names the field that was just deleted.
+    pub fn check_command<'a>(&mut self, arguments: &[&'a [u8]]) -> Option<&'a [u8]> {
+        let previous = self.deletion.take();
+        let &[name, key, .., last_field] = arguments else { return None };
+        if name.eq_ignore_ascii_case(b"HDEL") {
+            self.deletion = Some([key.to_vec(), last_field.to_vec()]);
+        }
+        let [deleted_key, field] = previous?;
+        (deleted_key == key && arguments[2..].contains(&&field[..])).then_some(key)
+    }
+}
+
 impl UncertainKeys {
     pub fn new(unconfirmed_keys: UnconfirmedKeys) -> Self {
         Self { unconfirmed_keys, states: Mutex::default() }
@@ -78,6 +99,10 @@ impl UncertainKeys {
             return true;
         }
         false
+    }
+
+    pub fn add_key(&self, key: &[u8]) {
+        self.lock_states().insert(key.to_vec(), KeyState::Pending);
     }
 
     /// Must precede the queueing of the deletion of whole slots.

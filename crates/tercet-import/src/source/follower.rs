@@ -18,6 +18,7 @@ use super::snapshot::{check_database, import_snapshot};
 use super::topology::{Shard, read_server_time_ms};
 use super::upstream::{Upstream, monitor_upstream};
 use crate::session::Sink;
+use crate::uncertain_keys::OverwriteDetector;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const PRIMARY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,6 +36,7 @@ pub struct Progress {
     pub last_client_write_time: Option<Instant>,
     database: u64,
     snapshot_count: u32,
+    overwrite_detector: OverwriteDetector,
     /// As of `connection_time`.
     source: SourceState,
     connection_time: Option<Instant>,
@@ -260,6 +262,9 @@ impl Follower {
         progress: &mut Progress,
     ) -> Result<()> {
         let source = SourceState { now_ms, ..progress.source };
+        if let Some(key) = progress.overwrite_detector.check_command(arguments) {
+            self.sink.uncertain_keys.add_key(key);
+        }
         let is_uncertain = self.sink.uncertain_keys.record_command(arguments, source);
         let write = if is_uncertain { Write::UncertainCommand } else { Write::Command };
         let sort_arguments =

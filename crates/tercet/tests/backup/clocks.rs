@@ -133,3 +133,33 @@ fn backup_in_a_fast_zone_has_correct_times_while_a_storage_node_is_down() {
     cluster.kill(cluster.find_nodes(Role::Storage)[2]);
     assert_time_separates_writes(&mut cluster, &clock.get_environment());
 }
+
+#[test]
+fn restore_omits_a_later_write_of_an_owner_whose_clocks_had_stopped() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = shift_clocks(&mut cluster, "a", &[Role::Compute], 0);
+    let (node, mut client) = (cluster.find_nodes(Role::Compute)[0], cluster.connect());
+    client.call_until_success(["SET", "key", "old"]);
+    let mut connections = [(); 8].map(|()| client.connect_to_owner("key").unwrap());
+    let location = cluster.directory().join("backups").display().to_string();
+    let flags = ["backup", &location, "--continuous", "--archive-interval", "1h"];
+    let archiver = Archiver::spawn(&mut cluster, &flags, &[]);
+    archiver.wait_for_time_ranges(&cluster, 1);
+    cluster.pause(node);
+    let pause_start = std::time::Instant::now();
+    sleep(Duration::from_secs(1));
+    let time = capture_time();
+    sleep(Duration::from_secs(2));
+    connections.iter_mut().for_each(|connection| connection.send(["SET", "key", "new"]).unwrap());
+    let offset_ms = 50 - pause_start.elapsed().as_millis() as i64;
+    clock.set_offsets(offset_ms, offset_ms);
+    cluster.resume(node);
+    client.call_until_success(["SET", "key", "new"]);
+    archiver.stop(&mut cluster);
+    cluster.run_command(&["restore", &location, "--overwrite", "--time", &time]);
+    tercet_testkit::allow_known_failure(match client.call_until_success(["GET", "key"]).as_str() {
+        Some("old") => Ok(()),
+        Some("new") => Err("a write from 2 s after --time was restored".into()),
+        value => panic!("the restored value is {value:?}"),
+    });
+}

@@ -33,6 +33,30 @@ fn commands_after_a_skipped_expired_field_neither_fail_nor_differ() {
     cluster.run_command(&["import", "--verify", "--source", &server.address()]);
 }
 
+/// Returns the imported TTL of a hash whose only field, `old`, has expired before `commands`.
+fn import_hash_ttl(commands: &[&str]) -> i64 {
+    let (mut cluster, _, server, mut source) = start_both_sides(&["--enable-debug-command", "yes"]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    call_all(&mut source, &["DEBUG SET-ACTIVE-EXPIRE 0", "HSET hash old 1", "EXPIRE hash 9000"]);
+    call_all(&mut source, &["HPEXPIRE hash 50 FIELDS 1 old"]);
+    wait_for_reply(&mut source, "HGET hash old", Value::Null);
+    call_all(&mut source, commands);
+    importer.cut_over();
+    assert!(source.call_until_success(["TTL", "hash"]).as_integer().unwrap() > 0);
+    cluster.connect().call_until_success(["TTL", "hash"]).as_integer().unwrap()
+}
+
+#[test]
+fn key_keeps_its_ttl_when_its_only_field_expires_and_is_overwritten() {
+    assert!(import_hash_ttl(&["HSETEX hash KEEPTTL FIELDS 1 old 2"]) > 0);
+}
+
+#[test]
+fn key_keeps_its_ttl_when_hdel_skips_its_last_field() {
+    let ttl = import_hash_ttl(&["HSET hash live 1", "HDEL hash old live", "HSET hash new 1"]);
+    tercet_testkit::expect_known_failure(if ttl == -1 { Err("no TTL".into()) } else { Ok(()) });
+}
+
 #[test]
 fn commands_that_together_exceed_the_record_limit_are_imported() {
     let (mut cluster, mut client, server, mut source) = start_both_sides(&[]);
