@@ -6,6 +6,7 @@ import { existsSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "ioredis";
 import { Cluster as Version5Cluster } from "ioredis5";
+import { createCluster } from "redis";
 
 const BATCH_LENGTH = 50;
 const [name, stopFile, port] = process.argv.slice(2);
@@ -34,6 +35,20 @@ const connectors = {
       // Only a single command makes version 5 reload its slot map.
       if (isMoved) await client.incr("order").catch(() => {});
       return isMoved;
+    };
+  },
+
+  // The fault is an error. The client destroys a connection when one of its commands is redirected.
+  "node-redis-blocking"() {
+    const rootNodes = addresses.map((socket) => ({ socket }));
+    const connection = createCluster({ rootNodes })
+      .on("error", () => {})
+      .connect();
+    return async () => {
+      const client = await connection;
+      const pops = [0, 1, 2].map(() => client.blPop("{order}queue", 0.2));
+      const results = await Promise.allSettled([...pops, client.incrBy("order", BATCH_LENGTH)]);
+      return results.some((result) => result.status === "rejected");
     };
   },
 };

@@ -65,10 +65,9 @@ const workloads = {
     const processed = new Set();
     // The blocking pop must return before `commandTimeout`.
     const workerOptions = { ...options, drainDelay: 1, stalledInterval: 1000, lockDuration: 5000 };
-    new Worker("jobs", async (job) => void processed.add(job.data), workerOptions).on(
-      "error",
-      logError,
-    );
+    const worker = new Worker("jobs", async (job) => void processed.add(job.data), workerOptions);
+    // A worker never recovers from a timeout in its own start-up.
+    await worker.on("error", logError).waitUntilReady();
     return {
       runOperation: (sequence) => queue.add("job", sequence),
       async checkResults(acknowledged) {

@@ -140,6 +140,14 @@ fn multi_slot_pipelines_of_ioredis_5_get_no_error_in_a_drain() {
     allow_known_failure(is_successful.then_some(()).ok_or("ioredis 5 returned MOVED".into()));
 }
 
+#[test]
+fn node_redis_with_blocking_commands_gets_no_error_in_a_drain() {
+    let is_successful = !has_faulty_batches("node-redis-blocking", |cluster| {
+        cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
+    });
+    allow_known_failure(is_successful.then_some(()).ok_or("node-redis returned an error".into()));
+}
+
 fn wait_for_handoff(cluster: &Cluster, old_owner: NodeIndex) {
     wait_until("the slot moves", DEFAULT_TIMEOUT, || cluster.find_owner("order") != old_owner);
     wait_for_progress(cluster);

@@ -160,3 +160,15 @@ fn write_in_flight_does_not_overtake_a_read_that_is_redirected_to_the_same_node(
         None => Ok(()),
     });
 }
+
+#[test]
+fn unnamed_client_is_not_sent_to_a_replica_endpoint_in_a_short_loop() {
+    let cluster = Cluster::start();
+    let redirect = format!("-MOVED 3300 {}", cluster.node(cluster.find_owner(FAILED_KEY)).address);
+    let mut client = Client::connect_to_owner(&cluster, HEALTHY_KEY);
+    let start = std::time::Instant::now();
+    let replies = std::iter::repeat_with(|| format!("{:?}", client.call("GET b")));
+    for reply in replies.take_while(|_| start.elapsed().as_millis() < 400) {
+        assert_eq!(reply, redirect);
+    }
+}

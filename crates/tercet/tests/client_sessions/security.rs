@@ -1,6 +1,6 @@
 //! Authentication, ACL, TLS and connection limits.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
@@ -73,9 +73,10 @@ fn connections_past_the_limit_are_refused_until_one_closes() {
     });
 }
 
-#[test]
-fn tls_listener_serves_large_values_and_refuses_plaintext() {
-    let mut cluster = start_single_node();
+/// Restarts the first compute node with TLS, and returns a function that connects to it.
+fn enable_tls(
+    cluster: &mut Cluster,
+) -> impl Fn() -> Option<StreamOwned<ClientConnection, TcpStream>> + use<> {
     let directory = cluster.directory().join("tls");
     tercet_net::create_credentials(&directory).unwrap();
     let index = cluster.find_nodes(Role::Compute)[0];
@@ -88,12 +89,48 @@ fn tls_listener_serves_large_values_and_refuses_plaintext() {
     let builder = ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into());
     let builder = builder.with_safe_default_protocol_versions().unwrap();
     let config = Arc::new(builder.with_root_certificates(authorities).with_no_client_auth());
-    let address = &cluster.node(index).address;
-    let expected = format!(":3000001\r\n$3000001\r\n{}x\r\n+OK\r\n", "\0".repeat(3_000_000));
-    let replies = wait_for_value("the slot is served over TLS", DEFAULT_TIMEOUT, || {
+    let address = cluster.node(index).address.clone();
+    move || {
         let server_name = "node.tercet.internal".try_into().unwrap();
         let session = ClientConnection::new(config.clone(), server_name).unwrap();
-        let mut stream = StreamOwned::new(session, TcpStream::connect(address).ok()?);
+        Some(StreamOwned::new(session, TcpStream::connect(&address).ok()?))
+    }
+}
+
+#[test]
+fn ioredis_6_is_not_redirected_to_the_same_node_over_tls() {
+    let mut cluster = Cluster::start();
+    let connect = enable_tls(&mut cluster);
+    let call = |stream: &mut StreamOwned<ClientConnection, TcpStream>, command: &str| {
+        stream.write_all(format!("{command}\n").as_bytes()).unwrap();
+        let mut reply = String::new();
+        stream.read_line(&mut reply).unwrap();
+        reply
+    };
+    let [mut new_client, mut old_client] = ["6.2.0", "5.11.1"].map(|version| {
+        let mut stream = wait_for_value("the node listens", DEFAULT_TIMEOUT, &connect);
+        wait_until("its slots return", DEFAULT_TIMEOUT, || {
+            call(&mut stream, "EXISTS b") == ":0\r\n"
+        });
+        call(&mut stream, "CLIENT SETINFO LIB-NAME ioredis");
+        call(&mut stream, &format!("CLIENT SETINFO LIB-VER {version}"));
+        stream
+    });
+    cluster.kill(cluster.find_nodes(Role::Compute)[1]);
+    wait_until("version 5 is redirected", DEFAULT_TIMEOUT, || {
+        call(&mut old_client, "STRLEN b").starts_with("-MOVED")
+    });
+    assert_eq!(call(&mut new_client, "EXISTS b"), ":0\r\n");
+}
+
+#[test]
+fn tls_listener_serves_large_values_and_refuses_plaintext() {
+    let mut cluster = start_single_node();
+    let connect = enable_tls(&mut cluster);
+    let address = &cluster.get_addresses(Role::Compute)[0];
+    let expected = format!(":3000001\r\n$3000001\r\n{}x\r\n+OK\r\n", "\0".repeat(3_000_000));
+    let replies = wait_for_value("the slot is served over TLS", DEFAULT_TIMEOUT, || {
+        let mut stream = connect()?;
         stream.write_all(b"SETRANGE k 3000000 x\nGET k\nQUIT\n").unwrap();
         let mut replies = String::new();
         stream.read_to_string(&mut replies).unwrap();
