@@ -6,7 +6,10 @@
 - **Fix.** Until the pipeline ends, a message gets the error of the latest refused write, so the client repeats it behind that write.
   A transaction or script that publishes is refused as a whole. A plain error was rejected, because it would lose other callers'
   messages on a multiplexed connection in every move. An owner cannot know of the refusal, so scripts are not forwarded meanwhile.
-- **Cost.** Such a message takes one retry, and a barrier of 50 to 150 ms on its connection. While a slot refuses the writes of a multiplexed
-  connection, other callers' messages get that error too. If the writes are redirected to several nodes, the message follows only the last.
+- **Regression.** Where callers share a connection, the error reached other callers. redis-rs repeated 116 writes in 4 drains, and ioredis
+  reordered scripts on healthy slots. So the rule now covers only libraries that do not share, and a PUBLISH directly behind the write
+  from ioredis or an unnamed client. For the rest, a node cannot tell whose message it is.
+- **Cost.** Such a message takes one retry, and a barrier of 50 to 150 ms on its connection.
+  If the writes are redirected to several nodes, the message follows only the last.
 - **Tests.** `message_order::redirected_write_is_not_announced`, `each_kind_of_message_gets_the_refusal_of_each_kind_of_write`,
   `forwarded_write_that_its_owner_refuses_is_not_announced`.

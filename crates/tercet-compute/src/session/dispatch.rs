@@ -195,6 +195,9 @@ impl Batch {
         {
             state.refusals.check_slot(slot)?;
         }
+        if state.refusals.is_active() {
+            state.end_other_message_refusal(spec);
+        }
         if state.client.are_requests_abandoned.load(Relaxed) {
             state.check_abandoned_request(spec, slot)?;
         }

@@ -245,7 +245,9 @@ impl SessionState {
             return self.take_transaction_pipeline(request_length, &input[request_length..]);
         }
         let (spec, slot, _) = iter_requests(input).next().expect("the request has a slot");
-        let starts_pipeline = is_first && !self.forwarding.is_pipeline_forwarded;
+        // The rest of an ioredis pipeline may use other slots, which would be forwarded.
+        let starts_pipeline =
+            is_first && !self.forwarding.is_pipeline_forwarded && !self.client.is_ioredis();
         if self.would_split_pipeline(slot, &input[request_length..], starts_pipeline) {
             return Decision::Redirect(self.redirect_slot(slot));
         }

@@ -38,6 +38,21 @@ impl SessionState {
         }
     }
 
+    /// Call for a request whose slot is not refused. Where callers share a connection, it may be
+    /// another caller's, whose writes a retry could repeat or reorder.
+    #[cold]
+    pub(super) fn end_other_message_refusal(&mut self, spec: &CommandSpec) {
+        let is_same_caller = match (self.client.details.lock().get_library(), spec.handler) {
+            ("redis-py" | "jedis" | "go-redis", _) => true,
+            // For these, a wrong guess repeats only the message.
+            ("ioredis" | "", Handler::Server(ServerCommand::Publish)) => true,
+            _ => false,
+        };
+        if !is_same_caller {
+            self.refusals.remove_write_error();
+        }
+    }
+
     /// Call before a command of a transaction or script. A message that follows a refused write
     /// refuses the whole, since the client would not repeat a dropped one.
     #[inline]

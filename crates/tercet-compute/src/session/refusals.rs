@@ -93,6 +93,14 @@ impl Refusals {
         }
     }
 
+    /// Reverts [`Self::record_write_error`].
+    pub fn remove_write_error(&mut self) {
+        self.message_error.take_if(|error| error.is_retryable());
+        if let Some(expiring) = &mut self.expiring {
+            expiring.message_error.take_if(|error| error.is_retryable());
+        }
+    }
+
     /// Call when a write in `scope` has its reply, and any refusal of it has been recorded.
     #[inline]
     pub fn record_write_reply(&mut self, scope: SlotScope) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
+use crate::forwarding::connect_as;
 use crate::support::{Client, start_single_node};
 use crate::uncommitted_writes::pause_all_threads;
 
@@ -113,7 +114,7 @@ fn each_kind_of_message_gets_the_refusal_of_each_kind_of_write() {
     subscriber.call("SUBSCRIBE c");
     for (write, write_replies) in writes {
         for (message, replies) in &messages {
-            let mut client = Client::connect_to_owner(&cluster, "a");
+            let mut client = connect_as(&cluster, "redis-py", "8.2.1");
             client.assert_replies(&format!("{write}\n{message}"), write_replies);
             client.assert_received(&format!("{replies}-MOVED 3300..."));
         }
@@ -131,4 +132,28 @@ fn forwarded_write_that_its_owner_refuses_is_not_announced() {
         &format!("SET b 1\nPUBLISH c 1\nEVAL {SCRIPT} 1 c 2"),
         "-BUSY... | -BUSY... | -MOVED...",
     );
+}
+
+#[test]
+fn refused_write_does_not_refuse_the_writes_of_other_callers_that_publish() {
+    let cluster = Cluster::start();
+    for library in ["ioredis", "node-redis", "redis-rs"] {
+        connect_as(&cluster, library, "6").assert_replies(
+            &format!("BLPOP b 1\nEVAL {SCRIPT} 1 a 1\nPUBLISH c 2"),
+            "-MOVED... | null | 0",
+        );
+    }
+    // It would repeat the whole pipeline that starts with this message.
+    connect_as(&cluster, "redis-rs", "1").assert_replies("BLPOP b 1\nPUBLISH c 1", "-MOVED... | 0");
+}
+
+#[test]
+fn refused_write_is_not_announced_on_a_shared_connection() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "redis-rs", "1");
+    client.assert_replies("BLPOP b 1\nPUBLISH c changed", "-MOVED...");
+    tercet_testkit::expect_known_failure(match client.receive().as_integer() {
+        Some(_) => Err("the message was published before the write's retry".into()),
+        None => Ok(()),
+    });
 }

@@ -373,3 +373,12 @@ fn fred_gets_no_redirect_while_a_slow_pipeline_arrives() {
     client.0.set_timeout(Duration::from_secs(2));
     expect_known_failure(client.0.receive().map_or(Ok(()), |reply| Err(format!("{reply:?}"))));
 }
+
+#[test]
+fn long_ioredis_pipeline_for_two_slots_is_forwarded_as_a_whole() {
+    const COMMAND_COUNT: usize = 1100;
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis", "5.11.1");
+    client.send(&format!("{}INCR c", "INCR b\n".repeat(COMMAND_COUNT)));
+    (1..=COMMAND_COUNT).chain([1]).for_each(|count| client.assert_received(&count.to_string()));
+}
