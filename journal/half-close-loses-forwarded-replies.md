@@ -11,3 +11,6 @@
   made it read the request before the reactor had the hangup, and the abort had hidden that. It now polls the socket before it forwards
   (`briefly_paused_node_does_not_forward_the_write_of_a_closed_connection`).
 - **Tests.** `disconnection::half_closed_connection_gets_the_replies_of_its_forwarded_commands`.
+- **Races in the test.** `briefly_paused_node_…` failed once at a load average of 110, and 47 repetitions did not. It did not wait for SIGSTOP to take
+  effect, and another test's starting child can keep a dropped socket open. Either lets the node forward before the close. Both are
+  removed; neither was shown to be the cause.

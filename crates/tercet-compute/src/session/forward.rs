@@ -37,6 +37,9 @@ pub(super) struct Forwarding {
     /// When the connection was last given a reason to reload its map, or began to need one.
     last_redirect_time: Time,
     last_forwarding_time: Time,
+    /// The topology version at the last redirect inside a pipeline. ioredis 5 does not reload its map
+    /// on one, so another would only fail more commands.
+    overdue_redirect_version: Option<u64>,
     pub last_eval_time: Time,
     /// A tunnel has failed, so some requests that were consumed have no reply.
     pub has_lost_replies: bool,
@@ -256,8 +259,14 @@ impl SessionState {
             && match self.find_slot_policy(slot) {
                 Some(Policy::MultiSlotPipelines) => {
                     let is_retried = is_first && has_only_slots(input, |other| other == slot);
-                    let is_due = is_retried || self.forwarding.is_redirect_overdue(now);
+                    let version = Some(self.node.controller.get_topology().version);
                     let forwarding = &mut self.forwarding;
+                    let is_due = is_retried
+                        || (forwarding.is_redirect_overdue(now)
+                            && forwarding.overdue_redirect_version != version);
+                    if is_due && !is_retried && !forwarding.is_pipeline_forwarded {
+                        forwarding.overdue_redirect_version = version;
+                    }
                     forwarding.is_redirect_due |= is_due && forwarding.is_pipeline_forwarded;
                     !is_due || forwarding.is_pipeline_forwarded
                 }

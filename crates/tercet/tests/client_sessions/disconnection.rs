@@ -6,7 +6,7 @@ use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until}
 
 use crate::forwarding::connect_as_jedis;
 use crate::support::{Client, start_single_node};
-use crate::uncommitted_writes::resume_storage;
+use crate::uncommitted_writes::{pause_all_threads, resume_storage};
 
 /// Waits until the node of `observer` has closed the connection with `client_id`.
 fn wait_for_close(observer: &mut Client, client_id: i64) {
@@ -56,10 +56,10 @@ fn briefly_paused_node_does_not_forward_the_write_of_a_closed_connection() {
             client.call("SET b first").is_ok().then_some(client)
         });
         let client_id = client.call("CLIENT ID").as_integer().unwrap();
-        cluster.pause(index);
+        pause_all_threads(&cluster, index);
         std::thread::sleep(Duration::from_millis(pause_ms));
         client.send("SET b abandoned");
-        drop(client);
+        client.close();
         owner.assert_replies("SET b current", "+OK");
         cluster.resume(index);
         wait_for_close(&mut Client::connect(&cluster.node(index).address), client_id);

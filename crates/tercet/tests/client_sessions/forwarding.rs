@@ -229,3 +229,17 @@ fn forwarded_transaction_executes_nothing_if_the_owner_rejects_multi() {
     client.assert_replies("EXEC", "-EXECABORT...");
     owner.assert_replies("EXISTS c", "0");
 }
+
+#[test]
+fn ioredis_pipelines_that_ignore_a_redirect_stay_forwarded() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis", "5.11.1");
+    let mut error_time = None;
+    wait_until("the redirects end", DEFAULT_TIMEOUT, || {
+        client.send("EXISTS b\nEXISTS c");
+        if [client.receive(), client.receive()].iter().any(|reply| reply.as_error().is_some()) {
+            error_time = Some(Instant::now());
+        }
+        error_time.is_some_and(|time| time.elapsed() > Duration::from_secs(3))
+    });
+}

@@ -52,6 +52,11 @@ impl Client {
         cluster.get_addresses(Role::Compute).iter().map(|address| Self::connect(address)).collect()
     }
 
+    /// Unlike a drop, this takes effect even while another test's starting child holds the descriptor.
+    pub fn close(self) {
+        _ = self.0.close_output();
+    }
+
     /// Sends the lines of `commands` in one write.
     pub fn send(&mut self, commands: &str) {
         self.0.send_raw(format!("{commands}\n").as_bytes()).unwrap();

@@ -154,7 +154,7 @@ fn check_event(state: WaitState, event: Event) {
         _ = client.0.send_raw(&encoded).and_then(|()| client.0.receive());
     }
     match event {
-        Disconnect => clients.clear(),
+        Disconnect => clients.drain(..).for_each(Client::close),
         Revoke => wait_until("the permission is revoked", DEFAULT_TIMEOUT, || {
             let reply = Client::connect(&address).0.try_call(["ACL", "SETUSER", "app", "-incr"]);
             reply.is_ok_and(|reply| reply.is_ok())
