@@ -13,3 +13,6 @@ large records against that share, and the replica announces the new share before
 `concurrent_writes_that_each_fit_an_owners_share_are_stored_or_refused` covers the sizes that are still admitted.
 
 **Cost.** Large writes are refused earlier. With three owners, one needs 8 times its size free instead of 4, and with 60 owners on one storage node 122 times.
+
+**Regression.** An independent review (model-run) got `DISKFULL` for concurrent writes that each fitted the share, on disks that were 9% used. Such a write now waits up to 3 s for the
+owner's others to commit: `concurrent_writes_wait_for_their_owners_share`.

@@ -228,6 +228,10 @@ impl Appender {
         self.state.lock().writer.reserve_disk_space(position, length)
     }
 
+    pub fn has_space_reservations(&self) -> bool {
+        self.state.lock().writer.has_space_reservations()
+    }
+
     pub fn witnessed_mark(&self, node: NodeId) -> DiskMark {
         self.state.lock().writer.witnessed_mark(node)
     }

@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_log::lease_holder::{ClockOffset, ClockReading};
 use tercet_log::message::{MAX_UNCHECKED_RECORD_LENGTH, SlotProgress};
-use tercet_log::writer::{MAX_SLOT_CHARGE_BYTES, SlotStatus};
+use tercet_log::writer::{COMMIT_TIMEOUT, MAX_SLOT_CHARGE_BYTES, SlotStatus};
 use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot, Time};
 use tercet_prefetch::PrefetchQueue;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep};
 
 use super::appender::Appender;
 use super::capacity_gate::{CapacityGate, NoQuorum};
@@ -23,6 +24,7 @@ use super::{ClaimEvent, read_time};
 
 /// A slot's log is counted in chunks of this size. Writes wait while two full ones are uncommitted.
 const CHUNK_BYTES: usize = MAX_SLOT_CHARGE_BYTES / 2;
+const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Covers several lease renewals.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -116,15 +118,30 @@ impl SlotLog {
     /// Waits until a large record of `length` bytes would not congest the replica set. Hold the
     /// permit until the record has committed or timed out.
     pub async fn acquire_record_permit(&self, length: usize) -> OwnedSemaphorePermit {
-        self.gate.acquire_record_permit(length).await
+        let permit = self.gate.acquire_record_permit(length).await;
+        // This node's share of the disks is free again once its other large records have committed.
+        let start_time = Instant::now();
+        while (MAX_UNCHECKED_RECORD_LENGTH + 1..=Record::MAX_PAYLOAD_LENGTH).contains(&length)
+            && self.status() == SlotStatus::Available
+            && !self.reserve_disk_space(length)
+            && self.appender.has_space_reservations()
+            && start_time.elapsed() < COMMIT_TIMEOUT
+        {
+            sleep(DISK_SPACE_POLL_INTERVAL).await;
+        }
+        permit
     }
 
     /// Whether the replicas' disks have no room for a record of `length` bytes. A script can add
     /// data although it was admitted for a removal. Otherwise the caller must append that record next.
     #[inline]
     pub fn lacks_disk_space(&self, length: usize, adds_data: bool) -> bool {
-        (adds_data && self.status() == SlotStatus::DiskFull)
-            || (length > MAX_UNCHECKED_RECORD_LENGTH && !self.reserve_disk_space(length))
+        if adds_data && self.status() == SlotStatus::DiskFull {
+            // Releases what `acquire_record_permit` has reserved.
+            self.reserve_disk_space(0);
+            return true;
+        }
+        length > MAX_UNCHECKED_RECORD_LENGTH && !self.reserve_disk_space(length)
     }
 
     fn reserve_disk_space(&self, length: usize) -> bool {

@@ -350,10 +350,15 @@ impl Writer {
 
     /// Counts the record at `position` against its replicas' limits until it commits. Returns false
     /// instead if so many of them lack room for its `length` that it could not commit.
+    /// It replaces any earlier reservation for `position`.
     pub fn reserve_disk_space(&mut self, position: SlotProgress, length: usize) -> bool {
         self.space_reservations.retain(|&(SlotProgress { slot, epoch, lsn }, _)| {
             self.slots.find(slot, epoch).is_some_and(|writer| writer.commit_lsn < lsn)
         });
+        if self.space_reservations.contains(&(position, length)) {
+            return true;
+        }
+        self.space_reservations.retain(|&(other, _)| other != position);
         let Some(writer) = self.slots.get(position.slot) else { return true };
         let links = (writer.replicas.iter())
             .filter(|replica| replica.is_voter && replica.is_attached)
@@ -366,8 +371,13 @@ impl Writer {
             link.record_limit.is_none_or(|limit| (reserved_bytes + length) as u64 <= limit)
         };
         let fits = links.clone().filter(has_room).count() >= QUORUM_SIZE.min(links.count());
-        self.space_reservations.extend(fits.then_some((position, length)));
+        self.space_reservations.extend((fits && length > 0).then_some((position, length)));
         fits
+    }
+
+    /// Whether the last refusal of [`Self::reserve_disk_space`] counted other records.
+    pub fn has_space_reservations(&self) -> bool {
+        !self.space_reservations.is_empty()
     }
 
     /// The number of connections that were closed because a replica confirmed what was never sent.

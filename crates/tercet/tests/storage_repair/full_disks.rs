@@ -176,17 +176,22 @@ fn node_with_sparse_files_starts_without_free_space() {
 
 #[test]
 fn concurrent_large_writes_that_do_not_all_fit_are_stored_or_refused() {
-    write_concurrently(56 * MIB);
+    write_concurrently(330, 16, 56 * MIB);
 }
 
 #[test]
 fn concurrent_writes_that_each_fit_an_owners_share_are_stored_or_refused() {
-    assert!(write_concurrently(30 * MIB) > 0);
+    assert!(write_concurrently(330, 16, 30 * MIB) > 0);
+}
+
+#[test]
+fn concurrent_writes_wait_for_their_owners_share() {
+    assert_eq!(write_concurrently(900, 4, 56 * MIB), 4);
 }
 
 /// Returns the number of stored values.
-fn write_concurrently(value_bytes: u64) -> usize {
-    let (cluster, _) = start_limited_cluster(330);
+fn write_concurrently(free_mib: u64, writer_count: u64, value_bytes: u64) -> usize {
+    let (cluster, _) = start_limited_cluster(free_mib);
     wait_for_writes(&cluster);
     let value = generate_value(4, value_bytes);
     let replies = std::thread::scope(|scope| {
@@ -194,7 +199,7 @@ fn write_concurrently(value_bytes: u64) -> usize {
             let (mut client, key, value) = (cluster.connect(), format!("{{{tag}}}:large"), &value);
             scope.spawn(move || client.call([b"SET", key.as_bytes(), value]))
         };
-        let writers = Vec::from_iter((0..16).map(spawn_writer));
+        let writers = Vec::from_iter((0..writer_count).map(spawn_writer));
         Vec::from_iter(writers.into_iter().map(|writer| writer.join().unwrap()))
     });
     let has_stalled = |reply: &&tercet_resp::Value| {
