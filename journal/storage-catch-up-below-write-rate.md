@@ -10,3 +10,6 @@ Recorded when `--catch-up-rate` was added. At 1 MB/s, under writes of 10 MB/s, a
 records. It now requires the catch-up to end while the writes go on.
 
 **Cost.** A catch-up can exceed `--catch-up-rate` by twice the write rate of its slots.
+
+**Learners.** An independent review (model-run) found that a learner, which has no stream, got no credit. Records that are written during a catch-up are now exempt too, and so is
+all that follows a learner's initial copy: `empty_disk_is_rebuilt_although_the_write_rate_exceeds_the_catch_up_rate`.

@@ -215,6 +215,15 @@ impl Replica {
         exempt_bytes
     }
 
+    /// Whether the request is only for writes after a learner's initial copy. A learner has no stream,
+    /// and so gets no credit for them.
+    pub fn is_copy_for_new_writes(&self, id: CopyId) -> bool {
+        self.catch_up.copies.get(&id).is_some_and(|copy| {
+            let mut states = copy.slots.iter().filter_map(|&slot| self.slots.get(slot));
+            states.all(|state| !state.is_member() && state.catch_up.has_initial_copy)
+        })
+    }
+
     /// False once the replica has cancelled the request; the driver may then stop reading.
     pub fn is_copy_active(&self, id: CopyId) -> bool {
         self.catch_up.copies.contains_key(&id)
@@ -319,6 +328,7 @@ impl Replica {
                 let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
                 let is_following = !state.is_member() && state.log.last_lsn >= commit_lsn;
                 state.catch_up.is_learner_ready |= is_following;
+                state.catch_up.has_initial_copy |= is_following;
                 if copy.kind == CopyKind::Committed {
                     state.catch_up.last_committed_lsn = Some(state.log.last_lsn);
                 }
@@ -437,6 +447,7 @@ impl Replica {
         (state.log.last_lsn, state.log.commit_lsn) = (lsn, lsn);
         state.mark_changed(&mut self.queue);
         (state.catch_up.has_slow_snapshot, state.catch_up.is_disputed) = (false, false);
+        state.catch_up.has_initial_copy = true;
         self.counters.installed_snapshots += 1;
         self.counters.repaired_slots += u64::from(std::mem::take(&mut state.catch_up.is_corrupt));
 

@@ -44,6 +44,8 @@ pub(super) struct SlotCatchUp {
     /// The contents differ from a peer's, and the other peer has not confirmed them.
     pub is_disputed: bool,
     pub is_learner_ready: bool,
+    /// A learner has had the slot's whole state once, so it lacks only newer writes.
+    pub has_initial_copy: bool,
     pub has_slow_snapshot: bool,
     /// The `last_lsn` whose successor a peer had already folded.
     pub too_old_lsn: Option<Lsn>,

@@ -134,6 +134,7 @@ impl Replica {
                 // An earlier membership can have left a divergent tail.
                 state.truncate_log(state.log.commit_lsn, &mut self.queue);
                 (state.catch_up.is_learner_ready, state.obligation) = (false, None);
+                state.catch_up.has_initial_copy = false;
                 self.catch_up.schedule_slot(state);
                 self.detach_slot(slot, RejectionReason::Unavailable);
             }

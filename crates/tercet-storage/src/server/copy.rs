@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
-use tercet_log::NodeId;
-use tercet_log::message::{ReadClass, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::{NodeId, Record};
+use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Service};
 use tokio::time::timeout;
 
@@ -24,6 +25,34 @@ const SLOW_SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
 
 /// The most bytes of copied records that wait for the next WAL batch.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
+
+/// A rebuild pauses for less than this between two groups of slots.
+const MAX_CATCH_UP_PAUSE: Duration = Duration::from_secs(10);
+
+/// Consecutive copies. Records that are written after its start are new writes.
+#[derive(Default)]
+pub(super) struct CatchUpPeriod {
+    start_time_ms: u64,
+    active_count: usize,
+    last_end_time: Option<Instant>,
+}
+
+impl CatchUpPeriod {
+    /// Returns the wall clock at the period's start.
+    fn start_copy(&mut self) -> u64 {
+        let has_paused = self.last_end_time.is_none_or(|time| time.elapsed() > MAX_CATCH_UP_PAUSE);
+        if self.active_count == 0 && has_paused {
+            self.start_time_ms = read_wall_clock_ms();
+        }
+        self.active_count += 1;
+        self.start_time_ms
+    }
+
+    fn finish_copy(&mut self) {
+        self.active_count -= 1;
+        self.last_end_time = Some(Instant::now());
+    }
+}
 
 impl Server {
     pub(super) async fn connect_to_peer(
@@ -48,14 +77,16 @@ impl Server {
 pub(super) fn spawn_copy(server: &Arc<Server>, request: ReadRequest) {
     let (runtime, server) = (&server.copy_runtime, server.clone());
     runtime.spawn_blocking(move || {
+        let start_time_ms = server.catch_up_period.lock().start_copy();
         let mut receiver = CopyReceiver::new(request.request_id);
-        let mut pacer = CopyPacer { server: &server, request: &request, queued_bytes: 0 };
+        let mut pacer = CopyPacer { server: &server, request: &request, queued_bytes: 0, start_time_ms, is_exempt: false };
         let result = if request.storage_node == server.node.id() {
             let pace = &mut |byte_count| server.copy_runtime.block_on(pacer.pace_copy(byte_count));
             receiver.read_witness_log(&server.node, pace).map_err(Into::into)
         } else {
             server.copy_runtime.block_on(receive_copy(&mut pacer, &mut receiver))
         };
+        server.catch_up_period.lock().finish_copy();
         match result.map_err(anyhow::Error::downcast::<EngineError>) {
             Ok(()) => {}
             Err(Ok(error)) => server.handle_engine_error("catch-up", error),
@@ -86,9 +117,16 @@ async fn receive_copy(
     timeout(SILENCE_TIMEOUT, connection.send(request)).await??;
 
     let mut data_time = Instant::now();
+    let is_for_new_writes = node.lock_replica().is_copy_for_new_writes(id);
     loop {
         let response: ReadResponse =
             connection.receiver.receive_unless_silent(SILENCE_TIMEOUT).await?;
+        let is_new = |item: &ReadItem| {
+            let ReadItem::Records(batch) = item else { return false };
+            Record::parse(&batch.0)
+                .is_ok_and(|(header, _)| header.timestamp_ms > pacer.start_time_ms)
+        };
+        pacer.is_exempt = is_for_new_writes || response.items.iter().any(is_new);
         let previous_bytes = receiver.received_bytes();
         receiver.handle_items(node, response.items, read_clock())?;
         let response_bytes = receiver.received_bytes() - previous_bytes;
@@ -115,6 +153,9 @@ struct CopyPacer<'a> {
     server: &'a Server,
     request: &'a ReadRequest,
     queued_bytes: usize,
+    start_time_ms: u64,
+    /// The last response has only new writes, which `--catch-up-rate` does not count.
+    is_exempt: bool,
 }
 
 impl CopyPacer<'_> {
@@ -133,7 +174,8 @@ impl CopyPacer<'_> {
                 server.append.wait_for_batch().await;
             }
         }
-        let exempt_bytes = server.node.lock_replica().take_copy_credit(byte_count);
+        let credit_bytes = server.node.lock_replica().take_copy_credit(byte_count);
+        let exempt_bytes = if self.is_exempt { byte_count } else { credit_bytes };
         let parts = [
             (Flow::Read(ReadClass::Planned), exempt_bytes),
             (Flow::CatchUp, byte_count - exempt_bytes),

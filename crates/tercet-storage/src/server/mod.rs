@@ -68,6 +68,7 @@ struct Server {
     append: AppendState,
     background: BackgroundState,
     disk: Arc<Disk>,
+    catch_up_period: Mutex<copy::CatchUpPeriod>,
     report_requested: Notify,
     /// The slots whose digests are compared again soon.
     suspect_slots: Mutex<BTreeSet<Slot>>,
@@ -141,6 +142,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         append: AppendState::new(&config),
         background: BackgroundState::new(disk.clone(), release_queue),
         disk,
+        catch_up_period: Mutex::default(),
         report_requested: Notify::new(),
         suspect_slots: Mutex::default(),
         contacts: Mutex::default(),

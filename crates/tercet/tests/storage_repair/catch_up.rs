@@ -43,6 +43,30 @@ fn gap_shrinks_although_the_write_rate_exceeds_the_catch_up_rate() {
     }
 }
 
+#[test]
+fn empty_disk_is_rebuilt_although_the_write_rate_exceeds_the_catch_up_rate() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let node = cluster.find_nodes(Role::Storage)[0];
+    let (mut client, value) = (cluster.connect(), "x".repeat(VALUE_BYTES as usize / 16));
+    let mut write_values = || {
+        for index in 0..16 {
+            client.call_until_success(["SET", &index.to_string(), &value]);
+        }
+    };
+    (0..8).for_each(|_| write_values());
+    cluster.kill(node);
+    std::fs::remove_dir_all(crate::get_data_directory(&cluster, node)).unwrap();
+    cluster.node_mut(node).set_flag("--catch-up-rate", "2MB");
+    cluster.restart(node);
+    let mut written_bytes = 0;
+    while read_metric(&cluster, node, "member_slots") != Some(16_384) {
+        assert!(written_bytes < 5 * GAP_BYTES, "the node lacks slots after {written_bytes} bytes");
+        write_values();
+        written_bytes += VALUE_BYTES;
+        sleep(Duration::from_millis(100));
+    }
+}
+
 /// Returns a witness whose partner has failed, its other peer, and the bytes that it had copied.
 fn start_without_partner() -> (Cluster, [NodeIndex; 2], u64) {
     let (mut cluster, [witness, peer, partner]) = start_with_lagging_replica();
