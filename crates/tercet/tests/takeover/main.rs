@@ -40,13 +40,15 @@ fn write_strings(client: &mut ClusterClient) {
     );
 }
 
-/// Kills the owner of 12 MB in one slot. Its successor loads 1 MB a second.
+/// Kills the owner of 12 MB in one slot. A new process takes over, and loads 1 MB a second.
+/// A running successor could have followed a large key since that was small.
 fn take_over_slowly(prepare: impl FnOnce(&mut ClusterClient)) -> (Cluster, Connection) {
-    let cluster = Cluster::builder().env("TERCET_MAX_LOAD_RATE", "1MB").start();
+    let mut cluster =
+        Cluster::builder().compute_nodes(1).env("TERCET_MAX_LOAD_RATE", "1MB").start();
     let mut client = cluster.connect();
     write_strings(&mut client);
     prepare(&mut client);
-    cluster.kill(cluster.find_owner("slot"));
+    cluster.restart(cluster.find_owner("slot"));
     assert_eq!(client.call_until_success(["GET", "{slot}:absent"]), Value::Null);
     let connection = client.connect_to_owner("slot").unwrap();
     connection.set_timeout(TIMEOUT);
@@ -121,7 +123,7 @@ fn background_load_does_not_undo_writes() {
 
 #[test]
 fn flushall_cancels_loading() {
-    let (cluster, mut connection) = take_over_slowly(|_| {});
+    let (mut cluster, mut connection) = take_over_slowly(|_| {});
     assert_partly_resident(&mut connection);
     assert!(call_when_loaded(&mut connection, &["FLUSHALL"]).is_ok());
     for index in (0..KEY_COUNT).step_by(7) {
@@ -129,7 +131,7 @@ fn flushall_cancels_loading() {
     }
     assert_eq!(connection.call(["DBSIZE"]), Value::Integer(0));
     assert_eq!(connection.call(["RANDOMKEY"]), Value::Null);
-    cluster.kill(cluster.find_owner("slot"));
+    cluster.restart(cluster.find_owner("slot"));
     assert_eq!(cluster.connect().call_until_success(["GET", &make_key(1)]), Value::Null);
 }
 
