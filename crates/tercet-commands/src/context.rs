@@ -39,8 +39,6 @@ pub struct Context<'a, 't> {
     pub missed_keys: Vec<Vec<u8>>,
     /// Set if the command failed with [`CommandError::Internal`].
     pub internal_error: Option<CommandError>,
-    /// For [`crate::CommandSpec::has_intermediate_result`].
-    pub max_intermediate_bytes: usize,
     pub(crate) block_request: Option<Box<BlockRequest>>,
 }
 
@@ -88,7 +86,6 @@ impl<'a, 't> Context<'a, 't> {
             key_frequencies: None,
             missed_keys: Vec::new(),
             internal_error: None,
-            max_intermediate_bytes: usize::MAX,
             block_request: None,
         }
     }

@@ -21,7 +21,6 @@ mod events;
 mod flags;
 mod glob;
 mod handlers;
-mod intermediate;
 mod introspection;
 mod keys;
 mod long_double;

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::CachePadded;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use crate::config::ComputeConfig;
 use crate::script_memory::ScriptMemory;
@@ -25,8 +25,6 @@ pub(crate) struct ClientMemory {
     used_bytes: CachePadded<AtomicUsize>,
     pub overcommit_permit: Semaphore,
     pub scripts: ScriptMemory,
-    /// A separate budget of `limit_bytes`, in MiB, for the intermediate results of commands.
-    intermediate_mebibytes: Semaphore,
 }
 
 impl ClientMemory {
@@ -38,18 +36,8 @@ impl ClientMemory {
             limit_bytes: limit_bytes as usize,
             used_bytes: Default::default(),
             overcommit_permit: Semaphore::new(1),
-            intermediate_mebibytes: Semaphore::new((limit_bytes as usize).div_ceil(1 << 20)),
             scripts: ScriptMemory::new(limit_bytes as usize / 2),
         }
-    }
-
-    /// A command that may need more than the budget reserves all of it.
-    pub async fn reserve_intermediate_bytes(&self, bytes: usize) -> SemaphorePermit<'_> {
-        let mebibytes = bytes.min(self.limit_bytes).div_ceil(1 << 20);
-        self.intermediate_mebibytes
-            .acquire_many(mebibytes as u32)
-            .await
-            .expect("it is never closed")
     }
 
     pub fn get_used_bytes(&self) -> usize {

@@ -7,7 +7,6 @@ use tercet_data::{SetView, Transaction, ValueView};
 use super::sampling::{Population, SampleRequest};
 use super::{finish_counted_change, store_collection};
 use crate::arguments::{Options, parse_count, parse_pop_count};
-use crate::intermediate::ElementLimit;
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 pub(crate) fn execute_sadd(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
@@ -190,26 +189,19 @@ fn iterate_other_members<'a>(
     members.filter(move |&member| !is_in_largest(member) && seen_members.insert(member))
 }
 
-fn combine_sets<'a>(
-    sets: Vec<Option<SetView<'a>>>,
-    operation: SetOperation,
-    limit: ElementLimit,
-) -> CommandResult<Vec<&'a [u8]>> {
+fn combine_sets<'a>(sets: Vec<Option<SetView<'a>>>, operation: SetOperation) -> Vec<&'a [u8]> {
     match operation {
         SetOperation::Intersection => {
             let sets = sort_intersected_sets(sets);
-            limit.check_count(sets.first().map_or(0, SetView::len))?;
             let mut members = sets.first().copied().map(collect_members).unwrap_or_default();
             sets.iter().skip(1).for_each(|set| set.filter_candidates(&mut members, true));
-            Ok(members)
+            members
         }
         SetOperation::Union => {
-            let Some((index, largest)) = find_largest_set(&sets) else { return Ok(Vec::new()) };
-            limit
-                .collect_elements(largest.iter().chain(iterate_other_members(sets, index, largest)))
+            let Some((index, largest)) = find_largest_set(&sets) else { return Vec::new() };
+            largest.iter().chain(iterate_other_members(sets, index, largest)).collect()
         }
         SetOperation::Difference => {
-            limit.check_count(sets[0].map_or(0, |set| set.len()))?;
             let mut members = sets[0].map(collect_members).unwrap_or_default();
             // Each subtrahend costs the smaller of its length and the minuend's.
             let (large_sets, small_sets): (Vec<SetView>, _) =
@@ -218,7 +210,7 @@ fn combine_sets<'a>(
                 small_sets.iter().flat_map(|set| set.iter()).collect();
             members.retain(|member| !excluded_members.contains(member));
             large_sets.iter().for_each(|set| set.filter_candidates(&mut members, false));
-            Ok(members)
+            members
         }
     }
 }
@@ -229,8 +221,7 @@ pub(crate) fn execute_combine(
     arguments: &[&[u8]],
     operation: SetOperation,
 ) -> CommandResult {
-    let limit = ElementLimit::for_unsorted_result(context);
-    let members = combine_sets(get_sets(context.transaction, &arguments[1..])?, operation, limit)?;
+    let members = combine_sets(get_sets(context.transaction, &arguments[1..])?, operation);
     context.reply.write_set_header(members.len());
     members.iter().for_each(|member| context.reply.write_bulk(member));
     Ok(())
@@ -242,15 +233,13 @@ pub(crate) fn execute_store(
     arguments: &[&[u8]],
     operation: SetOperation,
 ) -> CommandResult {
-    let limit = ElementLimit::for_unsorted_result(context);
     let sets = get_sets(context.transaction, &arguments[2..])?;
     // A union starts as a copy of its largest source, which is faster than inserting each member.
     let (base_key, members) = match (operation, find_largest_set(&sets)) {
-        (SetOperation::Union, Some((index, largest))) if arguments[2 + index] != arguments[1] => (
-            Some(arguments[2 + index]),
-            limit.collect_elements(iterate_other_members(sets, index, largest))?,
-        ),
-        _ => (None, combine_sets(sets, operation, limit)?),
+        (SetOperation::Union, Some((index, largest))) if arguments[2 + index] != arguments[1] => {
+            (Some(arguments[2 + index]), iterate_other_members(sets, index, largest).collect())
+        }
+        _ => (None, combine_sets(sets, operation)),
     };
     let members: Vec<_> = members.into_iter().map(SmallVec::<[u8; 24]>::from_slice).collect();
     let event = match operation {

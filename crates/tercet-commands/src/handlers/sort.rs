@@ -9,7 +9,6 @@ use super::pop::apply_limit;
 use super::sort_pattern::{Pattern, copy_values};
 use super::store_collection;
 use crate::arguments::{Options, parse_double};
-use crate::intermediate::ElementLimit;
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 /// With a smaller LIMIT, candidates are discarded once there are this many.
@@ -116,16 +115,14 @@ fn sort_by_contents(elements: &mut Vec<&[u8]>, options: &SortOptions) -> Command
 fn collect_candidates<'a>(
     elements: impl Iterator<Item = &'a [u8]>,
     options: &SortOptions,
-    element_limit: ElementLimit,
 ) -> CommandResult<Vec<&'a [u8]>> {
     let (Some(limit), None, false) = (options.limit, &options.weight_pattern, options.keeps_order)
     else {
-        return element_limit.collect_elements(elements);
+        return Ok(elements.collect());
     };
     let (kept_count, mut candidates) = (options.offset.saturating_add(limit), Vec::new());
     for element in elements {
         candidates.push(element);
-        element_limit.check_count(candidates.len())?;
         if candidates.len() >= kept_count.saturating_mul(2).max(MIN_CANDIDATE_COUNT) {
             sort_by_contents(&mut candidates, options)?;
             if options.is_descending {
@@ -168,24 +165,21 @@ pub(crate) fn execute_sort(
 ) -> CommandResult {
     let slot = hash_slot(arguments[1]);
     let mut options = SortOptions::parse(Options::new(&arguments[2..]), slot, allows_store)?;
-    let element_limit = ElementLimit::for_sorted_result(context);
     let elements: Vec<_> = match context.transaction.get_value(arguments[1])? {
         None => Vec::new(),
-        Some(ValueView::List(list)) => collect_candidates(
-            list.range(options.take_input_range(list.len())),
-            &options,
-            element_limit,
-        )?,
+        Some(ValueView::List(list)) => {
+            collect_candidates(list.range(options.take_input_range(list.len())), &options)?
+        }
         Some(ValueView::SortedSet(set)) => {
             let entries = set.range(options.take_input_range(set.len()));
-            collect_candidates(entries.map(|(member, _)| member), &options, element_limit)?
+            collect_candidates(entries.map(|(member, _)| member), &options)?
         }
         Some(ValueView::Set(set)) => {
             // A set has no order to keep, so a defined order is used instead.
             if std::mem::take(&mut options.keeps_order) {
                 (options.is_alphabetic, options.weight_pattern) = (true, None);
             }
-            collect_candidates(set.iter(), &options, element_limit)?
+            collect_candidates(set.iter(), &options)?
         }
         Some(_) => return Err(CommandError::WrongType),
     };

@@ -113,7 +113,6 @@ pub(crate) struct Execution {
     pub is_no_touch: bool,
     /// The length at which the next command's reply is discarded.
     pub max_reply_bytes: usize,
-    max_intermediate_bytes: usize,
     /// Holds the next command's arguments, if they are large.
     pub input: Option<Arc<SharedInput>>,
     /// Set once EXEC executes its queued commands.
@@ -169,7 +168,6 @@ impl Execution {
             uses_committed_view: false,
             is_no_touch: false,
             max_reply_bytes: usize::MAX,
-            max_intermediate_bytes: usize::MAX,
             input: None,
             is_transaction: false,
             peak_table_bytes: 0,
@@ -285,8 +283,7 @@ impl Execution {
         let wall_clock_ms =
             (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
         let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
-        let (dump_dialect, max_intermediate_bytes) =
-            (self.dump_dialect, self.max_intermediate_bytes);
+        let dump_dialect = self.dump_dialect;
         let (mut internal_error, mut has_relative_deadline) = (None, false);
         let outcome;
         (outcome, self.missed_keys) = self.access_table(|transaction, events, _| {
@@ -311,7 +308,6 @@ impl Execution {
             (context.events, context.wall_clock_ms) = (events, wall_clock_ms);
             context.clock_uncertainty_ms = clock_uncertainty_ms;
             context.dialect = dump_dialect;
-            context.max_intermediate_bytes = max_intermediate_bytes;
             context.key_frequencies = Some(key_statistics);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);

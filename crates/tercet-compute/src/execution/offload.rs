@@ -10,9 +10,6 @@ use crate::owned_command::OwnedCommand;
 use crate::slots::LockedSlot;
 use crate::worker::Worker;
 
-/// Smaller intermediate results are not counted, so that they never wait for a large one.
-const UNCHARGED_INTERMEDIATE_BYTES: usize = 32 << 20;
-
 impl Execution {
     /// Call before yielding the thread.
     pub fn prepare_suspension(&self) {
@@ -42,26 +39,14 @@ impl Execution {
     ) -> CommandResult<Outcome> {
         let command = OwnedCommand::from_input(spec, None, arguments, self.input.as_ref());
         let (mut buffer, protocol) = (take(reply.buffer), reply.protocol);
-        let (node, slots) = (self.worker.node, &self.worker.node.slots);
+        let execute = move |execution: &mut Self| {
+            let reply = &mut ReplyWriter::new(&mut buffer, protocol);
+            (execution.execute_command(spec, &command.get_arguments(), reply), buffer)
+        };
+        let slots = &self.worker.node.slots;
         if self.side_effects.irreversible_command.is_none() {
             slots.allow_preemption(self.get_locked_slot());
         }
-        let (mut max_intermediate_bytes, mut _reservation) = (usize::MAX, None);
-        if spec.has_intermediate_result()
-            && let bytes @ UNCHARGED_INTERMEDIATE_BYTES.. =
-                self.estimate_cost(spec, arguments).saturating_mul(2)
-        {
-            self.prepare_suspension();
-            _reservation = Some(node.client_memory.reserve_intermediate_bytes(bytes).await);
-            let memory = &node.ownership.residency.memory;
-            let free_bytes = memory.limit_bytes().saturating_sub(memory.used_bytes()) as usize;
-            max_intermediate_bytes = node.client_memory.limit_bytes.saturating_add(free_bytes);
-        }
-        let execute = move |execution: &mut Self| {
-            let reply = &mut ReplyWriter::new(&mut buffer, protocol);
-            execution.max_intermediate_bytes = max_intermediate_bytes;
-            (execution.execute_command(spec, &command.get_arguments(), reply), buffer)
-        };
         let outcome;
         (outcome, *reply.buffer) = self.run_offloaded(execute).await;
         self.was_offloaded = true;

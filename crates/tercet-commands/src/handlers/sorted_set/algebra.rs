@@ -6,7 +6,6 @@ use tercet_data::{Transaction, ValueView};
 use super::{Layout, copy_entries, normalize_score, store_entries};
 use crate::arguments::{Keyword, Options, get_command_name, parse_double};
 use crate::handlers::set::{SetOperation, parse_cardinality_limit};
-use crate::intermediate::ElementLimit;
 use crate::{CommandError, CommandResult, Context};
 
 type Entry<'a> = (&'a [u8], f64);
@@ -105,22 +104,15 @@ fn intersect_inputs<'a>(
     })
 }
 
-fn unite_inputs<'a>(
-    inputs: &mut [Input<'a>],
-    aggregate: Aggregate,
-    limit: ElementLimit,
-) -> CommandResult<HashMap<&'a [u8], f64>> {
+fn unite_inputs<'a>(inputs: &mut [Input<'a>], aggregate: Aggregate) -> HashMap<&'a [u8], f64> {
     // Redis adds in order of length, and floating-point addition is not associative.
     inputs.sort_by_key(|input| input.length);
-    let max_length = inputs.last().map_or(0, |input| input.length);
-    limit.check_count(max_length)?;
-    let mut totals = HashMap::with_capacity(max_length);
+    let mut totals = HashMap::with_capacity(inputs.last().map_or(0, |input| input.length));
     for (member, score) in inputs.iter().flat_map(Input::iterate_entries) {
         let score = replace_nan(score);
         totals.entry(member).and_modify(|total| *total = aggregate(*total, score)).or_insert(score);
-        limit.check_count(totals.len())?;
     }
-    Ok(totals)
+    totals
 }
 
 fn subtract_inputs<'a>(inputs: &[Input<'a>]) -> HashMap<&'a [u8], f64> {
@@ -142,7 +134,6 @@ fn evaluate_operation<'a>(
     arguments: &[&[u8]],
     operation: SetOperation,
     is_store: bool,
-    limit: ElementLimit,
 ) -> CommandResult<(Vec<Entry<'a>>, bool)> {
     let mut options = Options::new(&arguments[1 + usize::from(is_store)..]);
     let mut inputs = take_inputs(transaction, &mut options, arguments)?;
@@ -171,14 +162,9 @@ fn evaluate_operation<'a>(
         }
     }
     let mut entries: Vec<_> = match operation {
-        SetOperation::Intersection => {
-            limit.collect_elements(intersect_inputs(&mut inputs, aggregate))?
-        }
-        SetOperation::Union => unite_inputs(&mut inputs, aggregate, limit)?.into_iter().collect(),
-        SetOperation::Difference => {
-            limit.check_count(inputs[0].length)?;
-            subtract_inputs(&inputs).into_iter().collect()
-        }
+        SetOperation::Intersection => intersect_inputs(&mut inputs, aggregate).collect(),
+        SetOperation::Union => unite_inputs(&mut inputs, aggregate).into_iter().collect(),
+        SetOperation::Difference => subtract_inputs(&inputs).into_iter().collect(),
     };
     entries.sort_unstable_by(|left, right| {
         normalize_score(left.1)
@@ -194,9 +180,8 @@ pub(crate) fn execute_combine(
     arguments: &[&[u8]],
     operation: SetOperation,
 ) -> CommandResult {
-    let limit = ElementLimit::for_sorted_result(context);
     let (entries, includes_scores) =
-        evaluate_operation(context.transaction, arguments, operation, false, limit)?;
+        evaluate_operation(context.transaction, arguments, operation, false)?;
     Layout::select(includes_scores, &context.reply).write_entries(
         &mut context.reply,
         entries.len(),
@@ -211,9 +196,8 @@ pub(crate) fn execute_store(
     arguments: &[&[u8]],
     operation: SetOperation,
 ) -> CommandResult {
-    let limit = ElementLimit::for_sorted_result(context);
     let entries =
-        copy_entries(evaluate_operation(context.transaction, arguments, operation, true, limit)?.0);
+        copy_entries(evaluate_operation(context.transaction, arguments, operation, true)?.0);
     let event = match operation {
         SetOperation::Union => "zunionstore",
         SetOperation::Intersection => "zinterstore",
