@@ -42,7 +42,9 @@ impl SlotStore for Slots {
 
     fn try_preempt_command(&self, slot: Slot) -> bool {
         let preemption = &self.get_cell(slot).preemption;
-        preemption.compare_exchange(Preemption::Allowed, Preemption::Preempted).is_ok()
+        let result = preemption.compare_exchange(Preemption::Allowed, Preemption::Preempted);
+        // The slot's tracked keys are under its lock, and the next owner may write before the unlock.
+        result.inspect(|_| self.tracking.invalidate_all_caches()).is_ok()
     }
 
     fn install_table(&self, table: Option<Box<SlotTable>>, log: Arc<SlotLog>) -> BoxFuture<'_, ()> {

@@ -209,9 +209,18 @@ fn long_command_is_undone_and_redirected_for_a_handoff() {
     let count =
         (4..12).map(|exponent| 1 << exponent).find(|&count| measure_union(count).as_millis() > 400);
     client.0.set_timeout(std::time::Duration::from_secs(60));
+    let mut tracker = Client::connect_to_owner(&cluster, "a");
+    tracker.call("HELLO 3");
+    tracker.assert_replies("CLIENT TRACKING ON\nGET {a}cached", "+OK | null");
     client.send(&format_union("{a}result", 8 * count.unwrap()));
     drain_owner(&cluster, "a");
+    let invalidation = format!("{:?}", tracker.receive());
     let reply = client.receive();
+    // Only a node that has the slot's lock can name the key.
+    assert!(
+        invalidation.contains("invalidate") && !invalidation.contains("cached"),
+        "{invalidation}"
+    );
     assert!(reply.as_error().is_none_or(|error| error.starts_with("MOVED")), "{reply:?}");
     let exists = cluster.connect().call_until_success(["EXISTS", "{a}result"]);
     assert_eq!(exists.as_integer(), Some(i64::from(reply.as_error().is_none())));
