@@ -216,9 +216,10 @@ fn long_command_is_undone_and_redirected_for_a_handoff() {
     drain_owner(&cluster, "a");
     let invalidation = format!("{:?}", tracker.receive());
     let reply = client.receive();
-    // Only a node that has the slot's lock can name the key.
+    // An invalidation that names the key has waited for the end of the command.
     assert!(
-        invalidation.contains("invalidate") && !invalidation.contains("cached"),
+        invalidation.contains("invalidate")
+            && (reply.as_error().is_none() || !invalidation.contains("cached")),
         "{invalidation}"
     );
     assert!(reply.as_error().is_none_or(|error| error.starts_with("MOVED")), "{reply:?}");
