@@ -15,3 +15,6 @@ repeats unanswered commands independently of refused ones. A longer gap only mov
 **The MOVED that names the node itself.** A write that is in flight when a read gets it executes before the read's retry. Refusing that write
 too would let the next one overtake it, which turns a wrong read into reordered writes. Without that redirect, ioredis never leaves a silent node.
 Neither change was built.
+
+**An ioredis transaction in a drain.** One that contains PUBLISH cannot be forwarded, and a concurrent command overtook it 41 times in 4 drains.
+By its source, ioredis repeats a single command at once, and a transaction only after its promises settle. No fix was tried.

@@ -8,7 +8,7 @@
   messages on a multiplexed connection in every move. An owner cannot know of the refusal, so scripts are not forwarded meanwhile.
 - **Regression.** Where callers share a connection, the error reached other callers. redis-rs repeated 116 writes in 4 drains, and ioredis
   reordered scripts on healthy slots. So the rule now covers only libraries that do not share, and a PUBLISH directly behind the write
-  from ioredis or an unnamed client. For the rest, a node cannot tell whose message it is.
+  from an unnamed client. For ioredis even that failed other callers' pipelines. On a shared connection, a node cannot tell whose message it is.
 - **Cost.** Such a message takes one retry, and a barrier of 50 to 150 ms on its connection.
   If the writes are redirected to several nodes, the message follows only the last.
 - **Tests.** `message_order::redirected_write_is_not_announced`, `each_kind_of_message_gets_the_refusal_of_each_kind_of_write`,

@@ -25,6 +25,20 @@ const connectors = {
     };
   },
 
+  // The fault is that a command overtakes a transaction, which PUBLISH keeps from being forwarded.
+  "ioredis-transaction"() {
+    const client = new Cluster(addresses).on("error", () => {});
+    return async () => {
+      await client.ping().catch(() => {});
+      const transaction = client.multi().publish("channel", "message").incr("order").exec();
+      const requests = Promise.all([transaction, client.incr("order")]);
+      return requests.then(
+        ([results, count]) => Number(results?.[1][1]) > count,
+        () => false,
+      );
+    };
+  },
+
   // The fault is a MOVED error. The slots of these keys are adjacent, and so have one owner.
   "ioredis5-multi-slot"() {
     const client = new Version5Cluster(addresses).on("error", () => {});

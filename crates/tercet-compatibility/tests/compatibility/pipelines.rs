@@ -148,6 +148,14 @@ fn node_redis_with_blocking_commands_gets_no_error_in_a_drain() {
     allow_known_failure(is_successful.then_some(()).ok_or("node-redis returned an error".into()));
 }
 
+#[test]
+fn concurrent_ioredis_command_stays_behind_a_transaction_in_a_drain() {
+    let is_ordered = !has_faulty_batches("ioredis-transaction", |cluster| {
+        cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
+    });
+    allow_known_failure(is_ordered.then_some(()).ok_or("INCR overtook a transaction".into()));
+}
+
 fn wait_for_handoff(cluster: &Cluster, old_owner: NodeIndex) {
     wait_until("the slot moves", DEFAULT_TIMEOUT, || cluster.find_owner("order") != old_owner);
     wait_for_progress(cluster);

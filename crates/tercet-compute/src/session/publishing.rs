@@ -44,8 +44,8 @@ impl SessionState {
     pub(super) fn end_other_message_refusal(&mut self, spec: &CommandSpec) {
         let is_same_caller = match (self.client.details.lock().get_library(), spec.handler) {
             ("redis-py" | "jedis" | "go-redis", _) => true,
-            // For these, a wrong guess repeats only the message.
-            ("ioredis" | "", Handler::Server(ServerCommand::Publish)) => true,
+            // Most unnamed clients have one caller, and a wrong guess refuses no write.
+            ("", Handler::Server(ServerCommand::Publish)) => true,
             _ => false,
         };
         if !is_same_caller {

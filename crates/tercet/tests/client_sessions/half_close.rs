@@ -37,6 +37,7 @@ fn ioredis_gets_moved_for_the_requests_that_a_drained_node_discards() {
     client.assert_received("-MOVED... | -MOVED... | +OK | +QUEUED | -MOVED... | -MOVED...");
     client.assert_closed();
     owner.assert_replies("CLIENT UNPAUSE\nEXISTS b", "+OK | 0");
+    Client::connect_to_owner(&cluster, "c").assert_replies("EXISTS c", "0");
 }
 
 #[test]

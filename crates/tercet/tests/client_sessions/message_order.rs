@@ -143,7 +143,8 @@ fn refused_write_does_not_refuse_the_writes_of_other_callers_that_publish() {
             "-MOVED... | null | 0",
         );
     }
-    // It would repeat the whole pipeline that starts with this message.
+    // They would fail or repeat another caller's pipeline that starts with this message.
+    connect_as(&cluster, "ioredis", "6").assert_replies("BLPOP b 1\nPUBLISH c 1", "-MOVED... | 0");
     connect_as(&cluster, "redis-rs", "1").assert_replies("BLPOP b 1\nPUBLISH c 1", "-MOVED... | 0");
 }
 
