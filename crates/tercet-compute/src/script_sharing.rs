@@ -1,6 +1,7 @@
 //! Copies a script for which the controllers have no room to the caches of the other compute nodes.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -12,12 +13,15 @@ use tercet_wire::ClusterVersion;
 use tokio::time::timeout;
 
 const COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A peer is skipped for this long after a timeout, which delays every queued script.
+const SILENT_PEER_BACKOFF: Duration = Duration::from_secs(10);
 
 pub(crate) async fn send_script(
     network: &Network,
     topology: &Topology,
     own_id: NodeId,
     source: Bytes,
+    timeout_times: &mut BTreeMap<NodeId, Instant>,
 ) {
     if network.get_cluster_version() < ClusterVersion(5) {
         return;
@@ -27,8 +31,17 @@ pub(crate) async fn send_script(
         connection.send(&source).await?;
         connection.receive::<()>().await
     };
-    let peers = topology.compute_nodes.iter().filter(|(id, peer)| **id != own_id && !peer.is_down);
-    join_all(peers.map(|(_, peer)| timeout(COPY_TIMEOUT, send_copy(&peer.bus_address)))).await;
+    timeout_times.retain(|_, time| time.elapsed() < SILENT_PEER_BACKOFF);
+    let peers = (topology.compute_nodes.iter())
+        .filter(|(id, peer)| **id != own_id && !peer.is_down && !timeout_times.contains_key(id));
+    let copies = peers.map(async |(&id, peer)| {
+        timeout(COPY_TIMEOUT, send_copy(&peer.bus_address))
+            .await
+            .is_err()
+            .then(|| (id, Instant::now()))
+    });
+    let timeouts = join_all(copies).await;
+    timeout_times.extend(timeouts.into_iter().flatten());
 }
 
 pub(crate) async fn receive_script(cache: &ScriptCache, mut connection: Connection) {

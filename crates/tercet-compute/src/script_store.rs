@@ -163,6 +163,7 @@ impl ScriptStore {
     pub async fn store_scripts(&self) {
         let ScriptStore { queue_start, update_lock, .. } = self;
         let (mut receiver, mut listing) = (queue_start.subscribe(), Listing::default());
+        let mut timeout_times = Default::default();
         while receiver.wait_for(Option::is_some).await.is_ok() {
             let guard = update_lock.lock().await;
             if let Some((digest, retention, source)) = self.cache.take_change() {
@@ -172,7 +173,8 @@ impl ScriptStore {
                 {
                     let (topology, source) =
                         (self.controller.get_topology(), Bytes::from_owner(source));
-                    send_script(&self.network, &topology, self.node_id, source).await;
+                    send_script(&self.network, &topology, self.node_id, source, &mut timeout_times)
+                        .await;
                 }
             } else {
                 // A change since `take_change` has found the queue started, and did not wake it.

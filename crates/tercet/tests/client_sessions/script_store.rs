@@ -195,3 +195,22 @@ fn script_loaded_into_a_full_store_is_known_to_the_next_owner() {
     let outcome = error.map_or(Ok(()), |error| Err(error.into()));
     tercet_testkit::expect_known_failure(outcome);
 }
+
+#[test]
+fn silent_peer_does_not_delay_each_script_that_exceeds_the_store() {
+    let cluster = Cluster::start();
+    let [mut client, mut other, _] = Client::connect_to_all(&cluster).try_into().ok().unwrap();
+    let padding = " ".repeat(500_000);
+    let mut load_script = |index| {
+        let reply = client.0.call(["SCRIPT", "LOAD", &format!("return {index}{padding}")]);
+        format!("SCRIPT EXISTS {}", reply.as_str().unwrap())
+    };
+    (0..12).for_each(|index| other.wait_for_reply(&load_script(index), "[1]"));
+    // Without controllers, the paused node is never declared down.
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    cluster.pause(cluster.find_nodes(Role::Compute)[2]);
+    let start = Instant::now();
+    let requests = Vec::from_iter((12..32).map(load_script));
+    requests.iter().for_each(|request| other.wait_for_reply(request, "[1]"));
+    assert!(start.elapsed() < Duration::from_secs(15), "{:?}", start.elapsed());
+}
