@@ -13,3 +13,6 @@ records. It now requires the catch-up to end while the writes go on.
 
 **Learners.** An independent review (model-run) found that a learner, which has no stream, got no credit. Records that are written during a catch-up are now exempt too, and so is
 all that follows a learner's initial copy: `empty_disk_is_rebuilt_although_the_write_rate_exceeds_the_catch_up_rate`.
+
+**Not fixed.** With 8 MB/s of writes to all slots and a limit of 2 MB/s, a rebuild ended after 36 and 46 s in two runs, and four others still had learners when they were stopped after 51 to 230 s,
+on a busy machine. They copied well above the limit. The cause was not found; the peer's log read, which repeats its pass after each flush, is a suspect.
