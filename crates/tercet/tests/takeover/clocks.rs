@@ -211,6 +211,16 @@ fn time_follows_the_clock_that_expiry_uses() {
 
 #[test]
 fn ttl_from_a_stopped_clock_is_not_acknowledged() {
+    check_ttl_after_pause("SET @ value EX 3600");
+}
+
+/// The size of the value makes GETEX run on another thread.
+#[test]
+fn offloaded_ttl_from_a_stopped_clock_is_not_acknowledged() {
+    check_ttl_after_pause("GETEX @ EX 3600");
+}
+
+fn check_ttl_after_pause(command: &str) {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
     let node = cluster.find_nodes(Role::Compute)[0];
@@ -219,7 +229,7 @@ fn ttl_from_a_stopped_clock_is_not_acknowledged() {
     let mut client = cluster.connect();
     let keys = Vec::from_iter((0..8).map(|index| format!("session:{index}")));
     let mut connections = Vec::from_iter(keys.iter().map(|key| {
-        client.call_until_success(["GET", key]);
+        client.call_until_success(["SETRANGE", key, "600000", "x"]);
         client.connect_to_owner(key).unwrap()
     }));
     cluster.pause(node);
@@ -227,14 +237,14 @@ fn ttl_from_a_stopped_clock_is_not_acknowledged() {
     std::thread::sleep(Duration::from_secs(5));
     let min_deadline_ms = tercet_net::clock::read_wall_clock_ms() as i64 + HOUR_MS - 2000;
     for (connection, key) in connections.iter_mut().zip(&keys) {
-        connection.send(["SET", key, "value", "EX", "3600"]).unwrap();
+        connection.send(Vec::from_iter(command.replace('@', key).split(' '))).unwrap();
     }
     let offset_ms = 50 - pause_start.elapsed().as_millis() as i64;
     clock.set_offsets(offset_ms, offset_ms);
     cluster.resume(node);
     let mut outcome = Ok(());
     for (connection, key) in connections.iter_mut().zip(&keys) {
-        let is_acknowledged = connection.receive().is_ok_and(|reply| reply.is_ok());
+        let is_acknowledged = connection.receive().is_ok_and(|reply| reply.as_error().is_none());
         let deadline_ms = client.call_until_success(["PEXPIRETIME", key]).as_integer().unwrap();
         assert!(!is_acknowledged || deadline_ms >= min_deadline_ms, "{key} expires early");
         if (0..min_deadline_ms).contains(&deadline_ms) {
