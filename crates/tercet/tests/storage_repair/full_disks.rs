@@ -176,30 +176,39 @@ fn node_with_sparse_files_starts_without_free_space() {
 
 #[test]
 fn concurrent_large_writes_that_do_not_all_fit_are_stored_or_refused() {
-    write_concurrently(330, 16, 56 * MIB);
+    write_concurrently(56 * MIB);
 }
 
 #[test]
 fn concurrent_writes_that_each_fit_an_owners_share_are_stored_or_refused() {
-    assert!(write_concurrently(330, 16, 30 * MIB) > 0);
+    assert!(write_concurrently(30 * MIB) > 0);
 }
 
+/// The owner's share holds fewer than four values at once, and still one after three are stored.
 #[test]
 fn concurrent_writes_wait_for_their_owners_share() {
-    assert_eq!(write_concurrently(900, 4, 56 * MIB), 4);
+    let (cluster, _) = start_limited_cluster(900);
+    wait_for_writes(&cluster);
+    let find_owner = |tag: &u64| cluster.find_owner(tag.to_string());
+    let tags = Vec::from_iter((0..).filter(|tag| find_owner(tag) == find_owner(&0)).take(4));
+    assert_eq!(write_to_tags(&cluster, tags, 34 * MIB), 4);
+}
+
+fn write_concurrently(value_bytes: u64) -> usize {
+    let (cluster, _) = start_limited_cluster(330);
+    wait_for_writes(&cluster);
+    write_to_tags(&cluster, Vec::from_iter(0..16), value_bytes)
 }
 
 /// Returns the number of stored values.
-fn write_concurrently(free_mib: u64, writer_count: u64, value_bytes: u64) -> usize {
-    let (cluster, _) = start_limited_cluster(free_mib);
-    wait_for_writes(&cluster);
+fn write_to_tags(cluster: &Cluster, tags: Vec<u64>, value_bytes: u64) -> usize {
     let value = generate_value(4, value_bytes);
     let replies = std::thread::scope(|scope| {
         let spawn_writer = |tag: u64| {
             let (mut client, key, value) = (cluster.connect(), format!("{{{tag}}}:large"), &value);
             scope.spawn(move || client.call([b"SET", key.as_bytes(), value]))
         };
-        let writers = Vec::from_iter((0..writer_count).map(spawn_writer));
+        let writers = Vec::from_iter(tags.into_iter().map(spawn_writer));
         Vec::from_iter(writers.into_iter().map(|writer| writer.join().unwrap()))
     });
     let has_stalled = |reply: &&tercet_resp::Value| {
