@@ -12,6 +12,9 @@ No rule of voting changes: the model already lets a replica get its next record 
 
 **Tests.** `peer_catches_up_from_the_witness_log_after_the_partner_fails`, `witness_gets_a_new_partner_while_its_owner_serves`.
 
+**Regression.** A witness then copied its own records back from that peer, so with links of 10 MB/s a takeover took 18 s instead of 10. It now turns to its witness log as soon as
+its log reaches it: `witness_reads_its_own_log_once_the_gap_before_it_is_closed`.
+
 **Not fixed.** A claim still needs the failed partner's promise or the witness's whole copy: `takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails`.
 
 **Cost.** One new read operation, which needs cluster version 5.

@@ -313,11 +313,24 @@ impl Replica {
         let mut lookahead = Lookahead::new(groups.iter());
         for group in &groups {
             lookahead.prefetch_next(|group| self.slots.prefetch_slot(group[0].header().slot));
+            let slot = group[0].header().slot;
+            let was_witnessed = self.is_next_record_witnessed(slot);
             match kind {
                 CopyKind::AdoptedRecords => self.add_adopted_records(group),
                 _ => self.append_copied_records(group, kind == CopyKind::Committed),
             }
+            // The peer may be copying the rest from this node. After a failure the witness log is read.
+            if matches!(kind, CopyKind::LongGap | CopyKind::Committed)
+                && !was_witnessed
+                && self.is_next_record_witnessed(slot)
+            {
+                self.finish_slot_copy(id, slot, None, Time(0));
+            }
         }
+    }
+
+    fn is_next_record_witnessed(&self, slot: Slot) -> bool {
+        self.get_log(slot).is_some_and(|log| self.has_witnessed(slot, log.last_lsn + 1))
     }
 
     /// Handles `LogEnd` and `Failed`. The driver gives snapshot items to the engine.

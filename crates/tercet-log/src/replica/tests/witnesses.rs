@@ -60,3 +60,17 @@ fn record_too_large_to_hold_waits_only_for_a_snapshot_of_its_slot() {
     assert_eq!(harness.sync().acknowledgements, [(1, 1000)]);
     assert!(harness.replica.is_copy_active(log_request.request_id));
 }
+
+#[test]
+fn witness_reads_its_own_log_once_the_gap_before_it_is_closed() {
+    let (mut harness, owner) = Harness::with_records(2);
+    start_witness(&mut harness, owner, SLOT);
+    harness.append(owner, [100, 101]);
+    harness.sync();
+    harness.replica.handle_disconnect(owner.connection);
+    let request = harness.replica.poll_copy_requests(harness.now).remove(0);
+    harness.receive_records(&request, owner.starts, 3..=99);
+    harness.advance_ms(10);
+    let [request] = harness.replica.poll_copy_requests(harness.now).try_into().unwrap();
+    assert_eq!(request.storage_node, NODE);
+}
