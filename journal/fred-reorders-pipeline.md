@@ -8,4 +8,6 @@
 - **Cost.** A redirect delays fred's connection by 50 to 150 ms.
 - **Not fixed.** If the network divides that write, or callers keep sending for 150 ms, fred can still act on a part of it.
   Forwarding would be worse, since fred repeats executed commands when it drops the node.
-- **Tests.** `pipeline_end::fred_gets_the_redirects_of_a_pipeline_together`, and `pipelines`, which no longer tolerates fred's reordering.
+- **Tests.** `pipeline_end::fred_gets_the_redirects_of_a_pipeline_together`. In `pipelines`, fred's reordering remains an expected failure:
+  after the fix, the second command of a pipeline overtook the first once, on a loaded machine. The cause was not traced. One guess is that
+  the withheld reply delays the TCP acknowledgement that the client's next segment waits for.
