@@ -111,6 +111,8 @@ pub struct ComputeReport {
     pub stalled_slots: Vec<SlotRange>,
     /// See [`Self::remove_details`]. The leader substitutes the last details that it has, if any.
     pub is_brief: bool,
+    /// The release of a slot waits for a command or a record. The node limits that wait.
+    pub is_release_delayed: bool,
 }
 
 impl ComputeReport {

@@ -15,6 +15,7 @@ use super::timers::ConditionTimers;
 use crate::{ComputeReport, Handoff, HandoffPhase, LeaderCommand, Placement};
 
 /// After this the target fences the old owner and waits for its lease, as in a takeover.
+/// It restarts while the owner reports a delayed release, unless that owner is being evacuated.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The target waits only for the keys that it cannot serve cold.
 const URGENT_PRELOAD_TIMEOUT: Duration = Duration::from_millis(1);
@@ -67,6 +68,9 @@ impl HandoffPlanner {
             else {
                 continue;
             };
+            if liveness.is_release_delayed(placement) && !degradation.is_evacuating(source.node) {
+                continue;
+            }
             let epoch = placement.assigned_owner.epoch;
             let key = (epoch, handoff.target);
             let age = self.phases.observe_key(key, now);

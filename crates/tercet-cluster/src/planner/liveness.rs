@@ -7,8 +7,8 @@ use std::time::Duration;
 use tercet_log::{Incarnation, NodeId, QUORUM_SIZE, REPLICA_COUNT, Time};
 
 use crate::{
-    COMPUTE_REPORT_INTERVAL, ComputeReport, Placement, ReplicaSet, STORAGE_REPORT_INTERVAL,
-    StorageReport, Topology,
+    COMPUTE_REPORT_INTERVAL, ComputeReport, HandoffPhase, Owner, Placement, ReplicaSet,
+    STORAGE_REPORT_INTERVAL, StorageReport, Topology,
 };
 
 const STORAGE_REPORT_TIMEOUT: Duration = STORAGE_REPORT_INTERVAL.saturating_mul(3);
@@ -323,6 +323,20 @@ impl<'a> Liveness<'a> {
     /// small and have their own connections, so they can pass where records do not.
     pub fn is_owner_stalled(&self, placement: &Placement) -> bool {
         self.stalled_owners.contains(&(placement.assigned_owner.node, placement.replicas))
+    }
+
+    /// Whether a planned change waits for the old owner, which is finishing a command or a record.
+    pub fn is_release_delayed(&self, placement: &Placement) -> bool {
+        let is_finishing = |owner: Owner| {
+            self.compute.get(&owner.node).is_some_and(|health| {
+                health.incarnation == owner.incarnation
+                    && health.is_renewing()
+                    && health.report.is_some_and(|report| report.is_release_delayed)
+            })
+        };
+        placement.is_change_planned()
+            && placement.handoff.is_none_or(|handoff| handoff.phase == HandoffPhase::Releasing)
+            && placement.advertised_owner.is_some_and(is_finishing)
     }
 
     /// Whether the assigned owner renews its leases with a quorum of the replicas.

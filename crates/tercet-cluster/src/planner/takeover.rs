@@ -228,7 +228,7 @@ impl TakeoverPlanner {
         {
             return OwnerStatus::Stalled;
         }
-        if placement.is_claimed() {
+        if placement.is_claimed() || liveness.is_release_delayed(placement) {
             return OwnerStatus::Keep;
         }
         let claim_key = (owner.epoch, placement.replicas);

@@ -1,24 +1,23 @@
 //! Feeds the slot lifecycle, and carries out its decisions.
 
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::join_all;
 use tercet_cluster::Topology;
 use tercet_controller_client::ControllerClient;
 use tercet_data::SlotTable;
 use tercet_log::message::NoticeKind;
-use tercet_log::{Epoch, LEASE_DURATION, LogPosition, Slot, SlotRange, Time};
+use tercet_log::{LogPosition, Slot, SlotRange};
 use tercet_residency::{Actions, Lifecycle, Outcome, TableOperation};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
+use tokio::time::{Instant, interval, sleep};
 
 use super::Ownership;
+use super::drain::{Drain, ReleaseDelays, wait_for_last_commit};
 use super::growth::GrowthTracker;
 use super::operations::OperationQueue;
 use super::routing::ServedEpochs;
@@ -26,11 +25,6 @@ use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog, SlotStatu
 use crate::residency::{KeyDemand, ResidencyManager};
 use crate::slot_store::SlotStore;
 
-/// Writes that have not committed by then get an unknown outcome.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-/// A handoff waits no longer for a command. After 1 s the controller would make it a takeover.
-const COMMAND_TIMEOUT: Duration = Duration::from_millis(500);
-const PREEMPTION_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 enum OperationResult {
@@ -41,7 +35,8 @@ enum OperationResult {
 }
 
 enum TaskResult {
-    Drained(Vec<Arc<SlotLog>>),
+    /// The drain has released these logs.
+    Drained(Drain, Vec<Arc<SlotLog>>),
     /// The last record of an abandoned table has committed, or its slot is fenced.
     Settled(Arc<SlotLog>, Result<(), CommitError>),
 }
@@ -52,6 +47,7 @@ pub(super) struct Manager {
     replicator: Arc<Replicator>,
     residency: Arc<ResidencyManager>,
     served_epochs: Arc<ServedEpochs>,
+    release_delays: Arc<ReleaseDelays>,
     slots: Arc<dyn SlotStore>,
     /// The log of each slot's last claim.
     logs: BTreeMap<Slot, Arc<SlotLog>>,
@@ -75,6 +71,7 @@ impl Manager {
             replicator: shared.replicator.clone(),
             residency: shared.residency.clone(),
             served_epochs: shared.served_epochs.clone(),
+            release_delays: shared.release_delays.clone(),
             slots,
             logs: BTreeMap::new(),
             operations: OperationQueue::new(),
@@ -196,7 +193,10 @@ impl Manager {
 
     fn handle_task_result(&mut self, result: TaskResult) {
         match result {
-            TaskResult::Drained(logs) => {
+            TaskResult::Drained(drain, logs) => {
+                if !drain.is_complete() {
+                    self.spawn_drain_batch(drain);
+                }
                 for log in logs {
                     let position = LogPosition { epoch: log.epoch(), lsn: log.last_lsn() };
                     self.lifecycle.handle_drained(log.slot(), position);
@@ -221,8 +221,8 @@ impl Manager {
         for (slot, operation) in actions.operations {
             self.start_operation(slot, operation);
         }
-        for (range, epoch) in actions.drains {
-            self.start_drain(range, epoch);
+        for (range, _) in actions.drains {
+            self.start_drain(range);
         }
         for claim in &actions.claims {
             tracing::info!(slots = %claim.slots, epoch = %claim.epoch, "claiming slots");
@@ -265,8 +265,8 @@ impl Manager {
         self.operations.push(slot, run.boxed());
     }
 
-    fn start_drain(&mut self, range: SlotRange, epoch: Epoch) {
-        let mut holds = Vec::new();
+    fn start_drain(&mut self, range: SlotRange) {
+        let mut pending_holds = Vec::new();
         for slot in range.iter() {
             let (slots, (sender, receiver)) = (self.slots.clone(), oneshot::channel::<()>());
             let hold = async move {
@@ -275,43 +275,25 @@ impl Manager {
                 OperationResult::Held
             };
             self.operations.push(slot, hold.boxed());
-            holds.push(receiver);
+            pending_holds.push((self.logs[&slot].clone(), receiver));
         }
-        let logs = Vec::from_iter(self.logs.range(range.iter()).map(|(_, log)| log.clone()));
-        let (replicator, start_time) = (self.replicator.clone(), Instant::now());
-        let (slots, topology) = (self.slots.clone(), self.controller.get_topology());
-        // In a change of replicas, the next epoch needs the same lock.
-        let is_handoff = move |slot| {
-            topology.slots.get(slot).is_some_and(|placement| placement.handoff.is_some())
-        };
+        self.spawn_drain_batch(Drain {
+            controller: self.controller.clone(),
+            replicator: self.replicator.clone(),
+            slots: self.slots.clone(),
+            delays: self.release_delays.clone(),
+            start_time: Instant::now(),
+            initial_placements: self.controller.get_topology().slots.clone(),
+            pending_holds,
+            held_logs: Vec::new(),
+            is_delayed: false,
+        });
+    }
+
+    fn spawn_drain_batch(&mut self, mut drain: Drain) {
         self.tasks.spawn(tokio::task::unconstrained(async move {
-            for (slot, mut hold) in range.iter().zip(holds) {
-                let mut deadline = start_time + COMMAND_TIMEOUT;
-                while timeout_at(deadline, &mut hold).await.is_err()
-                    && !(is_handoff(slot) && slots.try_preempt_command(slot))
-                {
-                    deadline = Instant::now() + PREEMPTION_INTERVAL;
-                }
-            }
-            let deadline = Instant::now() + DRAIN_TIMEOUT;
-            // Reads that have executed need one more renewal.
-            let hold_time = read_time();
-            let confirm = |log| wait_for_confirmation(log, hold_time);
-            _ = timeout(LEASE_DURATION, join_all(logs.iter().map(confirm))).await;
-            for log in &logs {
-                _ = timeout_at(deadline, wait_for_last_commit(log)).await;
-            }
-            replicator.release(&[(range, epoch)]);
-            tracing::info!(slots = %range, %epoch, drain_time = ?start_time.elapsed(), "released slots");
-            TaskResult::Drained(logs)
+            let logs = drain.release_batch().await;
+            TaskResult::Drained(drain, logs)
         }));
     }
-}
-
-async fn wait_for_confirmation(log: &Arc<SlotLog>, time: Time) -> Result<(), CommitError> {
-    poll_fn(|context| log.poll_confirmation(time, time, context.waker())).await
-}
-
-async fn wait_for_last_commit(log: &SlotLog) -> Result<(), CommitError> {
-    poll_fn(|context| log.poll_commit(log.last_lsn(), context.waker())).await
 }

@@ -1,5 +1,6 @@
 //! Claims and hands off slots.
 
+mod drain;
 mod growth;
 mod manager;
 mod operations;
@@ -18,6 +19,7 @@ use tercet_log::{Incarnation, NodeId};
 use tercet_net::Network;
 use tokio::time::{sleep, timeout};
 
+use self::drain::ReleaseDelays;
 use self::manager::Manager;
 use self::report::Reporter;
 use self::routing::ServedEpochs;
@@ -46,6 +48,7 @@ pub struct Ownership {
     pub residency: Arc<ResidencyManager>,
     pub replicator: Arc<Replicator>,
     pub(crate) served_epochs: Arc<ServedEpochs>,
+    pub(crate) release_delays: Arc<ReleaseDelays>,
 }
 
 impl Ownership {
@@ -89,6 +92,7 @@ pub async fn start(
         residency: residency.clone(),
         replicator: replicator.clone(),
         served_epochs: Arc::default(),
+        release_delays: Arc::default(),
     };
     let manager = Manager::new(&ownership, controller.clone(), slots.clone());
     let stalled_slots = manager.stalled_slots.subscribe();
@@ -99,6 +103,7 @@ pub async fn start(
         thread_count,
         is_saturated,
         stalled_slots,
+        release_delays: ownership.release_delays.clone(),
         controller,
         slots,
         replicator: replicator.clone(),

@@ -15,6 +15,7 @@ use tercet_controller_client::ControllerClient;
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
 use tokio::sync::watch;
 
+use super::drain::ReleaseDelays;
 use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
 use crate::slot_store::SlotStore;
@@ -27,6 +28,7 @@ pub(super) struct Reporter {
     pub thread_count: u32,
     pub is_saturated: Arc<AtomicBool>,
     pub stalled_slots: watch::Receiver<Vec<SlotRange>>,
+    pub release_delays: Arc<ReleaseDelays>,
     pub controller: ControllerClient,
     pub slots: Arc<dyn SlotStore>,
     pub replicator: Arc<Replicator>,
@@ -89,6 +91,7 @@ impl Reporter {
                 is_clock_skewed: self.replicator.is_clock_skewed(),
                 stalled_slots: self.stalled_slots.borrow().clone(),
                 is_brief: false,
+                is_release_delayed: self.release_delays.is_delayed(),
             });
         }
     }
@@ -96,14 +99,16 @@ impl Reporter {
     /// Returns sorted commit latencies when the next report is due. Meanwhile it adapts the load rate to
     /// their mean.
     async fn sample_latencies(&self, round_trips: &mut RoundTripWindow) -> Vec<Duration> {
-        let mut latencies = Vec::new();
+        let (mut latencies, was_release_delayed) = (Vec::new(), self.release_delays.is_delayed());
         for _ in 0..SAMPLES_PER_REPORT {
             tokio::time::sleep(ROUND_TRIP_SAMPLE_INTERVAL).await;
             let mut sample = self.replicator.take_commit_latencies();
             let latency = compute_mean(&sample);
             self.residency.adapt_to_latency(latency, self.replicator.collect_response_delays());
             latencies.append(&mut sample);
-            if round_trips.add_sample(&self.collect_zone_round_trips()) {
+            if round_trips.add_sample(&self.collect_zone_round_trips())
+                || (self.release_delays.is_delayed() && !was_release_delayed)
+            {
                 break;
             }
         }

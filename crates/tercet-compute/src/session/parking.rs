@@ -75,6 +75,8 @@ impl SessionState {
                 return Err(self.refuse_slot(slot, redirect));
             }
             let now = read_time();
+            let release_time = find_release_time(node, slot, now);
+            start_time = start_time.map(|time: Time| time.max(release_time));
             let (timeout, interval) = match admission_error {
                 AdmissionError::Locked if holds_other_slot => (Some(PARK_TIMEOUT), RETRY_INTERVAL),
                 AdmissionError::Locked => {
@@ -87,7 +89,7 @@ impl SessionState {
                 AdmissionError::Congested => (None, TIMEOUT_CHECK_INTERVAL),
                 AdmissionError::NoLease => (Some(LEASE_TIMEOUT), TIMEOUT_CHECK_INTERVAL),
                 AdmissionError::NotServed { since: Some(since) }
-                    if now > since + LONG_INTERRUPTION =>
+                    if now > since.max(release_time) + LONG_INTERRUPTION =>
                 {
                     let was_served = since != Time(0);
                     let redirect = was_served.then(|| find_fallback_redirect(node, slot)).flatten();
@@ -150,7 +152,11 @@ impl SessionState {
             && is_change_planned(self.node, slot)
             && self.node.find_redirect(slot).is_none()
             && !self.refusals.has_timed_out
-            && read_time() < arrival.monotonic + LONG_INTERRUPTION
+            && {
+                let now = read_time();
+                let release_time = find_release_time(self.node, slot, now);
+                now < arrival.monotonic.max(release_time) + LONG_INTERRUPTION
+            }
     }
 
     pub async fn fetch_keys(&mut self, slot: Slot, keys: MissingKeys) -> CommandResult {
@@ -241,6 +247,14 @@ pub(super) fn make_disconnection_error() -> CommandError {
 /// Most clients pass TRYAGAIN to the application, so a slow planned change delays commands instead.
 fn is_change_planned(node: &Node, slot: Slot) -> bool {
     node.controller.get_topology().slots.get(slot).is_some_and(Placement::is_change_planned)
+}
+
+/// The wait for a planned change counts from this time, since its release can wait for a large record.
+fn find_release_time(node: &Node, slot: Slot, now: Time) -> Time {
+    match !node.slots.is_served(slot) && is_change_planned(node, slot) {
+        true => node.ownership.release_delays.get_last_time(now),
+        false => Time(0),
+    }
 }
 
 /// Completes when the task is next woken, for any reason, or after `timeout`.

@@ -260,9 +260,7 @@ fn transaction_that_cannot_be_undone_survives_a_handoff() {
     client.send("EXEC");
     observer.wait_for_reply("INFO commandstats", "cmdstat_bitcount");
     drain_owner(&cluster, "a");
-    let reply = client.receive();
-    let error = reply.as_error().filter(|error| error.starts_with("UNKNOWNOUTCOME"));
-    tercet_testkit::allow_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
+    assert_eq!(client.receive().as_error(), None);
 }
 
 #[test]

@@ -103,6 +103,45 @@ fn large_record_commits_however_long_it_takes_while_other_slots_are_served() {
 }
 
 #[test]
+fn drain_waits_for_a_large_record_and_moves_the_other_slots_meanwhile() {
+    let mut cluster = Cluster::builder().compute_nodes(2).start();
+    slow_down_links(&mut cluster);
+    wait_until("a healthy and stable cluster", DEFAULT_TIMEOUT, || {
+        let status: Value =
+            serde_json::from_str(&cluster.run_command(&["status", "--json"])).unwrap();
+        status["condition"] == "healthy" && status["is_stable"] == true
+    });
+    let neighbor_key = (0..)
+        .map(|index| index.to_string())
+        .find(|key| hash_slot(key.as_bytes()) == hash_slot(b"large") + 1)
+        .unwrap();
+    let (mut writer, owner) =
+        (cluster.connect().connect_to_owner("large").unwrap(), cluster.find_owner("large"));
+    let (mut client, mut neighbor) =
+        (cluster.connect(), cluster.connect().connect_to_owner("large").unwrap());
+    let length = 4 * BYTES_PER_SECOND as i64;
+    let script = "return redis.call('APPEND', KEYS[1], string.rep('x', ARGV[1]))";
+    writer.send(["EVAL", script, "1", "large", &length.to_string()]).unwrap();
+    wait_until("the execution of the script", DEFAULT_TIMEOUT, || {
+        neighbor.call(["INFO", "commandstats"]).as_str().unwrap().contains("cmdstat_eval")
+    });
+    cluster.run_command(&["drain", &cluster.node(owner).address, "--no-wait"]);
+    thread::scope(|scope| {
+        let large_write = scope.spawn(|| writer.receive().unwrap());
+        wait_until("the neighboring slot has moved", DEFAULT_TIMEOUT, || {
+            let reply = neighbor.call(["GET", &neighbor_key]);
+            reply
+                .as_error()
+                .inspect(|error| assert!(error.starts_with("MOVED"), "{error}"))
+                .is_some()
+        });
+        assert!(!large_write.is_finished());
+        assert_eq!(client.call(["INCR", "{large}:counter"]).as_integer(), Some(1));
+        assert_eq!(large_write.join().unwrap().as_integer(), Some(length));
+    });
+}
+
+#[test]
 fn many_large_records_do_not_delay_the_other_slots_of_their_replica_set() {
     let cluster = start_slow_cluster();
     let script = "redis.call('SET', KEYS[1], string.rep('x', 2^23))";
