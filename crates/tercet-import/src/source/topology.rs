@@ -257,7 +257,8 @@ impl Shard {
             let mut other_views = Vec::new();
             for result in join_all(queries).await {
                 match result {
-                    Ok(view) if view.myself.primary_id.is_none() => primaries.push(view),
+                    // A replica that is removed from the cluster becomes a primary without slots.
+                    Ok(view) if !view.myself.slots.0.is_empty() => primaries.push(view),
                     Ok(view) => other_views.push(view),
                     Err(error) => _ = first_error.get_or_insert(error),
                 }
@@ -275,6 +276,9 @@ impl Shard {
                 }
             }
         }
+        if primaries.is_empty() {
+            primaries.extend(self.find_promoted_replica().await);
+        }
         let Some(view) = primaries.into_iter().max_by_key(|view| view.myself.epoch) else {
             let error = first_error.unwrap_or(io::Error::other("all are replicas").into());
             let address = self.get_primary_address();
@@ -286,6 +290,20 @@ impl Shard {
         *self.addresses.lock() = list_shard_addresses(&view.myself, &view.other_nodes);
         self.standalone_replicas.record_replicas(&view.info);
         Ok(view)
+    }
+
+    /// Returns the successor of a standalone primary that does not answer, if it has exactly one.
+    async fn find_promoted_replica(&self) -> Option<NodeView> {
+        let (replication_id, addresses) = self.standalone_replicas.get_attached_replicas();
+        let views = join_all(addresses.iter().map(|address| self.read_view(address))).await;
+        let mut promoted =
+            views.into_iter().flatten().filter(|NodeView { myself, info, .. }| {
+                myself.primary_id.is_none()
+                    && info.find_field("master_replid2") == Some(&replication_id)
+            });
+        let view = promoted.next().filter(|_| promoted.next().is_none())?;
+        self.standalone_replicas.record_former_primary(self.get_primary_address());
+        Some(view)
     }
 
     /// Returns a connection to the primary, and the number of its replicas that have not failed,

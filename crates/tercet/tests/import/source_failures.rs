@@ -30,6 +30,35 @@ fn follows_the_failover_of_a_standalone_source_to_a_new_replica() {
 }
 
 #[test]
+fn follows_the_promoted_replica_of_a_standalone_primary_that_does_not_answer() {
+    let (mut cluster, primary, replica) =
+        (Cluster::builder().compute_nodes(1).start(), start_server(), start_server());
+    let (mut client, unknown_port) = (cluster.connect(), cluster.allocate_port());
+    call_commands(&mut replica.connect(), &[&format!("REPLICAOF 127.0.0.1 {}", primary.port())]);
+    wait_for_info(&mut primary.connect(), &format!("port={},state=online", replica.port()));
+    let mut importer = Migration::start_import(&mut cluster, &[&primary.address()]);
+    let mut connection = primary.connect();
+    call_commands(&mut connection, &[&format!("CONFIG SET port {unknown_port}")]);
+    call_commands(&mut replica.connect(), &["REPLICAOF NO ONE", "SET a 1"]);
+    wait_for_reply(&mut client, "GET a", "1".into());
+    call_commands(&mut connection, &[&format!("CONFIG SET port {}", primary.port())]);
+    assert!(importer.request_cut_over(|| {}), "the source has two primaries");
+    drop(primary);
+    importer.cut_over_with_retries();
+}
+
+#[test]
+fn removed_replica_does_not_prevent_a_cut_over() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let (servers, address) = start_valkey_cluster(Replication::Async);
+    wait_for_gossip(&servers);
+    let importer = Migration::start_import(&mut cluster, &[&address]);
+    let mut replica = Connection::open(&servers.get_nodes()[3].address).unwrap();
+    call_commands(&mut replica, &["CLUSTER RESET HARD", "CLUSTER SET-CONFIG-EPOCH 100"]);
+    importer.cut_over_with_retries();
+}
+
+#[test]
 fn leaves_a_silent_primary_for_its_successor() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let (mut client, (servers, address)) =
