@@ -5,4 +5,3 @@
 - **Cause:** the source replicates HDEL and then the write, so a hash without another field is deleted and created again.
 - **Fix:** a command that names the field that was just deleted makes the cut-over copy its key again.
 - **Test:** `key_keeps_its_ttl_when_its_only_field_expires_and_is_overwritten`.
-- **Open:** Valkey's HDEL of several fields keeps an expired one, and so the key (`key_keeps_its_ttl_when_hdel_skips_its_last_field`). The stream does not show that; copying the key of every such HDEL would lengthen most cut-overs.

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod arguments;
+mod expiring_hashes;
 mod files;
 mod follow;
 mod libraries;

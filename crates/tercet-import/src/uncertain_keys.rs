@@ -8,6 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tercet_commands::{KeyFlags, resolve_command};
 use tercet_loader::{BATCH_BYTES, UnconfirmedKeys, check_transient_errors};
 
+use crate::expiring_hashes::ExpiringHashes;
 use crate::source::commands::SourceState;
 use crate::source::snapshot::read_snapshot;
 use crate::source::topology::Shard;
@@ -24,6 +25,7 @@ enum KeyState {
 pub struct UncertainKeys {
     unconfirmed_keys: UnconfirmedKeys,
     states: Mutex<BTreeMap<Vec<u8>, KeyState>>,
+    pub expiring_hashes: Mutex<ExpiringHashes>,
 }
 
 /// Whether Tercet can compute another result than the source did from the same keys.
@@ -71,7 +73,7 @@ impl OverwriteDetector {
 
 impl UncertainKeys {
     pub fn new(unconfirmed_keys: UnconfirmedKeys) -> Self {
-        Self { unconfirmed_keys, states: Mutex::default() }
+        Self { unconfirmed_keys, states: Mutex::default(), expiring_hashes: Mutex::default() }
     }
 
     fn lock_states(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, KeyState>> {
@@ -83,6 +85,8 @@ impl UncertainKeys {
     /// Must precede the queueing of the command. Returns whether its result is uncertain.
     pub fn record_command(&self, arguments: &[&[u8]], source: SourceState) -> bool {
         let Ok(spec) = resolve_command(arguments) else { return false };
+        let may_lack_key =
+            source.is_valkey && self.expiring_hashes.lock().check_command(spec, arguments);
         let mut states = self.lock_states();
         if matches!(spec.name, "del" | "unlink") {
             for key in spec.get_keys(arguments) {
@@ -90,7 +94,8 @@ impl UncertainKeys {
                     states.insert(key.to_vec(), KeyState::Pending);
                 }
             }
-        } else if has_uncertain_result(spec.name, arguments, source)
+        } else if may_lack_key
+            || has_uncertain_result(spec.name, arguments, source)
             || spec.get_keys(arguments).any(|key| states.contains_key(key))
         {
             let keys = spec.get_keys_with_flags(arguments);

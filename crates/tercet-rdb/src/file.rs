@@ -263,6 +263,10 @@ impl<R: BufRead> FileReader<R> {
         matches!(self.type_byte, LIST | LIST_ZIPLIST | LIST_OF_ZIPLISTS | LIST_OF_LISTPACKS)
     }
 
+    pub fn is_valkey_hash_with_deadlines(&self) -> bool {
+        self.type_byte == VALKEY_HASH_WITH_DEADLINES
+    }
+
     fn record_fields(&mut self, fields: &[Field]) -> Result<()> {
         let decoder = &mut self.decoder;
         for field in fields {

@@ -99,6 +99,9 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
     read_snapshot(input, libraries, |reader| {
         let (slot, deadline_ms) = (hash_slot(&reader.get_key().name), reader.get_key().deadline_ms);
         slots.map_or(Ok(()), |slots| slots.check_contains(slot))?;
+        if slots.is_some() && reader.is_valkey_hash_with_deadlines() {
+            sink.uncertain_keys.expiring_hashes.lock().add_key(&reader.get_key().name);
+        }
         let is_expired = deadline_ms.is_some_and(|deadline_ms| deadline_ms <= sink.expiry_time_ms);
         let (mut write, mut has_more) = (Write::Create { deadline_ms }, true);
         while has_more {

@@ -54,7 +54,20 @@ fn key_keeps_its_ttl_when_its_only_field_expires_and_is_overwritten() {
 #[test]
 fn key_keeps_its_ttl_when_hdel_skips_its_last_field() {
     let ttl = import_hash_ttl(&["HSET hash live 1", "HDEL hash old live", "HSET hash new 1"]);
-    tercet_testkit::expect_known_failure(if ttl == -1 { Err("no TTL".into()) } else { Ok(()) });
+    assert!(ttl > 0, "TTL {ttl}");
+}
+
+#[test]
+fn hash_of_the_snapshot_is_renamed_after_hdel_skips_its_last_field() {
+    let (mut cluster, mut client, server, mut source) =
+        start_both_sides(&["--enable-debug-command", "yes"]);
+    call_all(&mut source, &["DEBUG SET-ACTIVE-EXPIRE 0", "HSET {a}hash old 1 live 1"]);
+    call_all(&mut source, &["EXPIRE {a}hash 9000", "HPEXPIRE {a}hash 50 FIELDS 1 old"]);
+    wait_for_reply(&mut source, "HGET {a}hash old", Value::Null);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    call_all(&mut source, &["HDEL {a}hash old live", "RENAME {a}hash {a}new", "HSET {a}new x 1"]);
+    importer.cut_over();
+    assert!(client.call_until_success(["TTL", "{a}new"]).as_integer() > Some(0));
 }
 
 #[test]
