@@ -4,5 +4,4 @@
 - **How it showed:** the cut-over completed, but the target lacked new writes and kept lost ones.
 - **Cause:** a marker named only an LSN, which the slot had reused.
 - **Fix:** markers also name the record's epoch, and a slot whose log has another there is copied again, as in a backup. The previous release reads such a marker as no position, and copies the slot.
-- **Not covered:** positions from `--from-lsn-file` have no epoch until the slot's next record, and the check needs cluster version 5.
 - **Test:** `slot_whose_lsns_are_reused_after_a_data_loss_is_copied_again`.

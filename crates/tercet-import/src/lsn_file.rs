@@ -1,5 +1,5 @@
 //! The file of `--lsn-file`: where each slot's log ended at an import's cut-over. Its first line has
-//! the cluster's ID. A line with the LSN of each slot follows, and then a line for each source shard
+//! the cluster's ID. A line with the LSN and the epoch of each slot follows, and then a line for each source shard
 //! with its first slot, its replication ID and its offset.
 
 use std::collections::BTreeMap;
@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tercet_backup::Source;
+use tercet_log::{Epoch, LogPosition};
 use tercet_resp::SLOT_COUNT;
 
 use crate::source::replication::Position;
@@ -16,8 +17,8 @@ use crate::{Info, Shard};
 pub type ShardPositions = BTreeMap<u16, Position>;
 
 pub struct LsnFile {
-    /// By slot.
-    pub lsns: Vec<u64>,
+    /// By slot. Before cluster version 5 the epochs are unknown, and 0.
+    pub log_ends: Vec<LogPosition>,
     positions: ShardPositions,
 }
 
@@ -32,12 +33,18 @@ pub async fn write_lsn_file(
     positions: &ShardPositions,
 ) -> Result<()> {
     let mut lines = vec![format_header(source)];
-    lines.extend(source.read_last_lsns().await?.values().map(u64::to_string));
+    let log_ends = source.read_last_positions().await?;
+    lines.extend(log_ends.values().map(|end| format!("{}@{}", end.lsn, end.epoch.0)));
     for (slot, Position { replication_id, offset }) in positions {
         lines.push(format!("{slot} {replication_id} {offset}"));
     }
     std::fs::write(path, lines.join("\n") + "\n")
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn parse_log_end(line: &str) -> Result<LogPosition> {
+    let (lsn, epoch) = line.split_once('@').unwrap_or((line, "0"));
+    Ok(LogPosition { lsn: lsn.parse()?, epoch: Epoch(epoch.parse()?) })
 }
 
 fn parse_position(line: &str) -> Result<(u16, Position)> {
@@ -53,16 +60,16 @@ impl LsnFile {
             let (text, header) = (std::fs::read_to_string(path)?, format_header(source));
             let mut lines = text.lines();
             ensure!(lines.next() == Some(&header), "its first line is not {header:?}");
-            let lsns = lines
+            let log_ends = lines
                 .by_ref()
                 .take(SLOT_COUNT.into())
-                .map(str::parse)
+                .map(parse_log_end)
                 .collect::<Result<Vec<_>, _>>()?;
             ensure!(
-                lsns.len() == usize::from(SLOT_COUNT) && text.ends_with('\n'),
+                log_ends.len() == usize::from(SLOT_COUNT) && text.ends_with('\n'),
                 "it is truncated"
             );
-            Ok(Self { lsns, positions: lines.map(parse_position).collect::<Result<_>>()? })
+            Ok(Self { log_ends, positions: lines.map(parse_position).collect::<Result<_>>()? })
         };
         read().with_context(|| format!("cannot use {}", path.display()))
     }

@@ -81,7 +81,7 @@ impl BackupWriter {
             timeout(progress_timeout, acquire_continuation(location, &path, last_increment));
         let (reservation, checkpoint) = acquire.await??;
         metadata.rebase_changes(&checkpoint.metadata_digests, checkpoint.metadata_confirmed_ms);
-        let source = Source { takes_snapshots: false, ..source };
+        let source = Source { takes_snapshots: false, verifies_positions: true, ..source };
         Ok(Self::new(source, reservation, checkpoint, metadata, progress, progress_timeout))
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tercet_cluster::Topology;
 use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadTarget};
-use tercet_log::{Epoch, HashRange, NodeId, Record, Slot};
+use tercet_log::{Epoch, HashRange, NodeId, Record, RecordKind, Slot};
 use tokio::time::Instant;
 
 use super::{ItemSink, SlotProgress, Slots, Source};
@@ -82,8 +82,9 @@ impl Copier {
                 max_key_bytes: None,
             };
         }
-        let starts =
-            self.slots.iter().map(|(&slot, progress)| (slot, progress.read_lsn.unwrap_or(0) + 1));
+        let starts = self.slots.iter().map(|(&slot, progress)| {
+            (slot, progress.read_lsn.unwrap_or(0) + u64::from(!progress.needs_verification))
+        });
         ReadOperation::ReadLog { starts: starts.collect(), committed_only: true }
     }
 
@@ -109,19 +110,31 @@ impl Copier {
             ReadItem::Records(batch) => {
                 for record in batch.decode() {
                     let record = record?;
-                    let tercet_log::RecordHeader { slot, lsn, epoch, .. } = *record.header();
-                    let SlotProgress { read_lsn, read_epoch, .. } = self.get_progress(slot)?;
+                    let tercet_log::RecordHeader { slot, lsn, epoch, kind, .. } = *record.header();
+                    let progress = self.get_progress(slot)?;
+                    let Some(read_lsn) = progress.read_lsn else { continue };
+                    let is_repeated = std::mem::take(&mut progress.needs_verification);
                     ensure!(
-                        *read_lsn == lsn.checked_sub(1),
-                        "LSN {lsn} of slot {slot} does not follow {read_lsn:?}"
+                        lsn == read_lsn + u64::from(!is_repeated),
+                        "LSN {lsn} of slot {slot} does not follow {read_lsn}"
                     );
-                    (*read_lsn, *read_epoch) = (Some(lsn), Some(epoch));
-                    self.items.push((create_record_item(&record), Some(epoch)));
+                    let starts_epoch = kind == RecordKind::EpochStart && !is_repeated;
+                    if !starts_epoch && progress.read_epoch.is_some_and(|read| read != epoch) {
+                        // The log has lost the record at `read_lsn`, so the slot needs a snapshot.
+                        *progress = SlotProgress::default();
+                    } else if !is_repeated {
+                        (progress.read_lsn, progress.read_epoch) = (Some(lsn), Some(epoch));
+                        self.items.push((create_record_item(&record), Some(epoch)));
+                    }
                 }
             }
             ReadItem::Failed { slot, error: ReadError::TooOld } => {
                 let node = self.node;
                 let progress = self.get_progress(slot)?;
+                // An idle slot's last record can be of any age.
+                if std::mem::take(&mut progress.needs_verification) {
+                    return Ok(());
+                }
                 // A complete slot's snapshot is left to the next round, or this one might never end.
                 if !progress.is_complete() && progress.too_old_node.replace(node).is_some() {
                     tracing::debug!(slot, "the log has expired; taking another snapshot");

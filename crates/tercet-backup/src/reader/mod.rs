@@ -33,6 +33,8 @@ struct SlotProgress {
     read_lsn: Option<Lsn>,
     /// Of the record at `read_lsn`, if known.
     read_epoch: Option<Epoch>,
+    /// The record at `read_lsn` is to be read again, to compare its epoch.
+    needs_verification: bool,
     /// An upper bound of the LSNs acknowledged before the round started.
     target_lsn: Option<Lsn>,
     /// A replica that no longer has the next record. A second one makes a snapshot necessary.
@@ -54,9 +56,13 @@ impl SlotProgress {
     /// committed records, after which their LSNs are reused.
     fn has_diverged(&self, probes: &Probes, end: LogPosition) -> bool {
         let (Some(lsn), Some(epoch)) = (self.read_lsn, self.read_epoch) else { return false };
+        end.lsn < lsn || self.find_logged_epoch(probes, end).is_some_and(|logged| logged != epoch)
+    }
+
+    /// The epoch at `read_lsn` of the log that ends at `end`, unless its history has been pruned.
+    fn find_logged_epoch(&self, probes: &Probes, end: LogPosition) -> Option<Epoch> {
         let mut logs = probes.0.iter().filter(|(_, probe)| probe.get_last_position() == end);
-        end.lsn < lsn
-            || logs.any(|(_, probe)| probe.history.find_epoch(lsn).is_some_and(|at| at != epoch))
+        logs.find_map(|(_, probe)| probe.history.find_epoch(self.read_lsn?))
     }
 
     /// Selects the replica from which to read up to `min_lsn`. Equally good ones take turns.
@@ -156,7 +162,16 @@ impl Source {
         };
         let start_slot = |(&slot, &read_lsn)| {
             let read_epoch = epochs.get(&slot).copied();
-            (slot, SlotProgress { read_lsn, read_epoch, ..SlotProgress::default() })
+            let needs_verification = self.verifies_positions && read_epoch.is_some();
+            (
+                slot,
+                SlotProgress {
+                    read_lsn,
+                    read_epoch,
+                    needs_verification,
+                    ..SlotProgress::default()
+                },
+            )
         };
         let mut slots: Slots = positions.iter().map(start_slot).collect();
         let (mut previous_count, mut progress_time) = (usize::MAX, Instant::now());
@@ -223,6 +238,7 @@ impl Source {
             if progress.has_diverged(&probes, end) {
                 *progress = SlotProgress::default();
             }
+            progress.needs_verification &= progress.find_logged_epoch(&probes, end).is_none();
             let was_complete = progress.is_complete();
             // A later probe lowers the bound if the records that determined it were uncommitted
             // and have been truncated.

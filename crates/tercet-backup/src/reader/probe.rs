@@ -33,17 +33,17 @@ impl Probes {
 }
 
 impl Source {
-    /// Returns an LSN for each slot that no acknowledged write exceeds.
-    pub async fn read_last_lsns(&self) -> Result<BTreeMap<Slot, Lsn>> {
+    /// Returns a position for each slot that no acknowledged write exceeds.
+    pub async fn read_last_positions(&self) -> Result<BTreeMap<Slot, LogPosition>> {
         let (slots, mut retry) = (Vec::from_iter(SlotRange::ALL.iter()), Retry::default());
-        let select_lsn = |(slot, probes): (Slot, Probes)| {
+        let select_end = |(slot, probes): (Slot, Probes)| {
             let create_error = || io::Error::other(format!("slot {slot} has no quorum"));
-            anyhow::Ok((slot, probes.find_log_end().ok_or_else(create_error)?.lsn))
+            anyhow::Ok((slot, probes.find_log_end().ok_or_else(create_error)?))
         };
         loop {
             let answers = self.probe_slots(&self.controller.get_topology(), &slots).await;
-            match answers.into_iter().map(select_lsn).collect() {
-                Ok(lsns) => return Ok(lsns),
+            match answers.into_iter().map(select_end).collect() {
+                Ok(positions) => return Ok(positions),
                 Err(error) => retry.wait_after(error).await?,
             }
         }

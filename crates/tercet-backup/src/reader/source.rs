@@ -1,11 +1,13 @@
 //! Reads from storage nodes.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tercet_cluster::{ClusterId, Topology};
 use tercet_controller_client::ControllerClient;
 use tercet_loader::Retry;
@@ -15,12 +17,14 @@ use tercet_log::message::{
 use tercet_log::{HashRange, Lsn, NodeId, Slot};
 use tercet_net::{Connection, Network, Service};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A storage node is silent while it folds a large list or searches its WAL.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long fetches prefer other replicas to one that has failed.
+const FAILURE_RETENTION: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Source {
@@ -36,6 +40,11 @@ pub struct Source {
     pub reads_tails: bool,
     /// If not, a round that needs one fails.
     pub takes_snapshots: bool,
+    /// Whether a round reads the records at its positions again if no epoch history covers them. That
+    /// can take a pass over the whole WAL, so it is for the positions of an earlier process.
+    pub verifies_positions: bool,
+    /// When a fetch from each storage node last failed.
+    pub fetch_failure_times: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
 }
 
 /// The items of one read request.
@@ -79,6 +88,8 @@ impl Source {
             log_read_interval: None,
             reads_tails: false,
             takes_snapshots: true,
+            verifies_positions: false,
+            fetch_failure_times: Arc::default(),
         }
     }
 
@@ -90,17 +101,27 @@ impl Source {
         let mut retry = Retry::default();
         loop {
             let topology = self.controller.get_topology();
-            let placement = topology.slots.get(slot).into_iter();
-            let nodes: Vec<_> = placement.flat_map(|placement| placement.iter_voters()).collect();
-            let node = nodes[rand::random_range(..nodes.len())];
+            let node = self.select_fetch_node(&topology, slot);
+            let node = node.with_context(|| format!("slot {slot} has no replica"))?;
             match self.fetch_from(&topology, node, operation.clone()).await {
                 Ok(result) => return Ok(result),
                 Err(error) => {
+                    self.fetch_failure_times.lock().insert(node, Instant::now());
                     let message = format!("cannot read a key of slot {slot}: {error:#}");
                     retry.wait_after(io::Error::other(message).into()).await?;
                 }
             }
         }
+    }
+
+    /// A silent replica delays each fetch by a timeout, so it is selected last.
+    fn select_fetch_node(&self, topology: &Topology, slot: Slot) -> Option<NodeId> {
+        let mut failure_times = self.fetch_failure_times.lock();
+        failure_times.retain(|_, time| time.elapsed() < FAILURE_RETENTION);
+        topology.slots.get(slot)?.iter_voters().min_by_key(|node| {
+            let is_down = topology.storage_nodes[node].is_down;
+            (failure_times.get(node).copied(), is_down, rand::random::<u32>())
+        })
     }
 
     async fn fetch_from(

@@ -129,7 +129,7 @@ impl Export<'_> {
     async fn start_from_file(&self, path: &Path) -> Result<()> {
         let (writer, claim) = (&self.writer, self.writer.get_claim());
         let file = LsnFile::read(path, &writer.source)?;
-        let get_lsn = |contents: &SlotContents| Some(file.lsns[usize::from(contents.slot)]);
+        let get_log_end = |contents: &SlotContents| file.log_ends[usize::from(contents.slot)];
         self.find_intact_shards(&file).await?;
         claim.acquire(claim.read_run_keys().await?).await?;
         if !path.exists() {
@@ -140,7 +140,8 @@ impl Export<'_> {
         let mut slots = writer.target.inspect_slots(&writer.format).await?;
         slots.retain(|contents| {
             let lsn = writer.format.parse_lsn(&contents.marker);
-            !writer.format.is_own(&contents.marker) || lsn.is_some() && lsn < get_lsn(contents)
+            !writer.format.is_own(&contents.marker)
+                || lsn.is_some_and(|lsn| lsn < get_log_end(contents).lsn)
         });
         writer.read_markers().await?;
         // A node that has these unique markers has everything that the next check finds.
@@ -150,7 +151,9 @@ impl Export<'_> {
         slots.retain(|contents| {
             contents.has_keys && shards.iter().any(|shard| shard.slots.contains(contents.slot))
         });
-        writer.set_markers(slots.iter().map(|contents| (contents.slot, get_lsn(contents)))).await?;
+        writer
+            .set_markers(slots.iter().map(|contents| (contents.slot, Some(get_log_end(contents)))))
+            .await?;
         // The file no longer describes the target, which a second use would corrupt.
         std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))
     }
@@ -159,8 +162,8 @@ impl Export<'_> {
     async fn catch_up(&self) -> Result<()> {
         let (start, writer) = (Instant::now(), &self.writer);
         writer.counted_keys.lock().clear();
-        writer
-            .source
+        let verifies_positions = self.complete_time.get().is_none();
+        Source { verifies_positions, ..writer.source.clone() }
             .read_checked_slots(&writer.get_positions(), &writer.get_epochs(), || {
                 TargetSink::new(writer.clone())
             })

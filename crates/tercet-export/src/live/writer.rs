@@ -13,7 +13,7 @@ use tercet_backup::{Epochs, Item, ItemSink, Positions, Source, visit_keys};
 use tercet_data::effect::{Effect, EffectEncoder, Opcode, decode_effects};
 use tercet_import::Shard;
 use tercet_loader::Pipeline;
-use tercet_log::{Epoch, Lsn, Slot};
+use tercet_log::{Epoch, LogPosition, Lsn, Slot};
 use tercet_resp::{SLOT_COUNT, Value};
 
 use super::claim::{Claim, RunKey};
@@ -111,16 +111,18 @@ impl Writer {
         Ok(difference_count)
     }
 
-    /// Declares that each of `slots` holds the state at its LSN, or else must be copied. The
+    /// Declares that each of `slots` holds the state at its position, or else must be copied. The
     /// markers must have been read.
     pub async fn set_markers(
         &self,
-        slots: impl Iterator<Item = (Slot, Option<Lsn>)>,
+        slots: impl Iterator<Item = (Slot, Option<LogPosition>)>,
     ) -> Result<()> {
-        let encode = |(slot, lsn): (Slot, Option<Lsn>)| {
-            let marker = lsn.map_or_else(
+        let encode = |(slot, position): (Slot, Option<LogPosition>)| {
+            let marker = position.map_or_else(
                 || self.format.generate_unique(),
-                |lsn| self.format.format_lsn(lsn, None),
+                |LogPosition { lsn, epoch }| {
+                    self.format.format_lsn(lsn, (epoch > Epoch(0)).then_some(epoch))
+                },
             );
             let mut pipeline = Pipeline::new(slot);
             let expected = self.lock_slot(slot).marker.clone()?;

@@ -125,3 +125,30 @@ fn backup_reads_from_the_partner_of_a_witness() {
     cluster.restart(peer);
     assert_key_is_restored(&cluster, &location, "witnessed");
 }
+
+/// The second epoch after the loss prunes the history that shows the reused LSN.
+#[test]
+fn restarted_archiver_does_not_continue_a_log_that_has_lost_its_last_record() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    set_key(&cluster, "kept");
+    let archiver = Archiver::start(&mut cluster, "1h");
+    stop_third_replica(&cluster);
+    set_key(&cluster, "lost");
+    archiver.stop(&mut cluster);
+    recover_from_third_replica(&mut cluster);
+    let read_key = |cluster: &Cluster| cluster.connect().call_until_success(["GET", "key"]);
+    assert_eq!(read_key(&cluster), "kept".into());
+    for index in cluster.find_nodes(Role::Storage) {
+        let is_ready = || cluster.node(index).fetch_path("/ready").contains(" 200 ");
+        wait_until("/ready", DEFAULT_TIMEOUT, is_ready);
+    }
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    read_key(&cluster);
+    std::thread::sleep(Duration::from_secs(1));
+    let time = capture_time();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.wait_for_time_ranges(&cluster, 2);
+    archiver.stop(&mut cluster);
+    let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
+    assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
+}

@@ -114,3 +114,25 @@ pub fn assert_fails_with(mut command: Command, expected_message: &str) {
         output.status
     );
 }
+
+pub fn stop_third_replica(cluster: &Cluster) {
+    let index = cluster.find_nodes(Role::Storage)[2];
+    let is_ready = || cluster.node(index).fetch_path("/ready").contains(" 200 ");
+    wait_until("/ready", DEFAULT_TIMEOUT, is_ready);
+    cluster.kill(index);
+}
+
+/// Damages two zones and accepts the loss of the writes since [`stop_third_replica`].
+pub fn recover_from_third_replica(cluster: &mut Cluster) {
+    let [a, b, c] = cluster.find_nodes(Role::Storage)[..] else { panic!() };
+    let compute_node = cluster.find_nodes(Role::Compute)[0];
+    cluster.kill_nodes(&[a, b, compute_node]);
+    for index in [a, b] {
+        let path = cluster.node(index).data_dir.as_ref().unwrap().join("manifest");
+        let mut contents = std::fs::read(&path).unwrap();
+        contents[10] ^= 0xff;
+        std::fs::write(path, contents).unwrap();
+    }
+    cluster.node_mut(a).argv.push("--accept-data-loss".to_owned());
+    [c, b, a, compute_node].into_iter().for_each(|index| cluster.restart(index));
+}

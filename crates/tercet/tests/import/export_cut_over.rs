@@ -4,7 +4,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use tercet_bench::testbed::{Replication, Testbed};
 use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
-use crate::data_set::{assert_fails_with, call_all};
+use crate::data_set::{
+    assert_fails_with, call_all, recover_from_third_replica, stop_third_replica,
+};
 use crate::export_live::start_export;
 use crate::support::{
     LIBRARY, Migration, start_both_sides, start_valkey_cluster, wait_for_gossip, wait_for_reply,
@@ -143,35 +145,48 @@ fn pfcount_does_not_prevent_a_cut_over() {
 #[test]
 fn slot_whose_lsns_are_reused_after_a_data_loss_is_copied_again() {
     let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
-    let (&[a, b, c], compute_node) =
-        (&cluster.find_nodes(Role::Storage)[..], cluster.find_nodes(Role::Compute)[0])
-    else {
-        panic!()
-    };
     call_all(&mut client, &["SET {a}first 1"]);
-    wait_until("/ready", DEFAULT_TIMEOUT, || {
-        cluster.node(c).fetch_path("/ready").contains(" 200 ")
-    });
     let exporter = start_export(&mut cluster, &server);
-    exporter.cluster.kill(c);
+    stop_third_replica(exporter.cluster);
     call_all(&mut client, &["SET {a}lost 1", "SET {a}lost 2", "SET {a}lost 3", "SET {a}lost 4"]);
     wait_for_reply(&mut target, "GET {a}lost", "4".into());
     exporter.send_signal(Signal::TERM);
     exporter.assert_exit(1, "");
 
-    cluster.kill_nodes(&[a, b, compute_node]);
-    for index in [a, b] {
-        let path = cluster.node(index).data_dir.as_ref().unwrap().join("manifest");
-        let mut contents = std::fs::read(&path).unwrap();
-        contents[10] ^= 0xff;
-        std::fs::write(path, contents).unwrap();
-    }
-    cluster.node_mut(a).argv.push("--accept-data-loss".to_owned());
-    [c, b, a, compute_node].into_iter().for_each(|index| cluster.restart(index));
+    recover_from_third_replica(&mut cluster);
     for index in 0..10 {
         call_all(&mut client, &[&format!("SET {{a}}new{index} 1")]);
     }
     assert_eq!(call_all(&mut client, &["EXISTS {a}lost"]), [0.into()]);
     start_export(&mut cluster, &server).cut_over_with_retries();
     cluster.run_command(&["export", "--verify", "--target", &server.address()]);
+}
+
+#[test]
+fn rollback_copies_a_slot_whose_lsns_are_reused_after_a_data_loss() {
+    let (mut cluster, mut client, server, mut source) = start_both_sides(&[]);
+    let (address, path) =
+        (server.address(), cluster.directory().join("lsns").display().to_string());
+    call_all(&mut source, &["SET {a}lost 1"]);
+    stop_third_replica(&cluster);
+    Migration::start_import(&mut cluster, &[&address, "--lsn-file", &path]).cut_over();
+    recover_from_third_replica(&mut cluster);
+    for index in 0..20 {
+        call_all(&mut client, &[&format!("SET {{a}}new{index} 1")]);
+    }
+    Migration::start(&mut cluster, &["export", "--target", &address, "--from-lsn-file", &path])
+        .cut_over_with_retries();
+    cluster.run_command(&["export", "--verify", "--target", &address]);
+}
+
+#[test]
+fn missing_keys_are_fetched_while_a_storage_node_is_silent() {
+    let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
+    let script = "for index = 1, 3000 do redis.call(ARGV[1], '{a}' .. index, ARGV[2]) end";
+    client.call_until_success(["EVAL", script, "1", "a", "SET", "1"]);
+    let exporter = start_export(&mut cluster, &server);
+    exporter.cluster.pause(exporter.cluster.find_nodes(Role::Storage)[2]);
+    target.call_until_success(["EVAL", script, "1", "a", "EXPIRE", "0"]);
+    client.call_until_success(["EVAL", script, "1", "a", "EXPIRE", "9000"]);
+    wait_for_reply(&mut target, "GET {a}3000", "1".into());
 }

@@ -1,0 +1,9 @@
+# A rollback, or a restarted archiver, continued a log that had lost its position
+
+- **Found by:** review of the fix in [export-reused-lsns.md](export-reused-lsns.md) (model-run).
+- **How it showed:** after `--accept-data-loss`, `export --from-lsn-file` omitted new writes, and a continued backup restored a lost one for a time after the loss.
+- **Causes:** the LSN file had no epochs. And epochs were compared only with the replicas' history, which the next takeover prunes.
+- **Fix:** the file has epochs. Each record must have its predecessor's epoch, unless it starts one. A new process reads the record at its stored position again, if no history covers it.
+- **Rejected:** reading that record again in every round. For an idle slot that is a pass over the whole WAL after each takeover, in which other slots' logs can expire.
+- **Not covered:** the file has no epochs before cluster version 5. A second epoch that starts exactly after the position goes unnoticed if the record before it has just left the WAL, or if a running process made no request between the two epochs.
+- **Tests:** `rollback_copies_a_slot_whose_lsns_are_reused_after_a_data_loss`, `restarted_archiver_does_not_continue_a_log_that_has_lost_its_last_record`.
