@@ -11,6 +11,4 @@
   and gets UNKNOWNOUTCOME after 5 s if its node cannot reach another that is up.
 - **Second fix:** independent testing found that a deleted user could recreate itself from a partitioned zone as that healed. Each change
   of metadata now checks the caller against the version that it replaces. Test: `user_that_is_deleted_during_its_request_cannot_recreate_itself`.
-- **Still open:** a down node that reaches no controller, or whose clocks stopped during the pause, uses the old values for commands
-  without keys. Refusing them would also stop AUTH and PUBLISH in an outage of the controllers.
-  `resumed_node_without_controllers_runs_no_replaced_function` is an expected failure.
+- **Later:** [a lease or a peer now confirms them](stale-metadata-without-controllers.md), and [an unreachable peer answers through the controllers](barrier-unreachable-peer.md).

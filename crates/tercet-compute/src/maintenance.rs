@@ -47,6 +47,8 @@ pub(crate) fn spawn_tasks(
     let worker = Worker::get_current(node, event_loops.handles().len());
     spawn_local(follow_topology(node));
     spawn_local(node.detect_pauses());
+    spawn_local(node.run_metadata_queries());
+    spawn_local(node.answer_stored_requests());
     let (node_id, incarnation) = (node.ownership.node_id, node.ownership.incarnation);
     spawn_local(node.slot_history.run_persistence(&node.controller, node_id, incarnation));
     spawn_local(announce_takeovers(node));

@@ -140,6 +140,11 @@ impl MetadataCache {
         }
     }
 
+    /// Returns the entries that a refresh would adopt, and their topology version.
+    pub fn get_latest_entries(&self, controller: &ControllerClient) -> (u64, MetadataEntries) {
+        select_latest_entries(&mut self.early_entries.lock(), &controller.get_topology())
+    }
+
     /// Adopts the metadata of the latest topology. If it differs, calls `apply_change` with the
     /// previous and the new generation, before any later refresh.
     pub fn refresh(
@@ -148,11 +153,8 @@ impl MetadataCache {
         apply_change: impl FnOnce(&Metadata, &Metadata),
     ) -> anyhow::Result<()> {
         let mut early_entries = self.early_entries.lock();
-        let (previous, topology) = (self.get_current(), controller.get_topology());
-        early_entries.take_if(|(version, _)| *version <= topology.version);
-        let entries = early_entries
-            .clone()
-            .map_or_else(|| collect_entries(&topology), |(_, entries)| entries);
+        let (_, entries) = select_latest_entries(&mut early_entries, &controller.get_topology());
+        let previous = self.get_current();
         if let Some(next) = previous.apply_entries(&entries)?.map(Arc::new) {
             *self.current.write() = next.clone();
             self.generation.store(next.generation, Release);
@@ -160,4 +162,12 @@ impl MetadataCache {
         }
         Ok(())
     }
+}
+
+fn select_latest_entries(
+    early_entries: &mut Option<(u64, MetadataEntries)>,
+    topology: &Topology,
+) -> (u64, MetadataEntries) {
+    early_entries.take_if(|(version, _)| *version <= topology.version);
+    early_entries.clone().unwrap_or_else(|| (topology.version, collect_entries(topology)))
 }

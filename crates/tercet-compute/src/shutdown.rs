@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tercet_cluster::{ClientCommand, Topology};
+use tercet_cluster::ClientCommand;
 use tercet_controller_client::ControllerClient;
 use tercet_log::{Incarnation, NodeId};
 use tokio::signal::unix::Signal;
 use tokio::time::{sleep, timeout};
 
 use crate::clients::Client;
-use crate::node::Node;
+use crate::node::{Node, has_slots};
 
 /// Covers a leader election.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -101,11 +101,4 @@ async fn drain_node(
         }
         sleep(POLL_INTERVAL).await;
     }
-}
-
-fn has_slots(topology: &Topology, node: NodeId) -> bool {
-    topology.slots.ranges().iter().any(|(_, placement)| {
-        placement.assigned_owner.node == node
-            || placement.advertised_owner.is_some_and(|owner| owner.node == node)
-    })
 }

@@ -45,6 +45,8 @@ pub enum Service {
     Clock,
     /// Adds a script to the cache of another compute node.
     Script,
+    /// Reads the users and function libraries of a compute node that has a lease.
+    MetadataQuery,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

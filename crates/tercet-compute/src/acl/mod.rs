@@ -148,6 +148,15 @@ impl Users {
         Ok(names.iter().filter_map(|name| self.users.remove(*name)).count())
     }
 
+    /// Whether some credentials that `previous` accepts for the client's user are no longer valid.
+    pub fn revokes_login(&self, previous: &Self, client: &Client) -> bool {
+        let name = client.details.lock().user_name.clone().into_bytes();
+        let Some((old, new)) = previous.find(&name).zip(self.find(&name)) else { return false };
+        let has_lost_password = old.accepts_any_password
+            || old.password_digests.iter().any(|digest| !new.password_digests.contains(digest));
+        old.is_enabled && (!new.is_enabled || (has_lost_password && !new.accepts_any_password))
+    }
+
     /// Whether the client's user, one of `previous`, still exists and may use all of the client's
     /// subscriptions.
     pub fn permits_connection(&self, previous: &Self, client: &Client) -> bool {

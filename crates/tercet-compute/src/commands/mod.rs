@@ -12,6 +12,7 @@ mod data_command;
 mod diagnostics;
 mod fence;
 mod info;
+mod keyless;
 mod keyspace;
 mod pause;
 mod pubsub;

@@ -291,6 +291,10 @@ impl ServerContext<'_> {
             let message = "EXECABORT Transaction discarded because of previous errors.";
             return Err(make_coded_error(message));
         }
+        if slot.is_none() {
+            let specs = transaction.commands.iter().map(|command| command.spec);
+            self.session.admit_keyless_commands(specs).await?;
+        }
         if transaction.access == Access::Insert {
             self.session.check_memory().map_err(|error| make_abort_error(&error))?;
         }

@@ -1,6 +1,7 @@
 //! Reads and changes the settings, users and functions that the controllers store.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tercet_cluster::{ControllerError, MAX_METADATA_BYTES};
@@ -22,8 +23,12 @@ impl Node {
         self.metadata.refresh(&self.controller, |previous, next| {
             self.apply_memory_limit(next.settings.max_memory_bytes);
             if !Arc::ptr_eq(&previous.users, &next.users) {
+                let may_have_stale_logins = self.metadata_confirmation.has_timed_out.load(SeqCst);
                 for client in self.clients.collect_all() {
-                    if !next.users.permits_connection(&previous.users, &client) {
+                    if !next.users.permits_connection(&previous.users, &client)
+                        || (may_have_stale_logins
+                            && next.users.revokes_login(&previous.users, &client))
+                    {
                         client.request_close();
                     }
                 }

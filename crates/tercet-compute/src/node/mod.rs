@@ -2,6 +2,7 @@
 
 mod function_barrier;
 mod keyspace_check;
+mod metadata_confirmation;
 mod metadata_updates;
 mod resumption;
 
@@ -18,6 +19,7 @@ use tercet_controller_client::ControllerClient;
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::Network;
 
+use self::metadata_confirmation::MetadataConfirmation;
 use crate::acl::AclLog;
 use crate::client_memory::ClientMemory;
 use crate::clients::{Clients, SelfRedirects};
@@ -65,6 +67,7 @@ pub(crate) struct Node {
     pub metadata: MetadataCache,
     /// A later request may follow a pause in which `metadata` has missed a change.
     metadata_deadline: CachePadded<AtomicCell<Time>>,
+    metadata_confirmation: MetadataConfirmation,
     pub statistics: Statistics,
     /// Executes the requests that have very many arguments.
     pub bulk_loop: tokio::runtime::Handle,
@@ -126,6 +129,7 @@ impl Node {
             slots,
             metadata,
             metadata_deadline: Default::default(),
+            metadata_confirmation: Default::default(),
             pause: Default::default(),
             monitors: Default::default(),
             memory_exhaustion_ns: Default::default(),
@@ -190,6 +194,14 @@ impl Node {
         let id = self.ownership.served_epochs.find_owner(slot, topology.slots.get(slot)?)?.node;
         topology.compute_nodes.contains_key(&id).then_some(id)
     }
+}
+
+/// Whether any slot is assigned to `node`, or advertised as its own.
+pub(crate) fn has_slots(topology: &Topology, node: NodeId) -> bool {
+    topology.slots.ranges().iter().any(|(_, placement)| {
+        placement.assigned_owner.node == node
+            || placement.advertised_owner.is_some_and(|owner| owner.node == node)
+    })
 }
 
 /// The deadlines set by CLIENT PAUSE, in nanoseconds of the monotonic clock.

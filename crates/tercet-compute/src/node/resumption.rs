@@ -1,7 +1,7 @@
-//! Updates the users and functions after a pause of this process.
+//! Updates the topology and its metadata after a pause of this process.
 //!
-//! Their changes do not wait for a node that is down. Fencing stops its commands on keys, and the
-//! other commands wait here.
+//! The commands that have no keys and need no [confirmation](super::metadata_confirmation), such as
+//! CLUSTER SLOTS, wait here.
 
 use std::time::Duration;
 

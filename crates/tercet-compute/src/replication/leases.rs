@@ -63,6 +63,15 @@ impl SharedLease {
         self.poll_renewal(&self.confirmation_waiters, waker, || !self.needs_confirmation(arrival))
     }
 
+    /// [`Self::poll_validity`] and [`Self::poll_confirmation`] together.
+    pub fn poll_ownership(&self, arrival: ClockReading, waker: &Waker) -> Poll<()> {
+        self.poll_renewal(&self.confirmation_waiters, waker, || self.proves_ownership(arrival))
+    }
+
+    pub fn proves_ownership(&self, arrival: ClockReading) -> bool {
+        self.covers(arrival) && !self.needs_confirmation(arrival.monotonic)
+    }
+
     /// A pause can stop every local clock, and then only a later round trip reveals it.
     #[inline]
     pub fn needs_confirmation(&self, arrival: Time) -> bool {
@@ -122,7 +131,7 @@ impl SharedLease {
         self.renewal_triggers.iter().for_each(|trigger| trigger.notify_one());
     }
 
-    fn covers(&self, arrival: ClockReading) -> bool {
+    pub fn covers(&self, arrival: ClockReading) -> bool {
         let monotonic = self.get_renewal_time();
         let renewal =
             ClockReading { monotonic, wall_clock_ms: self.renewal_wall_clock_ms.load(Relaxed) };
@@ -138,6 +147,8 @@ pub(super) struct Leases {
     pub is_suspended: AtomicBool,
     pub grant_count: AtomicU64,
     pub wait_count: Counter,
+    /// Has the latest renewal of any claim.
+    pub latest_lease: SharedLease,
     state: Mutex<State>,
 }
 
@@ -172,6 +183,7 @@ impl Leases {
             is_suspended: AtomicBool::new(false),
             grant_count: AtomicU64::new(0),
             wait_count: Counter::default(),
+            latest_lease: SharedLease::new(read_mode, Default::default()),
             state: Mutex::default(),
         }
     }
@@ -236,6 +248,7 @@ impl Leases {
     pub fn wake_waiters(&self) {
         let state = self.state.lock();
         state.leases.values().for_each(|lease| self.wake_lease_waiters(lease));
+        self.wake_lease_waiters(&self.latest_lease);
     }
 
     /// Serves one lease connection until it fails.
@@ -252,6 +265,14 @@ impl Leases {
         tokio::select! {
             result = self.send_requests(sender, node, &grants) => result,
             result = self.receive_grants(receiver, node, &grants) => result,
+            result = self.forward_renewal_requests() => result,
+        }
+    }
+
+    async fn forward_renewal_requests(&self) -> io::Result<()> {
+        loop {
+            self.latest_lease.renewal_triggers[0].notified().await;
+            self.renew_now();
         }
     }
 
@@ -336,12 +357,19 @@ impl Leases {
                 lease.min_clock_offset_ms.store(offset.min_ms, Relaxed);
                 lease.max_clock_offset_ms.store(offset.max_ms, Relaxed);
             }
-            lease.renewal_wall_clock_ms.store(renewal.wall_clock_ms, Relaxed);
-            if lease.renewal_monotonic_ns.swap(renewal.monotonic.0, Release) < renewal.monotonic.0 {
-                self.wake_lease_waiters(lease);
+            self.publish_renewal(lease, renewal);
+            if renewal.monotonic > self.latest_lease.get_renewal_time() {
+                self.publish_renewal(&self.latest_lease, renewal);
             }
         }
         Ok(())
+    }
+
+    fn publish_renewal(&self, lease: &SharedLease, renewal: ClockReading) {
+        lease.renewal_wall_clock_ms.store(renewal.wall_clock_ms, Relaxed);
+        if lease.renewal_monotonic_ns.swap(renewal.monotonic.0, Release) < renewal.monotonic.0 {
+            self.wake_lease_waiters(lease);
+        }
     }
 
     fn wake_lease_waiters(&self, lease: &SharedLease) {

@@ -11,6 +11,7 @@ mod storage_time;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -197,6 +198,20 @@ impl Replicator {
 
     pub(crate) fn create_batch_scheduler(&self, thread_count: usize) -> BatchScheduler {
         BatchScheduler::new(self.shared.appender.clone(), thread_count)
+    }
+
+    /// Whether any claim's lease lasts until `arrival` by this node's clocks.
+    pub fn has_valid_lease(&self, arrival: ClockReading) -> bool {
+        self.shared.leases.latest_lease.covers(arrival)
+    }
+
+    /// Whether any claim could answer a read that was received before `arrival`.
+    pub fn has_confirmed_lease(&self, arrival: ClockReading) -> bool {
+        self.shared.leases.latest_lease.proves_ownership(arrival)
+    }
+
+    pub fn poll_confirmed_lease(&self, arrival: ClockReading, waker: &Waker) -> Poll<()> {
+        self.shared.leases.latest_lease.poll_ownership(arrival, waker)
     }
 
     pub fn renew_leases(&self) {

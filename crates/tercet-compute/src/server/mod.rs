@@ -36,7 +36,6 @@ use crate::config::{ComputeConfig, KEEPALIVE_TIME};
 use crate::event_loops::EventLoops;
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
-use crate::replication::read_time;
 use crate::statistics::{ThreadStatistics, Total};
 use crate::worker::Worker;
 
@@ -199,8 +198,7 @@ impl Acceptor {
             let count_guard = ConnectionCountGuard::new(reactor.statistics);
             let (tls_acceptor, sender) = (tls_acceptor.clone(), reactor.sender.clone());
             reactor.event_loop.spawn(async move {
-                // The user `default` may have got a password.
-                node.wait_for_current_metadata(read_time()).await;
+                node.confirm_default_user().await;
                 match open_transport(stream, role, tls_acceptor).await {
                     Ok((transport, endpoints)) => {
                         _ = sender.send(AcceptedClient { transport, endpoints, count_guard });

@@ -33,6 +33,7 @@ pub(crate) async fn accept_peers(
             Service::Bus => _ = tokio::spawn(node.bus.run_receiver(connection)),
             Service::ShardFeed => _ = tokio::spawn(node.bus.feeds.run_sender(connection)),
             Service::FunctionBarrier => _ = tokio::spawn(node.serve_function_barrier(connection)),
+            Service::MetadataQuery => _ = tokio::spawn(node.serve_metadata_query(connection)),
             Service::KeyspaceCheck => _ = tokio::spawn(node.serve_keyspace_check(connection)),
             Service::Script => _ = tokio::spawn(receive_script(&node.scripts.cache, connection)),
             Service::Forward => {

@@ -239,7 +239,8 @@ impl Batch {
         let admission =
             slot.map(|slot| node.slots.try_admit(slot, Access::Read, self.arrival, waker));
         if matches!(admission, Some(Err(_)))
-            || node.may_have_stale_metadata(self.arrival.monotonic)
+            || (slot.is_none() && !node.is_metadata_confirmed(self.arrival))
+            || state.metadata.generation != node.metadata.get_generation()
             || !self.can_execute_inline(state, true)
         {
             return false;

@@ -84,17 +84,8 @@ async fn run_command(
         // The client may have repeated so old a request elsewhere.
         state.reroute = Reroute::Forbidden;
     }
-    if command.slot.is_none()
-        && state.node.may_have_stale_metadata(state.arrival.monotonic)
-        && state
-            .transaction
-            .iter()
-            .flat_map(|queued| &queued.commands)
-            .all(|queued| queued.slot.is_none())
-    {
-        Box::pin(state.node.wait_for_current_metadata(state.arrival.monotonic)).await;
-        state.refresh_metadata();
-        state.check_connected_after_delay()?;
+    if command.slot.is_none() && !matches!(spec.handler, Handler::Server(Exec)) {
+        state.admit_keyless_commands([spec]).await?;
     }
     let slot = command.slot.filter(|_| !matches!(spec.handler, Handler::Server(Sunsubscribe)));
     let mut previous_block = None;

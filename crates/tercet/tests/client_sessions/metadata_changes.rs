@@ -1,10 +1,12 @@
 //! Changes of the settings, users and functions that the controllers store.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
+use tercet_bench::testbed::Testbed;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, Value, wait_until};
 
+use crate::stale_map::{parse_fault, start_testbed};
 use crate::support::{Client, start_single_node};
 
 #[test]
@@ -40,15 +42,26 @@ fn revoked_permission_is_in_effect_on_every_node_once_it_is_acknowledged() {
     clients[1..].iter_mut().for_each(Client::assert_closed);
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Pause {
+    Plain,
+    WithoutControllers,
+    #[cfg(target_arch = "x86_64")]
+    WithStoppedClocks,
+}
+
 /// Sends each of `requests` to a paused node once another has acknowledged `change`.
-fn call_after_pause(
-    setup: &str,
-    change: &str,
-    requests: &[&str],
-    kills_controllers: bool,
-) -> Vec<Value> {
-    let cluster = Cluster::start();
+fn call_after_pause(setup: &str, change: &str, requests: &[&str], pause: Pause) -> Vec<Value> {
+    let mut cluster = Cluster::start();
     let paused_node = cluster.find_nodes(Role::Compute)[2];
+    #[cfg(target_arch = "x86_64")]
+    let clock = (pause == Pause::WithStoppedClocks).then(|| {
+        let clock = tercet_testkit::ShiftedClock::create(&cluster.directory().join("clock"), 0);
+        clock.apply_to_node(cluster.node_mut(paused_node));
+        cluster.restart(paused_node);
+        wait_until_owner(&cluster, paused_node);
+        clock
+    });
     let mut administrator = Client::connect_to_first(&cluster);
     let mut execute_command = |command: &str| {
         assert_eq!(administrator.0.call(Vec::from_iter(command.split('|'))).as_error(), None);
@@ -62,44 +75,118 @@ fn call_after_pause(
     };
     let mut clients = Vec::from_iter(requests.repeat(8).into_iter().map(connect));
     cluster.pause(paused_node);
+    let pause_start = Instant::now();
     sleep(Duration::from_secs(3));
     execute_command(change);
-    if kills_controllers {
+    if pause == Pause::WithoutControllers {
         cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
     }
     clients.iter_mut().for_each(|(client, request)| client.send(request));
+    #[cfg(target_arch = "x86_64")]
+    if let Some(clock) = clock {
+        let offset_ms = 10 - pause_start.elapsed().as_millis() as i64;
+        clock.set_offsets(offset_ms, offset_ms);
+    }
     cluster.resume(paused_node);
     clients.iter_mut().filter_map(|(client, _)| client.0.receive().ok()).collect()
 }
 
-fn call_replaced_function_after_pause(kills_controllers: bool) -> Vec<Value> {
+fn wait_until_owner(cluster: &Cluster, node: NodeIndex) {
+    wait_until("the node serves a slot", DEFAULT_TIMEOUT, || {
+        tercet_testkit::Connection::open(&cluster.node(node).address).is_ok_and(|mut connection| {
+            ["a", "b", "c"].iter().any(|key| connection.call(["EXISTS", key]).as_error().is_none())
+        })
+    });
+}
+
+fn check_replaced_function(pause: Pause) {
     let [old, new] = [1, 2].map(|version| {
         format!("FUNCTION|LOAD|REPLACE|#!lua name=shop\nredis.register_function('f', function() return {version} end)")
     });
-    call_after_pause(&old, &new, &["FCALL f 0"], kills_controllers)
+    let replies = call_after_pause(&old, &new, &["FCALL f 0"], pause);
+    assert_eq!(replies, vec![Value::Integer(2); 8]);
 }
 
-#[test]
-fn resumed_node_without_controllers_runs_no_replaced_function() {
-    let is_stale = call_replaced_function_after_pause(true).contains(&Value::Integer(1));
-    tercet_testkit::allow_known_failure(if is_stale {
-        Err("FCALL ran the old library".into())
-    } else {
-        Ok(())
-    });
+fn check_revoked_user(pause: Pause) {
+    let requests = ["PUBLISH channel message", "AUTH alice x", "ACL SETUSER bob on", "ACL LIST"];
+    let replies = call_after_pause("PING", "ACL|SETUSER|alice|off|-@all", &requests, pause);
+    assert!(replies.iter().all(|reply| reply.as_error().is_some()), "{replies:?}");
 }
 
 #[test]
 fn resumed_node_runs_no_replaced_function() {
-    let replies = call_replaced_function_after_pause(false);
-    assert!(replies.iter().all(|reply| *reply == Value::Integer(2)), "{replies:?}");
+    check_replaced_function(Pause::Plain);
+}
+
+#[test]
+fn resumed_node_without_controllers_runs_no_replaced_function() {
+    check_replaced_function(Pause::WithoutControllers);
 }
 
 #[test]
 fn resumed_node_serves_no_revoked_user() {
-    let requests = ["PUBLISH channel message", "AUTH alice x", "ACL SETUSER bob on"];
-    let replies = call_after_pause("PING", "ACL|SETUSER|alice|off|-@all", &requests, false);
-    assert!(replies.iter().all(|reply| reply.as_error().is_some()), "{replies:?}");
+    check_revoked_user(Pause::Plain);
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn resumed_node_with_stopped_clocks_serves_no_revoked_user() {
+    check_revoked_user(Pause::WithStoppedClocks);
+}
+
+#[test]
+fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
+    let fault = parse_fault("partition", "controller");
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let targets = fault.resolve_targets(&testbed).unwrap();
+    let deposed_node = targets.nodes[0];
+    let mut other_nodes = testbed.cluster.find_nodes(Role::Compute);
+    other_nodes.retain(|&index| index != deposed_node);
+    let [mut administrator, mut client] = [other_nodes[0], deposed_node]
+        .map(|index| Client::connect(&testbed.cluster.node(index).address));
+    client.assert_replies("ACL SETUSER alice on >old allchannels +@all", "+OK");
+    testbed.inject_fault(fault.kind, &targets).unwrap();
+    let cluster = &testbed.cluster;
+    cluster.pause(deposed_node);
+    administrator.wait_for_reply("ACL SETUSER alice resetpass >new", "+OK");
+    other_nodes.iter().for_each(|&index| cluster.pause(index));
+    cluster.resume(deposed_node);
+    let is_accepted = client.call("AUTH alice old").as_error().is_none();
+    client.assert_replies(
+        "PUBLISH channel message\nMULTI\nPUBLISH channel message\nEXEC\nPING",
+        "-CLUSTERDOWN... | +OK | +QUEUED | -CLUSTERDOWN... | +PONG",
+    );
+    other_nodes.iter().for_each(|&index| cluster.resume(index));
+    client.assert_closed();
+    tercet_testkit::expect_known_failure(
+        (!is_accepted).then_some(()).ok_or("AUTH accepted the old password".into()),
+    );
+}
+
+#[test]
+fn node_without_slots_serves_commands_without_keys_while_the_controllers_are_down() {
+    let cluster = Cluster::start();
+    let address = &cluster.get_addresses(Role::Compute)[2];
+    cluster.run_command(&["drain", address]);
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    sleep(Duration::from_secs(2));
+    Client::connect(address).assert_replies("PUBLISH channel message", "0");
+}
+
+#[test]
+fn change_is_confirmed_by_a_running_node_that_its_peers_cannot_reach() {
+    let mut cluster = Cluster::builder().compute_nodes(2).start();
+    let node = cluster.find_nodes(Role::Compute)[1];
+    // Peers connect to this port at the node's advertised host, 127.0.0.1.
+    let port = cluster.allocate_port();
+    cluster.node_mut(node).set_flag("--bus-listen", format!("127.0.0.2:{port}"));
+    cluster.restart(node);
+    wait_until_owner(&cluster, node);
+    let [mut administrator, mut client] = Client::connect_to_all(&cluster).try_into().ok().unwrap();
+    administrator.assert_replies("ACL SETUSER alice on nopass +ping", "+OK");
+    client.assert_replies("AUTH alice x\nPING", "+OK | +PONG");
+    administrator.assert_replies("ACL SETUSER alice -ping", "+OK");
+    client.assert_replies("PING", "-NOPERM...");
 }
 
 #[test]

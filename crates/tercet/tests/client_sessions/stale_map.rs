@@ -12,7 +12,7 @@ use crate::support::Client;
 const KEY: &str = "b";
 
 /// Returns a cluster whose links can get the faults of `schedule`.
-fn start_testbed(schedule: &[Fault]) -> TercetCluster {
+pub fn start_testbed(schedule: &[Fault]) -> TercetCluster {
     let config = TercetConfig {
         builder: Cluster::builder(),
         schedule,
@@ -24,7 +24,7 @@ fn start_testbed(schedule: &[Fault]) -> TercetCluster {
     TercetCluster::start(&config).unwrap()
 }
 
-fn parse_fault(kind: &str, peers: &str) -> Fault {
+pub fn parse_fault(kind: &str, peers: &str) -> Fault {
     let slot = hash_slot(KEY.as_bytes());
     format!("{kind}:owner-{slot}/{peers}@0s").parse().unwrap()
 }

@@ -1,0 +1,66 @@
+//! Keeps commands without keys, which no slot's fence stops, from using outdated users or functions.
+
+use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
+
+use super::make_coded_error;
+use crate::session::SessionState;
+
+/// Whether a command waits for `Node::confirm_metadata`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Confirmation {
+    Skipped,
+    /// The command executes even if that fails.
+    Attempted,
+    Required,
+}
+
+impl Confirmation {
+    fn from_command(spec: &CommandSpec) -> Self {
+        use ServerCommand::*;
+        let Handler::Server(command) = spec.handler else { return Self::Skipped };
+        match command {
+            // In an outage, clients must connect to get their redirects, and do not repeat a refused
+            // subscription. Their connections are closed once the node learns of a revocation.
+            Auth | Hello | Reset | Subscribe | Psubscribe | Ssubscribe | ConfigGet => {
+                Self::Attempted
+            }
+            Publish | Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo | FunctionDump
+            | FunctionList | FunctionKill | ScriptKill | AclDryRun | AclGetUser | AclList
+            | AclLog | AclUsers | ClientKill | ClientList | ClientPause | ClientUnpause
+            | ClientUnblock | Monitor | SlowlogGet | SlowlogReset | LatencyReset
+            | ConfigResetStat | PubsubChannels | PubsubShardChannels => Self::Required,
+            // The others use the connection, the slot map or statistics, or else a slot's lease or the
+            // controllers confirm them.
+            _ => Self::Skipped,
+        }
+    }
+}
+
+impl SessionState {
+    /// Call before the permissions of `commands`, of which none has a slot, are checked for the last time.
+    pub async fn admit_keyless_commands(
+        &mut self,
+        commands: impl IntoIterator<Item = &CommandSpec>,
+    ) -> CommandResult {
+        let (node, arrival) = (self.node, self.arrival);
+        let confirmation = commands.into_iter().map(Confirmation::from_command).max();
+        let is_admitted = match confirmation.unwrap_or(Confirmation::Skipped) {
+            Confirmation::Skipped if !node.may_have_stale_metadata(arrival.monotonic) => {
+                return Ok(());
+            }
+            Confirmation::Skipped => {
+                Box::pin(node.wait_for_current_metadata(arrival.monotonic)).await;
+                true
+            }
+            confirmation => {
+                Box::pin(node.confirm_metadata(arrival)).await
+                    || confirmation == Confirmation::Attempted
+            }
+        };
+        self.refresh_metadata();
+        self.check_connected_after_delay()?;
+        is_admitted.then_some(()).ok_or_else(|| {
+            make_coded_error("CLUSTERDOWN This node cannot confirm its users and functions")
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! Confirms that this node has each change of users and functions that was acknowledged before a request.
+//!
+//! A change [waits](super::function_barrier) for every node that has a slot, so any lease of this node
+//! confirms that, as it confirms a read. A node without one asks the controllers, or a peer that has one.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use rand::seq::IteratorRandom;
+use tercet_log::Time;
+use tercet_net::{Connection, Service};
+use tercet_wire::ClusterVersion;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use crate::metadata::{MetadataEntries, UPDATE_TIMEOUT};
+use crate::replication::{ClockReading, read_clocks};
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long one source of confirmation may take before the next is asked too.
+const FALLBACK_DELAY: Duration = Duration::from_millis(50);
+/// Without requests, a node that has no lease still learns which subscribers it must disconnect.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_PEER_QUERIES: usize = 8;
+
+#[derive(Default)]
+pub(super) struct MetadataConfirmation {
+    /// When the last query that a controller or peer has answered was started.
+    query_time: watch::Sender<Time>,
+    query_trigger: Notify,
+    /// No confirmation has followed a timeout, so clients may have logged in with revoked credentials.
+    pub has_timed_out: AtomicBool,
+}
+
+impl Node {
+    #[inline]
+    pub fn is_metadata_confirmed(&self, arrival: ClockReading) -> bool {
+        self.ownership.replicator.has_confirmed_lease(arrival)
+            || arrival.monotonic < *self.metadata_confirmation.query_time.borrow()
+            // Changes wait for no node, and peers answer no query.
+            || (self.network.get_cluster_version() < ClusterVersion(5) && !self.may_have_stale_metadata(arrival.monotonic))
+    }
+
+    /// Returns false if no storage quorum, controller or peer answers.
+    pub async fn confirm_metadata(&self, arrival: ClockReading) -> bool {
+        let MetadataConfirmation { query_time, query_trigger, has_timed_out } =
+            &self.metadata_confirmation;
+        if self.is_metadata_confirmed(arrival) {
+            return true;
+        }
+        let has_lease = self.ownership.replicator.has_valid_lease(arrival);
+        if !has_lease && has_timed_out.load(SeqCst) {
+            return false;
+        }
+        let query = async {
+            if has_lease {
+                sleep(FALLBACK_DELAY).await;
+            }
+            query_trigger.notify_one();
+            _ = query_time.subscribe().wait_for(|&time| arrival.monotonic < time).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_for_lease(arrival) => true,
+            () = query => true,
+            () = wait_for_timeout() => {
+                has_timed_out.store(true, SeqCst);
+                query_trigger.notify_one();
+                false
+            }
+        }
+    }
+
+    /// Call before a new connection's session starts. The user `default` may have got a password.
+    pub async fn confirm_default_user(&self) {
+        if self.metadata.get_current().users.get_default().accepts_any_password {
+            self.confirm_metadata(read_clocks()).await;
+        }
+    }
+
+    /// Runs one query at a time, for all requests that wait for one.
+    pub async fn run_metadata_queries(&self) {
+        let MetadataConfirmation { query_time, query_trigger, has_timed_out } =
+            &self.metadata_confirmation;
+        loop {
+            let is_requested = timeout(CHECK_INTERVAL, query_trigger.notified()).await.is_ok();
+            let start = read_clocks();
+            if !is_requested && self.ownership.replicator.has_valid_lease(start) {
+                continue;
+            }
+            let record_timeout = async {
+                wait_for_timeout().await;
+                has_timed_out.store(true, SeqCst);
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = self.wait_for_lease(start) => {}
+                _ = self.controller.read_topology() => {}
+                () = self.query_peers() => {}
+                () = record_timeout => {}
+            }
+            // The task that follows the topology reports errors.
+            _ = self.refresh_metadata();
+            has_timed_out.store(false, SeqCst);
+            query_time.send_replace(start.monotonic);
+        }
+    }
+
+    async fn wait_for_lease(&self, arrival: ClockReading) {
+        poll_fn(|context| self.ownership.replicator.poll_confirmed_lease(arrival, context.waker()))
+            .await;
+    }
+
+    /// Asks random owners of slots until one answers.
+    async fn query_peers(&self) {
+        let mut queries = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some(Ok(Ok(()))) = queries.next() => return,
+                () = sleep(FALLBACK_DELAY) => {}
+            }
+            let topology = self.controller.get_topology();
+            let peers = (topology.get_advertised_ranges().into_iter())
+                .filter(|&(_, id)| id != self.ownership.node_id)
+                .filter_map(|(_, id)| topology.compute_nodes.get(&id));
+            if queries.len() < MAX_PEER_QUERIES
+                && self.network.get_cluster_version() >= ClusterVersion(5)
+                && let Some(peer) = peers.choose(&mut rand::rng())
+            {
+                queries.push(timeout(UPDATE_TIMEOUT, self.query_peer(peer.bus_address.clone())));
+            }
+        }
+    }
+
+    async fn query_peer(&self, address: String) -> io::Result<()> {
+        let mut connection = self.network.connect(&address, Service::MetadataQuery).await?;
+        connection.send(&self.metadata.get_latest_entries(&self.controller).0).await?;
+        let answer: Option<(u64, MetadataEntries)> = connection.receive().await?;
+        if let Some((topology_version, entries)) = answer {
+            self.metadata.set_early_entries(topology_version, entries);
+        }
+        Ok(())
+    }
+
+    /// Once a lease confirms them, sends this node's entries, if they are newer than the caller's.
+    pub async fn serve_metadata_query(&self, mut connection: Connection) {
+        let answer = async {
+            let known_version: u64 = connection.receive().await?;
+            timeout(CONFIRMATION_TIMEOUT, self.wait_for_lease(read_clocks())).await?;
+            let latest = self.metadata.get_latest_entries(&self.controller);
+            connection.send(&Some(latest).filter(|(version, _)| *version > known_version)).await
+        };
+        _ = timeout(UPDATE_TIMEOUT, answer).await;
+    }
+}
+
+/// Counts intervals instead of time, so that a pause of this process is not taken for a timeout.
+async fn wait_for_timeout() {
+    const INTERVAL_COUNT: u32 = 4;
+    for _ in 0..INTERVAL_COUNT {
+        sleep(CONFIRMATION_TIMEOUT / INTERVAL_COUNT).await;
+    }
+}
