@@ -19,6 +19,3 @@ Such reports are now marked, and need cluster version 5 (`brief_report_does_not_
 
 **Open.** In the throttled zone, the other nodes' reports can be late too, and then none counts as able to take the slots. Sending brief reports
 whenever a backlog forms was tried, and left a gap of 22 s in two of nine runs. Leadership would have to leave such a zone.
-
-An owner whose fetches fail, but none of whose writes stall, also keeps its slots (`replaces_owner_that_cannot_fetch_evicted_values`). No fix was tried:
-fetches fail on overloaded disks too, where a takeover would make more slots cold.

@@ -107,7 +107,8 @@ pub struct ComputeReport {
     pub commit_latency_p99: Option<Duration>,
     /// The wall clock is over a second away from that of a storage quorum, which expiry then uses.
     pub is_clock_skewed: bool,
-    /// Served slots whose records have timed out, or that have no quorum of attached replicas.
+    /// Served slots whose records have timed out, that have no quorum of attached replicas, or whose
+    /// links to all replicas lose read responses.
     pub stalled_slots: Vec<SlotRange>,
     /// See [`Self::remove_details`]. The leader substitutes the last details that it has, if any.
     pub is_brief: bool,

@@ -68,7 +68,7 @@ impl StorageNode {
     }
 }
 
-/// From this version on, storage nodes answer `ProbeLogs` and `ReadClock`.
+/// From this version on, storage nodes answer `ProbeLogs`, `ReadClock` and `Echo`.
 pub const LOG_PROBE_VERSION: ClusterVersion = ClusterVersion(5);
 
 /// Keys of the replicated map with this prefix describe the cluster itself, and are not backed up.

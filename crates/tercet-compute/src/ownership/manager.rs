@@ -141,9 +141,13 @@ impl Manager {
     fn publish_status(&mut self) {
         self.residency
             .publish_status(self.lifecycle.get_status(), self.lifecycle.get_loading_slots());
-        let stalled_slots = (self.logs.iter())
-            .filter(|(_, log)| matches!(log.status(), SlotStatus::Stalled | SlotStatus::NoQuorum))
-            .map(|(&slot, _)| (slot, ()));
+        let unreadable_ranges = self.residency.find_unreadable_ranges();
+        let is_stalled = |log: &&Arc<SlotLog>| match log.status() {
+            SlotStatus::Stalled | SlotStatus::NoQuorum => true,
+            SlotStatus::Fenced => false,
+            _ => unreadable_ranges.iter().any(|range| range.contains(log.slot())),
+        };
+        let stalled_slots = self.logs.values().filter(is_stalled).map(|log| (log.slot(), ()));
         let ranges = SlotRange::coalesce(stalled_slots).into_iter().map(|(range, ())| range);
         self.stalled_slots.send_replace(ranges.collect());
         let (claimed_slots, topology) = (self.logs.keys().copied(), self.controller.get_topology());

@@ -13,7 +13,7 @@ use tercet_cluster::Topology;
 use tercet_log::message::{ReadOperation, ReadRequest};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::{Connection, Service};
-use tercet_residency::{Fetcher, FetcherOutput};
+use tercet_residency::{FetchError, Fetcher, FetcherOutput};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
@@ -102,6 +102,9 @@ impl FetchClient {
         let (mut fetcher, links) = (self.fetcher.borrow_mut(), self.links.borrow());
         let result = update(&mut fetcher);
         while let Some(output) = fetcher.poll_output() {
+            if matches!(output, FetcherOutput::Complete(_, Err(FetchError::Unavailable))) {
+                self.reader.links.record_failed_read();
+            }
             match output {
                 FetcherOutput::Complete(Recipient::Key(fetch), result) => {
                     self.key_fetches.push_response(fetch, result)

@@ -7,6 +7,7 @@ mod fetched_memory;
 mod fragments;
 mod key_fetch;
 mod keys;
+mod link_monitor;
 mod memory;
 mod metrics;
 mod range_reader;
@@ -25,7 +26,7 @@ use prometheus_client::registry::Registry;
 use tercet_controller_client::ControllerClient;
 use tercet_data::SlotTable;
 use tercet_log::message::ReadTarget;
-use tercet_log::{NodeId, SLOT_COUNT, Slot};
+use tercet_log::{NodeId, SLOT_COUNT, Slot, SlotRange};
 use tercet_net::Network;
 use tercet_net::threads::spawn_runtime;
 use tercet_residency::{
@@ -40,6 +41,7 @@ use self::fetch_client::FetchClient;
 pub(crate) use self::fetched_memory::FetchedMemory;
 use self::fragments::{FragmentReads, MAX_HASH_READ_COUNT};
 pub(crate) use self::key_fetch::KeyFetch;
+use self::link_monitor::{LinkMonitor, monitor_links};
 pub(crate) use self::memory::MemoryBudget;
 use self::metrics::Metrics;
 pub(crate) use self::range_reader::{NameRead, Retention};
@@ -110,6 +112,7 @@ impl ResidencyManager {
             pacer: Mutex::new(Pacer::new(max_load_rate, read_time())),
             round_trips: Mutex::default(),
             idle_connections: Mutex::default(),
+            links: LinkMonitor::default(),
         };
         let builders = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
         builders.thread_name(|_| "key-builder".to_owned()).build_global()?;
@@ -137,6 +140,7 @@ impl ResidencyManager {
             memory,
             metrics,
         });
+        tokio::spawn(monitor_links(manager.reader.clone(), manager.storage_nodes.subscribe()));
         let (arena_sender, arenas) = std::sync::mpsc::channel();
         for event_loop in event_loops.handles() {
             let (manager, arena_sender) = (manager.clone(), arena_sender.clone());
@@ -224,6 +228,10 @@ impl ResidencyManager {
         self.metrics.excess_large_keys.set(excess_count.into());
         self.metrics.cold_large_keys.set((status.cold_large_key_count + excess_count).into());
         self.metrics.followed_bytes.set(self.get_memory_status().followed_bytes as i64);
+    }
+
+    pub(crate) fn find_unreadable_ranges(&self) -> Vec<SlotRange> {
+        self.reader.links.find_unreadable_ranges(&self.reader.controller.get_topology())
     }
 
     pub(crate) fn get_refused_fetch_count(&self) -> u64 {

@@ -16,6 +16,7 @@ use tercet_net::{Connection, Network, Service};
 use tercet_residency::{ItemStream, Pacer, Priority, ReplicaDistance, StreamRequest};
 use tokio::time::{sleep, timeout};
 
+use super::link_monitor::LinkMonitor;
 use crate::replication::read_time;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,6 +36,7 @@ pub(super) struct StorageReader {
     pub round_trips: Mutex<BTreeMap<NodeId, Duration>>,
     /// Only of streams without grants, which would carry over.
     pub idle_connections: Mutex<BTreeMap<NodeId, Vec<Connection>>>,
+    pub links: LinkMonitor,
 }
 
 impl StorageReader {
@@ -139,6 +141,10 @@ impl ReadStream {
             if result.is_err() {
                 // The other idle connections to the node are probably broken too.
                 self.reader.idle_connections.lock().remove(&self.storage_node);
+                // No command waits for the other classes.
+                if self.class <= ReadClass::Recovery {
+                    self.reader.links.record_failed_read();
+                }
             }
             let response = result?;
             (self.items, self.is_complete) = (response.items.into_iter(), response.is_last);

@@ -69,6 +69,8 @@ pub enum ReadOperation {
     /// witness also sends what its witness log has of a slot before `Failed`, which may have gaps and
     /// repetitions. Needs cluster version 5.
     ReadLogAndWitnessLog { starts: Vec<(Slot, Lsn)> },
+    /// Answered with `Echo`, to test the link. Needs cluster version 5.
+    Echo { payload: Bytes },
 }
 
 impl ReadOperation {
@@ -126,6 +128,9 @@ pub enum ReadItem {
     /// The storage node's wall clock.
     Clock {
         time_ms: u64,
+    },
+    Echo {
+        payload: Bytes,
     },
 }
 

@@ -167,12 +167,13 @@ impl<F: FileSystem> StorageNode<F> {
             }
             ReadOperation::GrantResponses { .. }
             | ReadOperation::ProbeLogs { .. }
-            | ReadOperation::ReadClock => return,
+            | ReadOperation::ReadClock
+            | ReadOperation::Echo { .. } => return,
         }
         writer.send_response(true);
     }
 
-    /// Answers `ProbeLogs` and `ReadClock`, which need the time and no disk. Returns `None` for
+    /// Answers `ProbeLogs`, `ReadClock` and `Echo`, which need no disk. Returns `None` for
     /// other requests.
     pub fn answer_probe(
         &self,
@@ -190,6 +191,7 @@ impl<F: FileSystem> StorageNode<F> {
         let items = match &request.operation {
             ReadOperation::ProbeLogs { slots } => slots.iter().map(probe_log).collect(),
             ReadOperation::ReadClock => vec![ReadItem::Clock { time_ms: wall_clock_ms }],
+            ReadOperation::Echo { payload } => vec![ReadItem::Echo { payload: payload.clone() }],
             _ => return None,
         };
         Some(ReadResponse { request_id: request.request_id, items, is_last: true })

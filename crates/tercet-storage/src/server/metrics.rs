@@ -33,7 +33,9 @@ impl Metrics {
     pub fn count_read(&self, operation: &ReadOperation) {
         match operation {
             ReadOperation::Fetch { .. } => self.fetches.inc(),
-            ReadOperation::GrantResponses { .. } | ReadOperation::ReadClock => return,
+            ReadOperation::GrantResponses { .. }
+            | ReadOperation::ReadClock
+            | ReadOperation::Echo { .. } => return,
             ReadOperation::Scan { .. } | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
             ReadOperation::ReadLog { .. }
             | ReadOperation::ReadLogAndWitnessLog { .. }

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tercet_net::{Preamble, Service};
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, allow_known_failure, wait_until};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::support::{read_status, wait_until_healthy};
 
@@ -183,10 +183,10 @@ fn replaces_owner_that_cannot_fetch_evicted_values() {
     let mut connection = Connection::open(&address).unwrap();
     _ = fault.set(Box::new(move |caller, _| caller.address == address));
     let start_time = Instant::now();
-    let mut error = None;
-    while start_time.elapsed() < MAX_UNAVAILABILITY {
-        let mut replies = keys.iter().map_while(|key| connection.try_call(["GET", key]).ok());
-        error = replies.find_map(|reply| reply.as_error().map(str::to_owned));
-    }
-    allow_known_failure(error.filter(|error| error.starts_with("TRYAGAIN")).map_or(Ok(()), Err));
+    let evicted_key = keys.iter().find(|key| connection.call(["GET", key]).as_error().is_some());
+    let timeout = MAX_UNAVAILABILITY.saturating_sub(start_time.elapsed());
+    wait_until("another node serves the evicted key", timeout, || {
+        let reply = cluster.connect().try_call(["GET", evicted_key.unwrap()]);
+        reply.is_ok_and(|reply| reply.as_str() == Some(&value))
+    });
 }
