@@ -208,6 +208,8 @@ impl Drop for State {
     fn drop(&mut self) {
         // SAFETY: the state is not used again. Scripts cannot create finalizers, so no Lua code runs.
         unsafe { ffi::lua_close(self.main_thread) }
+        // The allocator trusts the size that Lua passes with each block.
+        debug_assert_eq!(self.get_heap_bytes(), 0, "Lua leaked a block, or passed a wrong size");
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the interpreter against a host that records commands.
 
+mod allocation_failures;
 mod codecs;
 mod costs;
 mod isolation;
