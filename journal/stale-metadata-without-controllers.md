@@ -10,5 +10,7 @@
   Such a node cannot tell a revocation from an outage, so it accepts the login, and closes it when it learns of a revocation.
 - **Tests:** `resumed_node_with_stopped_clocks_serves_no_revoked_user`, `resumed_node_without_controllers_runs_no_replaced_function`,
   `login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed`, whose login is an expected failure.
+- **Notes:** the first version confirmed the time of the connection's latest input, which each wait advanced. A client that kept sending
+  got one PUBLISH for each round trip. Test: `streamed_messages_share_their_confirmations`.
 - **Cost:** a login, a batch of PUBLISH commands and a script without keys each take a round trip between zones, as a read does. `--read-mode lease`
   avoids it. With two zones lost, PUBLISH gets CLUSTERDOWN.

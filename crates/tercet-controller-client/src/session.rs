@@ -283,7 +283,10 @@ impl SessionDriver {
     fn renew_registration(&mut self, sender: &mut Sender) -> io::Result<()> {
         let Identity::Compute(node, registration) = &self.identity else { return Ok(()) };
         let incarnation = self.topology.borrow().compute_nodes.get(node).map(|n| n.incarnation);
-        if incarnation == Some(registration.incarnation) || !self.pending_requests.is_empty() {
+        // A node without slots can have a read pending at all times.
+        let has_pending_command = (self.pending_requests.values())
+            .any(|pending| matches!(pending.request, Request::Execute(_)));
+        if incarnation == Some(registration.incarnation) || has_pending_command {
             return Ok(());
         }
         tracing::warn!(%node, "this process is not in the topology and registers again");

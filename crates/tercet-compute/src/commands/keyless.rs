@@ -21,14 +21,18 @@ impl Confirmation {
         match command {
             // In an outage, clients must connect to get their redirects, and do not repeat a refused
             // subscription. Their connections are closed once the node learns of a revocation.
-            Auth | Hello | Reset | Subscribe | Psubscribe | Ssubscribe | ConfigGet => {
+            Auth | Hello | Reset | Subscribe | Psubscribe | Ssubscribe | ConfigGet | ScriptLoad => {
                 Self::Attempted
             }
             Publish | Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo | FunctionDump
             | FunctionList | FunctionKill | ScriptKill | AclDryRun | AclGetUser | AclList
             | AclLog | AclUsers | ClientKill | ClientList | ClientPause | ClientUnpause
             | ClientUnblock | Monitor | SlowlogGet | SlowlogReset | LatencyReset
-            | ConfigResetStat | PubsubChannels | PubsubShardChannels => Self::Required,
+            | ConfigResetStat | PubsubChannels | PubsubShardChannels | ScriptFlush | Debug => {
+                Self::Required
+            }
+            // It reads former slots from storage, without a lease.
+            Scan => Self::Required,
             // The others use the connection, the slot map or statistics, or else a slot's lease or the
             // controllers confirm them.
             _ => Self::Skipped,
@@ -42,7 +46,7 @@ impl SessionState {
         &mut self,
         commands: impl IntoIterator<Item = &CommandSpec>,
     ) -> CommandResult {
-        let (node, arrival) = (self.node, self.arrival);
+        let (node, arrival) = (self.node, self.earlier_arrival);
         let confirmation = commands.into_iter().map(Confirmation::from_command).max();
         let is_admitted = match confirmation.unwrap_or(Confirmation::Skipped) {
             Confirmation::Skipped if !node.may_have_stale_metadata(arrival.monotonic) => {
@@ -51,6 +55,10 @@ impl SessionState {
             Confirmation::Skipped => {
                 Box::pin(node.wait_for_current_metadata(arrival.monotonic)).await;
                 true
+            }
+            _ if node.is_metadata_confirmed(arrival) => {
+                self.refresh_metadata();
+                return Ok(());
             }
             confirmation => {
                 Box::pin(node.confirm_metadata(arrival)).await

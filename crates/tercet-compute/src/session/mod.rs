@@ -99,6 +99,8 @@ pub(crate) struct Session {
     fetched_length: usize,
     /// A clock reading taken after all of `input` arrived.
     arrival: ClockReading,
+    /// The length of the input that has arrived after the state's `earlier_arrival`.
+    later_input_length: usize,
     batch_end: BatchEnd,
     /// The next request arrived before the reply to an earlier one was sent.
     is_inside_pipeline: bool,
@@ -126,6 +128,7 @@ impl Session {
             client: state.client.clone(),
             parser: RequestParser::new(get_request_limits(&state)),
             arrival: state.arrival,
+            later_input_length: usize::MAX,
             memory_account: state.memory_account.clone(),
             state: Some(state),
             operation: None,
@@ -180,6 +183,7 @@ impl Session {
     #[inline]
     fn record_arrival(&mut self, received: &[u8]) -> ClockReading {
         self.arrival = read_clocks();
+        self.later_input_length = self.later_input_length.saturating_add(received.len());
         self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
         self.worker.statistics.add(Total::Reads, 1);
         self.worker.statistics.add(Total::InputBytes, received.len());
@@ -338,6 +342,9 @@ impl Session {
                     let mut state = self.state.take().expect("no operation is running");
                     self.pipeline_end.withhold_redirect(&state, self.arrival.monotonic);
                     (state.arrival, state.start_time) = (self.arrival, now.monotonic);
+                    if input.len() - offset - length < self.later_input_length {
+                        (state.earlier_arrival, self.later_input_length) = (self.arrival, 0);
+                    }
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     let is_read = command.spec.is_pure_read()
                         && matches!(command.spec.handler, Handler::Data(_));

@@ -60,6 +60,9 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub caching_command_count: u8,
     /// A clock reading taken after the current operation's request arrived.
     pub arrival: ClockReading,
+    /// Also follows the operation's request. Input that is read during a wait does not advance it, so
+    /// one confirmation covers all requests that were buffered before that wait.
+    pub earlier_arrival: ClockReading,
     /// When the current request was dispatched.
     pub(super) start_time: Time,
     pub(super) refusals: Refusals,
@@ -116,6 +119,7 @@ impl SessionState {
             tracking: None,
             caching_command_count: 0,
             arrival: read_clocks(),
+            earlier_arrival: read_clocks(),
             start_time: Time(0),
             refusals: Refusals::default(),
             operation_scope: None,

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use tercet_bench::testbed::Testbed;
+use tercet_bench::testbed::{TercetCluster, TercetConfig, Testbed};
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, Value, wait_until};
 
 use crate::stale_map::{parse_fault, start_testbed};
@@ -108,7 +108,13 @@ fn check_replaced_function(pause: Pause) {
 }
 
 fn check_revoked_user(pause: Pause) {
-    let requests = ["PUBLISH channel message", "AUTH alice x", "ACL SETUSER bob on", "ACL LIST"];
+    let requests = [
+        "PUBLISH channel message",
+        "AUTH alice x",
+        "ACL SETUSER bob on",
+        "ACL LIST",
+        "SCRIPT FLUSH",
+    ];
     let replies = call_after_pause("PING", "ACL|SETUSER|alice|off|-@all", &requests, pause);
     assert!(replies.iter().all(|reply| reply.as_error().is_some()), "{replies:?}");
 }
@@ -171,6 +177,34 @@ fn node_without_slots_serves_commands_without_keys_while_the_controllers_are_dow
     cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
     sleep(Duration::from_secs(2));
     Client::connect(address).assert_replies("PUBLISH channel message", "0");
+}
+
+#[test]
+fn streamed_messages_share_their_confirmations() {
+    const MESSAGE_COUNT: usize = 5000;
+    let config = TercetConfig {
+        builder: Cluster::builder().compute_nodes(1),
+        schedule: &[],
+        zone_round_trip: Duration::from_millis(10),
+        is_proxy_busy_polling: false,
+        loop_disk_bytes: 0,
+        seed: 0,
+    };
+    let testbed = TercetCluster::start(&config).unwrap();
+    let mut client = Client::connect_to_first(&testbed.cluster);
+    let mut send_times_ms = Vec::new();
+    for _ in 0..MESSAGE_COUNT {
+        send_times_ms.push(tercet_net::clock::read_wall_clock_ms() as i64);
+        client.send("PUBLISH channel message\nTIME");
+        sleep(Duration::from_millis(1));
+    }
+    // The backlog ends with the input, so only the node's clock shows it.
+    for send_time_ms in send_times_ms {
+        client.assert_received("0");
+        let time_s = client.receive().as_array().unwrap()[0].as_integer().unwrap();
+        let delay_ms = time_s * 1000 - send_time_ms;
+        assert!(delay_ms < 3000, "a message waited for {delay_ms} ms");
+    }
 }
 
 #[test]
